@@ -1,0 +1,1 @@
+//! Thin system wrappers.
