@@ -1,1 +1,24 @@
-//! Thin system wrappers.
+//! Thin system wrappers: the compute thread pool, huge-page memory, the monotonic clock and cache prefetch.
+
+mod clock;
+#[allow(unsafe_code)]
+mod memory;
+#[allow(unsafe_code)]
+mod pool;
+#[allow(unsafe_code)]
+mod shared_slice;
+mod wait;
+
+use std::ops::Range;
+
+pub use clock::get_monotonic_ns;
+pub use memory::{CACHE_LINE_BYTE_COUNT, HugeBuffer, prefetch_bytes};
+pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
+pub use shared_slice::SharedSlice;
+pub use wait::{Backoff, Barrier, WaitPolicy};
+
+/// Returns part `part_index` of `0..count`, split into `part_count` contiguous parts whose lengths differ by at most 1.
+#[inline]
+pub fn split_evenly(count: usize, part_count: usize, part_index: usize) -> Range<usize> {
+    count * part_index / part_count..count * (part_index + 1) / part_count
+}

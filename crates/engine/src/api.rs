@@ -1,0 +1,204 @@
+//! The interface between the leader's request coordinator and its scheduler. Both live for one epoch.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+
+use caldera_sampling::{SamplingParameters, TokenLogprobs};
+use serde::{Deserialize, Serialize};
+
+/// Chosen by the caller, and unique among the generations that are in the scheduler at one time.
+pub type GenerationId = u64;
+
+/// Generations share cached KV only if their scopes are equal. It is a hash of the owner.
+pub type CacheScope = [u8; 32];
+
+/// One request, as far as the engine is concerned.
+#[derive(Clone)]
+pub struct Generation {
+    pub id: GenerationId,
+    pub cache_scope: CacheScope,
+    pub prompt: Arc<[u32]>,
+    /// Tokens of earlier epochs. The first event has the index `generated.len()`.
+    pub generated: Vec<u32>,
+    pub sampling: SamplingParameters,
+    /// Includes `generated`. `None` runs to a stop token or to the context length.
+    pub max_token_count: Option<u32>,
+    /// A stop token is reported as the last token. Empty for `ignore_eos`.
+    pub stop_token_ids: Vec<u32>,
+}
+
+impl Generation {
+    /// Returns why the last token of `generated` ends the generation, or `None` if it continues.
+    pub fn get_finish_reason(&self, context_length: usize) -> Option<FinishReason> {
+        if self.generated.last().is_some_and(|token_id| self.stop_token_ids.contains(token_id)) {
+            return Some(FinishReason::Stop);
+        }
+        (self.prompt.len() + self.generated.len() >= self.get_length_limit(context_length))
+            .then_some(FinishReason::Length)
+    }
+
+    /// Returns the largest possible number of prompt and generated tokens.
+    pub(crate) fn get_length_limit(&self, context_length: usize) -> usize {
+        self.max_token_count.map_or(context_length, |count| context_length.min(self.prompt.len() + count as usize))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FinishReason {
+    /// A token of `stop_token_ids`.
+    Stop,
+    /// `max_token_count` or the context length.
+    Length,
+}
+
+/// Why a generation cannot start or continue.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Retryable.
+    #[error("the queue is full: {queue_limit} requests are waiting")]
+    QueueFull { queue_limit: usize },
+    #[error(
+        "the prompt has {prompt_token_count} tokens, and the context length of {context_length} includes the output"
+    )]
+    ContextLengthExceeded { prompt_token_count: usize, context_length: usize },
+    #[error("the request needs KV memory for {token_count} tokens, and the group has it for {kv_token_capacity}")]
+    KvCapacityExceeded { token_count: usize, kv_token_capacity: usize },
+    #[error("the prompt is empty")]
+    EmptyPrompt,
+    #[error("a token ID is not below the vocabulary size of {vocabulary_size}")]
+    InvalidTokenId { vocabulary_size: usize },
+    #[error("the output limit leaves no token to generate")]
+    AlreadyFinished,
+    #[error("the model produced a non-finite or out-of-range value for this request")]
+    NonFiniteValue,
+}
+
+/// No event follows `Failed` or a `Token` with a finish reason. Events may still follow `SchedulerHandle::cancel`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum GenerationEvent {
+    /// Sent when the generation leaves the queue, so before its first token, and about once a second during prefill.
+    /// The counts cover the prompt only.
+    Progress {
+        id: GenerationId,
+        cached_token_count: u32,
+        processed_token_count: u32,
+    },
+    Token {
+        id: GenerationId,
+        index: u32,
+        token_id: u32,
+        logprobs: Option<TokenLogprobs>,
+        finish: Option<FinishReason>,
+    },
+    Failed {
+        id: GenerationId,
+        cause: Refusal,
+    },
+}
+
+/// What the group of one epoch can hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupLimits {
+    pub context_length: usize,
+    pub vocabulary_size: usize,
+    /// On the tightest rank.
+    pub kv_token_capacity: usize,
+    pub queue_limit: usize,
+}
+
+impl GroupLimits {
+    /// Returns an error if `generation` can never run in this group.
+    pub fn validate_generation(&self, generation: &Generation) -> Result<(), Refusal> {
+        let Self { context_length, vocabulary_size, kv_token_capacity, .. } = *self;
+        let Generation { prompt, generated, sampling, .. } = generation;
+        let biased_token_ids = sampling.logit_bias.iter().map(|(token_id, _)| token_id);
+        let token_count = match generation.max_token_count {
+            Some(_) => generation.get_length_limit(context_length),
+            None => prompt.len() + generated.len() + 1,
+        };
+        if prompt.is_empty() {
+            Err(Refusal::EmptyPrompt)
+        } else if prompt.len() >= context_length {
+            Err(Refusal::ContextLengthExceeded { prompt_token_count: prompt.len(), context_length })
+        } else if prompt.iter().chain(generated).chain(biased_token_ids).any(|&id| id as usize >= vocabulary_size) {
+            Err(Refusal::InvalidTokenId { vocabulary_size })
+        } else if generation.get_finish_reason(context_length).is_some() {
+            Err(Refusal::AlreadyFinished)
+        } else if token_count > kv_token_capacity {
+            Err(Refusal::KvCapacityExceeded { token_count, kv_token_capacity })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub enum SchedulerCommand {
+    Start(Generation),
+    Cancel(GenerationId),
+    PurgeCache { cache_scope: CacheScope, token_ids: Vec<u32> },
+}
+
+/// The coordinator's end. Commands take effect in order, and are discarded once the epoch has ended.
+#[derive(Clone)]
+pub struct SchedulerHandle {
+    commands: mpsc::Sender<SchedulerCommand>,
+    waiting_count: Arc<AtomicUsize>,
+    limits: GroupLimits,
+}
+
+/// The scheduler's end.
+pub struct SchedulerPort {
+    pub commands: mpsc::Receiver<SchedulerCommand>,
+    /// Called on the rank's thread with the events of one step, so it must not block.
+    pub on_events: Box<dyn FnMut(Vec<GenerationEvent>) + Send>,
+    /// Generations that were submitted or restored, and have neither started nor been cancelled.
+    pub waiting_count: Arc<AtomicUsize>,
+}
+
+pub fn create_scheduler(
+    limits: GroupLimits,
+    on_events: impl FnMut(Vec<GenerationEvent>) + Send + 'static,
+) -> (SchedulerHandle, SchedulerPort) {
+    let (sender, receiver) = mpsc::channel();
+    let waiting_count = Arc::new(AtomicUsize::new(0));
+    let handle = SchedulerHandle { commands: sender, waiting_count: Arc::clone(&waiting_count), limits };
+    (handle, SchedulerPort { commands: receiver, on_events: Box::new(on_events), waiting_count })
+}
+
+impl SchedulerHandle {
+    pub fn get_limits(&self) -> GroupLimits {
+        self.limits
+    }
+
+    /// Admits a request that is not yet acknowledged. It runs as soon as KV memory and step time allow.
+    pub fn submit(&self, generation: Generation) -> Result<(), Refusal> {
+        self.limits.validate_generation(&generation)?;
+        let queue_limit = self.limits.queue_limit;
+        if self.waiting_count.load(Ordering::Relaxed) >= queue_limit {
+            return Err(Refusal::QueueFull { queue_limit });
+        }
+        self.restore(generation);
+        Ok(())
+    }
+
+    /// Enqueues an acknowledged request, whatever the queue length. If it is invalid in this group, it gets `Failed`.
+    pub fn restore(&self, generation: Generation) {
+        self.waiting_count.fetch_add(1, Ordering::Relaxed);
+        self.send_command(SchedulerCommand::Start(generation));
+    }
+
+    /// Stops the generation without an event, and keeps its KV in the prefix cache. An unknown `id` is ignored.
+    pub fn cancel(&self, id: GenerationId) {
+        self.send_command(SchedulerCommand::Cancel(id));
+    }
+
+    /// Erases the cached KV of `token_ids` (prompt, then output) on every rank, except what a running request uses.
+    pub fn purge_cache(&self, cache_scope: CacheScope, token_ids: Vec<u32>) {
+        self.send_command(SchedulerCommand::PurgeCache { cache_scope, token_ids });
+    }
+
+    fn send_command(&self, command: SchedulerCommand) {
+        // A closed channel means that the epoch has ended, and the next one restores every acknowledged request.
+        let _ = self.commands.send(command);
+    }
+}

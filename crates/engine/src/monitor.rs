@@ -1,0 +1,111 @@
+//! Counters that a rank publishes to other threads. They hold no client data.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::GenerationId;
+
+/// Cumulative time of a rank by part of the step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StepTimes {
+    /// Residual updates and norms.
+    pub norm_ns: u64,
+    /// The Q, K, V and attention output matrices.
+    pub projection_ns: u64,
+    pub attention_ns: u64,
+    /// The MLP, or the router and the experts.
+    pub mlp_ns: u64,
+    /// The output head and the sampler.
+    pub sampling_ns: u64,
+    /// Collectives, including the wait for slower ranks.
+    pub wait_ns: u64,
+}
+
+impl StepTimes {
+    pub fn get_compute_ns(&self) -> u64 {
+        self.norm_ns + self.projection_ns + self.attention_ns + self.mlp_ns + self.sampling_ns
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SessionStatistics {
+    pub id: GenerationId,
+    pub context_token_count: usize,
+    /// Tokens of the context that still need prefill.
+    pub pending_token_count: usize,
+    pub generated_token_count: usize,
+    /// A moving average over about one second, or 0 during prefill.
+    pub tokens_per_s: f64,
+}
+
+/// The leader's view. The totals are cumulative over the life of the process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SchedulerStatistics {
+    pub sessions: Vec<SessionStatistics>,
+    pub queued_count: usize,
+    /// On the tightest rank.
+    pub kv_page_count: usize,
+    /// Used by, or promised to, running requests.
+    pub reserved_page_count: usize,
+    /// Held only by the prefix cache, and evictable.
+    pub cached_page_count: usize,
+    pub generated_token_total: u64,
+    pub prefill_token_total: u64,
+    pub cached_token_total: u64,
+    pub drafted_token_total: u64,
+    pub accepted_draft_token_total: u64,
+    /// Pages copied from a replica after a rank was replaced.
+    pub copied_page_total: u64,
+    pub preemption_total: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RankStatistics {
+    pub weight_byte_count: usize,
+    pub kv_page_byte_count: usize,
+    pub kv_page_count: usize,
+    /// Pages that hold KV on this rank.
+    pub used_page_count: usize,
+    pub step_count: u64,
+    pub times: StepTimes,
+    /// Only on rank 0.
+    pub scheduler: Option<SchedulerStatistics>,
+}
+
+#[derive(Default)]
+pub struct RankMonitor {
+    progress_count: AtomicU64,
+    is_in_step: AtomicBool,
+    statistics: Mutex<RankStatistics>,
+}
+
+impl RankMonitor {
+    /// Increases at least once per layer while `is_in_step`, unless this rank or a peer hangs.
+    pub fn get_progress_count(&self) -> u64 {
+        self.progress_count.load(Ordering::Relaxed)
+    }
+
+    pub fn is_in_step(&self) -> bool {
+        self.is_in_step.load(Ordering::Relaxed)
+    }
+
+    /// Returns the state at the end of the last step.
+    pub fn get_statistics(&self) -> RankStatistics {
+        self.lock_statistics().clone()
+    }
+
+    pub fn record_progress(&self) {
+        self.progress_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn set_in_step(&self, is_in_step: bool) {
+        self.record_progress();
+        self.is_in_step.store(is_in_step, Ordering::Relaxed);
+    }
+
+    pub(crate) fn lock_statistics(&self) -> MutexGuard<'_, RankStatistics> {
+        self.statistics.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,61 @@
+//! Huge-page buffers and cache prefetch.
+
+use std::io;
+use std::ops::{Deref, DerefMut};
+
+use memmap2::MmapMut;
+
+pub const CACHE_LINE_BYTE_COUNT: usize = 64;
+const HUGE_PAGE_BYTE_COUNT: usize = 2 << 20;
+
+/// Zeroed anonymous memory, aligned to 2 MiB, that is committed on first access and backed by huge pages on Linux.
+pub struct HugeBuffer {
+    mapping: MmapMut,
+    offset: usize,
+    byte_count: usize,
+}
+
+impl HugeBuffer {
+    pub fn new(byte_count: usize) -> io::Result<Self> {
+        let mapping = MmapMut::map_anon(byte_count.next_multiple_of(HUGE_PAGE_BYTE_COUNT) + HUGE_PAGE_BYTE_COUNT)?;
+        // The advice only affects speed, and a kernel without transparent huge pages rejects it.
+        #[cfg(target_os = "linux")]
+        let _ = mapping.advise(memmap2::Advice::HugePage);
+        let offset = mapping.as_ptr().align_offset(HUGE_PAGE_BYTE_COUNT);
+        Ok(Self { mapping, offset, byte_count })
+    }
+}
+
+impl Deref for HugeBuffer {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.mapping[self.offset..self.offset + self.byte_count]
+    }
+}
+
+impl DerefMut for HugeBuffer {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.mapping[self.offset..self.offset + self.byte_count]
+    }
+}
+
+/// Requests every cache line of `bytes` into the L2 cache of the calling core.
+#[inline]
+pub fn prefetch_bytes(bytes: &[u8]) {
+    for line in bytes.chunks(CACHE_LINE_BYTE_COUNT) {
+        // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no architectural effect.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast());
+        }
+        // SAFETY: PRFM is part of the AArch64 baseline, and has no architectural effect.
+        #[cfg(target_arch = "aarch64")]
+        unsafe {
+            std::arch::asm!("prfm pldl2keep, [{0}]", in(reg) line.as_ptr(), options(nostack, readonly, preserves_flags));
+        }
+    }
+}

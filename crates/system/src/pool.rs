@@ -1,0 +1,254 @@
+//! A fork-join pool for parallel regions of a few microseconds.
+
+use std::cell::{Cell, UnsafeCell};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+
+use crossbeam_utils::CachePadded;
+
+use crate::wait::{Backoff, Barrier, WaitPolicy};
+
+pub const MAX_THREAD_COUNT: usize = 256;
+/// Polls for the next task before a worker parks: a few milliseconds, which spans the gap between two steps.
+const SPIN_POLL_COUNT: u32 = 200_000;
+const PARK_POLL_COUNT: u32 = 4;
+
+#[derive(Clone, Debug)]
+pub struct PoolOptions {
+    /// Includes the driver thread, which calls `ThreadPool::run`.
+    pub thread_count: usize,
+    pub wait_policy: WaitPolicy,
+    /// Thread `i` is pinned to `cores[i]`. Threads without an entry are not pinned.
+    pub cores: Vec<usize>,
+}
+
+impl PoolOptions {
+    /// Returns options for `thread_count` unpinned threads that never busy-wait.
+    pub fn with_parked_threads(thread_count: usize) -> Self {
+        Self { thread_count, wait_policy: WaitPolicy::Park, cores: Vec::new() }
+    }
+}
+
+type Task<'a> = &'a (dyn Fn(usize) + Sync);
+
+/// What the driver publishes to the workers, in one cache line.
+#[derive(Default)]
+struct Dispatch {
+    generation: AtomicU64,
+    /// `None` terminates the workers.
+    task: UnsafeCell<Option<Task<'static>>>,
+}
+
+// SAFETY: only the driver writes `task`, and only while every worker has completed the current generation. A worker
+// reads it only after it observes the next generation.
+unsafe impl Sync for Dispatch {}
+
+struct SharedState {
+    dispatch: CachePadded<Dispatch>,
+    parked_count: CachePadded<AtomicUsize>,
+    /// The last generation that each worker completed.
+    completed_generations: Vec<CachePadded<AtomicU64>>,
+    barrier: Barrier,
+}
+
+/// Runs one closure on all of its threads. The calling thread, the driver, is thread 0.
+///
+/// A panic in a task aborts the process, because other threads may still borrow from the driver's stack.
+pub struct ThreadPool {
+    state: Arc<SharedState>,
+    workers: Vec<JoinHandle<()>>,
+    options: PoolOptions,
+    /// Also makes the pool `!Sync`, so a task cannot call `run`.
+    generation: Cell<u64>,
+}
+
+impl ThreadPool {
+    /// Panics if `options.thread_count` is not in `1..=MAX_THREAD_COUNT`.
+    pub fn new(options: &PoolOptions) -> Self {
+        assert!((1..=MAX_THREAD_COUNT).contains(&options.thread_count), "invalid thread_count in {options:?}");
+        let state = Arc::new(SharedState {
+            dispatch: CachePadded::default(),
+            parked_count: CachePadded::default(),
+            completed_generations: (1..options.thread_count).map(|_| CachePadded::default()).collect(),
+            barrier: Barrier::new(options.thread_count, options.wait_policy),
+        });
+        let spawn_worker = |thread_index: usize| {
+            let (state, policy) = (Arc::clone(&state), options.wait_policy);
+            let core = options.cores.get(thread_index).copied();
+            let run = move || {
+                pin_current_thread(core);
+                run_worker(&state, thread_index, policy);
+            };
+            let builder = std::thread::Builder::new().name(format!("compute-{thread_index}"));
+            builder.spawn(run).expect("cannot spawn a compute thread")
+        };
+        let workers = (1..options.thread_count).map(spawn_worker).collect();
+        Self { state, workers, options: options.clone(), generation: Cell::new(0) }
+    }
+
+    /// Pins the calling thread to the core of thread 0. Threads that it spawns afterwards inherit that affinity.
+    pub fn pin_driver_thread(&self) {
+        pin_current_thread(self.options.cores.first().copied());
+    }
+
+    #[inline]
+    pub fn get_thread_count(&self) -> usize {
+        self.options.thread_count
+    }
+
+    #[inline]
+    pub fn get_wait_policy(&self) -> WaitPolicy {
+        self.options.wait_policy
+    }
+
+    #[inline]
+    pub fn get_barrier(&self) -> &Barrier {
+        &self.state.barrier
+    }
+
+    /// Calls `task(thread_index)` on every thread, and returns when all calls have returned.
+    #[inline]
+    pub fn run(&self, task: impl Fn(usize) + Sync) {
+        if self.workers.is_empty() { task(0) } else { self.run_parallel(&task) }
+    }
+
+    /// Calls `task(i, item i)` on thread `i`. Panics if there are more items than threads.
+    pub fn run_with<T: Send>(&self, items: impl IntoIterator<Item = T>, task: impl Fn(usize, T) + Sync) {
+        match self.get_thread_count() {
+            ..=4 => self.run_with_slots::<T, 4>(items, task),
+            5..=32 => self.run_with_slots::<T, 32>(items, task),
+            _ => self.run_with_slots::<T, MAX_THREAD_COUNT>(items, task),
+        }
+    }
+
+    fn run_with_slots<T: Send, const SLOT_COUNT: usize>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        task: impl Fn(usize, T) + Sync,
+    ) {
+        let mut items = items.into_iter().fuse();
+        let slots: [CachePadded<Mutex<Option<T>>>; SLOT_COUNT] = std::array::from_fn(|index| {
+            CachePadded::new(Mutex::new(if index < self.get_thread_count() { items.next() } else { None }))
+        });
+        assert!(items.next().is_none(), "more items than the {} threads", self.get_thread_count());
+        self.run(|thread_index| {
+            let item = slots[thread_index].lock().expect("each slot is locked once").take();
+            if let Some(item) = item {
+                task(thread_index, item);
+            }
+        });
+    }
+
+    fn run_parallel(&self, task: Task<'_>) {
+        // SAFETY: this function does not return or unwind before every worker has finished with `task`.
+        let generation = self.publish_task(Some(unsafe { std::mem::transmute::<Task<'_>, Task<'static>>(task) }));
+        run_or_abort(task, 0);
+        let mut backoff = Backoff::new(self.options.wait_policy);
+        for completed_generation in &self.state.completed_generations {
+            while completed_generation.load(Ordering::Acquire) != generation {
+                backoff.wait();
+            }
+        }
+    }
+
+    fn publish_task(&self, task: Option<Task<'static>>) -> u64 {
+        let generation = self.generation.get() + 1;
+        self.generation.set(generation);
+        // SAFETY: the pool is `!Sync`, and the previous `run_parallel` waited for all workers, so none reads `task`.
+        unsafe { *self.state.dispatch.task.get() = task };
+        // Sequential consistency with `run_worker`: either the worker sees the generation or we see it as parked.
+        self.state.dispatch.generation.store(generation, Ordering::SeqCst);
+        if self.state.parked_count.load(Ordering::SeqCst) > 0 {
+            self.workers.iter().for_each(|worker| worker.thread().unpark());
+        }
+        generation
+    }
+}
+
+impl Drop for ThreadPool {
+    fn drop(&mut self) {
+        self.publish_task(None);
+        for worker in self.workers.drain(..) {
+            worker.join().expect("a worker aborts instead of unwinding");
+        }
+    }
+}
+
+fn run_or_abort(task: Task<'_>, thread_index: usize) {
+    if catch_unwind(AssertUnwindSafe(|| task(thread_index))).is_err() {
+        std::process::abort();
+    }
+}
+
+fn run_worker(state: &SharedState, thread_index: usize, policy: WaitPolicy) {
+    let poll_limit = if policy == WaitPolicy::Spin { SPIN_POLL_COUNT } else { PARK_POLL_COUNT };
+    for generation in 1.. {
+        let is_published = || state.dispatch.generation.load(Ordering::SeqCst) == generation;
+        let mut backoff = Backoff::new(policy);
+        while !is_published() {
+            if backoff.get_wait_count() < poll_limit {
+                backoff.wait();
+                continue;
+            }
+            state.parked_count.fetch_add(1, Ordering::SeqCst);
+            while !is_published() {
+                std::thread::park();
+            }
+            state.parked_count.fetch_sub(1, Ordering::SeqCst);
+        }
+        // SAFETY: the driver wrote `task` before `generation`, and does not write it again before the store below.
+        let Some(task) = (unsafe { *state.dispatch.task.get() }) else { return };
+        run_or_abort(task, thread_index);
+        state.completed_generations[thread_index - 1].store(generation, Ordering::Release);
+    }
+}
+
+/// Pinning only affects speed, so a core outside the process's CPU set leaves the thread unpinned.
+#[cfg(target_os = "linux")]
+fn pin_current_thread(core: Option<usize>) {
+    use rustix::thread::{CpuSet, sched_setaffinity};
+    if let Some(core) = core.filter(|&core| core < CpuSet::MAX_CPU) {
+        let mut cpu_set = CpuSet::new();
+        cpu_set.set(core);
+        let _ = sched_setaffinity(None, &cpu_set);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn pin_current_thread(_core: Option<usize>) {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_with_gives_each_thread_its_item_also_after_parking() {
+        for wait_policy in [WaitPolicy::Spin, WaitPolicy::Park] {
+            let pool = ThreadPool::new(&PoolOptions { thread_count: 5, wait_policy, cores: Vec::new() });
+            let mut totals = [0; 4];
+            for round in 0..200 {
+                if round % 100 == 0 {
+                    std::thread::sleep(std::time::Duration::from_millis(30));
+                }
+                pool.run_with(&mut totals, |thread_index, total| *total += thread_index + 1);
+            }
+            assert_eq!(totals, [200, 400, 600, 800]);
+        }
+    }
+
+    #[test]
+    fn barrier_separates_phases() {
+        let pool = ThreadPool::new(&PoolOptions::with_parked_threads(3));
+        let (barrier, counter) = (pool.get_barrier(), AtomicUsize::new(0));
+        pool.run(|_| {
+            for phase in 1..=200 {
+                counter.fetch_add(1, Ordering::Relaxed);
+                barrier.wait();
+                assert_eq!(counter.load(Ordering::Relaxed), 3 * phase);
+                barrier.wait();
+            }
+        });
+    }
+}
