@@ -1,0 +1,203 @@
+//! Input rows of matrix products, as `f32` and as 8-bit blocks.
+
+use bytemuck::{Pod, Zeroable};
+use caldera_system::SharedSlice;
+
+use crate::kernel_set::{Kernels, dispatch};
+use crate::simd::{LANE_COUNT, Simd};
+
+/// The number of consecutive values that share a quantization scale. All widths are multiples of it.
+pub const BLOCK_WIDTH: usize = 32;
+/// 2^-100. A block whose greatest magnitude is smaller is quantized to zero, so that `127 / magnitude` stays finite.
+const MIN_BLOCK_MAGNITUDE: f32 = f32::from_bits((127 - 100) << 23);
+
+/// The representations that an `Activations` buffer stores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ActivationForms {
+    /// Read by F32, F16 and BF16 matrices.
+    pub float: bool,
+    /// Read by quantized matrices.
+    pub quantized: bool,
+}
+
+impl ActivationForms {
+    pub const ALL: Self = Self { float: true, quantized: true };
+}
+
+impl std::ops::BitOr for ActivationForms {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self { float: self.float || other.float, quantized: self.quantized || other.quantized }
+    }
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct FloatBlock(pub(crate) [f32; BLOCK_WIDTH]);
+
+/// One cache line, so threads that write different blocks share no line. The sums cancel the bias of unsigned weights;
+/// each is stored in the form in which a kernel uses it, because a broadcast from memory needs no arithmetic unit.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct QuantizedBlock {
+    /// 32 `i8` values in -127..=127, in groups of 4.
+    pub(crate) groups: [i32; BLOCK_WIDTH / 4],
+    /// NaN if the block has a non-finite value.
+    pub(crate) scale: f32,
+    /// `-(scale * sum)`, where `sum` is the sum of the values.
+    pub(crate) negated_scaled_sum: f32,
+    pub(crate) sum_times_minus_8: i32,
+    pub(crate) sum_times_minus_128: i32,
+    pub(crate) half_sums_times_minus_32: [i32; 2],
+    padding: [i32; 2],
+}
+
+/// A buffer of `row_capacity` rows of `width` values, initially zero.
+pub struct Activations {
+    row_capacity: usize,
+    width: usize,
+    forms: ActivationForms,
+    /// Blocks from one row to the next. It is odd, which spreads the rows of a tile over the cache sets.
+    row_stride: usize,
+    float_blocks: Vec<FloatBlock>,
+    quantized_blocks: Vec<QuantizedBlock>,
+}
+
+impl Activations {
+    /// Panics if `width` is not a multiple of 32.
+    pub fn new(row_capacity: usize, width: usize, forms: ActivationForms) -> Self {
+        assert!(width.is_multiple_of(BLOCK_WIDTH), "width {width} is not a multiple of {BLOCK_WIDTH}");
+        let row_stride = (width / BLOCK_WIDTH) | 1;
+        let block_count = row_capacity * row_stride;
+        Self {
+            row_capacity,
+            width,
+            forms,
+            row_stride,
+            float_blocks: vec![Zeroable::zeroed(); if forms.float { block_count } else { 0 }],
+            quantized_blocks: vec![Zeroable::zeroed(); if forms.quantized { block_count } else { 0 }],
+        }
+    }
+
+    pub fn get_row_capacity(&self) -> usize {
+        self.row_capacity
+    }
+
+    pub fn get_width(&self) -> usize {
+        self.width
+    }
+
+    pub fn get_forms(&self) -> ActivationForms {
+        self.forms
+    }
+
+    /// Panics if the buffer has no float form.
+    pub fn get_float_row(&self, row: usize) -> &[f32] {
+        bytemuck::cast_slice(&self.float_blocks[row * self.row_stride..][..self.width / BLOCK_WIDTH])
+    }
+
+    /// Returns the values that the quantized form of `row` represents. Panics if the buffer has no quantized form.
+    pub fn dequantize_row(&self, row: usize) -> Vec<f32> {
+        let blocks = &self.quantized_blocks[row * self.row_stride..][..self.width / BLOCK_WIDTH];
+        let dequantize = |block: &QuantizedBlock| {
+            bytemuck::cast::<_, [i8; BLOCK_WIDTH]>(block.groups).map(|value| f32::from(value) * block.scale)
+        };
+        blocks.iter().flat_map(dequantize).collect()
+    }
+
+    pub(crate) fn get_row_stride(&self) -> usize {
+        self.row_stride
+    }
+
+    pub(crate) fn get_float_blocks(&self) -> &[FloatBlock] {
+        &self.float_blocks
+    }
+
+    pub(crate) fn get_quantized_blocks(&self) -> &[QuantizedBlock] {
+        &self.quantized_blocks
+    }
+
+    pub(crate) fn get_writer(&mut self) -> ActivationWriter<'_> {
+        ActivationWriter {
+            forms: self.forms,
+            row_stride: self.row_stride,
+            float_blocks: SharedSlice::new(&mut self.float_blocks),
+            quantized_blocks: SharedSlice::new(&mut self.quantized_blocks),
+        }
+    }
+}
+
+/// Lets several threads write distinct blocks of an `Activations` buffer.
+pub(crate) struct ActivationWriter<'a> {
+    forms: ActivationForms,
+    row_stride: usize,
+    float_blocks: SharedSlice<'a, FloatBlock>,
+    quantized_blocks: SharedSlice<'a, QuantizedBlock>,
+}
+
+impl ActivationWriter<'_> {
+    /// Stores columns `32 * block_index..32 * (block_index + 1)` of `row` in every form of the buffer.
+    ///
+    /// # Safety
+    /// No other thread may write the same block concurrently.
+    #[inline(always)]
+    pub(crate) unsafe fn write_block<S: Simd>(&self, simd: S, row: usize, block_index: usize, values: [S::F32; 2]) {
+        assert!(block_index < self.row_stride);
+        let index = row * self.row_stride + block_index;
+        if self.forms.float {
+            // SAFETY: the caller guarantees exclusive access to this block.
+            let target = unsafe { &mut self.float_blocks.get_mut(index..index + 1)[0].0 };
+            simd.store_f32(values[0], target);
+            simd.store_f32(values[1], &mut target[LANE_COUNT..]);
+        }
+        if self.forms.quantized {
+            // SAFETY: as above.
+            let target = unsafe { &mut self.quantized_blocks.get_mut(index..index + 1)[0] };
+            *target = quantize_block(simd, values);
+        }
+    }
+}
+
+#[inline(always)]
+fn quantize_block<S: Simd>(simd: S, values: [S::F32; 2]) -> QuantizedBlock {
+    let magnitudes = simd.max_i32(simd.to_magnitude_bits(values[0]), simd.to_magnitude_bits(values[1]));
+    let magnitude = f32::from_bits(simd.reduce_max_i32(magnitudes) as u32);
+    if !(MIN_BLOCK_MAGNITUDE..f32::INFINITY).contains(&magnitude) {
+        let scale = if magnitude.is_finite() { 0.0 } else { f32::NAN };
+        return QuantizedBlock { scale, ..Zeroable::zeroed() };
+    }
+    let scale = magnitude * (1.0 / 127.0);
+    let inverse_scale = simd.splat_f32(127.0 / magnitude);
+    let low = simd.round_to_i32(simd.mul_f32(values[0], inverse_scale));
+    let high = simd.round_to_i32(simd.mul_f32(values[1], inverse_scale));
+    // Each half sum fits in 16 bits, so one horizontal reduction yields both.
+    let packed_sums = simd.reduce_sum_i32(simd.add_i32(low, simd.shift_left_i32(high, 16)));
+    let low_sum = i32::from(packed_sums as i16);
+    let high_sum = (packed_sums - low_sum) >> 16;
+    let sum = low_sum + high_sum;
+    QuantizedBlock {
+        groups: bytemuck::cast([simd.narrow_to_i8(low), simd.narrow_to_i8(high)]),
+        scale,
+        negated_scaled_sum: scale * -sum as f32,
+        sum_times_minus_8: -8 * sum,
+        sum_times_minus_128: -128 * sum,
+        half_sums_times_minus_32: [-32 * low_sum, -32 * high_sum],
+        padding: [0; 2],
+    }
+}
+
+impl Kernels {
+    /// Stores `values` as `row` of `output`. Panics if their count differs from the width of `output`.
+    pub fn write_row(self, output: &mut Activations, row: usize, values: &[f32]) {
+        assert_eq!(values.len(), output.width, "the value count differs from the width");
+        let writer = output.get_writer();
+        dispatch!(self, |simd| {
+            for (block_index, block) in values.as_chunks::<BLOCK_WIDTH>().0.iter().enumerate() {
+                let vectors = [simd.load_f32(block), simd.load_f32(&block[LANE_COUNT..])];
+                // SAFETY: only this thread has the writer.
+                unsafe { writer.write_block(simd, row, block_index, vectors) };
+            }
+        });
+    }
+}

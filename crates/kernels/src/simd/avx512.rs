@@ -1,0 +1,93 @@
+//! The AVX-512 VNNI backend: one register per vector.
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use super::{LANE_COUNT, Simd, define_operations};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Avx512(());
+
+impl Avx512 {
+    pub(crate) fn detect() -> Option<Self> {
+        let is_supported = is_x86_feature_detected!("avx512f")
+            && is_x86_feature_detected!("avx512bw")
+            && is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("avx512vl")
+            && is_x86_feature_detected!("avx512vnni");
+        is_supported.then_some(Self(()))
+    }
+}
+
+// SAFETY: `__m512` and `__m512i` are 64 bytes of plain data in lane order.
+unsafe impl Simd for Avx512 {
+    type F32 = __m512;
+    type I32 = __m512i;
+
+    const REGISTER_COUNT: usize = 32;
+    const DOT_OFFSET: i32 = 128;
+
+    #[inline(always)]
+    fn vectorize<T>(self, kernel: impl FnOnce() -> T) -> T {
+        #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
+        #[inline(never)]
+        fn call_kernel<T>(kernel: impl FnOnce() -> T) -> T {
+            kernel()
+        }
+        // SAFETY: `self` exists only if `detect` found these features.
+        unsafe { call_kernel(kernel) }
+    }
+
+    define_operations! {
+        splat_f32(value: f32) -> __m512 { _mm512_set1_ps(value) }
+        splat_i32(value: i32) -> __m512i { _mm512_set1_epi32(value) }
+        add_f32(left: __m512, right: __m512) -> __m512 { _mm512_add_ps(left, right) }
+        sub_f32(left: __m512, right: __m512) -> __m512 { _mm512_sub_ps(left, right) }
+        mul_f32(left: __m512, right: __m512) -> __m512 { _mm512_mul_ps(left, right) }
+        div_f32(left: __m512, right: __m512) -> __m512 { _mm512_div_ps(left, right) }
+        max_f32(left: __m512, right: __m512) -> __m512 { _mm512_max_ps(left, right) }
+        min_f32(left: __m512, right: __m512) -> __m512 { _mm512_min_ps(left, right) }
+        fma_f32(left: __m512, right: __m512, addend: __m512) -> __m512 { _mm512_fmadd_ps(left, right, addend) }
+        select_less_f32(left: __m512, right: __m512, if_less: __m512, otherwise: __m512) -> __m512 {
+            _mm512_mask_blend_ps(_mm512_cmp_ps_mask::<_CMP_LT_OQ>(left, right), otherwise, if_less)
+        }
+        add_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_add_epi32(left, right) }
+        sub_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_sub_epi32(left, right) }
+        mul_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_mullo_epi32(left, right) }
+        max_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_max_epi32(left, right) }
+        and_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_and_epi32(left, right) }
+        or_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_or_epi32(left, right) }
+        xor_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_xor_epi32(left, right) }
+        shift_left_i32(vector: __m512i, bit_count: u32) -> __m512i {
+            _mm512_sll_epi32(vector, _mm_cvtsi32_si128(bit_count as i32))
+        }
+        shift_right_i32(vector: __m512i, bit_count: u32) -> __m512i {
+            _mm512_sra_epi32(vector, _mm_cvtsi32_si128(bit_count as i32))
+        }
+        shift_right_u32(vector: __m512i, bit_count: u32) -> __m512i {
+            _mm512_srl_epi32(vector, _mm_cvtsi32_si128(bit_count as i32))
+        }
+        convert_to_f32(vector: __m512i) -> __m512 { _mm512_cvtepi32_ps(vector) }
+        round_to_i32(vector: __m512) -> __m512i { _mm512_cvtps_epi32(vector) }
+        widen_f16(bits: &[u16; LANE_COUNT]) -> __m512 { _mm512_cvtph_ps(_mm256_loadu_si256(bits.as_ptr().cast())) }
+        narrow_to_f16(vector: __m512) -> [u16; LANE_COUNT] {
+            transmute::<__m256i, [u16; LANE_COUNT]>(_mm512_cvtps_ph::<_MM_FROUND_TO_NEAREST_INT>(vector))
+        }
+        widen_i8(values: &[i8; LANE_COUNT]) -> __m512i { _mm512_cvtepi8_epi32(_mm_loadu_si128(values.as_ptr().cast())) }
+        widen_i16(values: &[i16; LANE_COUNT]) -> __m512i {
+            _mm512_cvtepi16_epi32(_mm256_loadu_si256(values.as_ptr().cast()))
+        }
+        narrow_to_i8(vector: __m512i) -> [i8; LANE_COUNT] {
+            transmute::<__m128i, [i8; LANE_COUNT]>(_mm512_cvtepi32_epi8(vector))
+        }
+        narrow_to_i16(vector: __m512i) -> [i16; LANE_COUNT] {
+            transmute::<__m256i, [i16; LANE_COUNT]>(_mm512_cvtepi32_epi16(vector))
+        }
+        dot_u8_i8(sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
+            _mm512_dpbusd_epi32(sums, unsigned, signed)
+        }
+        dot_i16(sums: __m512i, left: __m512i, right: __m512i) -> __m512i { _mm512_dpwssd_epi32(sums, left, right) }
+        reduce_sum_i32(vector: __m512i) -> i32 { _mm512_reduce_add_epi32(vector) }
+        reduce_max_i32(vector: __m512i) -> i32 { _mm512_reduce_max_epi32(vector) }
+    }
+}

@@ -1,0 +1,188 @@
+//! Vectors of 16 virtual lanes. Every operation gives the same bits on every backend, except for NaN payloads.
+//!
+//! A kernel is an `#[inline(always)]` function generic over `S: Simd`, entered through `kernel_set::dispatch!` or
+//! `Simd::vectorize`. Target features reach only code that is inlined into those entry points. A closure that uses
+//! vector operations therefore needs `#[inline(always)]`, and must not be passed to `array::map`, `array::from_fn`,
+//! iterator adapters or `ThreadPool::run`: dispatch inside the pool's task, and use plain loops.
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod avx512;
+pub(crate) mod portable;
+
+pub(crate) const LANE_COUNT: usize = 16;
+pub(crate) const VECTOR_BYTE_COUNT: usize = 64;
+
+/// A token that proves that the CPU supports one backend.
+///
+/// # Safety
+/// `F32` and `I32` must be 64 bytes of plain data with the lanes in memory order.
+pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
+    type F32: Copy;
+    /// 16 `i32` lanes, each also viewed as 2 `i16` or 4 bytes in little-endian order.
+    type I32: Copy;
+
+    /// The number of 16-lane vectors that fit in the register file.
+    const REGISTER_COUNT: usize;
+    /// See `dot_offset_i8`.
+    const DOT_OFFSET: i32;
+
+    /// Calls `kernel`, an `#[inline(always)]` closure, in a separate function that has the backend's target features.
+    fn vectorize<T>(self, kernel: impl FnOnce() -> T) -> T;
+
+    fn splat_f32(self, value: f32) -> Self::F32;
+    fn splat_i32(self, value: i32) -> Self::I32;
+
+    fn add_f32(self, left: Self::F32, right: Self::F32) -> Self::F32;
+    fn sub_f32(self, left: Self::F32, right: Self::F32) -> Self::F32;
+    fn mul_f32(self, left: Self::F32, right: Self::F32) -> Self::F32;
+    fn div_f32(self, left: Self::F32, right: Self::F32) -> Self::F32;
+    /// `left * right + addend`, rounded once.
+    fn fma_f32(self, left: Self::F32, right: Self::F32, addend: Self::F32) -> Self::F32;
+    /// `if left > right { left } else { right }`: a NaN in either operand selects `right`.
+    fn max_f32(self, left: Self::F32, right: Self::F32) -> Self::F32;
+    /// `if left < right { left } else { right }`: a NaN in either operand selects `right`.
+    fn min_f32(self, left: Self::F32, right: Self::F32) -> Self::F32;
+    /// `if left < right { if_less } else { otherwise }`.
+    fn select_less_f32(self, left: Self::F32, right: Self::F32, if_less: Self::F32, otherwise: Self::F32) -> Self::F32;
+
+    /// Wraps on overflow, like all integer operations.
+    fn add_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
+    fn sub_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
+    fn mul_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
+    fn max_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
+    fn and_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
+    fn or_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
+    fn xor_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
+    /// `bit_count` must be below 32 in all shifts, and should be a constant after inlining.
+    fn shift_left_i32(self, vector: Self::I32, bit_count: u32) -> Self::I32;
+    /// Arithmetic shift.
+    fn shift_right_i32(self, vector: Self::I32, bit_count: u32) -> Self::I32;
+    /// Logical shift.
+    fn shift_right_u32(self, vector: Self::I32, bit_count: u32) -> Self::I32;
+
+    /// Rounds to nearest, ties to even.
+    fn convert_to_f32(self, vector: Self::I32) -> Self::F32;
+    /// Rounds to nearest, ties to even. The result is backend-specific for NaN and outside the range of `i32`.
+    fn round_to_i32(self, vector: Self::F32) -> Self::I32;
+
+    /// Widens 16 IEEE half-precision values.
+    fn widen_f16(self, bits: &[u16; LANE_COUNT]) -> Self::F32;
+    /// Rounds to IEEE half precision, ties to even.
+    fn narrow_to_f16(self, vector: Self::F32) -> [u16; LANE_COUNT];
+    fn widen_i8(self, values: &[i8; LANE_COUNT]) -> Self::I32;
+    fn widen_i16(self, values: &[i16; LANE_COUNT]) -> Self::I32;
+    /// Every lane must be in the range of `i8`; the result is backend-specific otherwise.
+    fn narrow_to_i8(self, vector: Self::I32) -> [i8; LANE_COUNT];
+    /// Every lane must be in the range of `i16`; the result is backend-specific otherwise.
+    fn narrow_to_i16(self, vector: Self::I32) -> [i16; LANE_COUNT];
+
+    /// Adds to each lane the dot product of its 4 unsigned bytes and its 4 signed bytes. Fast only on AVX-512.
+    fn dot_u8_i8(self, sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32;
+    /// `dot_u8_i8` for unsigned bytes of at most 127. Fast on every backend.
+    #[inline(always)]
+    fn dot_u7_i8(self, sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
+        self.dot_u8_i8(sums, unsigned, signed)
+    }
+    /// Adds to each lane the sum of `(biased - 128 + DOT_OFFSET) * signed` over its 4 bytes: the fastest product of
+    /// two signed bytes, one of them stored with a bias of 128. Bytes of `signed` must not be -128.
+    #[inline(always)]
+    fn dot_offset_i8(self, sums: Self::I32, biased: Self::I32, signed: Self::I32) -> Self::I32 {
+        self.dot_u8_i8(sums, biased, signed)
+    }
+    /// Adds to each lane the dot product of its two pairs of `i16`.
+    fn dot_i16(self, sums: Self::I32, left: Self::I32, right: Self::I32) -> Self::I32;
+
+    /// Adds the lanes in a fixed tree: lane `i` and lane `i + 8`, then distances 4, 2 and 1.
+    #[inline(always)]
+    fn reduce_sum_f32(self, vector: Self::F32) -> f32 {
+        reduce_lanes(self.to_array_f32(vector), |left, right| left + right)
+    }
+    /// Applies `max_f32` in the tree of `reduce_sum_f32`.
+    #[inline(always)]
+    fn reduce_max_f32(self, vector: Self::F32) -> f32 {
+        reduce_lanes(self.to_array_f32(vector), |left, right| if left > right { left } else { right })
+    }
+    #[inline(always)]
+    fn reduce_sum_i32(self, vector: Self::I32) -> i32 {
+        reduce_lanes(self.to_array_i32(vector), i32::wrapping_add)
+    }
+    #[inline(always)]
+    fn reduce_max_i32(self, vector: Self::I32) -> i32 {
+        reduce_lanes(self.to_array_i32(vector), i32::max)
+    }
+
+    /// Loads the first 16 values. Panics if there are fewer, like the other loads and stores.
+    #[inline(always)]
+    fn load_f32(self, values: &[f32]) -> Self::F32 {
+        // SAFETY: the slice has 64 readable bytes, and the trait's contract makes any bits a valid vector.
+        unsafe { values[..LANE_COUNT].as_ptr().cast::<Self::F32>().read_unaligned() }
+    }
+    #[inline(always)]
+    fn load_i32(self, values: &[i32]) -> Self::I32 {
+        self.load_bytes(bytemuck::cast_slice(values))
+    }
+    /// Loads the first 64 bytes.
+    #[inline(always)]
+    fn load_bytes(self, bytes: &[u8]) -> Self::I32 {
+        // SAFETY: as in `load_f32`.
+        unsafe { bytes[..VECTOR_BYTE_COUNT].as_ptr().cast::<Self::I32>().read_unaligned() }
+    }
+    #[inline(always)]
+    fn store_f32(self, vector: Self::F32, target: &mut [f32]) {
+        target[..LANE_COUNT].copy_from_slice(&self.to_array_f32(vector));
+    }
+    #[inline(always)]
+    fn store_bytes(self, vector: Self::I32, target: &mut [u8]) {
+        target[..VECTOR_BYTE_COUNT].copy_from_slice(bytemuck::cast_slice(&self.to_array_i32(vector)));
+    }
+    #[inline(always)]
+    fn to_array_f32(self, vector: Self::F32) -> [f32; LANE_COUNT] {
+        // SAFETY: both types are 64 bytes of plain data.
+        unsafe { std::mem::transmute_copy(&vector) }
+    }
+    #[inline(always)]
+    fn to_array_i32(self, vector: Self::I32) -> [i32; LANE_COUNT] {
+        // SAFETY: both types are 64 bytes of plain data.
+        unsafe { std::mem::transmute_copy(&vector) }
+    }
+    #[inline(always)]
+    fn to_bits(self, vector: Self::F32) -> Self::I32 {
+        // SAFETY: both types are 64 bytes of plain data.
+        unsafe { std::mem::transmute_copy(&vector) }
+    }
+    #[inline(always)]
+    fn cast_bits_to_f32(self, vector: Self::I32) -> Self::F32 {
+        // SAFETY: both types are 64 bytes of plain data.
+        unsafe { std::mem::transmute_copy(&vector) }
+    }
+    /// Returns the bits of the absolute values. As integers they order like the magnitudes, with NaN above infinity.
+    #[inline(always)]
+    fn to_magnitude_bits(self, vector: Self::F32) -> Self::I32 {
+        self.and_i32(self.to_bits(vector), self.splat_i32(i32::MAX))
+    }
+}
+
+#[inline(always)]
+fn reduce_lanes<T: Copy>(mut lanes: [T; LANE_COUNT], combine: impl Fn(T, T) -> T) -> T {
+    for distance in [8, 4, 2, 1] {
+        for index in 0..distance {
+            lanes[index] = combine(lanes[index], lanes[index + distance]);
+        }
+    }
+    lanes[0]
+}
+
+/// Defines `Simd` methods whose bodies call intrinsics.
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+macro_rules! define_operations {
+    ($($name:ident($($parameter:ident: $type:ty),*) -> $output:ty { $($body:tt)* })*) => {$(
+        #[inline(always)]
+        fn $name(self, $($parameter: $type),*) -> $output {
+            // SAFETY: `self` exists only if the CPU has the backend's target features. The bodies read memory only
+            // within their array parameters, and transmute only between plain data of equal size.
+            unsafe { $($body)* }
+        }
+    )*};
+}
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+use define_operations;
