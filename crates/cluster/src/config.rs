@@ -1,0 +1,326 @@
+//! The cluster file: nodes, cables and settings.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+use crate::settings::Settings;
+
+pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
+pub const MAX_NODE_COUNT: usize = 64;
+const MAX_NAME_LENGTH: usize = 63;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    #[serde(default)]
+    pub settings: Settings,
+    /// Options of the HTTP server, which this crate does not interpret.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub api: toml::Table,
+    /// A node's index is its rank. Rank 0 is the leader.
+    #[serde(default, rename = "node")]
+    pub nodes: Vec<NodeConfig>,
+    #[serde(default, rename = "cable", skip_serializing_if = "Vec::is_empty")]
+    pub cables: Vec<CableConfig>,
+    /// The base of relative paths: the directory of the cluster file.
+    #[serde(skip)]
+    pub directory: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: String,
+    /// The listen address for other nodes and for the operator's commands.
+    pub control: SocketAddr,
+    /// The address that others dial to reach `control`, if a proxy or NAT is in between.
+    pub control_dial: Option<SocketAddr>,
+    /// The listen address for HTTP.
+    pub api: SocketAddr,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub settings: Settings,
+}
+
+/// The end with the higher rank dials the other end, from its own IP address.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CableConfig {
+    pub a: CableEnd,
+    pub b: CableEnd,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CableEnd {
+    pub node: String,
+    pub address: SocketAddr,
+    /// The address that the other end dials to reach `address`, if a proxy is in between.
+    pub dial: Option<SocketAddr>,
+}
+
+fn is_default(settings: &Settings) -> bool {
+    *settings == Settings::default()
+}
+
+/// The part of the file that has an error.
+#[derive(Clone, Copy)]
+enum Section {
+    File,
+    Settings,
+    Node(usize),
+    Cable(usize),
+}
+
+/// The byte offsets of the tables.
+#[derive(Deserialize)]
+struct SectionSpans {
+    settings: Option<Spanned<IgnoredAny>>,
+    #[serde(default)]
+    node: Vec<Spanned<IgnoredAny>>,
+    #[serde(default)]
+    cable: Vec<Spanned<IgnoredAny>>,
+}
+
+impl ClusterConfig {
+    /// Reads a cluster file, or `cluster.toml` in a directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let path = if path.is_dir() { path.join(CLUSTER_FILE_NAME) } else { path.to_owned() };
+        let text = std::fs::read_to_string(&path)
+            .with_context(|| format!("cannot read the cluster file {}", path.display()))?;
+        let mut config = Self::parse(&text).with_context(|| path.display().to_string())?;
+        config.directory = std::path::absolute(&path)?.parent().map(Path::to_owned).unwrap_or_default();
+        Ok(config)
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let describe_error = |offset: Option<usize>, message: &str| match offset {
+            Some(offset) => {
+                let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+                anyhow!("line {line_number}: {message}")
+            }
+            None => anyhow!("{message}"),
+        };
+        let describe_syntax_error = |error: toml::de::Error| {
+            let hint = match error.message().contains("socket address") {
+                true => "; write an IP address and a port, such as \"192.168.1.11:7400\"",
+                false => "",
+            };
+            describe_error(error.span().map(|span| span.start), &format!("{}{hint}", error.message()))
+        };
+        let mut config: Self = toml::from_str(text).map_err(describe_syntax_error)?;
+        let cable_names = config.cables.iter_mut().flat_map(|cable| [&mut cable.a.node, &mut cable.b.node]);
+        for name in config.nodes.iter_mut().map(|node| &mut node.name).chain(cable_names) {
+            *name = normalize_name(name);
+        }
+        let spans: SectionSpans = toml::from_str(text).map_err(describe_syntax_error)?;
+        config.find_error().map_err(|(section, message)| {
+            let span = match section {
+                Section::File => None,
+                Section::Settings => spans.settings.as_ref(),
+                Section::Node(index) => spans.node.get(index),
+                Section::Cable(index) => spans.cable.get(index),
+            };
+            describe_error(span.map(|span| span.span().start), &message)
+        })?;
+        Ok(config)
+    }
+
+    /// Checks a configuration that was built or changed in code.
+    pub fn validate(&self) -> Result<()> {
+        self.find_error().map_err(|(_, message)| anyhow!(message))
+    }
+
+    /// Validates the configuration and writes it to `cluster.toml` in `directory`. Returns the path.
+    pub fn save(&self, directory: &Path) -> Result<PathBuf> {
+        self.validate()?;
+        let without_cables = Self { cables: Vec::new(), ..self.clone() };
+        let mut text = toml::to_string(&without_cables)?;
+        for cable in &self.cables {
+            let (a, b) = (toml::Value::try_from(&cable.a)?, toml::Value::try_from(&cable.b)?);
+            text += &format!("\n[[cable]]\na = {a}\nb = {b}\n");
+        }
+        let path = directory.join(CLUSTER_FILE_NAME);
+        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(path)
+    }
+
+    pub fn get_rank(&self, name: &str) -> Result<usize> {
+        let name = normalize_name(name);
+        self.nodes.iter().position(|node| node.name == name).ok_or_else(|| {
+            anyhow!(
+                "the cluster file has no node named \"{name}\"; use one of {}",
+                self.join_names(0..self.nodes.len())
+            )
+        })
+    }
+
+    /// Returns the settings of one node, with absolute paths and with the default directories filled in.
+    pub fn get_settings(&self, rank: usize) -> Settings {
+        let mut settings = self.nodes[rank].settings.merge_defaults(&self.settings);
+        settings.data_directory = Some(self.get_data_directory(rank));
+        settings.cache_directory = Some(self.get_cache_directory(rank));
+        settings.certificate_directory = Some(self.get_certificate_directory(rank));
+        settings.model = settings.model.map(|path| self.directory.join(path));
+        settings.chat_template = settings.chat_template.map(|path| self.directory.join(path));
+        settings
+    }
+
+    pub fn get_data_directory(&self, rank: usize) -> PathBuf {
+        let configured = self.find_path(rank, |settings| &settings.data_directory);
+        configured.unwrap_or_else(|| self.directory.join(&self.nodes[rank].name))
+    }
+
+    pub fn get_cache_directory(&self, rank: usize) -> PathBuf {
+        let configured = self.find_path(rank, |settings| &settings.cache_directory);
+        configured.unwrap_or_else(|| self.get_data_directory(rank).join("cache"))
+    }
+
+    pub fn get_certificate_directory(&self, rank: usize) -> PathBuf {
+        let configured = self.find_path(rank, |settings| &settings.certificate_directory);
+        configured.unwrap_or_else(|| self.directory.join("certificates"))
+    }
+
+    fn find_path(&self, rank: usize, select: fn(&Settings) -> &Option<PathBuf>) -> Option<PathBuf> {
+        let path = select(&self.nodes[rank].settings).as_ref().or(select(&self.settings).as_ref())?;
+        Some(self.directory.join(path))
+    }
+
+    /// Returns the ranks at the ends `a` and `b` of each cable.
+    pub fn list_cable_ranks(&self) -> Vec<(usize, usize)> {
+        let get_ranks =
+            |cable: &CableConfig| Some((self.get_rank(&cable.a.node).ok()?, self.get_rank(&cable.b.node).ok()?));
+        self.cables.iter().filter_map(get_ranks).collect()
+    }
+
+    /// Returns the ends of the cable between two ranks: first that of `rank`, then that of `peer_rank`.
+    pub fn find_cable(&self, rank: usize, peer_rank: usize) -> Option<(&CableEnd, &CableEnd)> {
+        let mut ends = self.cables.iter().flat_map(|cable| [(&cable.a, &cable.b), (&cable.b, &cable.a)]);
+        ends.find(|(own, peer)| own.node == self.nodes[rank].name && peer.node == self.nodes[peer_rank].name)
+    }
+
+    /// Returns the ranks that have a cable to `rank`, in ascending order.
+    pub fn list_neighbors(&self, rank: usize) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&peer_rank| self.find_cable(rank, peer_rank).is_some()).collect()
+    }
+
+    /// Returns the distinct control and cable addresses of `rank`.
+    pub fn list_listen_addresses(&self, rank: usize) -> Vec<SocketAddr> {
+        let node = &self.nodes[rank];
+        let ends = self.cables.iter().flat_map(|cable| [&cable.a, &cable.b]).filter(|end| end.node == node.name);
+        let mut addresses: Vec<_> = ends.map(|end| end.address).chain([node.control]).collect();
+        addresses.sort();
+        addresses.dedup();
+        addresses
+    }
+
+    /// Returns the entries on which all nodes must agree. Settings and dial addresses may differ between nodes.
+    pub fn list_membership_entries(&self) -> Vec<String> {
+        let describe_node =
+            |(rank, node): (usize, &NodeConfig)| format!("rank {rank} = {} at {}", node.name, node.control);
+        let describe_cable = |cable: &CableConfig| {
+            let mut ends = [&cable.a, &cable.b].map(|end| format!("{} at {}", end.node, end.address));
+            ends.sort();
+            format!("cable {}", ends.join(" to "))
+        };
+        let mut cables: Vec<_> = self.cables.iter().map(describe_cable).collect();
+        cables.sort();
+        self.nodes.iter().enumerate().map(describe_node).chain(cables).collect()
+    }
+
+    pub(crate) fn join_names(&self, ranks: impl IntoIterator<Item = usize>) -> String {
+        ranks.into_iter().map(|rank| self.nodes[rank].name.as_str()).collect::<Vec<_>>().join(", ")
+    }
+
+    fn find_error(&self) -> Result<(), (Section, String)> {
+        let node_count = self.nodes.len();
+        if !(1..=MAX_NODE_COUNT).contains(&node_count) {
+            let message = format!("there are {node_count} [[node]] tables; list from 1 to {MAX_NODE_COUNT} nodes");
+            return Err((Section::File, message));
+        }
+        self.settings.validate_ranges().map_err(|message| (Section::Settings, message))?;
+        for rank in 0..node_count {
+            self.validate_node(rank).map_err(|message| (Section::Node(rank), message))?;
+        }
+        for index in 0..self.cables.len() {
+            self.validate_cable(index).map_err(|message| (Section::Cable(index), message))?;
+        }
+        let cables = self.list_cable_ranks();
+        let mut is_reachable: Vec<_> = (0..node_count).map(|rank| rank == 0).collect();
+        while let Some(&(a, b)) = cables.iter().find(|&&(a, b)| is_reachable[a] != is_reachable[b]) {
+            (is_reachable[a], is_reachable[b]) = (true, true);
+        }
+        let Some(rank) = is_reachable.iter().position(|is_reachable| !is_reachable) else { return Ok(()) };
+        let select_names = |expected| self.join_names((0..node_count).filter(|&rank| is_reachable[rank] == expected));
+        let (isolated, connected) = (select_names(false), select_names(true));
+        let message =
+            format!("no path of cables joins ({isolated}) to ({connected}); add a [[cable]] between the two sets");
+        Err((Section::Node(rank), message))
+    }
+
+    fn validate_node(&self, rank: usize) -> Result<(), String> {
+        let NodeConfig { name, control, control_dial, api, settings } = &self.nodes[rank];
+        let is_label = name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-');
+        if !is_label || !(1..=MAX_NAME_LENGTH).contains(&name.len()) || name.starts_with('-') || name.ends_with('-') {
+            return Err(format!(
+                "the node name {name:?} is invalid; use 1 to {MAX_NAME_LENGTH} letters, digits and inner hyphens"
+            ));
+        }
+        if self.nodes[..rank].iter().any(|other| other.name == *name) {
+            return Err(format!("two nodes are named \"{name}\"; rename one of them"));
+        }
+        if settings.model.is_none() && self.settings.model.is_none() {
+            return Err(format!("node {name} has no model; add model = \"PATH\" to [settings]"));
+        }
+        if api.port() == 0 || api == control {
+            return Err(format!("the api address of {name} is {api}; give it a nonzero port of its own"));
+        }
+        settings.validate_ranges()?;
+        self.validate_address(rank, *control, *control_dial)
+    }
+
+    fn validate_cable(&self, index: usize) -> Result<(), String> {
+        let CableConfig { a, b } = &self.cables[index];
+        for end in [a, b] {
+            let rank = self.get_rank(&end.node).map_err(|error| error.to_string())?;
+            if end.address == self.nodes[rank].api {
+                return Err(format!("{} is the api address of {}; use another port", end.address, end.node));
+            }
+            self.validate_address(rank, end.address, end.dial)?;
+        }
+        let has_node = |cable: &CableConfig, name: &str| cable.a.node == name || cable.b.node == name;
+        if a.node == b.node {
+            Err(format!("both ends of the cable are on {}; change the node of one end", a.node))
+        } else if self.cables[..index].iter().any(|other| has_node(other, &a.node) && has_node(other, &b.node)) {
+            Err(format!("{} and {} already have a cable; remove one of the two", a.node, b.node))
+        } else if a.address.is_ipv4() != b.address.is_ipv4() {
+            Err(format!("{} and {} mix IPv4 and IPv6; use one family on a cable", a.address, b.address))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn validate_address(&self, rank: usize, address: SocketAddr, dial: Option<SocketAddr>) -> Result<(), String> {
+        let name = &self.nodes[rank].name;
+        let dial = dial.unwrap_or(address);
+        if address.port() == 0 || dial.port() == 0 || dial.ip().is_unspecified() {
+            return Err(format!(
+                "other nodes cannot dial {name} at {dial}; write its own IP address and a nonzero port"
+            ));
+        }
+        let is_owner = |other_rank: &usize| self.list_listen_addresses(*other_rank).contains(&address);
+        match (0..rank).find(is_owner).filter(|_| !address.ip().is_unspecified()) {
+            Some(owner) => Err(format!("{name} and {} both use {address}; change one of them", self.nodes[owner].name)),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Node names are DNS labels in certificates, so their letter case has no meaning.
+pub fn normalize_name(name: &str) -> String {
+    name.trim().to_ascii_lowercase()
+}

@@ -1,0 +1,14 @@
+//! The cluster file, certificates, group formation and the runtime of a node.
+
+mod certificates;
+mod config;
+mod local;
+pub mod resources;
+mod settings;
+mod status;
+
+pub use certificates::{Authority, CertificatePaths, CertificateUse, create_private_directory};
+pub use config::{CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig, normalize_name};
+pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
+pub use settings::{ByteSize, Settings, WaitMode};
+pub use status::*;

@@ -1,0 +1,85 @@
+//! Writes the cluster file and the certificates of a group whose nodes all run on this machine.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+
+use crate::certificates::{Authority, CertificateUse};
+use crate::config::{CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
+use crate::resources::{get_available_memory, get_core_count, get_default_thread_count, lock_directory};
+use crate::settings::{Settings, WaitMode};
+
+/// The distance from the first API port to the first cluster port. Ports from the operating system's ephemeral range
+/// are not used, because an outgoing connection could take one while its node restarts.
+const CLUSTER_PORT_OFFSET: u16 = 500;
+
+#[derive(Clone, Debug)]
+pub struct LocalClusterOptions {
+    /// Gets `cluster.toml`, `certificates` and one data directory `node-i` for each rank.
+    pub directory: PathBuf,
+    pub rank_count: usize,
+    /// Node `i` serves HTTP on `first_api_port + i`.
+    pub first_api_port: u16,
+    /// Pairs of ranks, as from `Topology::get_cables`.
+    pub cables: Vec<(usize, usize)>,
+    /// Absent `threads`, `wait` and `memory_limit` become each rank's share of this machine.
+    pub settings: Settings,
+    /// The `[api]` table.
+    pub api: toml::Table,
+}
+
+pub struct LocalCluster {
+    pub config: ClusterConfig,
+    pub config_path: PathBuf,
+    /// While it is open, `write_local_cluster` refuses the same directory.
+    pub lock: File,
+}
+
+/// Replaces the cluster file and the certificates in `options.directory`, and keeps the data directories.
+pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster> {
+    let LocalClusterOptions { directory, rank_count, first_api_port, cables, mut settings, api } = options;
+    ensure!((1..=MAX_NODE_COUNT).contains(&rank_count), "the rank count is {rank_count}; use 1 to {MAX_NODE_COUNT}");
+    ensure!(
+        first_api_port > 0 && first_api_port.checked_add(rank_count as u16 - 1).is_some(),
+        "{rank_count} consecutive ports from port {first_api_port} are not all in the range 1 to 65535"
+    );
+    let directory = std::path::absolute(directory)?;
+    let lock = lock_directory(&directory)?;
+    let get_address = |port: u16| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+    let first_cluster_port = match first_api_port.checked_add(2 * CLUSTER_PORT_OFFSET) {
+        Some(_) => first_api_port + CLUSTER_PORT_OFFSET,
+        None => first_api_port - CLUSTER_PORT_OFFSET,
+    };
+    let mut free_addresses = (first_cluster_port..first_cluster_port + CLUSTER_PORT_OFFSET)
+        .map(get_address)
+        .filter(|address| TcpListener::bind(address).is_ok());
+
+    let mut nodes = Vec::new();
+    let authority = Authority::generate(CertificateUse::Cluster)?;
+    for rank in 0..rank_count {
+        let name = format!("node-{rank}");
+        let control = free_addresses.next().with_context(|| format!("no free port from {first_cluster_port} up"))?;
+        authority.issue_certificate(&directory.join("certificates"), &name, &[])?;
+        let api = get_address(first_api_port + rank as u16);
+        nodes.push(NodeConfig { name, control, control_dial: None, api, settings: Settings::default() });
+    }
+    let get_end = |rank: usize| CableEnd { node: nodes[rank].name.clone(), address: nodes[rank].control, dial: None };
+    let cables = cables.iter().map(|&(a, b)| CableConfig { a: get_end(a), b: get_end(b) }).collect();
+
+    let core_count = get_core_count();
+    let thread_count = *settings.threads.get_or_insert(get_default_thread_count(core_count, rank_count));
+    let has_enough_cores = thread_count.saturating_mul(rank_count) <= core_count;
+    settings.wait.get_or_insert(if has_enough_cores { WaitMode::Spin } else { WaitMode::Park });
+    if settings.kv_memory.is_none() {
+        settings.memory_limit.get_or_insert(ByteSize(get_available_memory() / rank_count as u64));
+    }
+    for path in [&mut settings.model, &mut settings.chat_template, &mut settings.cache_directory].into_iter().flatten()
+    {
+        *path = std::path::absolute(&path)?;
+    }
+    let config_path = ClusterConfig { settings, api, nodes, cables, directory: directory.clone() }.save(&directory)?;
+    Ok(LocalCluster { config: ClusterConfig::load(&config_path)?, config_path, lock })
+}

@@ -1,0 +1,71 @@
+//! The cores, memory and disk of this machine, and the defaults that follow from them.
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
+use sysinfo::System;
+
+use crate::certificates::create_private_directory;
+
+/// The share of the memory left by the weights that the KV cache gets by default.
+const KV_MEMORY_PERCENT: u64 = 75;
+
+pub fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns the compute threads of each of `rank_count` ranks that share `core_count` cores. Some cores stay free,
+/// because a spinning thread that is preempted by the API or by a client stalls the whole group.
+pub fn get_default_thread_count(core_count: usize, rank_count: usize) -> usize {
+    let reserved_core_count = if core_count >= 16 { 2 } else { 1 };
+    (core_count.saturating_sub(reserved_core_count) / rank_count).clamp(1, caldera_system::MAX_THREAD_COUNT)
+}
+
+/// Returns the memory that this process can allocate without swapping, within the limit of its control group.
+pub fn get_available_memory() -> u64 {
+    let mut system = System::new();
+    system.refresh_memory();
+    // The free memory of a control group excludes its page cache, which is reclaimable.
+    let group_memory = system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
+    system.available_memory().min(group_memory.unwrap_or(u64::MAX))
+}
+
+pub fn get_available_disk(directory: &Path) -> Result<u64> {
+    let existing_directory = directory.ancestors().find(|path| path.exists()).unwrap_or(directory);
+    let statistics = rustix::fs::statvfs(existing_directory)
+        .with_context(|| format!("cannot read the free space of {}", directory.display()))?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
+/// Returns the KV memory of a rank, or an error if its weights or its configured KV memory exceed `available`.
+pub fn plan_kv_memory(weights: ByteSize, configured: Option<ByteSize>, available: ByteSize) -> Result<ByteSize> {
+    let needed = weights + configured.unwrap_or_default();
+    if needed >= available {
+        let kv_part = configured.map(|kv_memory| format!(" and {kv_memory} of KV memory")).unwrap_or_default();
+        bail!(
+            "this rank needs {} bytes ({weights} of weights{kv_part}), and {} bytes ({available}) are available; \
+             add ranks, free memory, or change kv_memory or memory_limit",
+            needed.0,
+            available.0
+        );
+    }
+    Ok(configured.unwrap_or(ByteSize((available.0 - weights.0) / 100 * KV_MEMORY_PERCENT)))
+}
+
+/// Creates `directory` and locks it until the returned file is closed or the process ends.
+pub fn lock_directory(directory: &Path) -> Result<File> {
+    create_private_directory(directory)?;
+    let path = directory.join("lock");
+    let file = OpenOptions::new().write(true).create(true).truncate(false).open(&path);
+    let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => bail!(
+            "another process uses the data directory {}; stop it, or choose another directory",
+            directory.display()
+        ),
+        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
+    }
+}

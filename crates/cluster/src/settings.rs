@@ -1,0 +1,110 @@
+//! The `[settings]` table of the cluster file, which each node can override in `[node.settings]`.
+
+use std::path::PathBuf;
+
+pub use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+/// How compute threads wait for each other and for the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WaitMode {
+    /// Busy-wait. Needs one core for each compute thread.
+    Spin,
+    /// Block in the kernel. For oversubscribed cores.
+    Park,
+}
+
+macro_rules! define_settings {
+    ($($(#[$documentation:meta])* $name:ident: $type:ty,)*) => {
+        /// Relative paths are relative to the directory of the cluster file. `None` selects the default.
+        #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub struct Settings {
+            $($(#[$documentation])* pub $name: Option<$type>,)*
+        }
+
+        impl Settings {
+            /// Returns these settings, with each absent one taken from `defaults`.
+            pub fn merge_defaults(&self, defaults: &Settings) -> Settings {
+                let (own, defaults) = (self.clone(), defaults.clone());
+                Settings { $($name: own.$name.or(defaults.$name),)* }
+            }
+        }
+    };
+}
+
+define_settings! {
+    /// A GGUF file or a safetensors directory. Required.
+    model: PathBuf,
+    /// The weight type to which a safetensors model is quantized at load.
+    quantize: String,
+    /// A file that replaces the model's chat template.
+    chat_template: PathBuf,
+    /// Holds the request store and the lock. Default: the node's name.
+    data_directory: PathBuf,
+    /// Holds the model hash and the packed weights. Default: `cache` in `data_directory`.
+    cache_directory: PathBuf,
+    /// Default: `certificates`.
+    certificate_directory: PathBuf,
+    /// Compute threads. Default: the available cores, less those reserved for the API.
+    threads: usize,
+    /// Compute thread `i` is pinned to `cores[i]`. Default: no pinning.
+    cores: Vec<usize>,
+    /// Default: `spin` if there are more cores than `threads`.
+    wait: WaitMode,
+    /// `portable`, `avx2`, `avx512` or `neon`. Default: the fastest that the CPU supports.
+    kernels: String,
+    /// Must be equal on all nodes.
+    kv_type: String,
+    /// Default: a share of what the weights leave of `memory_limit`.
+    kv_memory: ByteSize,
+    /// The memory that this node may use. Default: the memory that is available at start.
+    memory_limit: ByteSize,
+    /// Emulated one-way latency of each cable.
+    link_latency_us: f64,
+    /// Emulated bandwidth of each cable.
+    link_gbps: f64,
+    /// Sessions that start without regard to `min_tokens_per_s`.
+    peak_sessions: usize,
+    /// The rate of each session that admission and prefill protect.
+    min_tokens_per_s: f64,
+    /// Requests that may wait for admission.
+    queue_limit: usize,
+    /// The largest prefill chunk, in tokens. Must be equal on all nodes.
+    max_prefill_tokens: usize,
+    /// Speculative decoding by prompt lookup.
+    speculation: bool,
+    /// Time from the end of a request to its erasure.
+    request_retention_s: u64,
+    /// Time for which a stream stays open without a group.
+    outage_grace_s: u64,
+}
+
+impl Settings {
+    /// Returns a message that names the first value that is out of range.
+    pub(crate) fn validate_ranges(&self) -> Result<(), String> {
+        let max_thread_count = caldera_system::MAX_THREAD_COUNT;
+        if let Some(threads) = self.threads.filter(|threads| !(1..=max_thread_count).contains(threads)) {
+            return Err(format!("threads is {threads}; set it to a value from 1 to {max_thread_count}"));
+        }
+        if let Some(latency) = self.link_latency_us.filter(|latency| !(0.0..=100_000.0).contains(latency)) {
+            return Err(format!("link_latency_us is {latency}; set it to a value from 0 to 100000"));
+        }
+        if let Some(rate) = self.min_tokens_per_s.filter(|rate| !(0.0..f64::INFINITY).contains(rate)) {
+            return Err(format!("min_tokens_per_s is {rate}; set it to 0 or a positive value"));
+        }
+        let positive_values = [
+            ("link_gbps", self.link_gbps),
+            ("peak_sessions", self.peak_sessions.map(|count| count as f64)),
+            ("queue_limit", self.queue_limit.map(|count| count as f64)),
+            ("max_prefill_tokens", self.max_prefill_tokens.map(|count| count as f64)),
+        ];
+        for (name, value) in positive_values {
+            if let Some(value) = value.filter(|value| !(value.is_finite() && *value > 0.0)) {
+                return Err(format!("{name} is {value}; set it to a positive value"));
+            }
+        }
+        Ok(())
+    }
+}

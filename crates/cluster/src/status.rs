@@ -1,0 +1,141 @@
+//! The body of `GET /v1/cluster`: one node's view of the group. It holds no client data.
+
+use std::net::SocketAddr;
+
+use caldera_engine::{RankStatistics, SchedulerStatistics};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupState {
+    /// There is no full group. New requests get a retryable refusal.
+    #[default]
+    Forming,
+    Serving,
+    /// Running requests continue, and new requests get a retryable refusal.
+    Draining,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// The reporting node has no control connection to it.
+    #[default]
+    Missing,
+    /// Its protocol, cluster file, model or numerics differ from those of the reporting node.
+    Refused,
+    Loading,
+    /// Loaded, and waiting for other nodes or for cables.
+    Waiting,
+    /// In an epoch: connecting cables, copying KV or merging the request store.
+    Joining,
+    Serving,
+    /// Its epoch has ended, and its compute thread or its request store has not yet returned.
+    Stopping,
+}
+
+impl GroupState {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Forming => "forming",
+            Self::Serving => "serving",
+            Self::Draining => "draining",
+        }
+    }
+}
+
+impl NodeState {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Missing => "missing",
+            Self::Refused => "refused",
+            Self::Loading => "loading",
+            Self::Waiting => "waiting",
+            Self::Joining => "joining",
+            Self::Serving => "serving",
+            Self::Stopping => "stopping",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub state: GroupState,
+    /// One sentence that names what prevents a group, or `None` while there is one.
+    pub problem: Option<String>,
+    /// The name of the node whose view this is.
+    pub reporting_node: String,
+    pub model: String,
+    /// The counter of the current epoch. It increases with each formation.
+    pub epoch: Option<u64>,
+    /// Epochs that have ended in the life of the reporting process.
+    pub ended_epoch_count: u64,
+    pub last_epoch_end: Option<EpochEnd>,
+    /// From the start of the latest epoch until it served.
+    pub last_formation_ms: Option<f64>,
+    /// Ranks whose state is `missing` or `refused`.
+    pub missing_ranks: Vec<usize>,
+    /// The rank whose compute time per step is well above the median.
+    pub straggler_rank: Option<usize>,
+    /// In rank order.
+    pub nodes: Vec<NodeStatus>,
+    /// One for each cable.
+    pub links: Vec<LinkStatus>,
+    /// The leader's sessions, queue and KV pages.
+    pub scheduler: Option<SchedulerStatistics>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EpochEnd {
+    pub epoch: u64,
+    pub reason: String,
+    pub age_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub rank: usize,
+    /// `None` while the node is missing.
+    pub pid: Option<u32>,
+    pub state: NodeState,
+    /// Why the node is missing or refused.
+    pub problem: Option<String>,
+    pub control_address: SocketAddr,
+    pub api_address: SocketAddr,
+    /// From the reporting node, on the control network.
+    pub control_round_trip_us: Option<f64>,
+    pub version: Option<String>,
+    pub kernels: Option<String>,
+    pub thread_count: Option<usize>,
+    pub is_draining: bool,
+    /// From 0 to 1, while loading.
+    pub load_progress: Option<f64>,
+    /// Moving averages over recent steps.
+    pub compute_ms_per_step: Option<f64>,
+    pub wait_ms_per_step: Option<f64>,
+    /// Weight memory, KV use and cumulative times. Its `scheduler` is in `ClusterStatus` instead.
+    pub statistics: Option<RankStatistics>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkState {
+    Up,
+    Down,
+    /// Neither end is reachable from the reporting node.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub ranks: [usize; 2],
+    pub nodes: [String; 2],
+    pub addresses: [SocketAddr; 2],
+    pub state: LinkState,
+    /// Of heartbeats. It includes thread wake-ups, and excludes emulated latency.
+    pub round_trip_us: Option<f64>,
+    /// One-way, as the collectives measured it at formation. It includes emulated latency.
+    pub latency_us: Option<f64>,
+    pub bandwidth_gbps: Option<f64>,
+}
