@@ -6,10 +6,15 @@
 
 #[allow(unsafe_code)]
 mod activations;
+mod attention;
 mod kernel_set;
 #[allow(unsafe_code)]
 mod simd;
 mod vector_math;
 
 pub use activations::{ActivationForms, Activations, BLOCK_WIDTH};
+pub use attention::{
+    AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, KvCache, KvCommitter, KvPageSizeError, KvShape,
+    KvType, KvTypeError, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, Rope, RopeLayout,
+};
 pub use kernel_set::{KernelSetError, Kernels};

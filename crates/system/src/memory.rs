@@ -1,7 +1,7 @@
 //! Huge-page buffers and cache prefetch.
 
 use std::io;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 use memmap2::MmapMut;
 
@@ -23,6 +23,15 @@ impl HugeBuffer {
         let _ = mapping.advise(memmap2::Advice::HugePage);
         let offset = mapping.as_ptr().align_offset(HUGE_PAGE_BYTE_COUNT);
         Ok(Self { mapping, offset, byte_count })
+    }
+
+    /// Commits the memory of `range` without accessing its contents. Needs Linux 5.14 or later.
+    pub fn commit_range(&self, range: Range<usize>) -> io::Result<()> {
+        assert!(range.end <= self.byte_count, "range {range:?} exceeds byte_count {}", self.byte_count);
+        #[cfg(target_os = "linux")]
+        return self.mapping.advise_range(memmap2::Advice::PopulateWrite, self.offset + range.start, range.len());
+        #[cfg(not(target_os = "linux"))]
+        Err(io::ErrorKind::Unsupported.into())
     }
 }
 

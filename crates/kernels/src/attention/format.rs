@@ -1,0 +1,253 @@
+//! KV types, and the bytes of one group of 32 tokens of one head.
+//!
+//! Dot products take vectors of 16 pairs of `i16`. A quad is four such vectors, packed into 2, 3 or 4 stored vectors
+//! for 8, 12 or 16 bits. 8-bit and 12-bit values are stored with a bias that makes them unsigned, so that masks and
+//! shifts unpack them. A group consists of:
+//!
+//! - one `u32` per token, with the bf16 K scale in its high half and the bf16 V scale in its low half;
+//! - K quads, indexed `[token / 16][channel / 8]`. Lane `token % 16` of vector `i` has channels `2i` and `2i + 1`;
+//! - V quads, indexed `[token / 4][channel / 32]`. Lane `channel % 16` of vector `2 * (channel / 16 % 2) + i` has
+//!   tokens `2i` and `2i + 1`.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use super::{GROUP_TOKEN_COUNT, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT};
+use crate::activations::BLOCK_WIDTH;
+use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
+
+pub(super) const KEY_QUAD_CHANNEL_COUNT: usize = 8;
+pub(super) const VALUE_QUAD_TOKEN_COUNT: usize = 4;
+const SCALE_BYTE_COUNT: usize = 4 * GROUP_TOKEN_COUNT;
+
+/// The bit widths of cached keys and values. See `journal/kv-type.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum KvType {
+    /// The smallest type whose error is not measurable next to that of the 8-bit activations of a quantized model.
+    #[default]
+    K12V8,
+    /// 19% fewer bytes than the default, but up to 30% more KL divergence. For contexts that do not fit otherwise.
+    K8V8,
+    /// More accurate than f16, with 60% more bytes than the default. For unquantized models.
+    K16V16,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("KV type {0:?} is unknown; available: k12v8, k8v8, k16v16")]
+pub struct KvTypeError(String);
+
+impl KvType {
+    pub const ALL: [Self; 3] = [Self::K12V8, Self::K8V8, Self::K16V16];
+
+    pub(super) fn get_key_bits(self) -> usize {
+        match self {
+            Self::K8V8 => 8,
+            Self::K12V8 => 12,
+            Self::K16V16 => 16,
+        }
+    }
+
+    pub(super) fn get_value_bits(self) -> usize {
+        if self == Self::K16V16 { 16 } else { 8 }
+    }
+}
+
+impl fmt::Display for KvType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("k{}v{}", self.get_key_bits(), self.get_value_bits()))
+    }
+}
+
+impl FromStr for KvType {
+    type Err = KvTypeError;
+
+    fn from_str(name: &str) -> Result<Self, KvTypeError> {
+        let is_match = |kv_type: &Self| kv_type.to_string().eq_ignore_ascii_case(name.trim());
+        Self::ALL.into_iter().find(is_match).ok_or_else(|| KvTypeError(name.to_owned()))
+    }
+}
+
+impl TryFrom<String> for KvType {
+    type Error = KvTypeError;
+
+    fn try_from(name: String) -> Result<Self, KvTypeError> {
+        name.parse()
+    }
+}
+
+impl From<KvType> for String {
+    fn from(kv_type: KvType) -> Self {
+        kv_type.to_string()
+    }
+}
+
+/// Returns what is added to a value of `bits` bits before it is stored.
+pub(super) const fn get_storage_bias(bits: usize) -> i32 {
+    if bits == 16 { 0 } else { 1 << (bits - 1) }
+}
+
+pub(super) const fn get_quad_byte_count(bits: usize) -> usize {
+    bits / 4 * VECTOR_BYTE_COUNT
+}
+
+/// Returns the four vectors of the quad at the start of `bytes`.
+#[inline(always)]
+pub(super) fn unpack_quad<S: Simd, const BITS: usize>(simd: S, bytes: &[u8]) -> [S::I32; 4] {
+    let first = simd.load_bytes(bytes);
+    let second = simd.load_bytes(&bytes[VECTOR_BYTE_COUNT..]);
+    if BITS == 8 {
+        return [
+            extract_field(simd, first, 0, 0xff),
+            extract_field(simd, first, 8, 0xff),
+            extract_field(simd, second, 0, 0xff),
+            extract_field(simd, second, 8, 0xff),
+        ];
+    }
+    let third = simd.load_bytes(&bytes[2 * VECTOR_BYTE_COUNT..]);
+    if BITS == 16 {
+        return [first, second, third, simd.load_bytes(&bytes[3 * VECTOR_BYTE_COUNT..])];
+    }
+    // The top nibbles of the three stored vectors form the fourth.
+    let low_byte = simd.or_i32(extract_field(simd, first, 12, 0x00f), extract_field(simd, second, 8, 0x0f0));
+    [
+        extract_field(simd, first, 0, 0xfff),
+        extract_field(simd, second, 0, 0xfff),
+        extract_field(simd, third, 0, 0xfff),
+        simd.or_i32(low_byte, extract_field(simd, third, 4, 0xf00)),
+    ]
+}
+
+/// Returns `(half >> shift) & mask` for each 16-bit half of each lane.
+#[inline(always)]
+fn extract_field<S: Simd>(simd: S, vector: S::I32, shift: u32, mask: i32) -> S::I32 {
+    simd.and_i32(simd.shift_right_u32(vector, shift), simd.splat_i32(mask * 0x1_0001))
+}
+
+/// The inverse of `unpack_quad` for one lane. Only the first `BITS / 4` results are stored.
+#[inline(always)]
+fn pack_lane<const BITS: usize>([first, second, third, fourth]: [u32; 4]) -> [u32; 4] {
+    const TOP_NIBBLES: u32 = 0xf000_f000;
+    match BITS {
+        8 => [first | second << 8, third | fourth << 8, 0, 0],
+        12 => [
+            first | (fourth << 12) & TOP_NIBBLES,
+            second | (fourth << 8) & TOP_NIBBLES,
+            third | (fourth << 4) & TOP_NIBBLES,
+            0,
+        ],
+        _ => [first, second, third, fourth],
+    }
+}
+
+/// A quantized Q, K or V head. Channel `i` represents `(integers[i] - bias) * scale`.
+#[derive(Clone, Copy, bytemuck::Zeroable)]
+#[repr(C, align(64))]
+pub(super) struct QuantizedHead {
+    pub(super) integers: [i16; MAX_HEAD_SIZE],
+    /// NaN if the head has a non-finite value. For K and V, the low 16 bits are zero.
+    pub(super) scale: f32,
+    /// The sum of `integers`, which cancels the storage bias of K. Only set for Q.
+    pub(super) sum: i32,
+}
+
+/// The byte layout of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct GroupLayout {
+    pub(super) kv_type: KvType,
+    /// The head size, rounded up to a multiple of 32.
+    pub(super) padded_size: usize,
+    /// The bytes of the keys of 16 tokens.
+    pub(super) key_stride: usize,
+    /// The bytes of the values of 4 tokens.
+    pub(super) value_stride: usize,
+    pub(super) byte_count: usize,
+}
+
+impl GroupLayout {
+    pub(super) fn new(kv_type: KvType, head_size: usize) -> Self {
+        let padded_size = head_size.next_multiple_of(BLOCK_WIDTH);
+        let key_stride = padded_size / KEY_QUAD_CHANNEL_COUNT * get_quad_byte_count(kv_type.get_key_bits());
+        let value_stride = padded_size / BLOCK_WIDTH * get_quad_byte_count(kv_type.get_value_bits());
+        let byte_count = SCALE_BYTE_COUNT
+            + GROUP_TOKEN_COUNT / LANE_COUNT * key_stride
+            + GROUP_TOKEN_COUNT / VALUE_QUAD_TOKEN_COUNT * value_stride;
+        Self { kv_type, padded_size, key_stride, value_stride, byte_count }
+    }
+
+    #[inline(always)]
+    pub(super) fn get_page_byte_count(&self) -> usize {
+        PAGE_TOKEN_COUNT / GROUP_TOKEN_COUNT * self.byte_count
+    }
+
+    /// Returns the offset of the K quads that contain `token`.
+    #[inline(always)]
+    pub(super) fn get_key_offset(&self, token: usize) -> usize {
+        SCALE_BYTE_COUNT + token / LANE_COUNT * self.key_stride
+    }
+
+    /// Returns the offset of the V quads that contain `token`.
+    #[inline(always)]
+    pub(super) fn get_value_offset(&self, token: usize) -> usize {
+        self.get_key_offset(GROUP_TOKEN_COUNT) + token / VALUE_QUAD_TOKEN_COUNT * self.value_stride
+    }
+
+    /// Returns the byte ranges that contain the scales, keys and values of `tokens`, which must not be empty.
+    pub(super) fn get_token_ranges(&self, tokens: Range<usize>) -> [Range<usize>; 3] {
+        [
+            0..SCALE_BYTE_COUNT,
+            self.get_key_offset(tokens.start)..self.get_key_offset(tokens.end - 1) + self.key_stride,
+            self.get_value_offset(tokens.start)..self.get_value_offset(tokens.end - 1) + self.value_stride,
+        ]
+    }
+
+    /// Writes `token` of `group`. The integers of `key` and `value` include their storage bias.
+    #[inline(always)]
+    pub(super) fn store_token<S: Simd>(
+        &self,
+        simd: S,
+        group: &mut [u8],
+        token: usize,
+        key: &QuantizedHead,
+        value: &QuantizedHead,
+    ) {
+        // A NaN K scale makes the softmax sum NaN, so it also reports a non-finite value head.
+        let is_finite = !key.scale.is_nan() && !value.scale.is_nan();
+        let scales = if is_finite { key.scale.to_bits() | value.scale.to_bits() >> 16 } else { 0x7fc0_0000 };
+        group[4 * token..][..4].copy_from_slice(&scales.to_le_bytes());
+
+        let key_quads = &mut group[self.get_key_offset(token)..][..self.key_stride];
+        match self.kv_type {
+            KvType::K8V8 => store_key::<8>(key_quads, token % LANE_COUNT, key),
+            KvType::K12V8 => store_key::<12>(key_quads, token % LANE_COUNT, key),
+            KvType::K16V16 => store_key::<16>(key_quads, token % LANE_COUNT, key),
+        }
+
+        let (pair_index, half_index) = (token / 2 % 2, token % 2);
+        let (vector_count, vector_index, shift, mask) = match self.kv_type.get_value_bits() {
+            8 => (1, 0, 16 * half_index + 8 * pair_index, 0xff),
+            _ => (2, pair_index, 16 * half_index, 0xffff),
+        };
+        let mask = simd.splat_i32(mask << shift);
+        let value_quads = &mut group[self.get_value_offset(token)..][..self.value_stride];
+        for (index, integers) in value.integers[..self.padded_size].as_chunks().0.iter().enumerate() {
+            let target = &mut value_quads[(index * vector_count + vector_index) * VECTOR_BYTE_COUNT..];
+            let (old, new) = (simd.load_bytes(target), simd.shift_left_i32(simd.widen_i16(integers), shift as u32));
+            simd.store_bytes(simd.xor_i32(old, simd.and_i32(simd.xor_i32(old, new), mask)), target);
+        }
+    }
+}
+
+#[inline(always)]
+fn store_key<const BITS: usize>(quads: &mut [u8], lane: usize, key: &QuantizedHead) {
+    let channels = key.integers.as_chunks::<KEY_QUAD_CHANNEL_COUNT>().0;
+    for (quad, &integers) in quads.chunks_exact_mut(get_quad_byte_count(BITS)).zip(channels) {
+        let words = pack_lane::<BITS>(bytemuck::cast(integers));
+        for (vector, word) in quad.as_chunks_mut::<VECTOR_BYTE_COUNT>().0.iter_mut().zip(words) {
+            vector[4 * lane..][..4].copy_from_slice(&word.to_le_bytes());
+        }
+    }
+}

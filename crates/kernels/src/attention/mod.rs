@@ -1,0 +1,42 @@
+//! Causal attention over a paged, quantized KV cache. `docs/numerics-attention.md` specifies the arithmetic.
+//!
+//! The context of a query is cut into spans aligned to absolute position. Each span gives a partial result from
+//! scratch, and the partial results are merged in position order. The result therefore does not depend on which
+//! thread computes which span, nor on the other queries of the call.
+
+#[allow(unsafe_code)]
+mod cache;
+#[allow(unsafe_code)]
+mod execute;
+mod format;
+mod head;
+mod plan;
+mod prefetch;
+mod rope;
+mod schedule;
+mod span;
+
+pub use cache::{KvCache, KvCommitter, KvPageSizeError, KvShape};
+pub use execute::AttentionInput;
+pub use format::{KvType, KvTypeError};
+pub use plan::{AttentionPlan, AttentionSequence, AttentionShape};
+pub use rope::{Rope, RopeLayout};
+
+use crate::simd::LANE_COUNT;
+
+/// The unit of KV allocation and prefix sharing.
+pub const PAGE_TOKEN_COUNT: usize = 64;
+pub const MAX_HEAD_SIZE: usize = 256;
+
+/// The tokens of one partial result. Part of the numerics specification.
+const SPAN_TOKEN_COUNT: usize = 256;
+const SPAN_PAGE_COUNT: usize = SPAN_TOKEN_COUNT / PAGE_TOKEN_COUNT;
+/// The tokens whose scales, keys and values are stored together.
+const GROUP_TOKEN_COUNT: usize = 32;
+
+/// 16 values in one cache line.
+#[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, align(64))]
+struct Line([f32; LANE_COUNT]);
+
+const LANE_INDEXES: [f32; LANE_COUNT] = [0., 1., 2., 3., 4., 5., 6., 7., 8., 9., 10., 11., 12., 13., 14., 15.];

@@ -1,0 +1,208 @@
+//! What all layers of one step share: the batch, its RoPE table, its schedule and the scratch memory.
+
+use std::ops::Range;
+
+use super::cache::KvCache;
+use super::execute::ThreadScratch;
+use super::format::{GroupLayout, KvType};
+use super::head::get_hadamard_order;
+use super::rope::Rope;
+use super::schedule::{Batch, Schedule, Sequence};
+use super::span::get_partial_line_count;
+use super::{Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT};
+use crate::simd::LANE_COUNT;
+
+/// The attention heads of one rank. All head indexes are local to it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct AttentionShape {
+    /// At most `MAX_HEAD_SIZE`.
+    pub head_size: usize,
+    /// The KV head of each query head, in ascending order.
+    pub query_head_kv_heads: Vec<usize>,
+    pub kv_head_count: usize,
+    pub kv_type: KvType,
+    /// Multiplies the dot product of a query and a key.
+    pub score_scale: f32,
+    pub rope: Rope,
+}
+
+/// The new rows of one sequence.
+#[derive(Clone, Debug)]
+pub struct AttentionSequence<'a> {
+    /// The page of each 64 positions, up to the last new row. A page with a new row must occur only once in the batch.
+    pub pages: &'a [u32],
+    pub first_position: usize,
+    pub first_row: usize,
+    pub row_count: usize,
+    /// The query heads to compute for these rows. K and V are stored even if it is empty.
+    pub query_heads: Range<usize>,
+}
+
+/// The part of a plan that all threads read.
+pub(super) struct StepData {
+    pub(super) shape: AttentionShape,
+    pub(super) layout: GroupLayout,
+    /// Converts the dot product of two transformed heads to a base-2 score.
+    pub(super) score_factor: f32,
+    pub(super) pages: Vec<u32>,
+    /// One more than the last row of any sequence.
+    pub(super) row_count: usize,
+    pub(super) schedule: Schedule,
+    rope_tables: Vec<Line>,
+}
+
+impl StepData {
+    #[inline(always)]
+    pub(super) fn get_rope_table(&self, row: usize) -> &[Line] {
+        &self.rope_tables[self.get_rope_range(row)]
+    }
+
+    #[inline(always)]
+    fn get_rope_range(&self, row: usize) -> Range<usize> {
+        let line_count = 2 * self.layout.padded_size / LANE_COUNT;
+        row * line_count..(row + 1) * line_count
+    }
+}
+
+/// Reusable state of `Kernels::attend`. Its buffers only grow, so there is no allocation in steady state.
+pub struct AttentionPlan {
+    pub(super) step: StepData,
+    pub(super) partials: Vec<Line>,
+    /// One entry per thread of the pool.
+    pub(super) scratches: Vec<ThreadScratch>,
+    head_groups: Vec<Range<usize>>,
+    sequences: Vec<Sequence>,
+    written_pages: Vec<u32>,
+}
+
+impl AttentionPlan {
+    /// Panics if `shape` is inconsistent.
+    pub fn new(shape: AttentionShape) -> Self {
+        let AttentionShape { head_size, kv_head_count, query_head_kv_heads: kv_heads, .. } = &shape;
+        assert!((1..=MAX_HEAD_SIZE).contains(head_size), "head_size {head_size} is not in 1..={MAX_HEAD_SIZE}");
+        assert!(2 * shape.rope.frequencies.len() <= *head_size, "RoPE has more channels than head_size {head_size}");
+        assert!(
+            kv_heads.is_sorted() && kv_heads.iter().all(|kv_head| kv_head < kv_head_count),
+            "query_head_kv_heads {kv_heads:?} must ascend and be below kv_head_count {kv_head_count}"
+        );
+        let find_first_head = |kv_head: usize| kv_heads.partition_point(|&other| other < kv_head);
+        let head_groups =
+            (0..*kv_head_count).map(|kv_head| find_first_head(kv_head)..find_first_head(kv_head + 1)).collect();
+        let layout = GroupLayout::new(shape.kv_type, *head_size);
+        let score_factor = shape.score_scale * std::f32::consts::LOG2_E / get_hadamard_order(layout.padded_size) as f32;
+        let step = StepData {
+            shape,
+            layout,
+            score_factor,
+            pages: Vec::new(),
+            row_count: 0,
+            schedule: Schedule::default(),
+            rope_tables: Vec::new(),
+        };
+        Self {
+            step,
+            partials: Vec::new(),
+            scratches: Vec::new(),
+            head_groups,
+            sequences: Vec::new(),
+            written_pages: Vec::new(),
+        }
+    }
+
+    pub fn get_shape(&self) -> &AttentionShape {
+        &self.step.shape
+    }
+
+    /// Plans the calls of one step for a pool of `thread_count` threads.
+    ///
+    /// Panics if rows overlap, if a sequence has too few pages, or if a page with a new row occurs twice.
+    pub fn prepare(&mut self, sequences: &[AttentionSequence], thread_count: usize) {
+        assert!(thread_count > 0, "thread_count is 0");
+        // If validation panics, the previous schedule must not run on the new pages.
+        self.step.schedule.active_thread_count = 0;
+        self.copy_sequences(sequences);
+        self.check_exclusive_access();
+
+        let step = &mut self.step;
+        step.row_count = self.sequences.last().map_or(0, |sequence| sequence.first_row + sequence.row_count);
+        let rope_line_count = step.get_rope_range(step.row_count).start;
+        step.rope_tables.resize(rope_line_count.max(step.rope_tables.len()), Line::default());
+        for sequence in self.sequences.iter().filter(|_| step.shape.kv_head_count > 0) {
+            for row_index in 0..sequence.row_count {
+                let range = step.get_rope_range(sequence.first_row + row_index);
+                step.shape.rope.write_table(sequence.first_position + row_index, &mut step.rope_tables[range]);
+            }
+        }
+
+        let batch = Batch {
+            layout: &step.layout,
+            sequences: &self.sequences,
+            pages: &step.pages,
+            head_groups: &self.head_groups,
+        };
+        step.schedule.assign_jobs(&batch, thread_count);
+        let partial_line_count = step.schedule.partial_count * get_partial_line_count(&step.layout);
+        self.partials.resize(partial_line_count.max(self.partials.len()), Line::default());
+        self.scratches.resize_with(thread_count, || ThreadScratch::new(step.shape.head_size, &step.layout));
+        let max_query_count = step.schedule.span_jobs.iter().map(|job| job.query_count).max().unwrap_or(0);
+        self.scratches.iter_mut().for_each(|scratch| scratch.reserve_queries(max_query_count));
+    }
+
+    fn copy_sequences(&mut self, sequences: &[AttentionSequence]) {
+        self.sequences.clear();
+        self.step.pages.clear();
+        self.written_pages.clear();
+        let head_count = self.step.shape.query_head_kv_heads.len();
+        for sequence in sequences.iter().filter(|sequence| sequence.row_count > 0) {
+            let &AttentionSequence { pages, first_position, first_row, row_count, ref query_heads } = sequence;
+            let page_count = (first_position + row_count).div_ceil(PAGE_TOKEN_COUNT);
+            assert!(page_count <= pages.len(), "a sequence has {} pages, expected {page_count}", pages.len());
+            assert!(query_heads.end <= head_count, "query_heads {query_heads:?} exceed the {head_count} local heads");
+            let (page_offset, query_heads) = (self.step.pages.len(), query_heads.clone());
+            self.sequences.push(Sequence { page_offset, first_position, first_row, row_count, query_heads });
+            self.step.pages.extend_from_slice(&pages[..page_count]);
+            self.written_pages.extend_from_slice(&pages[first_position / PAGE_TOKEN_COUNT..page_count]);
+        }
+        self.sequences.sort_unstable_by_key(|sequence| sequence.first_row);
+        self.written_pages.sort_unstable();
+    }
+
+    /// The absence of data races in `Kernels::attend` depends on these conditions.
+    fn check_exclusive_access(&self) {
+        for pair in self.sequences.windows(2) {
+            let row = pair[1].first_row;
+            assert!(pair[0].first_row + pair[0].row_count <= row, "row {row} belongs to two sequences");
+        }
+        let use_count = self.step.pages.iter().filter(|page| self.written_pages.binary_search(page).is_ok()).count();
+        assert!(
+            use_count == self.written_pages.len() && self.written_pages.is_sorted_by(|left, right| left < right),
+            "a page with a new row occurs twice in the batch"
+        );
+    }
+
+    /// Calls `visit` with the KV bytes that `thread_index` accesses in `layer_index`, in the order of access, until
+    /// it returns false. Each slice is at most one page of one head.
+    pub fn visit_kv_bytes<'a>(
+        &self,
+        cache: &'a KvCache,
+        layer_index: usize,
+        thread_index: usize,
+        mut visit: impl FnMut(&'a [u8]) -> bool,
+    ) {
+        let StepData { layout, pages, schedule, .. } = &self.step;
+        let Some(thread) = schedule.get_threads().get(thread_index) else { return };
+        for job in &thread.stores {
+            let group = &cache.get_page(layer_index, job.kv_head, job.page)[job.group_index * layout.byte_count..];
+            if !layout.get_token_ranges(job.tokens.clone()).into_iter().all(|range| visit(&group[range])) {
+                return;
+            }
+        }
+        for job in &schedule.span_jobs[thread.spans.clone()] {
+            for (page, byte_count) in job.list_pages(pages, layout) {
+                if !visit(&cache.get_page(layer_index, job.kv_head, page)[..byte_count]) {
+                    return;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Rotary position embedding.
+
+use super::Line;
+use crate::simd::LANE_COUNT;
+
+/// The channels that form rotated pair `i`, out of `n` pairs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RopeLayout {
+    /// Channels `2i` and `2i + 1`.
+    Interleaved,
+    /// Channels `i` and `i + n`.
+    Halves,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rope {
+    pub layout: RopeLayout,
+    /// Radians per position, one value per rotated pair. Channels after the last pair are not rotated.
+    pub frequencies: Vec<f64>,
+    /// Multiplies the rotated channels.
+    pub magnitude: f32,
+}
+
+impl Rope {
+    /// Writes the cosine of each channel to the first half of `table` and its signed sine to the second half, such
+    /// that a channel becomes `channel * cosine + partner * sine`.
+    pub(super) fn write_table(&self, position: usize, table: &mut [Line]) {
+        let channel_count = table.len() / 2 * LANE_COUNT;
+        let (cosines, sines) = bytemuck::cast_slice_mut::<Line, f32>(table).split_at_mut(channel_count);
+        let pair_count = self.frequencies.len();
+        cosines[2 * pair_count..].fill(1.0);
+        sines[2 * pair_count..].fill(0.0);
+        for (pair_index, frequency) in self.frequencies.iter().enumerate() {
+            let (first, second) = match self.layout {
+                RopeLayout::Interleaved => (2 * pair_index, 2 * pair_index + 1),
+                RopeLayout::Halves => (pair_index, pair_index + pair_count),
+            };
+            let (sine, cosine) = libm::sincos(position as f64 * frequency);
+            let [sine, cosine] = [sine, cosine].map(|value| (value * f64::from(self.magnitude)) as f32);
+            (cosines[first], cosines[second]) = (cosine, cosine);
+            (sines[first], sines[second]) = (-sine, sine);
+        }
+    }
+}

@@ -1,0 +1,327 @@
+//! The partial results of a tile of queries over one span, and their merge.
+//!
+//! A partial result is `padded_size / 16` lines of unnormalized output, followed by one line that holds the exponent
+//! (the ceiling of the greatest base-2 score) and the softmax sum.
+
+use bytemuck::Zeroable;
+
+use super::format::{
+    GroupLayout, KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, VALUE_QUAD_TOKEN_COUNT, get_quad_byte_count,
+    get_storage_bias, unpack_quad,
+};
+use super::prefetch::SpanPrefetcher;
+use super::{GROUP_TOKEN_COUNT, LANE_INDEXES, Line, SPAN_TOKEN_COUNT};
+use crate::activations::BLOCK_WIDTH;
+use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
+use crate::vector_math::ROUNDING_BIAS;
+
+pub(super) const MAX_TILE_SIZE: usize = 8;
+pub(super) const SPAN_GROUP_COUNT: usize = SPAN_TOKEN_COUNT / GROUP_TOKEN_COUNT;
+const SPAN_LINE_COUNT: usize = SPAN_TOKEN_COUNT / LANE_COUNT;
+const EXPONENT_LANE: usize = 0;
+const SUM_LANE: usize = 1;
+
+/// Base-2 exponents are clamped to this value, so that probabilities are never subnormal.
+const MIN_EXPONENT: f32 = -64.0;
+/// The minimax polynomial of 2^x on [-0.5, 0.5], from degree 3 down. Its relative error is below 7.5e-5.
+const EXP2_COEFFICIENTS: [f32; 4] = [0.055_171_672, 0.242_611_14, 0.693_260_97, 0.999_928_06];
+/// 2^-100: the lower bound of the greatest weight, which keeps the inverse of the weight scale finite.
+const MIN_WEIGHT: f32 = f32::from_bits((127 - 100) << 23);
+/// The bound on the sum of the integer weights for 16-bit V: `(WEIGHT_SUM_LIMIT + 256) * 8191 < 2^31`.
+const WEIGHT_SUM_LIMIT: f32 = 260_000.0;
+
+/// The integer weights of one query: probability times V scale.
+#[derive(Clone, Copy, Zeroable)]
+#[repr(C, align(64))]
+struct Weights {
+    integers: [[i16; LANE_COUNT]; SPAN_LINE_COUNT],
+    scale: f32,
+    sum: i32,
+}
+
+#[derive(Zeroable)]
+pub(super) struct TileScratch {
+    /// Scores, which the softmax replaces with weights.
+    scores: [[Line; SPAN_LINE_COUNT]; MAX_TILE_SIZE],
+    value_scales: [Line; SPAN_LINE_COUNT],
+    weights: [Weights; MAX_TILE_SIZE],
+}
+
+/// Queries that share the loads of one span.
+pub(super) struct Tile<'a> {
+    pub(super) layout: &'a GroupLayout,
+    /// The groups that contain the tokens of the last query.
+    pub(super) groups: &'a [&'a [u8]],
+    pub(super) queries: &'a [QuantizedHead],
+    /// How many tokens of the span each query attends to: at least 1, in ascending order.
+    pub(super) token_counts: &'a [usize],
+}
+
+/// Returns how many of `query_count` queries the next tile takes: a power of two whose sums fit in registers.
+#[inline(always)]
+pub(super) fn get_tile_size<S: Simd>(query_count: usize) -> usize {
+    let max_size = if S::REGISTER_COUNT >= 32 { MAX_TILE_SIZE } else { 2 };
+    1 << query_count.min(max_size).ilog2()
+}
+
+/// Returns about how often the tiles of `query_count` queries call `SpanPrefetcher::prefetch_step`.
+#[inline(always)]
+pub(super) fn count_prefetch_steps<S: Simd>(layout: &GroupLayout, group_count: usize, query_count: usize) -> usize {
+    let tile_count = query_count >> get_tile_size::<S>(query_count).ilog2();
+    tile_count * group_count * 2 * (layout.padded_size / BLOCK_WIDTH) + query_count
+}
+
+#[inline(always)]
+pub(super) fn get_partial_line_count(layout: &GroupLayout) -> usize {
+    layout.padded_size / LANE_COUNT + 1
+}
+
+impl Tile<'_> {
+    /// Writes one partial result per query to `partials`.
+    #[inline(always)]
+    pub(super) fn compute_partials<S: Simd>(
+        &self,
+        simd: S,
+        scratch: &mut TileScratch,
+        prefetcher: &mut SpanPrefetcher,
+        partials: &mut [Line],
+    ) {
+        macro_rules! call_kernel {
+            ($size:literal, $key_bits:literal, $value_bits:literal) => {
+                simd.vectorize(
+                    #[inline(always)]
+                    || {
+                        self.compute_scores::<S, $size, $key_bits>(simd, scratch, prefetcher);
+                        self.compute_weights::<S, $size, $value_bits>(simd, scratch, prefetcher, partials);
+                        self.compute_outputs::<S, $size, $value_bits>(simd, scratch, prefetcher, partials);
+                    },
+                )
+            };
+            ($size:literal) => {
+                match self.layout.kv_type {
+                    KvType::K8V8 => call_kernel!($size, 8, 8),
+                    KvType::K12V8 => call_kernel!($size, 12, 8),
+                    KvType::K16V16 => call_kernel!($size, 16, 16),
+                }
+            };
+        }
+        match self.queries.len() {
+            8 if const { S::REGISTER_COUNT >= 32 } => call_kernel!(8),
+            4 if const { S::REGISTER_COUNT >= 32 } => call_kernel!(4),
+            2 => call_kernel!(2),
+            1 => call_kernel!(1),
+            size => unreachable!("tile size {size} is not a result of get_tile_size"),
+        }
+    }
+
+    #[inline(always)]
+    fn compute_scores<S: Simd, const SIZE: usize, const BITS: usize>(
+        &self,
+        simd: S,
+        scratch: &mut TileScratch,
+        prefetcher: &mut SpanPrefetcher,
+    ) {
+        let queries = &self.queries[..SIZE];
+        let layout = self.layout;
+        for (group_index, group) in self.groups.iter().take(SPAN_GROUP_COUNT).enumerate() {
+            let mut sums = [[simd.splat_i32(0); 2]; SIZE];
+            for (sums, query) in sums.iter_mut().zip(queries) {
+                *sums = [simd.splat_i32(query.sum.wrapping_mul(-get_storage_bias(BITS))); 2];
+            }
+            let first_quads = &group[layout.get_key_offset(0)..][..layout.key_stride];
+            let second_quads = &group[layout.get_key_offset(LANE_COUNT)..][..layout.key_stride];
+            let quad_pairs = first_quads
+                .chunks_exact(get_quad_byte_count(BITS))
+                .zip(second_quads.chunks_exact(get_quad_byte_count(BITS)));
+            for (quad_index, (first, second)) in quad_pairs.enumerate() {
+                if quad_index % (BLOCK_WIDTH / KEY_QUAD_CHANNEL_COUNT) == 0 {
+                    prefetcher.prefetch_step();
+                }
+                let keys = [unpack_quad::<S, BITS>(simd, first), unpack_quad::<S, BITS>(simd, second)];
+                for pair_index in 0..4 {
+                    for (sums, query) in sums.iter_mut().zip(queries) {
+                        let pair = splat_pair(simd, &query.integers, 4 * quad_index + pair_index);
+                        for (sum, keys) in sums.iter_mut().zip(&keys) {
+                            *sum = simd.dot_i16(*sum, keys[pair_index], pair);
+                        }
+                    }
+                }
+            }
+            for half in 0..2 {
+                let line_index = 2 * group_index + half;
+                let scales = simd.load_bytes(&group[half * VECTOR_BYTE_COUNT..]);
+                let key_scales = simd.cast_bits_to_f32(simd.and_i32(scales, simd.splat_i32(!0xffff)));
+                let value_scales = simd.cast_bits_to_f32(simd.shift_left_i32(scales, 16));
+                scratch.value_scales[line_index].0 = simd.to_array_f32(value_scales);
+                for ((scores, sums), query) in scratch.scores.iter_mut().zip(&sums).zip(queries) {
+                    let products = simd.mul_f32(simd.convert_to_f32(sums[half]), key_scales);
+                    scores[line_index].0 = simd.to_array_f32(simd.mul_f32(products, simd.splat_f32(query.scale)));
+                }
+            }
+        }
+    }
+
+    /// Each pass runs over all queries, so that the latencies of their horizontal reductions overlap.
+    #[inline(always)]
+    fn compute_weights<S: Simd, const SIZE: usize, const BITS: usize>(
+        &self,
+        simd: S,
+        scratch: &mut TileScratch,
+        prefetcher: &mut SpanPrefetcher,
+        partials: &mut [Line],
+    ) {
+        let token_counts = &self.token_counts[..SIZE];
+        let mut exponents = [0.0; SIZE];
+        for ((exponent, scores), &token_count) in exponents.iter_mut().zip(&scratch.scores).zip(token_counts) {
+            let (last, full_lines) = scores[..token_count.div_ceil(LANE_COUNT)].split_last().expect("token_count > 0");
+            let mut maxima = mask_last_line(simd, simd.load_f32(&last.0), token_count, f32::NEG_INFINITY);
+            for line in full_lines {
+                maxima = simd.max_f32(maxima, simd.load_f32(&line.0));
+            }
+            *exponent = simd.reduce_max_f32(maxima).ceil();
+        }
+
+        let partial_line_count = get_partial_line_count(self.layout);
+        for (index, &token_count) in token_counts.iter().enumerate() {
+            prefetcher.prefetch_step();
+            let exponent = simd.splat_f32(exponents[index]);
+            let last_index = (token_count - 1) / LANE_COUNT;
+            let zero = simd.splat_f32(0.0);
+            let (mut probability_sums, mut weight_sums, mut weight_maxima) = (zero, zero, simd.splat_i32(0));
+            let lines = scratch.scores[index][..=last_index].iter_mut().zip(&scratch.value_scales);
+            for (line_index, (line, value_scales)) in lines.enumerate() {
+                let mut probabilities = compute_exp2(simd, simd.sub_f32(simd.load_f32(&line.0), exponent));
+                let mut weights = simd.mul_f32(probabilities, simd.load_f32(&value_scales.0));
+                if line_index == last_index {
+                    probabilities = mask_last_line(simd, probabilities, token_count, 0.0);
+                    weights = mask_last_line(simd, weights, token_count, 0.0);
+                }
+                probability_sums = simd.add_f32(probability_sums, probabilities);
+                weight_sums = simd.add_f32(weight_sums, weights);
+                // Non-negative floats order like their bits.
+                weight_maxima = simd.max_i32(weight_maxima, simd.to_bits(weights));
+                line.0 = simd.to_array_f32(weights);
+            }
+            let max_weight = f32::from_bits(simd.reduce_max_i32(weight_maxima) as u32).max(MIN_WEIGHT);
+            let mut scale = max_weight * (1.0 / f32::from(i16::MAX));
+            if BITS == 16 {
+                scale = scale.max(simd.reduce_sum_f32(weight_sums) * (1.0 / WEIGHT_SUM_LIMIT));
+            }
+            scratch.weights[index].scale = scale;
+            let statistics = &mut partials[(index + 1) * partial_line_count - 1].0;
+            statistics[EXPONENT_LANE] = exponents[index];
+            statistics[SUM_LANE] = simd.reduce_sum_f32(probability_sums);
+        }
+
+        let tile_line_count = token_counts[SIZE - 1].div_ceil(LANE_COUNT);
+        for ((weights, lines), &token_count) in scratch.weights.iter_mut().zip(&scratch.scores).zip(token_counts) {
+            let line_count = token_count.div_ceil(LANE_COUNT);
+            let inverse_scale = simd.splat_f32(1.0 / weights.scale);
+            let mut sums = simd.splat_i32(0);
+            for (output, line) in weights.integers.iter_mut().zip(&lines[..line_count]) {
+                let integers = simd.round_to_i32(simd.mul_f32(simd.load_f32(&line.0), inverse_scale));
+                sums = simd.add_i32(sums, integers);
+                *output = simd.narrow_to_i16(integers);
+            }
+            weights.sum = simd.reduce_sum_i32(sums);
+            if line_count < tile_line_count {
+                weights.integers[line_count..tile_line_count].fill([0; LANE_COUNT]);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn compute_outputs<S: Simd, const SIZE: usize, const BITS: usize>(
+        &self,
+        simd: S,
+        scratch: &TileScratch,
+        prefetcher: &mut SpanPrefetcher,
+        partials: &mut [Line],
+    ) {
+        const GROUP_QUAD_COUNT: usize = GROUP_TOKEN_COUNT / VALUE_QUAD_TOKEN_COUNT;
+        let layout = self.layout;
+        let partial_line_count = get_partial_line_count(layout);
+        let quad_count = self.token_counts[SIZE - 1].div_ceil(VALUE_QUAD_TOKEN_COUNT);
+        for block_index in 0..layout.padded_size / BLOCK_WIDTH {
+            let mut sums = [[simd.splat_i32(0); 2]; SIZE];
+            for (sums, weights) in sums.iter_mut().zip(&scratch.weights) {
+                *sums = [simd.splat_i32(weights.sum.wrapping_mul(-get_storage_bias(BITS))); 2];
+            }
+            for (group_index, group) in self.groups.iter().enumerate() {
+                prefetcher.prefetch_step();
+                let mut offset = layout.get_value_offset(0) + block_index * get_quad_byte_count(BITS);
+                for quad_index in group_index * GROUP_QUAD_COUNT..quad_count.min((group_index + 1) * GROUP_QUAD_COUNT) {
+                    let values = unpack_quad::<S, BITS>(simd, &group[offset..offset + get_quad_byte_count(BITS)]);
+                    offset += layout.value_stride;
+                    for pair_index in 0..2 {
+                        for (sums, weights) in sums.iter_mut().zip(&scratch.weights) {
+                            let pair = splat_pair(simd, weights.integers.as_flattened(), 2 * quad_index + pair_index);
+                            for (half, sum) in sums.iter_mut().enumerate() {
+                                *sum = simd.dot_i16(*sum, values[2 * half + pair_index], pair);
+                            }
+                        }
+                    }
+                }
+            }
+            for (index, (sums, weights)) in sums.iter().zip(&scratch.weights).enumerate() {
+                let lines = &mut partials[index * partial_line_count + 2 * block_index..][..2];
+                for (line, &sum) in lines.iter_mut().zip(sums) {
+                    line.0 = simd.to_array_f32(simd.mul_f32(simd.convert_to_f32(sum), simd.splat_f32(weights.scale)));
+                }
+            }
+        }
+    }
+}
+
+/// Broadcasts `integers[2 * pair_index..][..2]`.
+#[inline(always)]
+fn splat_pair<S: Simd>(simd: S, integers: &[i16], pair_index: usize) -> S::I32 {
+    simd.splat_i32(bytemuck::cast(integers.as_chunks::<2>().0[pair_index]))
+}
+
+/// Replaces the lanes past `token_count` with `padding` in `vector`, the last line of `token_count` tokens.
+#[inline(always)]
+fn mask_last_line<S: Simd>(simd: S, vector: S::F32, token_count: usize, padding: f32) -> S::F32 {
+    let lane_count = simd.splat_f32(((token_count - 1) % LANE_COUNT + 1) as f32);
+    simd.select_less_f32(simd.load_f32(&LANE_INDEXES), lane_count, vector, simd.splat_f32(padding))
+}
+
+/// Returns 2^max(input, -64) for `input <= 0`, and NaN for NaN.
+#[inline(always)]
+fn compute_exp2<S: Simd>(simd: S, input: S::F32) -> S::F32 {
+    let clamped = simd.max_f32(simd.splat_f32(MIN_EXPONENT), input);
+    // The low bits of `biased` hold the exponent field of 2^round(clamped).
+    let bias = simd.splat_f32(ROUNDING_BIAS + 127.0);
+    let biased = simd.add_f32(clamped, bias);
+    let fraction = simd.sub_f32(clamped, simd.sub_f32(biased, bias));
+    let mut polynomial = simd.splat_f32(EXP2_COEFFICIENTS[0]);
+    for &coefficient in &EXP2_COEFFICIENTS[1..] {
+        polynomial = simd.fma_f32(polynomial, fraction, simd.splat_f32(coefficient));
+    }
+    simd.mul_f32(polynomial, simd.cast_bits_to_f32(simd.shift_left_i32(simd.to_bits(biased), 23)))
+}
+
+/// Merges `partial`, the result of the next span, into `state`, the result of all earlier spans.
+#[inline(always)]
+pub(super) fn merge_partial<S: Simd>(simd: S, state: &mut [Line], partial: &[Line]) {
+    let (Line(statistics), outputs) = state.split_last_mut().expect("a partial result has statistics");
+    let Line(next_statistics) = &partial[outputs.len()];
+    let exponent = statistics[EXPONENT_LANE].max(next_statistics[EXPONENT_LANE]);
+    let [factor, next_factor] = [statistics[EXPONENT_LANE], next_statistics[EXPONENT_LANE]]
+        .map(|own| f32::from_bits((((own - exponent).max(MIN_EXPONENT) as i32 + 127) as u32) << 23));
+    statistics[EXPONENT_LANE] = exponent;
+    statistics[SUM_LANE] = next_statistics[SUM_LANE].mul_add(next_factor, statistics[SUM_LANE] * factor);
+    for (output, next) in outputs.iter_mut().zip(partial) {
+        let scaled = simd.mul_f32(simd.load_f32(&output.0), simd.splat_f32(factor));
+        output.0 = simd.to_array_f32(simd.fma_f32(simd.load_f32(&next.0), simd.splat_f32(next_factor), scaled));
+    }
+}
+
+/// Writes the output of `state`, divided by its softmax sum and by `divisor`, to `outputs`.
+#[inline(always)]
+pub(super) fn normalize_partial<S: Simd>(simd: S, state: &[Line], divisor: f32, outputs: &mut [Line]) {
+    let factor = simd.splat_f32(1.0 / (state[outputs.len()].0[SUM_LANE] * divisor));
+    for (output, line) in outputs.iter_mut().zip(state) {
+        output.0 = simd.to_array_f32(simd.mul_f32(simd.load_f32(&line.0), factor));
+    }
+}
