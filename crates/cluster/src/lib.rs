@@ -2,7 +2,9 @@
 
 mod certificates;
 mod config;
+pub mod formation;
 mod local;
+pub mod network;
 pub mod resources;
 mod settings;
 mod status;

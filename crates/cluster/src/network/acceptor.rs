@@ -1,0 +1,118 @@
+//! Accepts connections on a node's control and cable addresses, and routes each by its purpose.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use super::channel::run_channel;
+use super::membership::Membership;
+use super::operator::{answer_probe, diagnose_node};
+use super::tls::{HANDSHAKE_TIMEOUT, leave_server_tls};
+use super::wire::{Hello, Purpose, Welcome, write_message};
+use crate::formation::{ChannelId, ChannelKind};
+
+/// Bounds the descriptors that unauthenticated connections can hold. Further ones wait in the listen backlog.
+const MAX_HANDSHAKE_COUNT: usize = 128;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub async fn run_acceptor(membership: Arc<Membership>, address: SocketAddr, listener: TcpListener) {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    while let Ok(permit) = Arc::clone(&handshakes).acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, peer_address)) => {
+                let connection = handle_connection(Arc::clone(&membership), address, stream, permit);
+                membership.spawn_task(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%peer_address, "dropped a connection: {error:#}");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%address, "cannot accept a connection: {error}");
+                sleep(ACCEPT_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+async fn handle_connection(
+    membership: Arc<Membership>,
+    address: SocketAddr,
+    stream: TcpStream,
+    permit: OwnedSemaphorePermit,
+) -> Result<()> {
+    let names: Vec<_> = membership.config.nodes.iter().map(|node| node.name.as_str()).collect();
+    let (mut stream, peer_rank, hello) =
+        timeout(HANDSHAKE_TIMEOUT, membership.credentials.accept(stream, &names)).await??;
+    drop(permit);
+    let hello = match hello {
+        Ok(hello) => hello,
+        Err(mismatch) => {
+            membership.record_refusal(peer_rank, mismatch);
+            return Ok(());
+        }
+    };
+    let welcome: Welcome = validate_hello(&membership, address, peer_rank, &hello).map(|()| membership.incarnation);
+    write_message(&mut stream, &welcome).await?;
+    if let Err(reason) = welcome {
+        membership.record_refusal(peer_rank, reason);
+        return Ok(());
+    }
+    match hello.purpose {
+        Purpose::Channel(kind) => {
+            _ = run_channel(&membership, ChannelId { peer_rank, kind }, hello.incarnation, stream).await
+        }
+        Purpose::Data { epoch_id } => {
+            membership.link_inbox.put_connection(peer_rank, epoch_id, leave_server_tls(stream).await?)
+        }
+        Purpose::Probe => answer_probe(leave_server_tls(stream).await?.stream).await?,
+        Purpose::GetStatus => write_message(&mut stream, &membership.get_status()).await?,
+        Purpose::SetDraining(is_draining) => {
+            tracing::info!(is_draining, "the operator changed the drain state");
+            membership.set_draining(is_draining);
+            write_message(&mut stream, &membership.get_status()).await?;
+        }
+        Purpose::Diagnose => write_message(&mut stream, &diagnose_node(&membership).await).await?,
+    }
+    Ok(())
+}
+
+/// Returns the reason to refuse a connection that arrived at the listen address `address`.
+fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize, hello: &Hello) -> Result<(), String> {
+    let Membership { config, rank, membership_entries, .. } = membership;
+    let (name, peer_name) = (&config.nodes[*rank].name, &hello.name);
+    let kind = match hello.purpose {
+        Purpose::GetStatus | Purpose::SetDraining(_) | Purpose::Diagnose => return Ok(()),
+        Purpose::Channel(kind) => kind,
+        Purpose::Data { .. } | Purpose::Probe => ChannelKind::Cable,
+    };
+    if let Some(mismatch) = describe_file_mismatch((name, membership_entries), (peer_name, &hello.membership_entries)) {
+        return Err(mismatch);
+    }
+    let expected_address = match kind {
+        ChannelKind::Control => Some(config.nodes[*rank].control),
+        ChannelKind::Cable => config.find_cable(*rank, peer_rank).map(|(own_end, _)| own_end.address),
+    };
+    if expected_address != Some(address) || peer_rank <= *rank {
+        return Err(format!(
+            "{peer_name} reached {name} at {address}, which belongs to another link; check the dial addresses"
+        ));
+    }
+    match membership.lock_state().formation.is_acceptable(ChannelId { peer_rank, kind }, hello.incarnation) {
+        true => Ok(()),
+        false => Err(membership.describe_second_process(peer_rank)),
+    }
+}
+
+/// Takes two (node name, `ClusterConfig::list_membership_entries`), and names the first entry that differs.
+pub fn describe_file_mismatch(first: (&str, &[String]), second: (&str, &[String])) -> Option<String> {
+    [(first, second), (second, first)].into_iter().find_map(|((name, entries), (other_name, other_entries))| {
+        let entry = entries.iter().find(|entry| !other_entries.contains(entry))?;
+        Some(format!("the cluster file differs: {name} has \"{entry}\", and {other_name} does not"))
+    })
+}

@@ -1,0 +1,173 @@
+//! Dials, reads and writes the connections that outlive epochs: control channels and cable heartbeats.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::membership::Membership;
+use super::tls::{ConnectError, Route};
+use super::wire::{ChannelMessage, Purpose, read_message};
+use crate::formation::{ChannelId, ChannelKind, LEADER_RANK};
+
+/// The retry interval is a fiftieth of the outage, within these bounds: a restarted peer is found at once, and a long
+/// outage costs no CPU.
+const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(15);
+const MAX_REDIAL_INTERVAL: Duration = Duration::from_millis(400);
+
+/// The sending end of a channel. Dropping it closes the connection.
+pub struct ChannelHandle {
+    urgent_frames: mpsc::UnboundedSender<Vec<u8>>,
+    bulk_frames: mpsc::UnboundedSender<Vec<u8>>,
+    _close_guard: DropGuard,
+}
+
+impl ChannelHandle {
+    /// Queues a frame ahead of all bulk frames. A failed connection is reported by its task, not here.
+    pub fn send_urgent(&self, frame: Vec<u8>) {
+        let _ = self.urgent_frames.send(frame);
+    }
+
+    pub fn send_bulk(&self, frame: Vec<u8>) {
+        let _ = self.bulk_frames.send(frame);
+    }
+}
+
+impl Membership {
+    pub(super) fn get_route(&self, id: ChannelId) -> Route<'_> {
+        let peer = &self.config.nodes[id.peer_rank];
+        match self.config.find_cable(self.rank, id.peer_rank).filter(|_| id.kind == ChannelKind::Cable) {
+            Some((own_end, peer_end)) => Route {
+                peer_name: &peer.name,
+                address: peer_end.dial.unwrap_or(peer_end.address),
+                source_ip: Some(own_end.address.ip()),
+            },
+            None => {
+                Route { peer_name: &peer.name, address: peer.control_dial.unwrap_or(peer.control), source_ip: None }
+            }
+        }
+    }
+
+    pub(super) fn describe_second_process(&self, peer_rank: usize) -> String {
+        let (peer_name, name) = (&self.config.nodes[peer_rank].name, &self.credentials.name);
+        format!("{name} is connected to another process named {peer_name}; stop one of the two")
+    }
+}
+
+/// Keeps the channel `id` connected.
+pub async fn run_dialer(membership: Arc<Membership>, id: ChannelId) {
+    let hello = membership.create_hello(Purpose::Channel(id.kind));
+    let mut outage_start = Instant::now();
+    loop {
+        match membership.credentials.connect(membership.get_route(id), &hello).await {
+            Ok((stream, incarnation)) => {
+                if run_channel(&membership, id, incarnation, stream).await {
+                    outage_start = Instant::now();
+                }
+            }
+            Err(ConnectError::Refused(reason)) => membership.record_refusal(id.peer_rank, reason),
+            Err(error) => drop(membership.lock_state().dial_errors.insert(id, error.to_string())),
+        }
+        sleep((outage_start.elapsed() / 50).clamp(MIN_REDIAL_INTERVAL, MAX_REDIAL_INTERVAL)).await;
+    }
+}
+
+/// Runs the channel until it closes. Returns false if the state machine refused it.
+pub async fn run_channel(
+    membership: &Membership,
+    id: ChannelId,
+    peer_incarnation: u64,
+    stream: impl AsyncRead + AsyncWrite,
+) -> bool {
+    let (urgent_frames, urgent_receiver) = mpsc::unbounded_channel();
+    let (bulk_frames, bulk_receiver) = mpsc::unbounded_channel();
+    let closed = CancellationToken::new();
+    let handle = ChannelHandle { urgent_frames, bulk_frames, _close_guard: closed.clone().drop_guard() };
+    if !register_channel(membership, id, peer_incarnation, handle) {
+        membership.record_refusal(id.peer_rank, membership.describe_second_process(id.peer_rank));
+        return false;
+    }
+    let (reader, writer) = tokio::io::split(stream);
+    let result = tokio::select! {
+        () = closed.cancelled() => Ok(()),
+        result = read_frames(membership, id, reader, &closed) => result,
+        result = write_frames(writer, urgent_receiver, bulk_receiver) => result,
+    };
+    let mut state = membership.lock_state();
+    // `closed` changes only under the lock. If it is set, `id` may already name a newer connection.
+    if !closed.is_cancelled() {
+        tracing::debug!(?id, ?result, "a channel closed");
+        membership.apply_event(&mut state, |formation, now_ns| formation.handle_closed(id, now_ns));
+    }
+    true
+}
+
+fn register_channel(membership: &Membership, id: ChannelId, peer_incarnation: u64, handle: ChannelHandle) -> bool {
+    let mut state = membership.lock_state();
+    if !state.formation.is_acceptable(id, peer_incarnation) {
+        return false;
+    }
+    if let Some(frame) = state.api_key_frame.as_ref().filter(|_| id.kind == ChannelKind::Control) {
+        handle.send_bulk(frame.clone());
+    }
+    state.channels.insert(id, handle);
+    state.dial_errors.remove(&id);
+    state.refusals[id.peer_rank] = None;
+    membership.apply_event(&mut state, |formation, now_ns| formation.handle_connected(id, peer_incarnation, now_ns))
+}
+
+async fn write_frames(
+    mut writer: impl AsyncWrite + Unpin,
+    mut urgent_frames: mpsc::UnboundedReceiver<Vec<u8>>,
+    mut bulk_frames: mpsc::UnboundedReceiver<Vec<u8>>,
+) -> Result<()> {
+    loop {
+        let frame = tokio::select! {
+            biased;
+            Some(frame) = urgent_frames.recv() => frame,
+            Some(frame) = bulk_frames.recv() => frame,
+            else => return Ok(()),
+        };
+        writer.write_all(&frame).await?;
+        writer.flush().await?;
+    }
+}
+
+async fn read_frames(
+    membership: &Membership,
+    id: ChannelId,
+    mut reader: impl AsyncRead + Unpin,
+    closed: &CancellationToken,
+) -> Result<()> {
+    let mut partial_message = Vec::new();
+    loop {
+        let message = read_message(&mut reader).await?;
+        let mut state = membership.lock_state();
+        if closed.is_cancelled() {
+            return Ok(());
+        }
+        match message {
+            ChannelMessage::Heartbeat { heartbeat, report, is_tick } => {
+                if let Some(report) = report {
+                    state.reports[id.peer_rank] = Some(*report);
+                }
+                membership
+                    .apply_event(&mut state, |formation, now_ns| formation.handle_heartbeat(id, *heartbeat, now_ns));
+                if is_tick && id == ChannelId::for_control(LEADER_RANK) {
+                    membership.leader_tick.notify_one();
+                }
+            }
+            ChannelMessage::Fragment { epoch_id, bytes, is_last } => {
+                partial_message.extend_from_slice(&bytes);
+                if is_last {
+                    state.deliver_message(epoch_id, id.peer_rank, std::mem::take(&mut partial_message));
+                }
+            }
+            ChannelMessage::ApiKeys(api_keys) => drop(membership.received_api_keys.send(api_keys)),
+        }
+    }
+}

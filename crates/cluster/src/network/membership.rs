@@ -1,0 +1,423 @@
+//! Runs the formation state machine on real connections and one timer.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use caldera_system::get_monotonic_ns;
+use tokio::net::TcpListener;
+use tokio::sync::{Notify, broadcast, mpsc};
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::acceptor::run_acceptor;
+use super::channel::{ChannelHandle, run_dialer};
+use super::links::LinkInbox;
+use super::status_view::describe_end;
+use super::tls::Credentials;
+use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, Hello, LinkReport, NodeReport, Purpose, encode_frame};
+use crate::config::ClusterConfig;
+use crate::formation::{
+    Action, Activity, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, LEADER_RANK,
+    SILENCE_TIMEOUT_NS, Stage, StallDetector, hash_bytes,
+};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_nanos(HEARTBEAT_INTERVAL_NS);
+/// How long a follower waits past the interval for the leader's heartbeat, before it ticks by its own timer.
+const TICK_ALIGNMENT_SLACK: Duration = Duration::from_millis(15);
+/// While a group forms nothing is served, and a KV copy or a store merge is one long unit of work.
+const JOINING_STALL_TIMEOUT_S: u32 = 20;
+const PROBLEM_LOG_TICK_COUNT: u64 = 10;
+/// Time for the last announcement to reach the peers before the connections close.
+const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(20);
+
+/// The part of a node that membership observes, once per heartbeat interval.
+pub trait LocalNode: Send + Sync {
+    /// Fills in the measurements of the rank and its data links. `report` keeps its values between calls.
+    fn update_report(&self, report: &mut NodeReport) -> LocalProgress;
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LocalProgress {
+    pub compute: Activity,
+    pub store: Activity,
+}
+
+/// One epoch, for the node that works in it. The node calls `Membership::report_prepared` when that work has returned.
+pub struct EpochSession {
+    pub id: u64,
+    pub counter: u64,
+    /// (source rank, message), from the first message of the epoch.
+    pub receiver: mpsc::UnboundedReceiver<(usize, Vec<u8>)>,
+    pub ended: CancellationToken,
+}
+
+pub(super) struct CurrentEpoch {
+    pub id: u64,
+    started_ns: u64,
+    inbox: mpsc::UnboundedSender<(usize, Vec<u8>)>,
+    ended: CancellationToken,
+}
+
+pub(super) struct State {
+    pub formation: Formation,
+    pub channels: BTreeMap<ChannelId, ChannelHandle>,
+    pub epoch: Option<CurrentEpoch>,
+    /// By rank, including this node's. A peer's report is removed when its control channel closes.
+    pub reports: Vec<Option<NodeReport>>,
+    /// By rank: why the latest connection with that peer was refused, and when.
+    pub refusals: Vec<Option<(String, u64)>>,
+    pub dial_errors: BTreeMap<ChannelId, String>,
+    pub ended_epoch_count: u64,
+    pub last_end_ns: u64,
+    pub last_formation_ns: Option<u64>,
+    /// The latest published keys, encoded.
+    pub api_key_frame: Option<Vec<u8>>,
+    first_api_key_receiver: Option<broadcast::Receiver<Vec<u8>>>,
+    ticks_without_epoch: u64,
+    logged_problem: String,
+    compute_detector: StallDetector,
+    store_detector: StallDetector,
+}
+
+/// A node's connections to its peers, and its part in forming epochs.
+pub struct Membership {
+    pub(super) config: ClusterConfig,
+    pub(super) rank: usize,
+    pub(super) model_name: String,
+    pub(super) credentials: Credentials,
+    pub(super) incarnation: u64,
+    pub(super) membership_entries: Vec<String>,
+    pub(super) link_inbox: LinkInbox,
+    pub(super) leader_tick: Notify,
+    pub(super) received_api_keys: broadcast::Sender<Vec<u8>>,
+    local: Arc<dyn LocalNode>,
+    sessions: mpsc::UnboundedSender<EpochSession>,
+    state: Mutex<State>,
+    tasks: TaskTracker,
+    stopped: CancellationToken,
+}
+
+impl Membership {
+    /// Listens on this node's addresses and starts dialing. Returns the receiver of its epochs.
+    /// The node is shown as loading until `report_identity` and `report_prepared`.
+    pub async fn start(
+        config: ClusterConfig,
+        rank: usize,
+        credentials: Credentials,
+        model_name: String,
+        local: Arc<dyn LocalNode>,
+    ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<EpochSession>)> {
+        let mut listeners = Vec::new();
+        for address in config.list_listen_addresses(rank) {
+            let listener = TcpListener::bind(address).await;
+            let name = &config.nodes[rank].name;
+            listeners.push((address, listener.with_context(|| format!("{name} cannot listen on {address}"))?));
+        }
+        let (rank_count, neighbors, incarnation) = (config.nodes.len(), config.list_neighbors(rank), rand::random());
+        let mut reports = vec![None; rank_count];
+        reports[rank] = Some(NodeReport {
+            pid: std::process::id(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            links: neighbors.iter().map(|&peer_rank| LinkReport { peer_rank, ..LinkReport::default() }).collect(),
+            ..NodeReport::default()
+        });
+        let formation = Formation::new(rank, rank_count, &neighbors, incarnation);
+        let dialed_ids: Vec<_> = formation.list_channels().filter(|id| id.peer_rank < rank).collect();
+        let (received_api_keys, first_api_key_receiver) = broadcast::channel(4 * rank_count);
+        let state = State {
+            formation,
+            channels: BTreeMap::new(),
+            epoch: None,
+            reports,
+            refusals: vec![None; rank_count],
+            dial_errors: BTreeMap::new(),
+            ended_epoch_count: 0,
+            last_end_ns: 0,
+            last_formation_ns: None,
+            api_key_frame: None,
+            first_api_key_receiver: Some(first_api_key_receiver),
+            ticks_without_epoch: 0,
+            logged_problem: String::new(),
+            compute_detector: StallDetector::default(),
+            store_detector: StallDetector::default(),
+        };
+        let (sessions, session_receiver) = mpsc::unbounded_channel();
+        let membership = Arc::new(Self {
+            membership_entries: config.list_membership_entries(),
+            link_inbox: LinkInbox::new(rank_count),
+            leader_tick: Notify::new(),
+            received_api_keys,
+            state: Mutex::new(state),
+            tasks: TaskTracker::new(),
+            stopped: CancellationToken::new(),
+            config,
+            rank,
+            model_name,
+            credentials,
+            incarnation,
+            local,
+            sessions,
+        });
+        membership.handle_tick();
+        membership.spawn_task(Arc::clone(&membership).run_timer());
+        for (address, listener) in listeners {
+            membership.spawn_task(run_acceptor(Arc::clone(&membership), address, listener));
+        }
+        for id in dialed_ids {
+            membership.spawn_task(run_dialer(Arc::clone(&membership), id));
+        }
+        Ok((membership, session_receiver))
+    }
+
+    /// Sets the (name, value) pairs that must be equal on all nodes.
+    pub fn report_identity(&self, identity: Vec<(String, String)>) {
+        let hash = hash_bytes(&encode_frame(&identity));
+        let mut state = self.lock_state();
+        self.get_own_report(&mut state).identity = identity;
+        self.apply_event(&mut state, |formation, now_ns| formation.handle_identity(hash, now_ns));
+    }
+
+    /// Reports that the rank has loaded, or that the work of the last epoch has returned.
+    pub fn report_prepared(&self, stored_epoch_counter: u64) {
+        self.apply_event(&mut self.lock_state(), |formation, now_ns| {
+            formation.handle_prepared(stored_epoch_counter, now_ns)
+        });
+    }
+
+    /// Reports that the request service serves in the epoch `epoch_id`.
+    pub fn report_joined(&self, epoch_id: u64) {
+        let mut state = self.lock_state();
+        let Some(epoch) = state.epoch.as_ref().filter(|epoch| epoch.id == epoch_id) else { return };
+        let formation_ns = get_monotonic_ns() - epoch.started_ns;
+        let epoch_counter = state.formation.get_own_announcement().last_epoch_counter;
+        tracing::info!(epoch = epoch_counter, formation_ms = formation_ns / 1_000_000, "the group is serving");
+        state.last_formation_ns = Some(formation_ns);
+        self.local.update_report(self.get_own_report(&mut state));
+        self.apply_event(&mut state, Formation::handle_joined);
+    }
+
+    /// Ends the epoch `epoch_id` on every node, unless it has already ended.
+    pub fn end_epoch(&self, epoch_id: u64, cause: EndCause) {
+        let mut state = self.lock_state();
+        if state.is_in_epoch(epoch_id) {
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
+        }
+    }
+
+    pub fn has_lease(&self, epoch_id: u64) -> bool {
+        let state = self.lock_state();
+        state.is_in_epoch(epoch_id) && state.formation.has_lease(get_monotonic_ns())
+    }
+
+    /// Queues a message for `EpochSession::receiver` on `peer_rank`. It is discarded if the epoch has ended.
+    pub fn send_message(&self, epoch_id: u64, peer_rank: usize, message: Vec<u8>) {
+        let fragment_count = message.len().div_ceil(FRAGMENT_BYTE_COUNT).max(1);
+        let encode_fragment = |index: usize| {
+            let bytes = message.chunks(FRAGMENT_BYTE_COUNT).nth(index).unwrap_or_default().to_vec();
+            encode_frame(&ChannelMessage::Fragment { epoch_id, bytes, is_last: index + 1 == fragment_count })
+        };
+        let frames: Vec<_> = (0..fragment_count).map(encode_fragment).collect();
+        let state = self.lock_state();
+        if let Some(channel) =
+            state.channels.get(&ChannelId::for_control(peer_rank)).filter(|_| state.is_in_epoch(epoch_id))
+        {
+            frames.into_iter().for_each(|frame| channel.send_bulk(frame));
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.lock_state().reports[self.rank].as_ref().is_some_and(|report| report.is_draining)
+    }
+
+    pub fn set_draining(&self, is_draining: bool) {
+        self.get_own_report(&mut self.lock_state()).is_draining = is_draining;
+    }
+
+    /// Sends `api_keys` to every peer now, and to each peer that connects later.
+    pub fn publish_api_keys(&self, api_keys: Vec<u8>) {
+        let frame = encode_frame(&ChannelMessage::ApiKeys(api_keys));
+        let mut state = self.lock_state();
+        let control_channels = state.channels.iter().filter(|(id, _)| id.kind == ChannelKind::Control);
+        control_channels.for_each(|(_, channel)| channel.send_bulk(frame.clone()));
+        state.api_key_frame = Some(frame);
+    }
+
+    /// The first call also receives what peers have published since this node started.
+    pub fn subscribe_api_keys(&self) -> broadcast::Receiver<Vec<u8>> {
+        self.lock_state().first_api_key_receiver.take().unwrap_or_else(|| self.received_api_keys.subscribe())
+    }
+
+    /// Ends the current epoch, closes every connection and returns when the listen addresses are free.
+    pub async fn shutdown(&self) {
+        self.apply_event(&mut self.lock_state(), |formation, now_ns| {
+            formation.handle_failure(EndCause::Shutdown, now_ns)
+        });
+        sleep(SHUTDOWN_FLUSH_DELAY).await;
+        self.stopped.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    pub(super) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(self.stopped.clone().run_until_cancelled_owned(task));
+    }
+
+    pub(super) fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn create_hello(&self, purpose: Purpose) -> Hello {
+        let (name, membership_entries) = (self.credentials.name.clone(), self.membership_entries.clone());
+        Hello { name, incarnation: self.incarnation, membership_entries, purpose }
+    }
+
+    pub(super) fn record_refusal(&self, peer_rank: usize, reason: String) {
+        let refusal = &mut self.lock_state().refusals[peer_rank];
+        if refusal.as_ref().is_none_or(|(previous, _)| *previous != reason) {
+            tracing::error!(peer = self.config.nodes[peer_rank].name, "refused: {reason}");
+        }
+        *refusal = Some((reason, get_monotonic_ns()));
+    }
+
+    /// Passes one event to the state machine, and does what it asks for.
+    pub(super) fn apply_event<T>(&self, state: &mut State, event: impl FnOnce(&mut Formation, u64) -> T) -> T {
+        let result = event(&mut state.formation, get_monotonic_ns());
+        self.run_actions(state, false);
+        result
+    }
+
+    fn run_actions(&self, state: &mut State, is_tick: bool) {
+        for action in state.formation.take_actions() {
+            match action {
+                Action::Send(id, heartbeat) => {
+                    let report =
+                        (id.kind == ChannelKind::Control).then(|| Box::new(self.get_own_report(state).clone()));
+                    let message = ChannelMessage::Heartbeat { heartbeat: Box::new(heartbeat), report, is_tick };
+                    state.channels[&id].send_urgent(encode_frame(&message));
+                }
+                Action::Close(id) => {
+                    state.channels.remove(&id);
+                    if id.kind == ChannelKind::Control {
+                        state.reports[id.peer_rank] = None;
+                    }
+                }
+                Action::StartEpoch(epoch) => self.start_epoch(state, &epoch),
+                Action::EndEpoch(reason) => {
+                    state.epoch.take().inspect(|epoch| epoch.ended.cancel());
+                    state.ended_epoch_count += 1;
+                    state.last_end_ns = get_monotonic_ns();
+                    tracing::warn!(
+                        epoch = reason.epoch_counter,
+                        "the epoch ended: {}",
+                        describe_end(&self.config, &reason)
+                    );
+                }
+            }
+        }
+    }
+
+    fn start_epoch(&self, state: &mut State, epoch: &Epoch) {
+        let (id, ended, (inbox, receiver)) = (epoch.compute_id(), CancellationToken::new(), mpsc::unbounded_channel());
+        state.epoch = Some(CurrentEpoch { id, started_ns: get_monotonic_ns(), inbox, ended: ended.clone() });
+        // The receiver is closed only during shutdown.
+        let _ = self.sessions.send(EpochSession { id, counter: epoch.counter, receiver, ended });
+    }
+
+    fn get_own_report<'a>(&self, state: &'a mut State) -> &'a mut NodeReport {
+        state.reports[self.rank].get_or_insert_default()
+    }
+
+    /// Followers tick when the leader's heartbeat arrives. Each wake-up can preempt a compute thread, and a step waits
+    /// for its slowest rank, so wake-ups that coincide on all nodes cost one delay and not one for each node.
+    async fn run_timer(self: Arc<Self>) {
+        let interval =
+            HEARTBEAT_INTERVAL + if self.rank == LEADER_RANK { Duration::ZERO } else { TICK_ALIGNMENT_SLACK };
+        let mut last_tick = Instant::now();
+        let mut deadline = last_tick + interval;
+        loop {
+            let _ = timeout_at(deadline, self.leader_tick.notified()).await;
+            let now = Instant::now();
+            deadline = now + interval;
+            if now - last_tick >= HEARTBEAT_INTERVAL / 2 {
+                last_tick = now;
+                self.handle_tick();
+            }
+        }
+    }
+
+    fn handle_tick(&self) {
+        let mut state = self.lock_state();
+        let State { formation, reports, .. } = &mut *state;
+        let report = reports[self.rank].get_or_insert_default();
+        let progress = self.local.update_report(report);
+        for link in &mut report.links {
+            let round_trip_ns = formation.get_round_trip_ns(ChannelId::for_cable(link.peer_rank));
+            link.round_trip_us = round_trip_ns.map(|round_trip_ns| round_trip_ns as f64 / 1e3);
+        }
+        state.formation.handle_tick(get_monotonic_ns());
+        self.run_actions(&mut state, true);
+        if let Some(cause) = state.detect_stall(self.rank, progress) {
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
+        }
+        self.log_new_problem(&mut state);
+    }
+
+    /// Logs what prevents a group, once it has lasted for a few ticks and whenever it changes.
+    fn log_new_problem(&self, state: &mut State) {
+        state.ticks_without_epoch = if state.epoch.is_some() { 0 } else { state.ticks_without_epoch + 1 };
+        if state.ticks_without_epoch % PROBLEM_LOG_TICK_COUNT != PROBLEM_LOG_TICK_COUNT - 1 {
+            return;
+        }
+        let problem = self.describe_problem(state);
+        if state.logged_problem != problem {
+            tracing::warn!("there is no full group: {problem}");
+            state.logged_problem = problem;
+        }
+    }
+}
+
+impl State {
+    pub fn is_in_epoch(&self, epoch_id: u64) -> bool {
+        self.epoch.as_ref().is_some_and(|epoch| epoch.id == epoch_id)
+    }
+
+    pub fn deliver_message(&self, epoch_id: u64, peer_rank: usize, message: Vec<u8>) {
+        if let Some(epoch) = self.epoch.as_ref().filter(|epoch| epoch.id == epoch_id) {
+            // The receiver is closed only if the epoch is about to end.
+            let _ = epoch.inbox.send((peer_rank, message));
+        }
+    }
+
+    fn detect_stall(&mut self, rank: usize, progress: LocalProgress) -> Option<EndCause> {
+        let epoch_id = self.epoch.as_ref().map(|epoch| epoch.id);
+        let get_links = |rank: usize| {
+            let report = self.reports[rank].as_ref().filter(|report| report.epoch_id == epoch_id);
+            report.into_iter().flat_map(|report| &report.links)
+        };
+        let is_behind = |link: &&LinkReport| {
+            get_links(link.peer_rank)
+                .any(|peer_link| peer_link.peer_rank == rank && peer_link.sent_frame_count > link.received_frame_count)
+        };
+        let lost_link = get_links(rank).filter(is_behind).find(|link| !link.has_unread_bytes);
+        let compute = Activity {
+            is_busy: epoch_id.is_some() && (progress.compute.is_busy || lost_link.is_some()),
+            progress_count: progress.compute.progress_count
+                + get_links(rank).map(|link| link.received_frame_count).sum::<u64>(),
+        };
+        let store = Activity { is_busy: epoch_id.is_some() && progress.store.is_busy, ..progress.store };
+        let is_serving = self.formation.get_own_announcement().stage == Stage::Serving;
+        let min_timeout_s = if is_serving { 0 } else { JOINING_STALL_TIMEOUT_S };
+        let has_compute_expired = self.compute_detector.record_activity(compute, min_timeout_s);
+        let has_store_expired = self.store_detector.record_activity(store, min_timeout_s);
+        match lost_link {
+            Some(link) if self.compute_detector.get_stalled_ns() >= SILENCE_TIMEOUT_NS => {
+                Some(EndCause::FrameMissing { peer_rank: link.peer_rank })
+            }
+            _ if has_store_expired => Some(EndCause::StoreStalled),
+            _ => has_compute_expired.then_some(EndCause::ComputeStalled),
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! The sockets of a node: authenticated connections, and the tasks that feed the formation state machine.
+
+mod acceptor;
+mod channel;
+mod links;
+mod membership;
+pub mod operator;
+mod status_view;
+mod tls;
+mod wire;
+
+pub use links::DataLink;
+pub use membership::{EpochSession, LocalNode, LocalProgress, Membership};
+pub use tls::Credentials;
+pub use wire::{LinkReport, NodeReport, PROTOCOL_VERSION};

@@ -1,0 +1,200 @@
+//! The operator's requests to running nodes. They use a node's certificate on the control address, not an API key.
+
+use std::io::{Read, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+pub use super::acceptor::describe_file_mismatch;
+use super::membership::Membership;
+pub use super::status_view::describe_identity_mismatch;
+use super::tls::{Credentials, Route, leave_client_tls};
+use super::wire::{Hello, NodeReport, Purpose, read_message};
+use crate::certificates::CertificateUse;
+use crate::config::ClusterConfig;
+use crate::formation::ChannelId;
+use crate::resources::{get_available_disk, get_available_memory, get_core_count};
+use crate::status::ClusterStatus;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// For each cable of the node.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+const PROBE_PHASE_DURATION: Duration = Duration::from_millis(50);
+const MAX_PING_COUNT: usize = 200;
+const PROBE_BLOCK_BYTE_COUNT: usize = 256 << 10;
+/// In a probe, each read that ends with this byte is answered with one byte. Filler bytes are zero.
+const PING_BYTE: u8 = 1;
+
+/// What a running node finds on its own machine and cables.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Diagnosis {
+    pub report: NodeReport,
+    pub membership_entries: Vec<String>,
+    pub core_count: usize,
+    pub available_memory_byte_count: u64,
+    pub available_disk_byte_count: Result<u64, String>,
+    /// (peer rank, result) for each cable that this node dials, which are those to lower ranks.
+    pub probes: Vec<(usize, Result<CableMeasurement, String>)>,
+}
+
+/// Measured on a TCP connection of its own, without encryption or emulation.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CableMeasurement {
+    /// The median, between two threads that block.
+    pub round_trip_us: f64,
+    pub bandwidth_gbps: f64,
+}
+
+pub struct OperatorClient {
+    config: ClusterConfig,
+    rank: usize,
+    credentials: Credentials,
+}
+
+impl OperatorClient {
+    /// Uses the certificate of the first node whose key is on this machine.
+    pub fn new(config: ClusterConfig) -> Result<Self> {
+        let get_paths = |rank: usize| {
+            CertificateUse::Cluster.get_paths(&config.get_certificate_directory(rank), &config.nodes[rank].name)
+        };
+        let rank = (0..config.nodes.len()).find(|&rank| get_paths(rank).key.exists()).with_context(|| {
+            let directory = config.get_certificate_directory(0);
+            format!(
+                "{} has no readable node key; run this on a node, as a user who can read its bundle",
+                directory.display()
+            )
+        })?;
+        let credentials = Credentials::load(&config.get_certificate_directory(rank), &config.nodes[rank].name)?;
+        Ok(Self { config, rank, credentials })
+    }
+
+    pub fn get_config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    /// Returns the rank whose certificate this client uses.
+    pub fn get_rank(&self) -> usize {
+        self.rank
+    }
+
+    pub async fn get_status(&self, rank: usize) -> Result<ClusterStatus> {
+        self.send_request(rank, Purpose::GetStatus, STATUS_TIMEOUT).await
+    }
+
+    /// Returns the status from this machine's node, or else from the first other node that answers.
+    pub async fn get_any_status(&self) -> Result<ClusterStatus> {
+        let own_error = match self.get_status(self.rank).await {
+            Ok(status) => return Ok(status),
+            Err(error) => error,
+        };
+        let requests = (0..self.config.nodes.len()).map(|rank| Box::pin(self.get_status(rank)));
+        let first_answer = futures_util::future::select_ok(requests).await;
+        first_answer.map(|(status, _)| status).map_err(|_| anyhow!("no node answers: {own_error:#}"))
+    }
+
+    pub async fn set_draining(&self, rank: usize, is_draining: bool) -> Result<ClusterStatus> {
+        self.send_request(rank, Purpose::SetDraining(is_draining), STATUS_TIMEOUT).await
+    }
+
+    /// Saturates each cable that the node dials for about 50 ms, one after the other.
+    pub async fn diagnose_node(&self, rank: usize) -> Result<Diagnosis> {
+        let cable_count = self.config.list_neighbors(rank).len() as u32;
+        self.send_request(rank, Purpose::Diagnose, STATUS_TIMEOUT + PROBE_TIMEOUT * cable_count).await
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        rank: usize,
+        purpose: Purpose,
+        answer_timeout: Duration,
+    ) -> Result<T> {
+        let node = &self.config.nodes[rank];
+        let route =
+            Route { peer_name: &node.name, address: node.control_dial.unwrap_or(node.control), source_ip: None };
+        let hello =
+            Hello { name: self.credentials.name.clone(), incarnation: 0, membership_entries: Vec::new(), purpose };
+        let (mut stream, _) = self.credentials.connect(route, &hello).await?;
+        let answer = timeout(answer_timeout, read_message(&mut stream)).await;
+        answer.with_context(|| format!("{} did not answer within {answer_timeout:?}", node.name))?
+    }
+}
+
+pub(super) async fn diagnose_node(membership: &Membership) -> Diagnosis {
+    let mut probes = Vec::new();
+    for peer_rank in
+        membership.config.list_neighbors(membership.rank).into_iter().filter(|&rank| rank < membership.rank)
+    {
+        let result = timeout(PROBE_TIMEOUT, probe_cable(membership, peer_rank)).await;
+        probes.push((
+            peer_rank,
+            result.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| format!("{error:#}")),
+        ));
+    }
+    let data_directory = membership.config.get_data_directory(membership.rank);
+    let disk_result = spawn_blocking(move || get_available_disk(&data_directory)).await;
+    let report = membership.lock_state().reports[membership.rank].clone().unwrap_or_default();
+    Diagnosis {
+        report,
+        membership_entries: membership.membership_entries.clone(),
+        core_count: get_core_count(),
+        available_memory_byte_count: get_available_memory(),
+        available_disk_byte_count: disk_result
+            .unwrap_or_else(|error| Err(error.into()))
+            .map_err(|error| format!("{error:#}")),
+        probes,
+    }
+}
+
+async fn probe_cable(membership: &Membership, peer_rank: usize) -> Result<CableMeasurement> {
+    let (route, hello) =
+        (membership.get_route(ChannelId::for_cable(peer_rank)), membership.create_hello(Purpose::Probe));
+    let stream = leave_client_tls(membership.credentials.connect(route, &hello).await?.0).await?.stream;
+    spawn_blocking(move || measure_stream(make_blocking(stream)?)).await?
+}
+
+fn measure_stream(mut stream: std::net::TcpStream) -> Result<CableMeasurement> {
+    let ping_peer =
+        |stream: &mut std::net::TcpStream| stream.write_all(&[PING_BYTE]).and_then(|()| stream.read_exact(&mut [0]));
+    let (phase_start, mut round_trips) = (Instant::now(), Vec::new());
+    while round_trips.len() < 3 || (round_trips.len() < MAX_PING_COUNT && phase_start.elapsed() < PROBE_PHASE_DURATION)
+    {
+        let ping_start = Instant::now();
+        ping_peer(&mut stream)?;
+        round_trips.push(ping_start.elapsed());
+    }
+    round_trips.sort();
+    let (block, phase_start, mut byte_count) = (vec![0; PROBE_BLOCK_BYTE_COUNT], Instant::now(), 0);
+    while byte_count == 0 || phase_start.elapsed() < PROBE_PHASE_DURATION {
+        stream.write_all(&block)?;
+        byte_count += block.len();
+    }
+    ping_peer(&mut stream)?;
+    Ok(CableMeasurement {
+        round_trip_us: round_trips[round_trips.len() / 2].as_secs_f64() * 1e6,
+        bandwidth_gbps: byte_count as f64 * 8.0 / phase_start.elapsed().as_nanos() as f64,
+    })
+}
+
+pub(super) async fn answer_probe(stream: std::net::TcpStream) -> Result<()> {
+    spawn_blocking(move || {
+        let (mut stream, mut block) = (make_blocking(stream)?, vec![0; PROBE_BLOCK_BYTE_COUNT]);
+        while let Some(last_index) = stream.read(&mut block)?.checked_sub(1) {
+            if block[last_index] == PING_BYTE {
+                stream.write_all(&[PING_BYTE])?;
+            }
+        }
+        Ok(())
+    })
+    .await?
+}
+
+fn make_blocking(stream: std::net::TcpStream) -> Result<std::net::TcpStream> {
+    stream.set_nonblocking(false)?;
+    stream.set_read_timeout(Some(PROBE_TIMEOUT))?;
+    stream.set_write_timeout(Some(PROBE_TIMEOUT))?;
+    Ok(stream)
+}

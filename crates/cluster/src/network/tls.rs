@@ -1,0 +1,204 @@
+//! Mutual TLS 1.3 between nodes, the version exchange, and the change from TLS to a bare socket.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, ConnectionCommon, RootCertStore, ServerConfig};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use super::wire::{Hello, PROTOCOL_VERSION, Welcome, read_message, write_message};
+use crate::certificates::{CertificateUse, get_tls_name};
+
+/// Below the kernel's first SYN retransmission, so that a repaired path is found by the next attempt.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL caldera link keys";
+
+pub type ClientStream = client::TlsStream<TcpStream>;
+pub type ServerStream = server::TlsStream<TcpStream>;
+
+/// The certificate of one node, and the authority that its peers must have.
+#[derive(Clone)]
+pub struct Credentials {
+    pub(super) name: String,
+    pub(super) protocol_version: u32,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    /// The peer proved its name, and one side refuses the other.
+    #[error("{0}")]
+    Refused(String),
+    #[error("{0:#}")]
+    Failed(#[from] anyhow::Error),
+}
+
+/// The route of one outgoing connection.
+#[derive(Clone, Copy)]
+pub struct Route<'a> {
+    pub peer_name: &'a str,
+    pub address: SocketAddr,
+    /// Selects the interface, so that a cable's traffic never falls back to another path.
+    pub source_ip: Option<IpAddr>,
+}
+
+/// A socket with no TLS record left in either direction, and keys that only its two ends know.
+pub struct BareConnection {
+    pub stream: std::net::TcpStream,
+    pub send_key: [u8; 32],
+    pub receive_key: [u8; 32],
+}
+
+impl Credentials {
+    /// Loads the cluster certificate of `node_name`, and checks it as a peer would.
+    pub fn load(directory: &Path, node_name: &str) -> Result<Self> {
+        let paths = CertificateUse::Cluster.get_paths(directory, node_name);
+        let describe_file =
+            |path: &Path| format!("cannot load {}; copy this node's bundle from `caldera init`", path.display());
+        let authority =
+            CertificateDer::from_pem_file(&paths.authority).with_context(|| describe_file(&paths.authority))?;
+        let certificate =
+            CertificateDer::from_pem_file(&paths.certificate).with_context(|| describe_file(&paths.certificate))?;
+        let key = PrivateKeyDer::from_pem_file(&paths.key).with_context(|| describe_file(&paths.key))?;
+        let mut roots = RootCertStore::empty();
+        roots.add(authority).with_context(|| describe_file(&paths.authority))?;
+        let (roots, provider) = (Arc::new(roots), Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&provider)).build()?;
+        verifier.verify_client_cert(&certificate, &[], rustls::pki_types::UnixTime::now()).with_context(|| {
+            format!("{} was not issued by {}", paths.certificate.display(), paths.authority.display())
+        })?;
+        verify_name(&certificate, node_name).with_context(|| describe_file(&paths.certificate))?;
+
+        let mut server_config = ServerConfig::builder_with_provider(Arc::clone(&provider))
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate.clone()], key.clone_key())
+            .with_context(|| describe_file(&paths.key))?;
+        server_config.send_tls13_tickets = 0;
+        let mut client_config = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate], key)?;
+        client_config.resumption = Resumption::disabled();
+        client_config.enable_sni = false;
+        Ok(Self {
+            name: node_name.to_owned(),
+            protocol_version: PROTOCOL_VERSION,
+            connector: Arc::new(client_config).into(),
+            acceptor: Arc::new(server_config).into(),
+        })
+    }
+
+    /// Returns credentials that claim another protocol version, to test how peers refuse it.
+    pub fn with_protocol_version(self, protocol_version: u32) -> Self {
+        Self { protocol_version, ..self }
+    }
+
+    /// Returns the connection and the peer's incarnation.
+    pub(super) async fn connect(&self, route: Route<'_>, hello: &Hello) -> Result<(ClientStream, u64), ConnectError> {
+        let Route { peer_name, address, .. } = route;
+        let stream = open_socket(route).await.with_context(|| format!("cannot connect to {address}"))?;
+        let handshake = async {
+            let mut stream = self.connector.connect(get_server_name(peer_name)?, stream).await?;
+            let welcome = match self.exchange_versions(&mut stream, peer_name).await? {
+                Some(mismatch) => Err(mismatch),
+                None => {
+                    write_message(&mut stream, hello).await?;
+                    read_message::<Welcome>(&mut stream).await?
+                }
+            };
+            anyhow::Ok((stream, welcome))
+        };
+        let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|_| Err(anyhow!("no answer")));
+        let (stream, welcome) = result.with_context(|| format!("the TLS handshake with {address} failed"))?;
+        Ok((stream, welcome.map_err(ConnectError::Refused)?))
+    }
+
+    /// Returns the connection, the first of `names` that the peer's certificate has, and the peer's `Hello` or the
+    /// mismatch of protocol versions. Nothing is sent to a peer without such a certificate.
+    pub(super) async fn accept(
+        &self,
+        stream: TcpStream,
+        names: &[&str],
+    ) -> Result<(ServerStream, usize, Result<Hello, String>)> {
+        stream.set_nodelay(true)?;
+        let mut stream = self.acceptor.accept(stream).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
+        let index = names.iter().position(|name| verify_name(certificate, name).is_ok());
+        let index = index.context("the certificate is for a node that is not in the cluster file")?;
+        if let Some(mismatch) = self.exchange_versions(&mut stream, names[index]).await? {
+            return Ok((stream, index, Err(mismatch)));
+        }
+        let hello: Hello = read_message(&mut stream).await?;
+        ensure!(hello.name == names[index], "the certificate of {} was used under another name", names[index]);
+        Ok((stream, index, Ok(hello)))
+    }
+
+    /// Returns a description of the mismatch, if there is one.
+    async fn exchange_versions(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        peer_name: &str,
+    ) -> Result<Option<String>> {
+        let Self { name, protocol_version, .. } = self;
+        stream.write_u32_le(*protocol_version).await?;
+        stream.flush().await?;
+        let peer_version = stream.read_u32_le().await?;
+        Ok((peer_version != *protocol_version).then(|| {
+            format!("the protocol version differs: {peer_name} has {peer_version}, and {name} has {protocol_version}")
+        }))
+    }
+}
+
+async fn open_socket(route: Route<'_>) -> std::io::Result<TcpStream> {
+    let socket = if route.address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_nodelay(true)?;
+    if let Some(source_ip) = route.source_ip {
+        socket.bind((source_ip, 0).into())?;
+    }
+    timeout(CONNECT_TIMEOUT, socket.connect(route.address)).await.map_err(|_| std::io::ErrorKind::TimedOut)?
+}
+
+fn get_server_name(node_name: &str) -> Result<ServerName<'static>> {
+    Ok(ServerName::try_from(get_tls_name(node_name))?)
+}
+
+fn verify_name(certificate: &CertificateDer<'_>, node_name: &str) -> Result<()> {
+    Ok(rustls::client::verify_server_name(&ParsedCertificate::try_from(certificate)?, &get_server_name(node_name)?)?)
+}
+
+/// Returns the keys of the directions dialer to acceptor, and acceptor to dialer.
+fn export_keys<Side>(connection: &ConnectionCommon<Side>) -> Result<[[u8; 32]; 2]> {
+    let export_key = |direction: &[u8]| connection.export_keying_material([0; 32], EXPORTER_LABEL, Some(direction));
+    Ok([export_key(b"from dialer")?, export_key(b"from acceptor")?])
+}
+
+/// Ends TLS on the dialer's side, after it has read the `Welcome`, which is the last TLS record.
+pub async fn leave_client_tls(stream: ClientStream) -> Result<BareConnection> {
+    let (mut stream, connection) = stream.into_inner();
+    let [send_key, receive_key] = export_keys(&connection)?;
+    stream.write_u8(0).await?;
+    Ok(BareConnection { stream: stream.into_std()?, send_key, receive_key })
+}
+
+/// Ends TLS on the acceptor's side, after it has sent the `Welcome`. rustls reads ahead, so the acceptor sends nothing
+/// more until the dialer's first bare byte shows that the dialer's TLS layer has stopped reading.
+pub async fn leave_server_tls(stream: ServerStream) -> Result<BareConnection> {
+    let (mut stream, connection) = stream.into_inner();
+    let [receive_key, send_key] = export_keys(&connection)?;
+    timeout(HANDSHAKE_TIMEOUT, stream.read_u8()).await??;
+    Ok(BareConnection { stream: stream.into_std()?, send_key, receive_key })
+}

@@ -1,0 +1,117 @@
+//! The messages on cluster connections. Each is a little-endian `u32` length and a postcard body, inside TLS.
+
+use anyhow::{Result, anyhow, ensure};
+use caldera_engine::RankStatistics;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::formation::{ChannelKind, Heartbeat};
+
+/// Covers everything that nodes exchange: these messages, request messages, step plans and collective frames.
+/// It is sent before any postcard message, because postcard cannot skip unknown fields.
+pub const PROTOCOL_VERSION: u32 = 1;
+const MAX_FRAME_BYTE_COUNT: usize = 4 << 20;
+/// A request message is sent in fragments of this size, so that heartbeats can pass it.
+pub const FRAGMENT_BYTE_COUNT: usize = 64 << 10;
+
+/// The dialer's first message. The acceptor answers with a `Welcome`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// Must match the dialer's certificate.
+    pub name: String,
+    pub incarnation: u64,
+    /// `ClusterConfig::list_membership_entries`.
+    pub membership_entries: Vec<String>,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Channel(ChannelKind),
+    /// A cable's data connection. It continues without TLS records.
+    Data {
+        epoch_id: u64,
+    },
+    /// A measurement of a cable. It continues without TLS records.
+    Probe,
+    /// Answered with a `ClusterStatus`.
+    GetStatus,
+    /// Answered with a `ClusterStatus`.
+    SetDraining(bool),
+    /// Answered with a `Diagnosis`.
+    Diagnose,
+}
+
+/// The acceptor's incarnation, or the reason for its refusal.
+pub type Welcome = Result<u64, String>;
+
+#[derive(Serialize, Deserialize)]
+pub enum ChannelMessage {
+    /// `is_tick` marks the periodic heartbeat. `report` is absent on cables.
+    Heartbeat {
+        heartbeat: Box<Heartbeat>,
+        report: Option<Box<NodeReport>>,
+        is_tick: bool,
+    },
+    /// Part of a message between the request services of one epoch.
+    Fragment {
+        epoch_id: u64,
+        bytes: Vec<u8>,
+        is_last: bool,
+    },
+    ApiKeys(Vec<u8>),
+}
+
+/// What a node tells its peers for their status, and for their detection of lost frames.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub pid: u32,
+    pub version: String,
+    pub kernels: String,
+    pub thread_count: usize,
+    /// The (name, value) pairs that must be equal on all nodes. Empty until the model is hashed.
+    pub identity: Vec<(String, String)>,
+    pub is_draining: bool,
+    pub load_progress: f64,
+    pub compute_ms_per_step: Option<f64>,
+    pub wait_ms_per_step: Option<f64>,
+    pub statistics: Option<RankStatistics>,
+    /// The epoch to which the frame counts in `links` belong.
+    pub epoch_id: Option<u64>,
+    pub links: Vec<LinkReport>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkReport {
+    pub peer_rank: usize,
+    /// `None` while the cable is down.
+    pub round_trip_us: Option<f64>,
+    pub latency_us: Option<f64>,
+    pub bandwidth_gbps: Option<f64>,
+    pub sent_frame_count: u64,
+    pub received_frame_count: u64,
+    /// Whether the data socket holds bytes that the rank has not read.
+    pub has_unread_bytes: bool,
+}
+
+pub fn encode_frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = vec![0; 4];
+    postcard::to_extend(message, &mut frame).expect("cluster messages have known lengths");
+    let body_byte_count = frame.len() as u32 - 4;
+    frame[..4].copy_from_slice(&body_byte_count.to_le_bytes());
+    frame
+}
+
+pub async fn write_message(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> Result<()> {
+    stream.write_all(&encode_frame(message)).await?;
+    Ok(stream.flush().await?)
+}
+
+pub async fn read_message<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {
+    let byte_count = stream.read_u32_le().await? as usize;
+    ensure!(byte_count <= MAX_FRAME_BYTE_COUNT, "a message of {byte_count} bytes exceeds {MAX_FRAME_BYTE_COUNT}");
+    let mut body = vec![0; byte_count];
+    stream.read_exact(&mut body).await?;
+    postcard::from_bytes_exact(&body).map_err(|_| anyhow!("a message of {byte_count} bytes is malformed"))
+}
