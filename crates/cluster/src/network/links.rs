@@ -70,7 +70,7 @@ impl Membership {
                 .with_context(|| format!("no data connection to {}", self.config.nodes[peer_rank].name))?;
             anyhow::Ok(DataLink { peer_rank, stream, send_key, receive_key })
         };
-        try_join_all(self.config.list_neighbors(self.rank).into_iter().map(|peer_rank| connect_link(peer_rank))).await
+        try_join_all(self.config.list_neighbors(self.rank).into_iter().map(connect_link)).await
     }
 
     async fn open_connection(&self, epoch_id: u64, peer_rank: usize) -> Result<BareConnection> {

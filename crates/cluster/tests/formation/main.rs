@@ -1,0 +1,5 @@
+//! Checks the formation state machine without sockets: exhaustively for small groups, and by simulation with time.
+
+mod model;
+mod simulation;
+mod world;

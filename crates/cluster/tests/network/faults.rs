@@ -1,0 +1,93 @@
+use std::time::Duration;
+
+use caldera_cluster::formation::Activity;
+use caldera_cluster::{GroupState, LinkState};
+
+use crate::group::*;
+use crate::proxy::Proxy;
+
+/// A fault, and the expected reason for the end of the epoch.
+type Case = (fn(&mut ScriptedRank), &'static str);
+
+const CUTS: [[bool; 2]; 3] = [[true, false], [false, true], [true, true]];
+
+#[tokio::test]
+async fn cut_cable_halts_every_node_without_fallback_until_it_is_repaired() {
+    let run_cut = async |is_blocked| {
+        let (mut config, _directory) = create_config(3);
+        let proxy = Proxy::start(config.cables[1].a.address).await;
+        config.cables[1].a.dial = Some(proxy.address);
+        let nodes = start_group(&config).await;
+        proxy.set_blocked(is_blocked);
+        assert!(wait_until_halted(&nodes).await.contains("the cable to"));
+        tokio::time::sleep(HALT_TIMEOUT).await;
+        let status = nodes[0].get_status();
+        assert_eq!((status.state, status.ended_epoch_count), (GroupState::Forming, 1));
+        assert_eq!([status.links[0].state, status.links[1].state], [LinkState::Up, LinkState::Down]);
+        assert!(nodes[0].get_problem().starts_with("cable down: node-1"), "{}", nodes[0].get_problem());
+        proxy.set_blocked([false; 2]);
+        wait_until_serving(&nodes).await;
+    };
+    futures_util::future::join_all(CUTS.map(run_cut)).await;
+}
+
+#[tokio::test]
+async fn cut_control_connection_between_followers_halts_every_node() {
+    let run_cut = async |is_blocked| {
+        let (mut config, _directory) = create_config(3);
+        let proxy = Proxy::start(config.nodes[1].control).await;
+        config.nodes[1].control_dial = Some(proxy.address);
+        let nodes = start_group(&config).await;
+        proxy.set_blocked(is_blocked);
+        assert!(wait_until_halted(&nodes).await.contains("the control connection to"));
+        proxy.set_blocked([false; 2]);
+        wait_until_serving(&nodes).await;
+    };
+    futures_util::future::join_all(CUTS.map(run_cut)).await;
+}
+
+#[tokio::test]
+async fn short_interruption_ends_no_epoch() {
+    let (mut config, _directory) = create_config(2);
+    let proxy = Proxy::start(config.nodes[0].control).await;
+    (config.nodes[0].control_dial, config.cables[0].a.dial) = (Some(proxy.address), Some(proxy.address));
+    let nodes = start_group(&config).await;
+    for _ in 0..4 {
+        proxy.set_blocked([true; 2]);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        assert!(nodes[1].membership.has_lease(nodes[1].get_epoch_id()));
+        proxy.set_blocked([false; 2]);
+        tokio::time::sleep(Duration::from_millis(330)).await;
+    }
+    assert!(nodes.iter().all(|node| node.get_status().ended_epoch_count == 0));
+}
+
+#[tokio::test]
+async fn work_without_progress_halts_every_node() {
+    const STUCK: Activity = Activity { is_busy: true, progress_count: 5 };
+    let cases: [Case; 3] = [
+        (|rank| rank.progress.compute = STUCK, "node-2 (rank 2) saw no progress in a step"),
+        (|rank| rank.progress.store = STUCK, "node-2 (rank 2) saw no progress in a write to its request store"),
+        (|rank| rank.sent_frame_count = 1, "node-1 (rank 1) did not receive a frame that node-2 (rank 2) sent"),
+    ];
+    let run_case = async |(inject_fault, expected_reason): Case| {
+        let (config, _directory) = create_config(3);
+        let nodes = start_group(&config).await;
+        inject_fault(&mut nodes[2].rank.0.lock().unwrap());
+        assert_eq!(wait_until_halted(&nodes).await, expected_reason);
+    };
+    futures_util::future::join_all(cases.map(run_case)).await;
+}
+
+#[tokio::test]
+async fn busy_rank_and_slow_disk_end_no_epoch() {
+    let (config, _directory) = create_config(2);
+    let nodes = start_group(&config).await;
+    for progress_count in 0..5 {
+        let activity = Activity { is_busy: true, progress_count };
+        nodes[1].rank.0.lock().unwrap().progress =
+            caldera_cluster::network::LocalProgress { compute: activity, store: activity };
+        tokio::time::sleep(Duration::from_millis(700)).await;
+    }
+    assert!(nodes.iter().all(|node| node.get_status().ended_epoch_count == 0));
+}

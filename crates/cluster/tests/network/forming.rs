@@ -1,0 +1,119 @@
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use caldera_cluster::formation::EndCause;
+use caldera_cluster::network::operator::OperatorClient;
+use caldera_cluster::{GroupState, LinkState, NodeState};
+
+use crate::group::*;
+use crate::proxy::Proxy;
+
+#[tokio::test]
+async fn reverse_start_order_forms_and_status_names_what_is_awaited() {
+    let (config, _directory) = create_config(3);
+    let last = TestNode::start(&config, 2).await;
+    assert_eq!(last.get_status().missing_ranks, [0, 1]);
+    assert_eq!(last.get_problem(), "missing: node-0 (rank 0), node-1 (rank 1)");
+    let middle = TestNode::start(&config, 1).await;
+    let first = TestNode::start_loading(&config, 0, load_credentials(&config, 0)).await;
+    wait_until(TIMEOUT, "rank 0 is loading", || last.get_problem() == "loading: node-0 (rank 0)").await;
+    tokio::time::sleep(HALT_TIMEOUT).await;
+    assert_eq!(last.get_status().nodes[0].state, NodeState::Loading);
+    let nodes = [first.finish_loading("aaaa"), middle, last];
+    wait_until_serving(&nodes).await;
+    assert!(nodes.iter().all(|node| node.get_status().ended_epoch_count == 0));
+}
+
+#[tokio::test]
+async fn single_node_forms_alone() {
+    let (config, _directory) = create_config(1);
+    assert_eq!(start_group(&config).await[0].get_status().epoch, Some(1));
+}
+
+#[tokio::test]
+async fn each_restart_gives_a_higher_counter_and_fresh_keys() {
+    let (config, _directory) = create_config(4);
+    let mut nodes = start_group(&config).await;
+    let mut keys = Vec::new();
+    for round in 0..12 {
+        let (rank, previous_epoch) = (round % 4, nodes[0].get_status().epoch);
+        nodes[rank].membership.shutdown().await;
+        let survivor = &nodes[(rank + 1) % 4];
+        wait_until(HALT_TIMEOUT, "the node is missing", || survivor.get_status().missing_ranks == [rank]).await;
+        assert_eq!(
+            survivor.get_status().last_epoch_end.unwrap().reason,
+            format!("node-{rank} (rank {rank}) shut down")
+        );
+        nodes[rank] = TestNode::start(&config, rank).await;
+        wait_until_serving(&nodes).await;
+        assert!(nodes[0].get_status().epoch > previous_epoch);
+        let key = nodes[0].rank.0.lock().unwrap().links[0].send_key;
+        assert!(!keys.contains(&key));
+        keys.push(key);
+    }
+}
+
+#[tokio::test]
+async fn messages_arrive_whole_and_in_order_and_never_cross_epochs() {
+    let (config, _directory) = create_config(2);
+    let nodes = start_group(&config).await;
+    let old_epoch_id = nodes[0].get_epoch_id();
+    nodes[0].membership.end_epoch(old_epoch_id, EndCause::Shutdown);
+    wait_until_halted(&nodes).await;
+    wait_until_serving(&nodes).await;
+    assert!(!nodes[0].membership.has_lease(old_epoch_id));
+    nodes[0].membership.send_message(old_epoch_id, 1, b"stale".to_vec());
+    let create_message = |byte_count: usize| (0, (0..byte_count).map(|index| (index % 251) as u8).collect::<Vec<_>>());
+    let expected: Vec<_> = [0, 1, 65_536, 65_537, 20 << 20, 3].map(create_message).into();
+    expected
+        .iter()
+        .for_each(|(_, message)| nodes[0].membership.send_message(nodes[0].get_epoch_id(), 1, message.clone()));
+    wait_until(TIMEOUT, "all messages arrive", || nodes[1].rank.0.lock().unwrap().messages.len() >= expected.len())
+        .await;
+    assert!(nodes[1].rank.0.lock().unwrap().messages == expected);
+}
+
+#[tokio::test]
+async fn api_keys_reach_present_and_later_peers() {
+    let (config, _directory) = create_config(2);
+    let first = TestNode::start(&config, 0).await;
+    first.membership.publish_api_keys(vec![1]);
+    let nodes = [first, TestNode::start(&config, 1).await];
+    wait_until_serving(&nodes).await;
+    let mut receiver = nodes[1].membership.subscribe_api_keys();
+    nodes[0].membership.publish_api_keys(vec![2]);
+    for expected in [[1], [2]] {
+        assert_eq!(tokio::time::timeout(TIMEOUT, receiver.recv()).await.unwrap().unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn cable_uses_only_its_configured_path_and_reports_its_round_trip() {
+    let (mut config, _directory) = create_config(2);
+    let proxy = Proxy::start(config.cables[0].a.address).await;
+    proxy.conditions.send_modify(|conditions| conditions.delay = Duration::from_millis(5));
+    config.cables[0].a.dial = Some(proxy.address);
+    let nodes = start_group(&config).await;
+    wait_until(TIMEOUT, "the cable is up", || nodes[0].get_status().links[0].state == LinkState::Up).await;
+    assert!(nodes[0].get_status().links[0].round_trip_us.unwrap() >= 10_000.0);
+    assert_eq!(nodes[1].rank.0.lock().unwrap().links[0].stream.peer_addr().unwrap(), proxy.address);
+
+    let forwarded_byte_count = proxy.forwarded_byte_count.load(Ordering::Relaxed);
+    let diagnosis = OperatorClient::new(config).unwrap().diagnose_node(1).await.unwrap();
+    let measurement = diagnosis.probes[0].1.clone().unwrap();
+    assert!(measurement.round_trip_us >= 10_000.0 && measurement.bandwidth_gbps < 0.2, "{measurement:?}");
+    assert!(proxy.forwarded_byte_count.load(Ordering::Relaxed) > forwarded_byte_count + 200_000);
+}
+
+#[tokio::test]
+async fn operator_reads_status_and_drains() {
+    let (config, _directory) = create_config(2);
+    let nodes = start_group(&config).await;
+    let client = OperatorClient::new(config).unwrap();
+    assert_eq!(client.set_draining(1, true).await.unwrap().state, GroupState::Draining);
+    wait_until(TIMEOUT, "the leader sees the drain", || nodes[0].get_status().nodes[1].is_draining).await;
+    assert_eq!(client.set_draining(1, false).await.unwrap().state, GroupState::Serving);
+    nodes[0].membership.shutdown().await;
+    let status = client.get_any_status().await.unwrap();
+    assert_eq!((status.reporting_node.as_str(), status.state), ("node-1", GroupState::Forming));
+}
