@@ -1,0 +1,129 @@
+//! Renders conversations with a model's Jinja template, as Transformers does.
+
+mod json;
+mod messages;
+
+use minijinja::syntax::SyntaxConfig;
+use minijinja::value::Serde;
+use minijinja::{Environment, Error, ErrorKind};
+use serde_json::{Map, Value};
+
+use crate::error::TextError;
+use crate::escape::Escaper;
+use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_START, ToolCallFormat};
+use messages::{escape_value, list_string_parameters, normalize_messages, validate_tools};
+
+const TEMPLATE_NAME: &str = "chat";
+
+/// The fields of a chat request, as the client sent them.
+#[derive(Clone, Copy, Default)]
+pub struct ChatInput<'a> {
+    pub messages: &'a [Value],
+    pub tools: &'a [Value],
+    /// Further template variables, such as `enable_thinking`.
+    pub template_arguments: Option<&'a Map<String, Value>>,
+}
+
+pub struct ChatPrompt {
+    pub token_ids: Vec<u32>,
+    /// How to parse the reply. It has no stop strings yet.
+    pub output_options: OutputOptions,
+}
+
+pub(crate) struct ChatTemplate {
+    environment: Environment<'static>,
+    source: String,
+    special_tokens: Map<String, Value>,
+    tool_call_format: Option<ToolCallFormat>,
+}
+
+impl ChatTemplate {
+    pub(crate) fn compile(source: &str, bos_token: Option<String>, eos_token: Option<String>) -> Result<Self, String> {
+        // Jinja2 reads any line ending as a line feed.
+        let source = replace_generation_tags(&source.replace("\r\n", "\n"));
+        let mut environment = Environment::new();
+        let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build();
+        environment.set_syntax(syntax.expect("the default delimiters are valid"));
+        // Debug information would copy client text into errors.
+        environment.set_debug(false);
+        environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+        environment.add_filter("tojson", json::format_json_filter);
+        environment.add_function("raise_exception", |message: String| -> Result<String, Error> {
+            Err(Error::new(ErrorKind::InvalidOperation, message))
+        });
+        environment.add_function("strftime_now", |format: &str| {
+            jiff::fmt::strtime::format(format, &jiff::ZonedDateTime::now())
+                .map_err(|_| Error::new(ErrorKind::InvalidOperation, "invalid date format"))
+        });
+        environment.add_template_owned(TEMPLATE_NAME, source.clone()).map_err(|error| error.to_string())?;
+        let special_tokens = [("bos_token", bos_token), ("eos_token", eos_token)]
+            .into_iter()
+            .filter_map(|(name, spelling)| Some((name.to_owned(), spelling?.into())))
+            .collect();
+        Ok(Self { environment, tool_call_format: ToolCallFormat::detect(&source), source, special_tokens })
+    }
+
+    /// Returns the prompt, with client text still escaped, and how to parse the reply.
+    pub(crate) fn render(
+        &self,
+        input: &ChatInput,
+        escaper: &Escaper,
+    ) -> Result<(String, ChatOutputOptions), TextError> {
+        validate_tools(input.tools)?;
+        let has_tools = !input.tools.is_empty();
+        if has_tools && self.tool_call_format.is_none() {
+            return Err(TextError::for_parameter("tools", "is not supported by the model's chat template"));
+        }
+        let mut context = Map::new();
+        context.insert("documents".into(), Value::Null);
+        context.insert("add_generation_prompt".into(), true.into());
+        for (name, value) in input.template_arguments.into_iter().flatten().filter(|(_, value)| !value.is_null()) {
+            if ["messages", "tools", "bos_token", "eos_token"].contains(&name.as_str()) {
+                let problem = "must not set messages, tools, bos_token or eos_token";
+                return Err(TextError::for_parameter("chat_template_kwargs", problem));
+            }
+            context.insert(name.clone(), escape_value(value, escaper));
+        }
+        context.extend(self.special_tokens.clone());
+        context.insert("messages".into(), normalize_messages(input.messages, self, escaper)?.into());
+        let tools = has_tools.then(|| input.tools.iter().map(|tool| escape_value(tool, escaper)).collect::<Value>());
+        context.insert("tools".into(), tools.into());
+
+        let template = self.environment.get_template(TEMPLATE_NAME);
+        let text = template.and_then(|t| t.render(Serde(&context))).map_err(|error| self.describe_failure(&error))?;
+        let options = ChatOutputOptions {
+            parses_reasoning: self.source.contains(REASONING_START) || self.source.contains(REASONING_END),
+            starts_in_reasoning: text.trim_end().ends_with(REASONING_START),
+            tool_call_format: self.tool_call_format.filter(|_| has_tools),
+            string_parameters: list_string_parameters(input.tools),
+        };
+        Ok((text, options))
+    }
+
+    /// An error's detail may quote client text, so it is reported only if it is a literal of the template.
+    fn describe_failure(&self, error: &Error) -> TextError {
+        TextError::TemplateFailed(match error.detail().filter(|detail| self.source.contains(detail)) {
+            Some(literal) => literal.to_owned(),
+            None => format!("{} in line {} of the template", error.kind(), error.line().unwrap_or(1)),
+        })
+    }
+
+    fn has_string_literal(&self, text: &str) -> bool {
+        self.source.contains(&format!("'{text}'")) || self.source.contains(&format!("\"{text}\""))
+    }
+}
+
+/// Transformers' `{% generation %}` block marks tokens for training, and renders its body unchanged.
+fn replace_generation_tags(source: &str) -> String {
+    let mut parts = source.split("{%");
+    let mut output = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        output.push_str("{%");
+        match part.split_once("%}").map(|(tag, _)| tag.trim_matches(['-', '+', ' '])) {
+            Some("generation") => output.push_str(&part.replacen("generation", "if true", 1)),
+            Some("endgeneration") => output.push_str(&part.replacen("endgeneration", "endif", 1)),
+            _ => output.push_str(part),
+        }
+    }
+    output
+}

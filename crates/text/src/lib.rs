@@ -1,0 +1,20 @@
+//! Text to token IDs and back: tokenizers, chat templates and the decoding of generated tokens.
+//!
+//! Two invariants hold. Text in a chat message or a tool definition never becomes a control token. The output for
+//! token `i` is a pure function of the request's [`OutputOptions`] and tokens `0..=i`.
+
+mod chat;
+mod definition;
+mod error;
+mod escape;
+mod model;
+mod output;
+mod tokenizer;
+
+pub use chat::{ChatInput, ChatPrompt};
+pub use definition::plain::{
+    CHATML_TEMPLATE, PLAIN_BOS_ID, PLAIN_END_OF_TURN_ID, PLAIN_EOS_ID, PLAIN_FIRST_PIECE_ID, PLAIN_START_OF_TURN_ID,
+};
+pub use error::{LoadError, TextError};
+pub use model::{TextModel, TextOptions};
+pub use output::{ChatOutputOptions, OutputDecoder, OutputDelta, OutputOptions, ToolCall, ToolCallFormat};

@@ -1,0 +1,133 @@
+//! Turns generated tokens into text, reasoning and tool calls, one token at a time.
+
+mod reply;
+mod scanner;
+mod tool_call;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::model::{TextModel, TokenTable};
+use reply::ReplyParser;
+use scanner::MarkerScanner;
+pub use tool_call::ToolCallFormat;
+
+pub(crate) const REASONING_START: &str = "<think>";
+pub(crate) const REASONING_END: &str = "</think>";
+
+/// Saved with a request. The default decodes a plain completion.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputOptions {
+    /// Matched against the text only, not against reasoning or tool calls. Empty strings are ignored.
+    pub stop_strings: Vec<String>,
+    pub chat: Option<ChatOutputOptions>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChatOutputOptions {
+    /// Whether a reply that starts with `<think>` starts with reasoning.
+    pub parses_reasoning: bool,
+    /// Whether the prompt ends with `<think>`.
+    pub starts_in_reasoning: bool,
+    /// `None` if the request has no tools.
+    pub tool_call_format: Option<ToolCallFormat>,
+    /// The (function, parameter) pairs of type string. Tagged formats write those without quotes.
+    pub string_parameters: Vec<(String, String)>,
+}
+
+/// What one token adds to the output.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputDelta {
+    pub text: String,
+    pub reasoning: String,
+    /// The calls that this token completes.
+    pub tool_calls: Vec<ToolCall>,
+    /// A stop string is complete. Later tokens add nothing.
+    pub is_stopped: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToolCall {
+    /// From 0 in each reply.
+    pub index: u32,
+    pub name: String,
+    /// A JSON object.
+    pub arguments: String,
+}
+
+/// How the token stream ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    StopToken,
+    Limit,
+}
+
+#[derive(Clone)]
+pub struct OutputDecoder {
+    table: Arc<TokenTable>,
+    /// The start of a character that later tokens may complete.
+    pending_bytes: Vec<u8>,
+    strips_leading_space: bool,
+    reply_parser: Option<ReplyParser>,
+    stop_strings: Vec<String>,
+    stop_scanner: MarkerScanner,
+    is_stopped: bool,
+}
+
+impl OutputDecoder {
+    pub fn new(model: &TextModel, options: &OutputOptions) -> Self {
+        Self {
+            table: Arc::clone(&model.table),
+            pending_bytes: Vec::new(),
+            strips_leading_space: options.chat.is_some() && model.table.adds_space_prefix,
+            reply_parser: options.chat.clone().map(ReplyParser::new),
+            stop_strings: options.stop_strings.iter().filter(|text| !text.is_empty()).cloned().collect(),
+            stop_scanner: MarkerScanner::default(),
+            is_stopped: false,
+        }
+    }
+
+    /// Decodes the next token. With `is_last`, all held text is released, except an incomplete character.
+    pub fn push(&mut self, token_id: u32, is_last: bool) -> OutputDelta {
+        let mut delta = OutputDelta::default();
+        if !self.is_stopped {
+            let is_stop_token = self.table.stop_token_ids.contains(&token_id);
+            let mut text = if is_stop_token { String::new() } else { self.decode_token(token_id) };
+            if let Some(parser) = &mut self.reply_parser {
+                let ending = is_last.then_some(if is_stop_token { Ending::StopToken } else { Ending::Limit });
+                parser.parse_text(text, ending, &mut delta);
+                text = std::mem::take(&mut delta.text);
+            }
+            let scan = self.stop_scanner.scan_text(&text, &self.stop_strings, is_last);
+            delta.text = scan.before;
+            self.is_stopped = scan.after.is_some();
+        }
+        delta.is_stopped = self.is_stopped;
+        delta
+    }
+
+    /// Returns the number of complete tool calls so far.
+    pub fn get_tool_call_count(&self) -> u32 {
+        self.reply_parser.as_ref().map_or(0, ReplyParser::get_tool_call_count)
+    }
+
+    /// Returns the characters that the token completes. Bytes that cannot be part of one become U+FFFD.
+    fn decode_token(&mut self, token_id: u32) -> String {
+        let Some(entry) = self.table.entries.get(token_id as usize) else { return String::new() };
+        if entry.is_special && !self.reply_parser.as_ref().is_some_and(|parser| parser.is_marker(&entry.bytes)) {
+            return String::new();
+        }
+        let mut bytes = &*entry.bytes;
+        if std::mem::take(&mut self.strips_leading_space) {
+            bytes = bytes.strip_prefix(b" ").unwrap_or(bytes);
+        }
+        self.pending_bytes.extend_from_slice(bytes);
+        let tail = self.pending_bytes.utf8_chunks().last().map_or(&[][..], |chunk| chunk.invalid());
+        let is_incomplete = str::from_utf8(tail).is_err_and(|error| error.error_len().is_none());
+        let complete_length = self.pending_bytes.len() - if is_incomplete { tail.len() } else { 0 };
+        let text = String::from_utf8_lossy(&self.pending_bytes[..complete_length]).into_owned();
+        self.pending_bytes.drain(..complete_length);
+        text
+    }
+}

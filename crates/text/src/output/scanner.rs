@@ -1,0 +1,69 @@
+//! Streaming text filters that hold back only what later text can still change.
+
+/// Finds the first of several markers in text that arrives in pieces.
+#[derive(Clone, Default)]
+pub(super) struct MarkerScanner {
+    /// A proper prefix of a marker.
+    held_text: String,
+}
+
+pub(super) struct Scan {
+    /// Text that is certain to precede any marker.
+    pub before: String,
+    /// The text after the marker, if one is complete.
+    pub after: Option<String>,
+}
+
+impl MarkerScanner {
+    /// No marker may be empty. With `is_last`, nothing is held back.
+    pub(super) fn scan_text(&mut self, text: &str, markers: &[impl AsRef<str>], is_last: bool) -> Scan {
+        let mut before = std::mem::take(&mut self.held_text) + text;
+        let markers = || markers.iter().map(AsRef::as_ref);
+        // The marker that ends first wins, so that the result does not depend on where tokens split the text.
+        let first_match = markers().filter_map(|marker| before.find(marker).map(|start| (start + marker.len(), start)));
+        if let Some((end, start)) = first_match.min() {
+            let after = before.split_off(end);
+            before.truncate(start);
+            return Scan { before, after: Some(after) };
+        }
+        if !is_last {
+            let mut offsets = before.char_indices().map(|(offset, _)| offset);
+            if let Some(offset) = offsets.find(|&offset| markers().any(|marker| marker.starts_with(&before[offset..])))
+            {
+                self.held_text = before.split_off(offset);
+            }
+        }
+        Scan { before, after: None }
+    }
+}
+
+/// Holds whitespace until other text follows, so that whitespace beside markup can be discarded.
+#[derive(Clone, Default)]
+pub(super) struct WhitespaceTrimmer {
+    held_whitespace: String,
+    skips_whitespace: bool,
+}
+
+impl WhitespaceTrimmer {
+    /// Discards the whitespace on both sides of the current position.
+    pub(super) fn trim_here(&mut self) {
+        self.held_whitespace.clear();
+        self.skips_whitespace = true;
+    }
+
+    pub(super) fn write_text(&mut self, text: &str, output: &mut String) {
+        let text = if self.skips_whitespace { text.trim_start() } else { text };
+        let (body, trailing_whitespace) = text.split_at(text.trim_end().len());
+        if !body.is_empty() {
+            self.skips_whitespace = false;
+            self.flush_whitespace(output);
+            output.push_str(body);
+        }
+        self.held_whitespace.push_str(trailing_whitespace);
+    }
+
+    pub(super) fn flush_whitespace(&mut self, output: &mut String) {
+        output.push_str(&self.held_whitespace);
+        self.held_whitespace.clear();
+    }
+}
