@@ -86,8 +86,38 @@ unsafe impl Simd for Avx512 {
         dot_u8_i8(sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
             _mm512_dpbusd_epi32(sums, unsigned, signed)
         }
-        dot_i16(sums: __m512i, left: __m512i, right: __m512i) -> __m512i { _mm512_dpwssd_epi32(sums, left, right) }
+        dot_i16(sums: __m512i, left: __m512i, right: __m512i) -> __m512i { emit_dpwssd(sums, left, right) }
+        reduce_sum_f32(vector: __m512) -> f32 {
+            let half = _mm256_add_ps(_mm512_castps512_ps256(vector), _mm512_extractf32x8_ps::<1>(vector));
+            let quarter = _mm_add_ps(_mm256_castps256_ps128(half), _mm256_extractf128_ps::<1>(half));
+            let pair = _mm_add_ps(quarter, _mm_movehl_ps(quarter, quarter));
+            _mm_cvtss_f32(_mm_add_ss(pair, _mm_movehdup_ps(pair)))
+        }
+        reduce_max_f32(vector: __m512) -> f32 {
+            let half = _mm256_max_ps(_mm512_castps512_ps256(vector), _mm512_extractf32x8_ps::<1>(vector));
+            let quarter = _mm_max_ps(_mm256_castps256_ps128(half), _mm256_extractf128_ps::<1>(half));
+            let pair = _mm_max_ps(quarter, _mm_movehl_ps(quarter, quarter));
+            _mm_cvtss_f32(_mm_max_ss(pair, _mm_movehdup_ps(pair)))
+        }
         reduce_sum_i32(vector: __m512i) -> i32 { _mm512_reduce_add_epi32(vector) }
         reduce_max_i32(vector: __m512i) -> i32 { _mm512_reduce_max_epi32(vector) }
     }
+}
+
+/// LLVM splits the intrinsic into `vpmaddwd` and `vpaddd` to shorten dependency chains, which doubles the instruction
+/// count of kernels that already have enough independent sums.
+#[target_feature(enable = "avx512f,avx512vnni")]
+#[inline]
+fn emit_dpwssd(mut sums: __m512i, left: __m512i, right: __m512i) -> __m512i {
+    // SAFETY: the function's target features include the instruction, which only accesses its register operands.
+    unsafe {
+        std::arch::asm!(
+            "vpdpwssd {sums}, {left}, {right}",
+            sums = inout(zmm_reg) sums,
+            left = in(zmm_reg) left,
+            right = in(zmm_reg) right,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    sums
 }
