@@ -1,0 +1,235 @@
+//! The interface that the HTTP server calls. It works the same on every node.
+
+use std::fmt;
+use std::str::FromStr;
+
+use async_trait::async_trait;
+use caldera_engine::{FinishReason, Refusal, SamplingParameters, TokenLogprobs};
+use futures_util::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+
+/// 128 random bits, displayed as `req-` and 32 hexadecimal digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub [u8; 16]);
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "req-{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Debug for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for RequestId {
+    type Err = RequestError;
+
+    /// Returns `NotFound` for a malformed ID, since no request has it.
+    fn from_str(text: &str) -> Result<Self, RequestError> {
+        let digits = text.strip_prefix("req-").filter(|digits| digits.len() == 32).ok_or(RequestError::NotFound)?;
+        u128::from_str_radix(digits, 16).map(|value| Self(value.to_be_bytes())).map_err(|_| RequestError::NotFound)
+    }
+}
+
+/// A hash of a client's identity. Requests, idempotency keys and cached KV never cross owners.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner(pub [u8; 32]);
+
+impl Owner {
+    pub fn from_identity(identity: &[u8]) -> Self {
+        Self(blake3::derive_key("caldera request owner", identity))
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Idempotency {
+    pub(crate) key_hash: [u8; 32],
+    pub(crate) body_hash: [u8; 32],
+}
+
+impl Idempotency {
+    /// `client_body` is what a retry repeats: the path and the body as sent, without a generated seed or date.
+    pub fn new(owner: Owner, key: &[u8], client_body: &[u8]) -> Self {
+        let key_hash = *blake3::keyed_hash(&owner.0, key).as_bytes();
+        Self { key_hash, body_hash: *blake3::keyed_hash(&key_hash, client_body).as_bytes() }
+    }
+}
+
+/// Immutable once it is saved. The output tokens are a function of it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NewRequest {
+    pub owner: Owner,
+    pub idempotency: Option<Idempotency>,
+    pub prompt: Vec<u32>,
+    /// The server chooses the seed of an unseeded request.
+    pub sampling: SamplingParameters,
+    pub max_token_count: Option<u32>,
+    /// Empty for `ignore_eos`.
+    pub stop_token_ids: Vec<u32>,
+    /// `caldera_text::OutputOptions` as JSON. The leader evaluates its stop strings before it releases a token.
+    pub output_options_json: String,
+    /// Continue when the client closes its connection.
+    pub is_background: bool,
+    /// Saved for the server and returned in `RequestInfo`: creation time, endpoint, stream options.
+    pub presentation: Vec<u8>,
+}
+
+/// What the server needs to format the output of a saved request.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RequestInfo {
+    pub id: RequestId,
+    pub prompt_token_count: u32,
+    pub output_options_json: String,
+    pub presentation: Vec<u8>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Token {
+    pub id: u32,
+    pub logprobs: Option<TokenLogprobs>,
+    /// Set on the last token, for `OutputDecoder::push`. A stop string gives `Stop`.
+    /// Report success to the client only at `StreamEvent::Finished`.
+    pub finish: Option<FinishReason>,
+}
+
+/// Every stream yields the tokens from index 0 in order, each once, and ends with `Finished` or `Error`.
+#[derive(Clone, PartialEq)]
+pub enum StreamEvent {
+    /// A token whose index is at most `starting_after`: push it to the decoder, and do not send it.
+    Prefix {
+        index: u32,
+        token: Token,
+    },
+    Token {
+        index: u32,
+        token: Token,
+    },
+    /// Prefill progress. Only the latest value is kept for a slow reader.
+    Progress {
+        cached_token_count: u32,
+        processed_token_count: u32,
+    },
+    /// The final state is synced on every node.
+    Finished {
+        reason: FinishReason,
+        token_count: u32,
+        cached_token_count: u32,
+    },
+    /// `last_delivered_index` is that of the last `Token`, else `starting_after`, else -1.
+    Error {
+        error: RequestError,
+        last_delivered_index: i64,
+    },
+}
+
+/// Continues across epochs. Dropping `events` before its end means that the client closed its connection.
+pub struct RequestStream {
+    pub info: RequestInfo,
+    pub events: BoxStream<'static, StreamEvent>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestStatus {
+    /// Queued or generating.
+    Running,
+    /// The client closed its connection. `open_stream` continues the request.
+    Interrupted {
+        last_delivered_index: i64,
+    },
+    Completed(FinishReason),
+    /// `RequestError::Cancelled` for a cancellation.
+    Failed(RequestError),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RequestSnapshot {
+    pub info: RequestInfo,
+    pub status: RequestStatus,
+    pub tokens: Vec<Token>,
+    pub cached_token_count: u32,
+}
+
+/// The messages hold no client data. Variants are saved by position, so add new ones at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    /// 503. In a stream: the grace period elapsed or the node is shutting down, and the request is still saved.
+    #[error("this node is not in a full group; retry, or resume a saved request on any node")]
+    Unavailable,
+    /// 404: unknown, deleted, expired or another owner's.
+    #[error("no request has this ID")]
+    NotFound,
+    /// 429 for `QueueFull`, otherwise 400.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// 503.
+    #[error("the disk of node {node_name} is nearly full, so new requests cannot be saved")]
+    DiskFull { node_name: String },
+    /// 409.
+    #[error("the Idempotency-Key was already used with a different request body")]
+    IdempotencyConflict,
+    #[error("the request was cancelled")]
+    Cancelled,
+    #[error("the request was deleted")]
+    Deleted,
+    /// 409 if it is the result of a call, which happens when the tokenizer changed.
+    #[error("the model, tokenizer, KV type or numerics version changed after the request was saved")]
+    ModelChanged,
+    #[error("the group failed in each of {trial_count} consecutive runs of this request alone")]
+    CrashedGroup { trial_count: u8 },
+    #[error("the token regenerated at index {index} differs from the one that was already sent")]
+    Diverged { index: u32 },
+}
+
+impl RequestError {
+    /// Returns whether the same call, or a resume, can succeed later.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unavailable | Self::DiskFull { .. } | Self::Refused(Refusal::QueueFull { .. }))
+    }
+
+    /// Returns the stable `error.code` of the HTTP API.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::Unavailable => "group_unavailable",
+            Self::NotFound => "request_not_found",
+            Self::Refused(Refusal::QueueFull { .. }) => "queue_full",
+            Self::Refused(Refusal::ContextLengthExceeded { .. }) => "context_length_exceeded",
+            Self::Refused(Refusal::KvCapacityExceeded { .. }) => "kv_capacity_exceeded",
+            Self::Refused(Refusal::NonFiniteValue) => "non_finite_value",
+            Self::Refused(_) => "invalid_request",
+            Self::DiskFull { .. } => "disk_full",
+            Self::IdempotencyConflict => "idempotency_conflict",
+            Self::Cancelled => "request_cancelled",
+            Self::Deleted => "request_deleted",
+            Self::ModelChanged => "model_changed",
+            Self::CrashedGroup { .. } => "request_crashed_group",
+            Self::Diverged { .. } => "output_diverged",
+        }
+    }
+}
+
+/// Outside an epoch, every method returns `Unavailable`. A write that returns it may still have taken effect.
+#[async_trait]
+pub trait RequestBackend: Send + Sync {
+    /// `Ok` is the acknowledgement: every node has synced the request. A known idempotency key opens the stream of
+    /// the earlier request from index 0.
+    async fn submit(&self, request: NewRequest) -> Result<RequestStream, RequestError>;
+
+    /// Continues the request if it is interrupted. `starting_after` is `None` to receive every token.
+    async fn open_stream(
+        &self,
+        owner: Owner,
+        id: RequestId,
+        starting_after: Option<u32>,
+    ) -> Result<RequestStream, RequestError>;
+
+    async fn get_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
+
+    /// Returns the state after the cancellation. A request that has already ended keeps its state.
+    async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
+
+    /// Returns when no file on any node holds the request's content.
+    async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError>;
+}

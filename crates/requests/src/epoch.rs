@@ -1,0 +1,55 @@
+//! What group formation gives to the request service for one epoch.
+
+use caldera_engine::{GenerationEvent, GroupLimits, SchedulerHandle, SchedulerPort, create_scheduler};
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+/// Messages are exchanged only between rank 0 and each other rank, and reach 64 MiB.
+pub struct Epoch {
+    /// Equal on all nodes, and greater than every node's `RequestService::get_last_epoch_counter`.
+    pub counter: u64,
+    pub rank: usize,
+    /// By rank.
+    pub node_names: Vec<String>,
+    /// Queues (destination rank, message) without blocking. Delivery is in order until the epoch ends.
+    pub send: Box<dyn Fn(usize, Vec<u8>) + Send + Sync>,
+    /// (source rank, message). It must also hold the messages that arrived before `run_epoch` was called.
+    pub receiver: mpsc::UnboundedReceiver<(usize, Vec<u8>)>,
+    /// Returns whether this node's heartbeats are still echoed.
+    pub lease: Box<dyn Fn() -> bool + Send + Sync>,
+    pub ended: CancellationToken,
+}
+
+/// The coordinator's end of rank 0's scheduler.
+pub struct LeaderScheduler {
+    pub handle: SchedulerHandle,
+    pub events: mpsc::UnboundedReceiver<Vec<GenerationEvent>>,
+}
+
+impl LeaderScheduler {
+    /// Returns the arguments of `RequestService::run_epoch` and of `Rank::run_epoch`.
+    pub fn create(limits: GroupLimits) -> (Self, SchedulerPort) {
+        let (sender, events) = mpsc::unbounded_channel();
+        // The receiver is closed only after the epoch has ended.
+        let (handle, port) = create_scheduler(limits, move |step_events| drop(sender.send(step_events)));
+        (Self { handle, events }, port)
+    }
+}
+
+/// Why `RequestService::run_epoch` returned.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EpochEnd {
+    #[error("the epoch ended")]
+    Ended,
+    #[error("the request store failed: {0}")]
+    Store(String),
+    #[error("rank {rank} sent a malformed or unexpected request message")]
+    Protocol { rank: usize },
+}
+
+/// The store is stuck if `is_busy` stays true while `progress_count` does not change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreProgress {
+    pub progress_count: u64,
+    pub is_busy: bool,
+}
