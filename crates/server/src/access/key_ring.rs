@@ -1,0 +1,59 @@
+//! The keys that a running node accepts: the union of its key file and of its peers' lists.
+
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::SystemTime;
+
+use super::keys::{KeyError, KeyFile, KeyList};
+
+/// Changes whenever the file is replaced or edited. `None` if it does not exist.
+type FileVersion = Option<(u64, u64, Option<SystemTime>)>;
+
+pub struct KeyRing {
+    file: KeyFile,
+    state: Mutex<(FileVersion, Arc<KeyList>)>,
+}
+
+impl KeyRing {
+    pub fn open(file: KeyFile) -> Result<Self, KeyError> {
+        let state = (get_file_version(&file), Arc::new(file.read()?));
+        Ok(Self { file, state: Mutex::new(state) })
+    }
+
+    /// Costs one `stat` unless the file has changed. Deleting or damaging the file never removes a record.
+    pub fn get_keys(&self) -> Arc<KeyList> {
+        let version = get_file_version(&self.file);
+        let (known_version, keys) = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        if *known_version != version {
+            match self.file.read() {
+                Ok(list) => Arc::make_mut(keys).merge(&list),
+                Err(error) => tracing::warn!(%error, "keeping the previous API keys"),
+            }
+            *known_version = version;
+        }
+        Arc::clone(keys)
+    }
+
+    /// Adds a list from `KeyList::to_json`. It takes effect even if it cannot be saved. Blocks on the disk.
+    pub fn merge_peer_keys(&self, json: &[u8]) {
+        let Ok(peer_keys) = serde_json::from_slice(json) else {
+            return tracing::warn!("ignoring a malformed API key list from a peer");
+        };
+        let keys = {
+            let (_, keys) = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
+            Arc::make_mut(keys).merge(&peer_keys);
+            Arc::clone(keys)
+        };
+        let result = self.file.update(|list| {
+            list.merge(&keys);
+            Ok(())
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot save the API keys of a peer");
+        }
+    }
+}
+
+fn get_file_version(file: &KeyFile) -> FileVersion {
+    file.get_path().metadata().ok().map(|metadata| (metadata.ino(), metadata.len(), metadata.modified().ok()))
+}

@@ -1,0 +1,176 @@
+//! The API keys of a group, as each node stores them in its data directory.
+//!
+//! A record is never removed and a revocation is never undone, so lists can be merged in any order. A key has 256 random
+//! bits, so a fast hash suffices.
+
+use std::collections::BTreeMap;
+use std::fs::{DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use axum::http::HeaderName;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use serde::{Deserialize, Serialize};
+
+const FILE_NAME: &str = "api-keys.json";
+const LOCK_FILE_NAME: &str = "api-keys.lock";
+const KEY_PREFIX: &str = "sk-caldera-";
+const KEY_ID_LENGTH: usize = 12;
+const MAX_NAME_LENGTH: usize = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    #[error("cannot access {}: {source}", path.display())]
+    Io { path: PathBuf, source: io::Error },
+    #[error("{} is not a key list (line {line}); delete it, and the node copies the list of its peers", path.display())]
+    Corrupt { path: PathBuf, line: usize },
+    #[error("a key name must have 1 to {MAX_NAME_LENGTH} ASCII letters, digits or characters of `._@-`")]
+    InvalidName,
+    #[error("the identity header is not a valid HTTP header name")]
+    InvalidHeader,
+    #[error("no active key has this name or ID; `caldera keys list` shows them")]
+    NotFound,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRecord {
+    /// Keys with one name share their requests and their prefix cache, which allows rotation.
+    pub name: String,
+    /// For the key of a trusted gateway: the header in which the gateway names its user.
+    pub identity_header: Option<String>,
+    pub created_unix_s: u64,
+    pub is_revoked: bool,
+}
+
+/// Records by the hexadecimal BLAKE3 hash of their key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyList(BTreeMap<String, KeyRecord>);
+
+impl KeyList {
+    /// Adds a record and returns its key, which is stored nowhere.
+    pub fn create_key(&mut self, name: &str, identity_header: Option<&str>) -> Result<String, KeyError> {
+        let name = name.trim().to_ascii_lowercase();
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._@-".contains(&byte);
+        if !(1..=MAX_NAME_LENGTH).contains(&name.len()) || !name.bytes().all(is_allowed) {
+            return Err(KeyError::InvalidName);
+        }
+        let parse_header = |header: &str| header.trim().parse::<HeaderName>().map(|header| header.to_string());
+        let identity_header = identity_header.map(parse_header).transpose().map_err(|_| KeyError::InvalidHeader)?;
+        let key = format!("{KEY_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()));
+        let created_unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+        self.0.insert(hash_key(&key), KeyRecord { name, identity_header, created_unix_s, is_revoked: false });
+        Ok(key)
+    }
+
+    /// Revokes the key with this ID, or every key with this name, and returns their number.
+    pub fn revoke_keys(&mut self, name_or_id: &str) -> Result<usize, KeyError> {
+        let name_or_id = name_or_id.trim().to_ascii_lowercase();
+        let mut revoked_count = 0;
+        for (hash, record) in &mut self.0 {
+            if !record.is_revoked && (record.name == name_or_id || get_key_id(hash) == name_or_id) {
+                record.is_revoked = true;
+                revoked_count += 1;
+            }
+        }
+        if revoked_count == 0 { Err(KeyError::NotFound) } else { Ok(revoked_count) }
+    }
+
+    /// Returns (ID, record) for each key, including revoked ones.
+    pub fn list_records(&self) -> impl Iterator<Item = (&str, &KeyRecord)> {
+        self.0.iter().map(|(hash, record)| (get_key_id(hash), record))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The lookup compares hashes, so its timing reveals nothing about a key.
+    pub fn find_active_record(&self, key: &str) -> Option<&KeyRecord> {
+        self.0.get(&hash_key(key)).filter(|record| !record.is_revoked)
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (hash, record) in &other.0 {
+            self.0.entry(hash.clone()).or_insert_with(|| record.clone()).is_revoked |= record.is_revoked;
+        }
+    }
+
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec_pretty(self).expect("a map with string keys is valid JSON")
+    }
+}
+
+fn hash_key(key: &str) -> String {
+    blake3::hash(key.as_bytes()).to_hex().to_string()
+}
+
+fn get_key_id(hash: &str) -> &str {
+    hash.get(..KEY_ID_LENGTH).unwrap_or(hash)
+}
+
+/// The key list of one data directory. The node and `caldera keys` may use it at the same time.
+#[derive(Clone, Debug)]
+pub struct KeyFile {
+    directory: PathBuf,
+}
+
+impl KeyFile {
+    pub fn new(data_directory: &Path) -> Self {
+        Self { directory: data_directory.into() }
+    }
+
+    pub fn get_path(&self) -> PathBuf {
+        self.directory.join(FILE_NAME)
+    }
+
+    /// A missing file is an empty list.
+    pub fn read(&self) -> Result<KeyList, KeyError> {
+        let path = self.get_path();
+        match std::fs::read(&path) {
+            Ok(json) => serde_json::from_slice(&json).map_err(|error| KeyError::Corrupt { path, line: error.line() }),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(KeyList::default()),
+            Err(source) => Err(KeyError::Io { path, source }),
+        }
+    }
+
+    /// Applies `change` under a file lock, and replaces the file atomically and durably if the list changed.
+    pub fn update<T>(&self, change: impl FnOnce(&mut KeyList) -> Result<T, KeyError>) -> Result<T, KeyError> {
+        let create_error = |source| KeyError::Io { path: self.get_path(), source };
+        let _lock = self.lock().map_err(create_error)?;
+        let old_list = self.read()?;
+        let mut list = old_list.clone();
+        let result = change(&mut list)?;
+        if list != old_list {
+            self.write(&list).map_err(create_error)?;
+        }
+        Ok(result)
+    }
+
+    fn lock(&self) -> io::Result<File> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
+        let file = self.create_temporary_file()?;
+        // The first process to get here provides the lock file.
+        let _ = file.persist_noclobber(self.directory.join(LOCK_FILE_NAME));
+        let file = File::open(self.directory.join(LOCK_FILE_NAME))?;
+        file.lock()?;
+        Ok(file)
+    }
+
+    fn write(&self, list: &KeyList) -> io::Result<()> {
+        let mut file = self.create_temporary_file()?;
+        file.write_all(&list.to_json())?;
+        file.as_file().sync_all()?;
+        file.persist(self.get_path())?;
+        File::open(&self.directory)?.sync_all()
+    }
+
+    /// The file has mode 0600 and the owner of the directory, so that the node can read what root wrote.
+    fn create_temporary_file(&self) -> io::Result<tempfile::NamedTempFile> {
+        let file = tempfile::NamedTempFile::new_in(&self.directory)?;
+        let owner_id = std::os::unix::fs::MetadataExt::uid(&self.directory.metadata()?);
+        std::os::unix::fs::fchown(file.as_file(), Some(owner_id), None)?;
+        Ok(file)
+    }
+}

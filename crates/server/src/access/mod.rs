@@ -1,0 +1,114 @@
+//! Decides whether a request may be served, and who owns it.
+
+pub mod key_ring;
+pub mod keys;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, StatusCode};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use caldera_requests::Owner;
+
+use self::key_ring::KeyRing;
+use self::keys::KeyRecord;
+use crate::error::ApiError;
+use crate::limits::MAX_IDENTIFIER_BYTE_COUNT;
+
+/// The owner of every request while no key is required. No key name contains a colon.
+const ANONYMOUS_OWNER: &str = ":anonymous";
+
+pub struct AccessPolicy {
+    pub is_loopback: bool,
+    /// Names of reverse proxies in front of a loopback listener.
+    pub allowed_hosts: Vec<String>,
+    pub keys: Arc<KeyRing>,
+}
+
+/// Who sent a request: a key, or anyone on loopback.
+#[derive(Clone)]
+pub struct Caller(Option<KeyRecord>);
+
+impl AccessPolicy {
+    /// Refuses what a page of another site could make a browser send: directly (`Origin`), or by DNS rebinding (`Host`).
+    pub fn check_host_and_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        let parse_authority = |text: &str| text.parse::<Authority>().ok();
+        let host = headers.get(HOST).and_then(|host| parse_authority(host.to_str().ok()?));
+        if self.is_loopback && !host.as_ref().is_some_and(|host| is_loopback_name(host.host()) || self.is_allowed(host))
+        {
+            let message = "the Host header is not a loopback name; add a reverse proxy's name to `allowed_hosts`";
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "foreign_host", message));
+        }
+        let Some(origin) = headers.get(ORIGIN) else { return Ok(()) };
+        let origin = origin.to_str().ok().and_then(|origin| parse_authority(origin.split_once("://")?.1));
+        if origin.is_some_and(|origin| Some(&origin) == host.as_ref() || self.is_allowed(&origin)) {
+            return Ok(());
+        }
+        Err(ApiError::new(StatusCode::FORBIDDEN, "foreign_origin", "the Origin header names another site"))
+    }
+
+    fn is_allowed(&self, authority: &Authority) -> bool {
+        self.allowed_hosts.iter().any(|name| name.eq_ignore_ascii_case(authority.host()))
+    }
+
+    /// A key is required off loopback, behind a reverse proxy, and as soon as one has been created.
+    pub fn authenticate(&self, headers: &HeaderMap) -> Result<Caller, ApiError> {
+        let keys = self.keys.get_keys();
+        if self.is_loopback && self.allowed_hosts.is_empty() && keys.is_empty() {
+            return Ok(Caller(None));
+        }
+        let record = extract_key(headers).and_then(|key| keys.find_active_record(&key).cloned());
+        record.map(|record| Caller(Some(record))).ok_or_else(|| {
+            let message = "send `Authorization: Bearer KEY` with an active key from `caldera keys create`";
+            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+        })
+    }
+}
+
+impl Caller {
+    /// Returns the key's name, and for a gateway also the user, as an owner. No key name contains a slash.
+    pub fn get_owner(&self, headers: &HeaderMap) -> Result<Owner, ApiError> {
+        let Some(record) = &self.0 else { return Ok(Owner::from_identity(ANONYMOUS_OWNER.as_bytes())) };
+        let Some(header) = &record.identity_header else { return Ok(Owner::from_identity(record.name.as_bytes())) };
+        // Without the header, all users of a misconfigured gateway would share one cache.
+        let identity = get_identifier(headers, header)?.ok_or_else(|| {
+            ApiError::invalid_parameter(header, "a header that names the user, because this key belongs to a gateway")
+        })?;
+        Ok(Owner::from_identity(format!("{}/{identity}", record.name).as_bytes()))
+    }
+}
+
+/// Returns the value of a header that identifies something. An empty value equals an absent header.
+pub fn get_identifier(headers: &HeaderMap, name: &str) -> Result<Option<String>, ApiError> {
+    let mut values = headers.get_all(name).iter();
+    let Some(value) = values.next() else { return Ok(None) };
+    match str::from_utf8(value.as_bytes()) {
+        Ok(text) if text.len() <= MAX_IDENTIFIER_BYTE_COUNT && values.next().is_none() => {
+            Ok((!text.is_empty()).then(|| text.into()))
+        }
+        _ => Err(ApiError::invalid_parameter(
+            name,
+            &format!("one header of at most {MAX_IDENTIFIER_BYTE_COUNT} bytes of UTF-8"),
+        )),
+    }
+}
+
+fn is_loopback_name(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|address| address.is_loopback())
+}
+
+/// Browsers send the key as the password of the Basic scheme.
+fn extract_key(headers: &HeaderMap) -> Option<String> {
+    let (scheme, credentials) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    match scheme.to_ascii_lowercase().as_str() {
+        "bearer" => Some(credentials.trim().into()),
+        "basic" => {
+            let credentials = String::from_utf8(BASE64_STANDARD.decode(credentials.trim()).ok()?).ok()?;
+            Some(credentials.split_once(':')?.1.trim().into())
+        }
+        _ => None,
+    }
+}

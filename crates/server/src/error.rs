@@ -1,0 +1,144 @@
+//! Errors in the shape that OpenAI clients expect. No message holds client data.
+
+use axum::Json;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use caldera_engine::Refusal;
+use caldera_requests::{RequestError, RequestId};
+use caldera_text::TextError;
+use serde_json::{Value, json};
+
+/// The official SDKs retry twice by default, and a group re-forms within about 3 s.
+const UNAVAILABLE_RETRY_AFTER_S: u32 = 2;
+const CAPACITY_RETRY_AFTER_S: u32 = 1;
+pub const REQUEST_ID_HEADER: &str = "x-request-id";
+
+#[derive(Clone, Debug)]
+pub struct ApiError {
+    pub status: StatusCode,
+    pub code: &'static str,
+    pub message: String,
+    pub parameter: Option<String>,
+    /// For an acknowledged request: its ID and the last delivered index.
+    pub position: Option<(RequestId, i64)>,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, code: &'static str, message: impl Into<String>) -> Self {
+        Self { status, code, message: message.into(), parameter: None, position: None }
+    }
+
+    pub fn invalid_body(code: &'static str, message: String) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, code, message)
+    }
+
+    pub fn invalid_parameter(name: &str, expected: &str) -> Self {
+        Self::invalid_body("invalid_parameter", format!("`{name}` must be {expected}")).with_parameter(name)
+    }
+
+    pub fn unsupported_parameter(name: &str, remedy: &str) -> Self {
+        let message = format!("this value of `{name}` is not supported; {remedy}");
+        Self::invalid_body("unsupported_parameter", message).with_parameter(name)
+    }
+
+    pub fn internal(message: &str) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal_error", message)
+    }
+
+    pub fn with_parameter(self, name: &str) -> Self {
+        Self { parameter: Some(name.into()), ..self }
+    }
+
+    /// The message repeats both values, because gateways forward only the message.
+    pub fn with_position(self, id: RequestId, last_delivered_index: i64) -> Self {
+        let message = format!("{} (request {id}, last delivered index {last_delivered_index})", self.message);
+        Self { position: Some((id, last_delivered_index)), message, ..self }
+    }
+
+    fn get_retry_after_s(&self) -> Option<u32> {
+        match self.status {
+            StatusCode::SERVICE_UNAVAILABLE => Some(UNAVAILABLE_RETRY_AFTER_S),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT => Some(CAPACITY_RETRY_AFTER_S),
+            _ => None,
+        }
+    }
+
+    /// Returns the value of the `error` member.
+    pub fn to_json(&self) -> Value {
+        let error_type = match self.status {
+            StatusCode::UNAUTHORIZED => "authentication_error",
+            StatusCode::FORBIDDEN => "permission_error",
+            StatusCode::TOO_MANY_REQUESTS => "rate_limit_error",
+            status if status.is_server_error() => "server_error",
+            _ => "invalid_request_error",
+        };
+        let mut error = json!({
+            "message": self.message,
+            "type": error_type,
+            "code": self.code,
+            "param": self.parameter,
+            "retryable": self.get_retry_after_s().is_some(),
+        });
+        if let Some((id, last_delivered_index)) = self.position {
+            error["request_id"] = id.to_string().into();
+            error["last_delivered_index"] = last_delivered_index.into();
+        }
+        error
+    }
+}
+
+impl From<RequestError> for ApiError {
+    fn from(error: RequestError) -> Self {
+        use RequestError::*;
+        let (status, parameter) = match &error {
+            Unavailable | DiskFull { .. } => (StatusCode::SERVICE_UNAVAILABLE, None),
+            NotFound | Deleted => (StatusCode::NOT_FOUND, None),
+            Refused(Refusal::QueueFull { .. }) => (StatusCode::TOO_MANY_REQUESTS, None),
+            Refused(Refusal::NonFiniteValue) | CrashedGroup { .. } | Diverged { .. } => {
+                (StatusCode::INTERNAL_SERVER_ERROR, None)
+            }
+            Refused(Refusal::KvCapacityExceeded { .. } | Refusal::AlreadyFinished) => {
+                (StatusCode::BAD_REQUEST, Some("max_tokens"))
+            }
+            Refused(_) => (StatusCode::BAD_REQUEST, Some("prompt")),
+            IdempotencyConflict => (StatusCode::CONFLICT, Some("Idempotency-Key")),
+            Cancelled | ModelChanged => (StatusCode::CONFLICT, None),
+        };
+        Self { parameter: parameter.map(String::from), ..Self::new(status, error.get_code(), error.to_string()) }
+    }
+}
+
+impl From<TextError> for ApiError {
+    fn from(error: TextError) -> Self {
+        let code = match error {
+            TextError::TemplateUnavailable(_) | TextError::TemplateFailed(_) => "chat_template_error",
+            _ => "invalid_parameter",
+        };
+        Self::invalid_body(code, error.to_string()).with_parameter(error.get_parameter())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(json!({"error": self.to_json()}))).into_response();
+        let headers = response.headers_mut();
+        match self.get_retry_after_s() {
+            Some(delay_s) => headers.insert(RETRY_AFTER, delay_s.into()),
+            // Without this header the official SDKs retry 409 and 500.
+            None => headers.insert("x-should-retry", HeaderValue::from_static("false")),
+        };
+        if self.status == StatusCode::UNAUTHORIZED {
+            let challenge = r#"Basic realm="Caldera: enter an API key as the password""#;
+            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(challenge));
+        }
+        if let Some((id, _)) = self.position {
+            headers.insert(REQUEST_ID_HEADER, format_request_id(id));
+        }
+        response
+    }
+}
+
+pub fn format_request_id(id: RequestId) -> HeaderValue {
+    id.to_string().try_into().expect("a request ID is ASCII")
+}

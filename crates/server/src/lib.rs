@@ -1,0 +1,104 @@
+//! The HTTP interface of a node: OpenAI-compatible completions, saved requests, status, metrics and web pages.
+//!
+//! A request passes `listener`, `access`, `body`, `parse` and `prepare`, and then goes to a `RequestBackend`. Its tokens
+//! pass `render` and `stream`. Only this crate knows HTTP, and it holds no request state: any node can serve any request.
+
+mod access;
+mod body;
+mod error;
+mod limits;
+mod listener;
+mod metrics;
+mod options;
+mod pages;
+mod parse;
+mod prepare;
+mod render;
+mod routes;
+mod stream;
+mod workers;
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use caldera_cluster::ClusterStatus;
+use caldera_requests::RequestBackend;
+use caldera_text::TextModel;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+pub use crate::access::key_ring::KeyRing;
+pub use crate::access::keys::{KeyError, KeyFile, KeyList, KeyRecord};
+pub use crate::listener::TlsFiles;
+pub use crate::options::ServerOptions;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    #[error("the [api] table of the cluster file is invalid: {0}")]
+    Settings(String),
+    #[error("the API address {0} is not a loopback address, so it needs TLS; remove `tls = false` from [api]")]
+    TlsRequired(SocketAddr),
+    #[error("cannot use {} for TLS: {cause}", path.display())]
+    Tls { path: PathBuf, cause: String },
+    #[error("cannot listen on the API address {address}: {cause}")]
+    Bind { address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Keys(#[from] KeyError),
+    #[error("cannot start the HTTP server: {0}")]
+    Start(io::Error),
+}
+
+/// The state of the group, as this node sees it.
+pub trait GroupView: Send + Sync {
+    fn get_status(&self) -> ClusterStatus;
+    fn is_serving(&self) -> bool;
+    /// Saved requests continue, and new ones are refused.
+    fn is_draining(&self) -> bool;
+}
+
+/// What the server calls.
+pub struct Services {
+    pub backend: Arc<dyn RequestBackend>,
+    pub text: Arc<TextModel>,
+    pub group: Arc<dyn GroupView>,
+    pub model_name: String,
+    pub context_length: usize,
+    pub vocabulary_size: usize,
+}
+
+/// A bound socket with valid options.
+pub struct Server {
+    options: ServerOptions,
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    keys: Arc<KeyRing>,
+}
+
+impl Server {
+    pub fn bind(mut options: ServerOptions) -> Result<Self, ServeError> {
+        let address = options.address;
+        if options.tls.is_none() && !address.ip().is_loopback() {
+            return Err(ServeError::TlsRequired(address));
+        }
+        let tls = options.tls.as_ref().map(TlsFiles::create_acceptor).transpose()?;
+        let keys = Arc::new(KeyRing::open(KeyFile::new(&options.data_directory))?);
+        let listener = TcpListener::bind(address).map_err(|cause| ServeError::Bind { address, cause })?;
+        listener.set_nonblocking(true).map_err(ServeError::Start)?;
+        options.address = listener.local_addr().map_err(ServeError::Start)?;
+        Ok(Self { options, listener, tls, keys })
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.options.address
+    }
+
+    /// Returns once `shutdown` is cancelled and the open responses have ended, or 2 s have passed.
+    pub async fn serve(self, services: Services, shutdown: CancellationToken) -> Result<(), ServeError> {
+        let listener = tokio::net::TcpListener::from_std(self.listener).map_err(ServeError::Start)?;
+        let state = routes::ServerState::new(&self.options, self.keys, services).map_err(ServeError::Start)?;
+        listener::accept_connections(listener, self.tls, routes::create_router(Arc::new(state)), shutdown).await;
+        Ok(())
+    }
+}

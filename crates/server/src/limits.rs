@@ -1,0 +1,27 @@
+//! The limits on what a client may send. docs/api.md lists them.
+
+use std::time::Duration;
+
+pub const MAX_BODY_BYTE_COUNT: usize = 16 << 20;
+/// Bounds the sum of the request bodies that one node is receiving or parsing.
+pub const MAX_BUFFERED_BYTE_COUNT: usize = 16 * MAX_BODY_BYTE_COUNT;
+/// A larger body is parsed and tokenized at low priority.
+pub const MAX_SMALL_BODY_BYTE_COUNT: usize = 32 << 10;
+pub const MAX_NESTING_DEPTH: usize = 64;
+/// Bounds the members of the body.
+pub const MAX_MEMBER_COUNT: usize = 256;
+/// Bounds the JSON values in each parameter except `prompt`. A parsed value takes about 100 bytes.
+pub const MAX_VALUE_COUNT: usize = 100_000;
+pub const MAX_STOP_STRING_COUNT: usize = 16;
+pub const MAX_STOP_STRING_BYTE_COUNT: usize = 256;
+pub const MAX_LOGIT_BIAS_COUNT: usize = 1024;
+/// Bounds `Idempotency-Key` and a gateway's identity header.
+pub const MAX_IDENTIFIER_BYTE_COUNT: usize = 256;
+pub const MAX_CONNECTION_COUNT: usize = 4096;
+
+pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Also closes an idle connection.
+pub const HEADER_TIMEOUT: Duration = Duration::from_secs(130);
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Closes a connection whose peer neither reads nor acknowledges data.
+pub const SEND_TIMEOUT: Duration = Duration::from_secs(120);

@@ -1,0 +1,124 @@
+//! Accepts connections and serves HTTP/1.1 on them, with or without TLS.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ServerConfig, crypto};
+use tokio_util::sync::CancellationToken;
+
+use crate::ServeError;
+use crate::limits::{HEADER_TIMEOUT, MAX_CONNECTION_COUNT, TLS_HANDSHAKE_TIMEOUT};
+
+/// File descriptors that clients cannot take from the cables and the request store.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
+/// Bounds the headers of a request, and the output that is buffered for a client that does not read.
+const MAX_BUFFER_BYTE_COUNT: usize = 64 << 10;
+/// How long open responses get to send their last event.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// PEM files.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    pub certificate_chain: PathBuf,
+    pub private_key: PathBuf,
+}
+
+impl TlsFiles {
+    pub(crate) fn create_acceptor(&self) -> Result<TlsAcceptor, ServeError> {
+        let create_error =
+            |path: &Path, cause: &dyn ToString| ServeError::Tls { path: path.into(), cause: cause.to_string() };
+        let chain = CertificateDer::pem_file_iter(&self.certificate_chain)
+            .and_then(Iterator::collect)
+            .map_err(|error| create_error(&self.certificate_chain, &error))?;
+        let key =
+            PrivateKeyDer::from_pem_file(&self.private_key).map_err(|error| create_error(&self.private_key, &error))?;
+        let mut config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(|error| create_error(&self.certificate_chain, &error))?;
+        config.alpn_protocols = vec![b"http/1.1".to_vec()];
+        Ok(Arc::new(config).into())
+    }
+}
+
+/// Returns once `shutdown` is cancelled and the open responses have ended.
+pub async fn accept_connections(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    shutdown: CancellationToken,
+) {
+    let slots = Arc::new(Semaphore::new(get_connection_limit()));
+    let graceful = GracefulShutdown::new();
+    let mut connections = JoinSet::new();
+    let accept = || async { (Arc::clone(&slots).acquire_owned().await, listener.accept().await) };
+    while let Some((slot, accepted)) = shutdown.run_until_cancelled(accept()).await {
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok((stream, _)) => {
+                let connection = serve_connection(stream, tls.clone(), router.clone(), graceful.watcher());
+                connections.spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(kind = %error.kind(), "a client connection failed");
+                    }
+                    drop(slot);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+    drop(listener);
+    let _ = timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await;
+}
+
+fn get_connection_limit() -> usize {
+    let descriptor_count = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    descriptor_count.saturating_sub(RESERVED_DESCRIPTOR_COUNT).clamp(16, MAX_CONNECTION_COUNT as u64) as usize
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    watcher: Watcher,
+) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    rustix::net::sockopt::set_tcp_user_timeout(&stream, crate::limits::SEND_TIMEOUT.as_millis() as u32)?;
+    match tls {
+        Some(tls) => serve_http(timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??, router, watcher).await,
+        None => serve_http(stream, router, watcher).await,
+    }
+}
+
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    router: Router,
+    watcher: Watcher,
+) -> io::Result<()> {
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTE_COUNT)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    watcher.watch(connection).await.map_err(io::Error::other)
+}

@@ -1,0 +1,181 @@
+//! Prometheus metrics. Each node reports its own HTTP traffic and its view of the whole group.
+
+use std::sync::atomic::AtomicU64;
+
+use caldera_cluster::{ClusterStatus, GroupState, LinkState, LinkStatus, NodeState, NodeStatus};
+use caldera_engine::{RankStatistics, SchedulerStatistics};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// No value comes from a client. The library does not escape values; node names need no escaping.
+type Labels = Vec<(&'static str, String)>;
+
+pub struct HttpMetrics {
+    responses: Family<Labels, Counter>,
+    stream_errors: Family<Labels, Counter>,
+    pub open_streams: Gauge,
+    pub first_token_seconds: Histogram,
+    pub token_gap_seconds: Histogram,
+}
+
+impl Default for HttpMetrics {
+    fn default() -> Self {
+        Self {
+            responses: Family::default(),
+            stream_errors: Family::default(),
+            open_streams: Gauge::default(),
+            first_token_seconds: Histogram::new([
+                0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 60.0, 120.0, 300.0, 900.0,
+            ]),
+            // 0.04 s is 25 tokens/s.
+            token_gap_seconds: Histogram::new([
+                0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 30.0,
+            ]),
+        }
+    }
+}
+
+impl HttpMetrics {
+    pub fn count_response(&self, route: &str, status: u16) {
+        self.responses.get_or_create(&vec![("route", route.into()), ("status", status.to_string())]).inc();
+    }
+
+    pub fn count_stream_error(&self, code: &'static str) {
+        self.stream_errors.get_or_create(&vec![("code", code.into())]).inc();
+    }
+
+    pub fn encode_with_status(&self, status: &ClusterStatus) -> String {
+        let mut registry = Registry::with_prefix("caldera");
+        registry.register("http_responses", "HTTP responses of this node", self.responses.clone());
+        registry.register(
+            "stream_errors",
+            "Acknowledged requests whose response ended with an error",
+            self.stream_errors.clone(),
+        );
+        registry.register("open_streams", "Responses in progress on this node", self.open_streams.clone());
+        registry.register(
+            "first_token_seconds",
+            "Time from acknowledgement to token 0",
+            self.first_token_seconds.clone(),
+        );
+        registry.register(
+            "token_gap_seconds",
+            "Time between two tokens of one response",
+            self.token_gap_seconds.clone(),
+        );
+        let mut registry = SnapshotRegistry(registry);
+        registry.add_group(status);
+        registry.add_nodes(status);
+        registry.add_links(&status.links);
+        if let Some(scheduler) = &status.scheduler {
+            registry.add_scheduler(scheduler);
+        }
+        let mut text = String::new();
+        encode(&mut text, &registry.0).expect("writing to a string cannot fail");
+        text
+    }
+}
+
+/// Holds the values of one `ClusterStatus`.
+struct SnapshotRegistry(Registry);
+
+impl SnapshotRegistry {
+    fn add_gauge(&mut self, name: &str, help: &str, value: f64) {
+        let gauge = Gauge::<f64, AtomicU64>::default();
+        gauge.set(value);
+        self.0.register(name, help, gauge);
+    }
+
+    fn add_counter(&mut self, name: &str, help: &str, value: u64) {
+        let counter: Counter = Counter::default();
+        counter.inc_by(value);
+        self.0.register(name, help, counter);
+    }
+
+    fn add_gauges(&mut self, name: &str, help: &str, samples: impl Iterator<Item = (Labels, Option<f64>)>) {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        for (labels, value) in samples.filter_map(|(labels, value)| Some((labels, value?))) {
+            family.get_or_create(&labels).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn add_group(&mut self, status: &ClusterStatus) {
+        self.add_gauge(
+            "group_serving",
+            "1 while this node accepts requests",
+            (status.state == GroupState::Serving).into(),
+        );
+        self.add_counter("ended_epochs", "Epochs that ended in the life of this process", status.ended_epoch_count);
+    }
+
+    fn add_nodes(&mut self, status: &ClusterStatus) {
+        let get_labels = |node: &NodeStatus| vec![("node", node.name.clone()), ("rank", node.rank.to_string())];
+        let mut add = |name, help, get_value: &dyn Fn(&NodeStatus) -> Option<f64>| {
+            self.add_gauges(name, help, status.nodes.iter().map(|node| (get_labels(node), get_value(node))));
+        };
+        let get_size =
+            |node: &NodeStatus, get: fn(&RankStatistics) -> usize| Some(get(node.statistics.as_ref()?) as f64);
+        add("node_connected", "0 if the node is missing or refused", &|node| {
+            Some((!matches!(node.state, NodeState::Missing | NodeState::Refused)).into())
+        });
+        add("node_serving", "1 if the node is in a serving group", &|node| {
+            Some((node.state == NodeState::Serving).into())
+        });
+        add("node_straggler", "1 if the node computes much longer than the median", &|node| {
+            Some((status.straggler_rank == Some(node.rank)).into())
+        });
+        add("step_compute_seconds", "Recent compute time per step", &|node| Some(node.compute_ms_per_step? / 1e3));
+        add("step_wait_seconds", "Recent time in collectives per step", &|node| Some(node.wait_ms_per_step? / 1e3));
+        add("weight_bytes", "Weight memory", &|node| get_size(node, |rank| rank.weight_byte_count));
+        add("kv_capacity_bytes", "KV memory", &|node| {
+            get_size(node, |rank| rank.kv_page_count * rank.kv_page_byte_count)
+        });
+        add("kv_used_bytes", "KV memory that holds data", &|node| {
+            get_size(node, |rank| rank.used_page_count * rank.kv_page_byte_count)
+        });
+    }
+
+    fn add_links(&mut self, links: &[LinkStatus]) {
+        let get_labels = |link: &LinkStatus| vec![("a", link.nodes[0].clone()), ("b", link.nodes[1].clone())];
+        let mut add = |name, help, get_value: fn(&LinkStatus) -> Option<f64>| {
+            self.add_gauges(name, help, links.iter().map(|link| (get_labels(link), get_value(link))));
+        };
+        add("link_up", "1 if the cable is connected", |link| Some((link.state == LinkState::Up).into()));
+        add("link_latency_seconds", "One-way latency at formation", |link| Some(link.latency_us? / 1e6));
+        add("link_round_trip_seconds", "Round-trip time of heartbeats", |link| Some(link.round_trip_us? / 1e6));
+    }
+
+    fn add_scheduler(&mut self, scheduler: &SchedulerStatistics) {
+        self.add_gauge("running_sessions", "Requests in prefill or decode", scheduler.sessions.len() as f64);
+        self.add_gauge("queued_requests", "Requests that wait for admission", scheduler.queued_count as f64);
+        self.add_gauge("kv_pages", "KV pages of the tightest rank", scheduler.kv_page_count as f64);
+        self.add_gauge("kv_reserved_pages", "KV pages of running requests", scheduler.reserved_page_count as f64);
+        self.add_gauge(
+            "kv_cached_pages",
+            "KV pages that only the prefix cache holds",
+            scheduler.cached_page_count as f64,
+        );
+        let rates = scheduler.sessions.iter().map(|session| session.tokens_per_s).filter(|&rate| rate > 0.0);
+        if let Some(rate) = rates.min_by(f64::total_cmp) {
+            self.add_gauge("slowest_session_tokens_per_second", "Rate of the slowest session in decode", rate);
+        }
+        self.add_counter("generated_tokens", "Tokens generated by the group", scheduler.generated_token_total);
+        self.add_counter("prefill_tokens", "Tokens computed in prefill", scheduler.prefill_token_total);
+        self.add_counter("cached_tokens", "Prompt tokens taken from the prefix cache", scheduler.cached_token_total);
+        self.add_counter("drafted_tokens", "Tokens proposed by speculation", scheduler.drafted_token_total);
+        self.add_counter(
+            "accepted_draft_tokens",
+            "Proposed tokens that were right",
+            scheduler.accepted_draft_token_total,
+        );
+        self.add_counter("copied_kv_pages", "KV pages copied from a replica", scheduler.copied_page_total);
+        self.add_counter("preemptions", "Requests that were paused for lack of KV memory", scheduler.preemption_total);
+    }
+}

@@ -1,0 +1,79 @@
+//! The configuration of the server, and the `[api]` table of the cluster file.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use caldera_cluster::{CertificateUse, ClusterConfig};
+use serde::Deserialize;
+
+use crate::ServeError;
+use crate::listener::TlsFiles;
+
+const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct ServerOptions {
+    pub address: SocketAddr,
+    /// Holds the API keys.
+    pub data_directory: PathBuf,
+    /// Required unless `address` is a loopback address.
+    pub tls: Option<TlsFiles>,
+    /// Host names, without a port, of reverse proxies in front of this server.
+    pub allowed_hosts: Vec<String>,
+    /// The longest silence in a stream.
+    pub keep_alive_interval: Duration,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ApiSettings {
+    /// Use TLS on loopback too.
+    tls: Option<bool>,
+    #[serde(default)]
+    allowed_hosts: Vec<String>,
+    keep_alive_s: Option<f64>,
+}
+
+impl ServerOptions {
+    pub fn new(address: SocketAddr, data_directory: PathBuf) -> Self {
+        Self {
+            address,
+            data_directory,
+            tls: None,
+            allowed_hosts: Vec::new(),
+            keep_alive_interval: DEFAULT_KEEP_ALIVE_INTERVAL,
+        }
+    }
+
+    pub fn from_config(config: &ClusterConfig, rank: usize) -> Result<Self, ServeError> {
+        let node = &config.nodes[rank];
+        let settings: ApiSettings = config
+            .api
+            .clone()
+            .try_into()
+            .map_err(|error| ServeError::Settings(format!("{error}").replace('\n', " ")))?;
+        let keep_alive_s = settings.keep_alive_s.unwrap_or(DEFAULT_KEEP_ALIVE_INTERVAL.as_secs_f64());
+        if !(0.01..=20.0).contains(&keep_alive_s) {
+            return Err(ServeError::Settings(format!(
+                "keep_alive_s is {keep_alive_s}; set it to a value from 0.01 to 20"
+            )));
+        }
+        let allowed_hosts: Vec<String> = settings.allowed_hosts.iter().map(|host| host.trim().into()).collect();
+        let is_host_name =
+            |host: &str| host.parse::<axum::http::uri::Authority>().is_ok_and(|authority| authority.host() == host);
+        if let Some(host) = allowed_hosts.iter().find(|host| !is_host_name(host)) {
+            return Err(ServeError::Settings(format!(
+                "allowed_hosts has {host:?}; write a host name without a scheme or port"
+            )));
+        }
+        let paths = CertificateUse::Api.get_paths(&config.get_certificate_directory(rank), &node.name);
+        let uses_tls = settings.tls.unwrap_or(!node.api.ip().is_loopback());
+        Ok(Self {
+            tls: uses_tls.then_some(TlsFiles { certificate_chain: paths.certificate, private_key: paths.key }),
+            allowed_hosts,
+            keep_alive_interval: Duration::from_secs_f64(keep_alive_s),
+            ..Self::new(node.api, config.get_data_directory(rank))
+        })
+    }
+}

@@ -1,0 +1,185 @@
+//! Typed access to the members of a JSON object.
+//!
+//! Errors from `serde_json` quote the offending value, so they are discarded. Each error here is built from a parameter
+//! name and a description of what is expected, both of which come from this crate.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use serde::de::{self, Deserialize, Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+use crate::error::ApiError;
+use crate::limits::{MAX_MEMBER_COUNT, MAX_NESTING_DEPTH, MAX_VALUE_COUNT};
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// An object whose members are not parsed yet. Names ignore letter case, and `null` equals an omitted member.
+pub struct Fields<'a> {
+    /// Such as `stream_options.`, or empty for the body.
+    prefix: String,
+    members: Vec<(String, &'a RawValue)>,
+}
+
+impl<'a> Fields<'a> {
+    pub fn parse_body(body: &'a [u8]) -> Result<Self, ApiError> {
+        let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body);
+        let text = str::from_utf8(body).map_err(|error| {
+            ApiError::invalid_body("invalid_json", format!("the body is not UTF-8 at byte {}", error.valid_up_to()))
+        })?;
+        if measure_structure(body).max_depth > MAX_NESTING_DEPTH {
+            let message = format!("the body nests more than {MAX_NESTING_DEPTH} arrays and objects");
+            return Err(ApiError::invalid_body("nesting_too_deep", message));
+        }
+        let Members(members) = serde_json::from_str(text).map_err(|error| {
+            let message = if error.is_data() {
+                format!("the body must be a JSON object with at most {MAX_MEMBER_COUNT} members")
+            } else {
+                // A syntax error is a fixed phrase with a line and a column.
+                format!("the body is not valid JSON: {error}")
+            };
+            ApiError::invalid_body("invalid_json", message)
+        })?;
+        Ok(Self { prefix: String::new(), members })
+    }
+
+    fn parse_object(value: &'a RawValue, path: String) -> Result<Self, ApiError> {
+        match serde_json::from_str(value.get()) {
+            Ok(Members(members)) => Ok(Self { prefix: path + ".", members }),
+            Err(_) => {
+                Err(ApiError::invalid_parameter(&path, &format!("an object with at most {MAX_MEMBER_COUNT} members")))
+            }
+        }
+    }
+
+    fn get_path(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
+    /// Returns the error "`name` must be `expected`".
+    pub fn create_error(&self, name: &str, expected: &str) -> ApiError {
+        ApiError::invalid_parameter(&self.get_path(name), expected)
+    }
+
+    pub fn get_raw(&self, name: &str) -> Result<Option<&'a RawValue>, ApiError> {
+        let mut values = self.members.iter().filter(|(key, value)| key == name && value.get() != "null");
+        let value = values.next().map(|(_, value)| *value);
+        if values.next().is_some() {
+            return Err(self.create_error(name, "given only once"));
+        }
+        Ok(value)
+    }
+
+    pub fn get<T: Deserialize<'a>>(&self, name: &str, expected: &str) -> Result<Option<T>, ApiError> {
+        let parse =
+            |value: &'a RawValue| serde_json::from_str(value.get()).map_err(|_| self.create_error(name, expected));
+        self.get_raw(name)?.map(parse).transpose()
+    }
+
+    /// Like `get`, for a type that takes many times the memory of its JSON form.
+    pub fn get_structured<T: Deserialize<'a>>(&self, name: &str, expected: &str) -> Result<Option<T>, ApiError> {
+        if self
+            .get_raw(name)?
+            .is_some_and(|value| measure_structure(value.get().as_bytes()).value_count > MAX_VALUE_COUNT)
+        {
+            return Err(self.create_error(name, &format!("made of at most {MAX_VALUE_COUNT} JSON values")));
+        }
+        self.get(name, expected)
+    }
+
+    pub fn get_flag(&self, name: &str) -> Result<bool, ApiError> {
+        Ok(self.get(name, "true or false")?.unwrap_or(false))
+    }
+
+    pub fn get_string(&self, name: &str) -> Result<Option<String>, ApiError> {
+        self.get(name, "a string without unpaired surrogates")
+    }
+
+    /// Returns a string that names one of several options, in lower case and without surrounding spaces.
+    pub fn get_keyword(&self, name: &str) -> Result<Option<String>, ApiError> {
+        Ok(self.get_string(name)?.map(|keyword| normalize_name(&keyword)))
+    }
+
+    pub fn get_number(&self, name: &str, range: RangeInclusive<f64>) -> Result<Option<f32>, ApiError> {
+        let expected = format!("a number from {} to {}", range.start(), range.end());
+        match self.get::<f64>(name, &expected)? {
+            Some(number) if !range.contains(&number) => Err(self.create_error(name, &expected)),
+            number => Ok(number.map(|number| number as f32)),
+        }
+    }
+
+    /// Also accepts a form such as `5.0`, which JSON does not distinguish from `5`.
+    pub fn get_integer(&self, name: &str, range: RangeInclusive<i128>) -> Result<Option<i128>, ApiError> {
+        let expected = format!("an integer from {} to {}", range.start(), range.end());
+        let Some(number) = self.get::<serde_json::Number>(name, &expected)? else { return Ok(None) };
+        let is_exact_integer =
+            |float: &f64| float.fract() == 0.0 && float.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64;
+        let integer = number.as_i128().or_else(|| number.as_f64().filter(is_exact_integer).map(|float| float as i128));
+        integer.filter(|integer| range.contains(integer)).map(Some).ok_or_else(|| self.create_error(name, &expected))
+    }
+
+    pub fn get_object(&self, name: &str) -> Result<Option<Self>, ApiError> {
+        self.get_raw(name)?.map(|value| Self::parse_object(value, self.get_path(name))).transpose()
+    }
+}
+
+fn normalize_name(name: &str) -> String {
+    name.trim().to_ascii_lowercase()
+}
+
+#[derive(Default)]
+struct Structure {
+    /// The largest number of arrays and objects that are open at one time.
+    max_depth: usize,
+    /// At least the number of values in arrays and objects.
+    value_count: usize,
+}
+
+/// `json` need not be valid.
+fn measure_structure(json: &[u8]) -> Structure {
+    let (mut structure, mut depth, mut is_in_string) = (Structure::default(), 0usize, false);
+    let mut bytes = json.iter();
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' if is_in_string => _ = bytes.next(),
+            _ if is_in_string => {}
+            b'[' | b'{' => {
+                depth += 1;
+                structure.max_depth = structure.max_depth.max(depth);
+                structure.value_count += 1;
+            }
+            b']' | b'}' => depth = depth.saturating_sub(1),
+            b',' => structure.value_count += 1,
+            _ => {}
+        }
+    }
+    structure
+}
+
+/// At most `MAX_MEMBER_COUNT` members, with normalized names.
+struct Members<'a>(Vec<(String, &'a RawValue)>);
+
+impl<'a> Visitor<'a> for Members<'a> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some((name, value)) = map.next_entry::<String, _>()? {
+            if self.0.len() == MAX_MEMBER_COUNT {
+                return Err(de::Error::custom("too many members"));
+            }
+            self.0.push((normalize_name(&name), value));
+        }
+        Ok(self)
+    }
+}
+
+impl<'a> Deserialize<'a> for Members<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(Vec::new()))
+    }
+}

@@ -1,0 +1,163 @@
+//! Validates the body of a completion request. It needs no model. The text crate validates each message.
+
+mod fields;
+#[cfg(test)]
+mod tests;
+mod unsupported;
+
+use std::collections::BTreeMap;
+
+use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use self::fields::Fields;
+use crate::error::ApiError;
+use crate::limits::{MAX_LOGIT_BIAS_COUNT, MAX_STOP_STRING_BYTE_COUNT, MAX_STOP_STRING_COUNT};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Endpoint {
+    Completions,
+    ChatCompletions,
+}
+
+impl Endpoint {
+    pub fn get_prompt_parameter(self) -> &'static str {
+        match self {
+            Self::Completions => "prompt",
+            Self::ChatCompletions => "messages",
+        }
+    }
+}
+
+#[derive(PartialEq)]
+pub enum Prompt {
+    Text(String),
+    TokenIds(Vec<u32>),
+    Chat { messages: Vec<Value>, tools: Vec<Value>, template_variables: Map<String, Value> },
+}
+
+#[derive(PartialEq)]
+pub struct CompletionRequest {
+    pub prompt: Prompt,
+    /// Its seed is 0 if `has_seed` is false.
+    pub sampling: SamplingParameters,
+    pub has_seed: bool,
+    pub max_token_count: Option<u32>,
+    pub stop_strings: Vec<String>,
+    pub ignores_eos: bool,
+    pub is_background: bool,
+    pub is_streamed: bool,
+    pub includes_usage: bool,
+}
+
+pub fn parse_request(endpoint: Endpoint, body: &[u8]) -> Result<CompletionRequest, ApiError> {
+    let body = Fields::parse_body(body)?;
+    unsupported::refuse_unsupported_parameters(&body)?;
+    let get_token_count = |name| body.get_integer(name, 1..=u32::MAX.into());
+    let max_token_count = get_token_count("max_completion_tokens")?.or(get_token_count("max_tokens")?);
+    let seed = body.get_integer("seed", i64::MIN.into()..=u64::MAX.into())?;
+    let stream_options = body.get_object("stream_options")?;
+    // A group has one model, and every name selects it.
+    body.get_string("model")?;
+    Ok(CompletionRequest {
+        sampling: SamplingParameters {
+            temperature: body.get_number("temperature", 0.0..=2.0)?.unwrap_or(1.0),
+            top_p: body.get_number("top_p", 0.0..=1.0)?.unwrap_or(1.0),
+            // Other servers disable it with -1.
+            top_k: body.get_integer("top_k", -1..=u32::MAX.into())?.map_or(0, |count| count.max(0) as u32),
+            min_p: body.get_number("min_p", 0.0..=1.0)?.unwrap_or(0.0),
+            // A negative seed keeps its two's complement bits.
+            seed: seed.unwrap_or(0) as u64,
+            presence_penalty: body.get_number("presence_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+            frequency_penalty: body.get_number("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+            logit_bias: parse_logit_bias(&body)?,
+            top_logprob_count: parse_top_logprob_count(endpoint, &body)?,
+        },
+        has_seed: seed.is_some(),
+        max_token_count: max_token_count.map(|count| count as u32),
+        stop_strings: parse_stop_strings(&body)?,
+        ignores_eos: body.get_flag("ignore_eos")?,
+        is_background: body.get_flag("background")?,
+        is_streamed: body.get_flag("stream")?,
+        includes_usage: stream_options.map_or(Ok(false), |options| options.get_flag("include_usage"))?,
+        prompt: match endpoint {
+            Endpoint::Completions => parse_prompt(&body)?,
+            Endpoint::ChatCompletions => parse_chat(&body)?,
+        },
+    })
+}
+
+fn parse_prompt(body: &Fields) -> Result<Prompt, ApiError> {
+    let json = body.get_raw("prompt")?.map_or("", |prompt| prompt.get());
+    // Client libraries wrap a single prompt in a batch of one.
+    serde_json::from_str(json)
+        .map(Prompt::Text)
+        .or_else(|_| serde_json::from_str(json).map(Prompt::TokenIds))
+        .or_else(|_| serde_json::from_str(json).map(|[text]: [String; 1]| Prompt::Text(text)))
+        .or_else(|_| serde_json::from_str(json).map(|[token_ids]: [Vec<u32>; 1]| Prompt::TokenIds(token_ids)))
+        .map_err(|_| body.create_error("prompt", "one string without unpaired surrogates, or one array of token IDs"))
+}
+
+fn parse_chat(body: &Fields) -> Result<Prompt, ApiError> {
+    let mut template_variables: Map<String, Value> =
+        body.get_structured("chat_template_kwargs", "an object")?.unwrap_or_default();
+    if let Some(effort) = body.get_keyword("reasoning_effort")? {
+        template_variables.entry("enable_thinking").or_insert((effort != "none").into());
+        template_variables.entry("reasoning_effort").or_insert(effort.into());
+    }
+    let messages = body.get_structured("messages", "an array of messages without unpaired surrogates")?;
+    Ok(Prompt::Chat { messages: messages.unwrap_or_default(), tools: parse_tools(body)?, template_variables })
+}
+
+/// Returns the tools that the model may call, which is none for `tool_choice: "none"`.
+fn parse_tools(body: &Fields) -> Result<Vec<Value>, ApiError> {
+    let tools: Vec<Value> = body.get_structured("tools", "an array of tools")?.unwrap_or_default();
+    match body.get_keyword("tool_choice").as_ref().map(Option::as_deref) {
+        Ok(Some("none")) => return Ok(Vec::new()),
+        Ok(Some("auto") | None) => {}
+        _ => return Err(ApiError::unsupported_parameter("tool_choice", "use `auto` or `none`")),
+    }
+    if !tools.is_empty() && body.get::<bool>("parallel_tool_calls", "true or false")? == Some(false) {
+        return Err(ApiError::unsupported_parameter("parallel_tool_calls", "omit it or send true"));
+    }
+    Ok(tools)
+}
+
+fn parse_top_logprob_count(endpoint: Endpoint, body: &Fields) -> Result<Option<u8>, ApiError> {
+    let get_count = |name| Ok(body.get_integer(name, 0..=MAX_TOP_LOGPROB_COUNT.into())?.map(|count| count as u8));
+    if endpoint == Endpoint::Completions {
+        return if matches!(body.get("logprobs", ""), Ok(Some(false))) { Ok(None) } else { get_count("logprobs") };
+    }
+    match (body.get_flag("logprobs")?, get_count("top_logprobs")?) {
+        (true, count) => Ok(Some(count.unwrap_or(0))),
+        (false, None | Some(0)) => Ok(None),
+        (false, Some(_)) => Err(body.create_error("logprobs", "true when `top_logprobs` is given")),
+    }
+}
+
+/// The result is sorted by token ID, so the order of the members has no effect.
+fn parse_logit_bias(body: &Fields) -> Result<Vec<(u32, f32)>, ApiError> {
+    let expected = format!("an object that maps at most {MAX_LOGIT_BIAS_COUNT} token IDs to numbers from -100 to 100");
+    let biases: BTreeMap<u32, f32> = body.get_structured("logit_bias", &expected)?.unwrap_or_default();
+    if biases.len() > MAX_LOGIT_BIAS_COUNT || biases.values().any(|bias| bias.abs() > 100.0) {
+        return Err(body.create_error("logit_bias", &expected));
+    }
+    Ok(biases.into_iter().collect())
+}
+
+fn parse_stop_strings(body: &Fields) -> Result<Vec<String>, ApiError> {
+    let expected = format!(
+        "a string or an array of at most {MAX_STOP_STRING_COUNT} strings, each of at most {MAX_STOP_STRING_BYTE_COUNT} bytes"
+    );
+    let mut strings: Vec<String> = match body.get_string("stop") {
+        Ok(string) => string.into_iter().collect(),
+        Err(_) => body.get_structured("stop", &expected)?.unwrap_or_default(),
+    };
+    // Forms send an empty string for a blank field.
+    strings.retain(|string| !string.is_empty());
+    if strings.len() > MAX_STOP_STRING_COUNT || strings.iter().any(|string| string.len() > MAX_STOP_STRING_BYTE_COUNT) {
+        return Err(body.create_error("stop", &expected));
+    }
+    Ok(strings)
+}

@@ -1,0 +1,145 @@
+use proptest::prelude::*;
+use proptest::test_runner::{Config, RngSeed};
+use serde_json::{Value, json};
+
+use super::unsupported::UNSUPPORTED_PARAMETERS;
+use super::*;
+use crate::limits::{MAX_NESTING_DEPTH, MAX_VALUE_COUNT};
+
+const CANARY: &str = "canary-7f3a91";
+
+/// Parses a minimal chat request with `members` added.
+fn parse_chat_with(members: Value) -> Result<CompletionRequest, ApiError> {
+    let mut body = json!({"messages": [{"role": "user", "content": "Hello"}]});
+    body.as_object_mut().unwrap().extend(members.as_object().unwrap().clone());
+    parse_request(Endpoint::ChatCompletions, body.to_string().as_bytes())
+}
+
+fn parse_completion(body: &str) -> Result<CompletionRequest, ApiError> {
+    parse_request(Endpoint::Completions, body.as_bytes())
+}
+
+fn list_documented_parameters() -> Vec<String> {
+    let document: Value = serde_json::from_str(crate::pages::OPENAPI_DOCUMENT).unwrap();
+    let schemas = &document["components"]["schemas"];
+    let properties = [&schemas["CommonParameters"]["properties"], &schemas["ChatCompletionRequest"]["properties"]];
+    properties.iter().flat_map(|properties| properties.as_object().unwrap().keys().cloned()).collect()
+}
+
+#[test]
+fn null_and_neutral_values_equal_omitted_ones() {
+    let expected = parse_chat_with(json!({})).unwrap();
+    let names = list_documented_parameters().into_iter().filter(|name| name != "messages");
+    let nulls: Value = names.map(|name| (name, Value::Null)).collect();
+    let neutral_values = json!({
+        "user": "u", "store": true, "metadata": {"a": "b"}, "n": 1.0, "tools": [], "logit_bias": {}, "stop": "", "top_k": -1,
+        "response_format": {"type": "text"}, "tool_choice": "auto", "parallel_tool_calls": false, "top_logprobs": 0,
+    });
+    assert!(parse_chat_with(nulls).unwrap() == expected);
+    assert!(parse_chat_with(neutral_values).unwrap() == expected);
+}
+
+#[test]
+fn saved_forms_of_a_body_equal_the_clean_form() {
+    let expected = parse_completion(r#"{"prompt":"a","max_tokens":5,"stop":["x"]}"#).unwrap();
+    for body in [
+        "\u{feff}{\r\n\"prompt\":\"a\",\"max_tokens\":5,\"stop\":\"x\"}\r\n ",
+        r#"{"Prompt":["a"],"MAX_TOKENS ":5.0,"stop":"x"}"#,
+    ] {
+        assert!(parse_completion(body).unwrap() == expected, "{body}");
+    }
+}
+
+#[test]
+fn documented_and_unsupported_parameters_are_validated_without_quoting() {
+    let unsupported_names = UNSUPPORTED_PARAMETERS.iter().map(|(name, _)| name.to_string());
+    for name in
+        list_documented_parameters().into_iter().chain(unsupported_names).filter(|name| name != "chat_template_kwargs")
+    {
+        let error =
+            parse_chat_with(json!({&name: {CANARY: [CANARY]}})).err().unwrap_or_else(|| panic!("{name} was accepted"));
+        assert!(error.parameter.as_ref().unwrap().starts_with(&name), "{name}: {error:?}");
+        assert!(error.message.contains(&name) && !error.message.contains(CANARY), "{error:?}");
+    }
+}
+
+#[test]
+fn invalid_values_name_their_parameter() {
+    let tool = json!({"type": "function", "function": {"name": "f"}});
+    for (members, parameter) in [
+        (json!({"n": 2}), "n"),
+        (json!({"temperature": 2.1}), "temperature"),
+        (json!({"temperature": 1, "Temperature": 0}), "temperature"),
+        (json!({"max_tokens": 0}), "max_tokens"),
+        (json!({"max_tokens": 1.5}), "max_tokens"),
+        (json!({"seed": 1e19}), "seed"),
+        (json!({"logit_bias": {CANARY: 1}}), "logit_bias"),
+        (json!({"logit_bias": {"1": 101}}), "logit_bias"),
+        (json!({"stop": vec!["x"; 17]}), "stop"),
+        (json!({"top_logprobs": 2}), "logprobs"),
+        (json!({"stream_options": {"include_usage": 1}}), "stream_options.include_usage"),
+        (json!({"tools": [tool], "tool_choice": "required"}), "tool_choice"),
+        (json!({"tools": [tool], "parallel_tool_calls": false}), "parallel_tool_calls"),
+        (json!({"messages": vec![0; MAX_VALUE_COUNT + 1]}), "messages"),
+    ] {
+        let error = parse_chat_with(members).err().unwrap();
+        assert_eq!((error.status.as_u16(), error.parameter.as_deref()), (400, Some(parameter)));
+        assert!(!error.message.contains(CANARY));
+    }
+    for prompt in ["null", "[-1]", "[1.5]", "[4294967296]", r#"["a","b"]"#, r#""\ud800""#] {
+        assert_eq!(parse_completion(&format!(r#"{{"prompt":{prompt}}}"#)).err().unwrap().parameter.unwrap(), "prompt");
+    }
+}
+
+#[test]
+fn seeds_and_limits_keep_their_values() {
+    for (seed, expected) in [(json!(0), 0), (json!(u64::MAX), u64::MAX), (json!(-2), u64::MAX - 1)] {
+        let request = parse_chat_with(json!({"seed": seed})).unwrap();
+        assert_eq!((request.has_seed, request.sampling.seed), (true, expected));
+    }
+    assert_eq!(parse_chat_with(json!({"max_tokens": 9, "max_completion_tokens": 5})).unwrap().max_token_count, Some(5));
+    assert_eq!(parse_chat_with(json!({})).unwrap().max_token_count, None);
+}
+
+#[test]
+fn nesting_limit_counts_only_brackets_outside_strings() {
+    let create_body = |depth| {
+        format!(r#"{{"prompt":"\"{}","metadata":{}{}}}"#, "[".repeat(200), "[".repeat(depth), "]".repeat(depth))
+    };
+    assert!(parse_completion(&create_body(MAX_NESTING_DEPTH - 1)).is_ok());
+    assert_eq!(parse_completion(&create_body(MAX_NESTING_DEPTH)).err().unwrap().code, "nesting_too_deep");
+}
+
+fn generate_json() -> impl Strategy<Value = Value> {
+    let names = ["role", "content", "type", "text", "tool_calls", "function", "name", "arguments", CANARY];
+    let strings = prop::sample::select(vec!["user", "assistant", "text", "function", CANARY]).prop_map(Value::from);
+    let leaves =
+        prop_oneof![Just(Value::Null), any::<i64>().prop_map(Value::from), any::<f64>().prop_map(Value::from), strings];
+    leaves.prop_recursive(4, 40, 6, move |inner| {
+        let members = prop::collection::vec((prop::sample::select(names.to_vec()), inner.clone()), 0..6);
+        prop_oneof![prop::collection::vec(inner, 0..3).prop_map(Value::from), members.prop_map(Value::from_iter)]
+    })
+}
+
+proptest! {
+    #![proptest_config(Config { cases: 3000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() })]
+
+    #[test]
+    fn no_body_panics_or_is_quoted(
+        name in prop::sample::select(list_documented_parameters()),
+        value in generate_json(),
+        damage in prop::option::of(any::<(prop::sample::Index, u8)>()),
+    ) {
+        let mut body = json!({"prompt": CANARY, "messages": [{"role": "user", "content": CANARY}]});
+        body[name] = value;
+        let mut body = body.to_string().into_bytes();
+        if let Some((index, byte)) = damage {
+            *index.get_mut(&mut body) = byte;
+        }
+        for endpoint in [Endpoint::Completions, Endpoint::ChatCompletions] {
+            if let Err(error) = parse_request(endpoint, &body) {
+                prop_assert!(error.status == 400 && !error.message.contains("canary"), "{error:?}");
+            }
+        }
+    }
+}

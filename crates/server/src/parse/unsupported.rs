@@ -1,0 +1,72 @@
+//! Parameters of other servers that would change the result. Each is accepted only with a value that has no effect.
+
+use serde_json::Value;
+
+use super::fields::Fields;
+use crate::error::ApiError;
+
+/// (name, the JSON values that have no effect).
+pub const UNSUPPORTED_PARAMETERS: &[(&str, &[&str])] = &[
+    // OpenAI
+    ("n", &["1"]),
+    ("best_of", &["1"]),
+    ("echo", &["false"]),
+    ("suffix", &["\"\""]),
+    ("response_format", &[r#"{"type":"text"}"#]),
+    ("functions", &["[]"]),
+    ("function_call", &["\"none\"", "\"auto\""]),
+    ("modalities", &[r#"["text"]"#]),
+    ("audio", &[]),
+    ("web_search_options", &[]),
+    ("verbosity", &["\"medium\""]),
+    // vLLM and SGLang
+    ("repetition_penalty", &["1"]),
+    ("length_penalty", &["1"]),
+    ("use_beam_search", &["false"]),
+    ("min_tokens", &["0"]),
+    ("stop_token_ids", &["[]"]),
+    ("allowed_token_ids", &[]),
+    ("bad_words", &["[]"]),
+    ("include_stop_str_in_output", &["false"]),
+    ("skip_special_tokens", &["true"]),
+    ("add_generation_prompt", &["true"]),
+    ("continue_final_message", &["false"]),
+    ("truncate_prompt_tokens", &[]),
+    ("prompt_logprobs", &[]),
+    ("chat_template", &[]),
+    ("documents", &["[]"]),
+    ("guided_json", &[]),
+    ("guided_regex", &[]),
+    ("guided_choice", &[]),
+    ("guided_grammar", &[]),
+    ("structured_outputs", &[]),
+    ("regex", &[]),
+    // llama.cpp and Ollama
+    ("repeat_penalty", &["1"]),
+    ("typical_p", &["1"]),
+    ("tfs_z", &["1"]),
+    ("top_a", &["0"]),
+    ("mirostat", &["0"]),
+    ("dry_multiplier", &["0"]),
+    ("xtc_probability", &["0"]),
+    ("dynatemp_range", &["0"]),
+    ("n_predict", &["-1"]),
+    ("max_new_tokens", &[]),
+    ("max_output_tokens", &[]),
+    ("grammar", &["\"\""]),
+    ("json_schema", &[]),
+    ("lora", &["[]"]),
+];
+
+pub fn refuse_unsupported_parameters(body: &Fields) -> Result<(), ApiError> {
+    for (name, neutral_values) in UNSUPPORTED_PARAMETERS {
+        let Some(value) = body.get_structured::<Value>(name, "omitted")? else { continue };
+        let is_equal = |neutral: Value| neutral == value || neutral.as_f64().is_some_and(|n| Some(n) == value.as_f64());
+        if !neutral_values.iter().filter_map(|neutral| neutral.parse().ok()).any(is_equal) {
+            let remedy =
+                neutral_values.first().map_or("omit it".into(), |neutral| format!("omit it or send {neutral}"));
+            return Err(ApiError::unsupported_parameter(name, &remedy));
+        }
+    }
+    Ok(())
+}

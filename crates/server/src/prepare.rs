@@ -1,0 +1,76 @@
+//! Turns a request body into the request that the group saves. It runs on a worker thread.
+
+use std::time::SystemTime;
+
+use caldera_engine::Refusal;
+use caldera_requests::{Idempotency, NewRequest, Owner, RequestError};
+use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
+
+use crate::Services;
+use crate::error::ApiError;
+use crate::parse::{Endpoint, Prompt, parse_request};
+use crate::render::Presentation;
+
+pub struct Submission {
+    pub endpoint: Endpoint,
+    pub owner: Owner,
+    pub idempotency_key: Option<String>,
+}
+
+pub struct PreparedRequest {
+    pub request: NewRequest,
+    pub is_streamed: bool,
+}
+
+pub fn prepare_request(services: &Services, submission: Submission, body: &[u8]) -> Result<PreparedRequest, ApiError> {
+    let Submission { endpoint, owner, idempotency_key } = submission;
+    let mut parsed = parse_request(endpoint, body)?;
+    let vocabulary_size = services.vocabulary_size;
+    if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
+        return Err(ApiError::invalid_parameter("logit_bias", &format!("keyed by token IDs below {vocabulary_size}")));
+    }
+    if !parsed.has_seed {
+        parsed.sampling.seed = rand::random();
+    }
+    let (prompt, mut output_options) = encode_prompt(&services.text, parsed.prompt)?;
+    output_options.stop_strings = parsed.stop_strings;
+    // The leader checks this too, but a prompt of millions of tokens should not be sent to it.
+    if prompt.len() >= services.context_length {
+        let refusal = Refusal::ContextLengthExceeded {
+            prompt_token_count: prompt.len(),
+            context_length: services.context_length,
+        };
+        return Err(ApiError::from(RequestError::Refused(refusal)).with_parameter(endpoint.get_prompt_parameter()));
+    }
+    let presentation = Presentation {
+        endpoint,
+        created_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
+        model_name: services.model_name.clone(),
+        includes_usage: parsed.includes_usage,
+    };
+    let hash_body = || *blake3::Hasher::new().update(&[endpoint as u8]).update(body).finalize().as_bytes();
+    let request = NewRequest {
+        owner,
+        idempotency: idempotency_key.map(|key| Idempotency::new(owner, key.as_bytes(), &hash_body())),
+        prompt,
+        sampling: parsed.sampling,
+        max_token_count: parsed.max_token_count,
+        stop_token_ids: if parsed.ignores_eos { Vec::new() } else { services.text.get_stop_token_ids().to_vec() },
+        output_options_json: serde_json::to_string(&output_options).expect("the options are valid JSON"),
+        is_background: parsed.is_background,
+        presentation: serde_json::to_vec(&presentation).expect("the presentation is valid JSON"),
+    };
+    Ok(PreparedRequest { request, is_streamed: parsed.is_streamed })
+}
+
+fn encode_prompt(text_model: &TextModel, prompt: Prompt) -> Result<(Vec<u32>, OutputOptions), TextError> {
+    Ok(match prompt {
+        Prompt::TokenIds(token_ids) => (token_ids, OutputOptions::default()),
+        Prompt::Text(text) => (text_model.encode_prompt(&text)?, OutputOptions::default()),
+        Prompt::Chat { messages, tools, template_variables } => {
+            let input = ChatInput { messages: &messages, tools: &tools, template_arguments: Some(&template_variables) };
+            let ChatPrompt { token_ids, output_options } = text_model.encode_chat(&input)?;
+            (token_ids, output_options)
+        }
+    })
+}

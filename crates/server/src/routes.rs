@@ -1,0 +1,257 @@
+//! The router, its guard and its handlers.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{FromRequestParts, MatchedPath, Path, Query, Request, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use caldera_requests::{Owner, RequestError, RequestId, RequestSnapshot, RequestStatus};
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+
+use crate::access::{AccessPolicy, Caller, get_identifier};
+use crate::body::{discard_request, read_body};
+use crate::error::{ApiError, REQUEST_ID_HEADER, format_request_id};
+use crate::limits::MAX_BUFFERED_BYTE_COUNT;
+use crate::metrics::{self, HttpMetrics};
+use crate::parse::Endpoint;
+use crate::prepare::{PreparedRequest, Submission, prepare_request};
+use crate::render::render_snapshot;
+use crate::stream::{StreamOrigin, respond_with_completion, respond_with_events};
+use crate::workers::{Priority, WorkerPool};
+use crate::{KeyRing, ServerOptions, Services, pages};
+
+const HEALTH_PATH: &str = "/health";
+/// With two, one very large prompt does not hold up every other document.
+const LOW_PRIORITY_THREAD_COUNT: usize = 2;
+/// A longer output is rendered at low priority.
+const MAX_SMALL_TOKEN_COUNT: usize = 2048;
+
+pub struct ServerState {
+    pub services: Services,
+    pub metrics: HttpMetrics,
+    pub keep_alive_interval: Duration,
+    access: AccessPolicy,
+    body_budget: Arc<Semaphore>,
+    small_job_workers: WorkerPool,
+    large_job_workers: WorkerPool,
+    start_unix_s: u64,
+}
+
+type SharedState = State<Arc<ServerState>>;
+
+impl ServerState {
+    pub fn new(options: &ServerOptions, keys: Arc<KeyRing>, services: Services) -> io::Result<Self> {
+        let is_loopback = options.address.ip().is_loopback();
+        Ok(Self {
+            services,
+            metrics: HttpMetrics::default(),
+            keep_alive_interval: options.keep_alive_interval,
+            access: AccessPolicy { is_loopback, allowed_hosts: options.allowed_hosts.clone(), keys },
+            body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTE_COUNT)),
+            small_job_workers: WorkerPool::new("api-small-jobs", 1, Priority::Normal)?,
+            large_job_workers: WorkerPool::new("api-large-jobs", LOW_PRIORITY_THREAD_COUNT, Priority::Low)?,
+            start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
+        })
+    }
+
+    fn get_workers(&self, is_small_job: bool) -> &WorkerPool {
+        if is_small_job { &self.small_job_workers } else { &self.large_job_workers }
+    }
+
+    /// Runs `render` on a worker thread, and responds with its result.
+    pub async fn render_output(
+        &self,
+        id: RequestId,
+        token_count: usize,
+        render: impl FnOnce() -> Result<Value, ApiError> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        let respond = move || Ok(([(REQUEST_ID_HEADER, format_request_id(id))], Json(render()?)).into_response());
+        self.get_workers(token_count <= MAX_SMALL_TOKEN_COUNT).run(respond).await
+    }
+
+    async fn respond_with_snapshot(&self, snapshot: RequestSnapshot) -> Result<Response, ApiError> {
+        let text_model = Arc::clone(&self.services.text);
+        self.render_output(snapshot.info.id, snapshot.tokens.len(), move || render_snapshot(&text_model, &snapshot))
+            .await
+    }
+
+    fn check_readiness(&self) -> Result<(), ApiError> {
+        let group = &self.services.group;
+        if group.is_draining() {
+            let message = "the group is draining, and accepts no new request";
+            return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "group_draining", message));
+        }
+        if group.is_serving() { Ok(()) } else { Err(RequestError::Unavailable.into()) }
+    }
+
+    fn describe_model(&self) -> Value {
+        let Services { model_name, context_length, .. } = &self.services;
+        json!({"id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": context_length})
+    }
+}
+
+pub fn create_router(state: Arc<ServerState>) -> Router {
+    let create_handler =
+        |endpoint| post(move |state, caller, request| create_completion(state, caller, endpoint, request));
+    let not_found =
+        ApiError::new(StatusCode::NOT_FOUND, "unknown_path", "there is no such endpoint; see /openapi.json");
+    let wrong_method =
+        ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", "this endpoint needs another HTTP method");
+    let create_refusal = |error: ApiError| {
+        async move |request: Request| {
+            discard_request(request);
+            error
+        }
+    };
+    pages::create_page_routes()
+        .route("/v1/completions", create_handler(Endpoint::Completions))
+        .route("/v1/chat/completions", create_handler(Endpoint::ChatCompletions))
+        .route("/v1/requests/{id}", get(get_request).delete(delete_request))
+        .route("/v1/requests/{id}/stream", get(resume_request))
+        .route("/v1/requests/{id}/cancel", post(cancel_request))
+        .route(
+            "/v1/models",
+            get(async |state: SharedState| Json(json!({"object": "list", "data": [state.describe_model()]}))),
+        )
+        .route("/v1/models/{*name}", get(async |state: SharedState| Json(state.describe_model())))
+        .route("/v1/cluster", get(async |state: SharedState| Json(state.services.group.get_status())))
+        .route("/metrics", get(get_metrics))
+        .route(HEALTH_PATH, get(get_health))
+        .fallback(create_refusal(not_found))
+        .method_not_allowed_fallback(create_refusal(wrong_method))
+        .layer(middleware::from_fn_with_state(Arc::clone(&state), guard_request))
+        .with_state(state)
+}
+
+/// Applies the access policy to every path, and counts the response.
+async fn guard_request(State(state): SharedState, mut request: Request, next: Next) -> Response {
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    let headers = request.headers();
+    let caller = state.access.check_host_and_origin(headers).and_then(|()| match state.access.authenticate(headers) {
+        Err(_) if route == HEALTH_PATH => Ok(None),
+        caller => caller.map(Some),
+    });
+    let mut response = match caller {
+        Ok(caller) => {
+            caller.map(|caller| request.extensions_mut().insert(caller));
+            next.run(request).await
+        }
+        Err(error) => {
+            discard_request(request);
+            error.into_response()
+        }
+    };
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    state.metrics.count_response(route, response.status().as_u16());
+    tracing::debug!(route, status = response.status().as_u16(), "sent response headers");
+    response
+}
+
+async fn create_completion(
+    State(state): SharedState,
+    Extension(caller): Extension<Caller>,
+    endpoint: Endpoint,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let headers = request.headers().clone();
+    let body = read_body(request, &state.body_budget).await?;
+    let submission = Submission {
+        endpoint,
+        owner: caller.get_owner(&headers)?,
+        idempotency_key: get_identifier(&headers, "Idempotency-Key")?,
+    };
+    state.check_readiness()?;
+    let worker_state = Arc::clone(&state);
+    let workers = state.get_workers(body.is_small());
+    let PreparedRequest { mut request, is_streamed } =
+        workers.run(move || prepare_request(&worker_state.services, submission, body.get_bytes())).await?;
+    let responds_early = !is_streamed
+        && headers.get("prefer").is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"respond-async"));
+    request.is_background |= responds_early;
+    let stream = state.services.backend.submit(request).await?;
+    if is_streamed {
+        respond_with_events(state, stream, StreamOrigin::Submitted)
+    } else if responds_early {
+        let snapshot = RequestSnapshot {
+            info: stream.info,
+            status: RequestStatus::Running,
+            tokens: Vec::new(),
+            cached_token_count: 0,
+        };
+        Ok((StatusCode::ACCEPTED, state.respond_with_snapshot(snapshot).await?).into_response())
+    } else {
+        respond_with_completion(state, stream).await
+    }
+}
+
+/// The request that a path under `/v1/requests` names.
+struct Target {
+    owner: Owner,
+    id: RequestId,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Target {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let caller = parts.extensions.get::<Caller>().ok_or_else(|| ApiError::internal("the caller is unknown"))?;
+        let owner = caller.get_owner(&parts.headers)?;
+        let id: Result<Path<String>, PathRejection> = Path::from_request_parts(parts, state).await;
+        Ok(Self { owner, id: id.map_err(|_| RequestError::NotFound)?.trim().to_ascii_lowercase().parse()? })
+    }
+}
+
+async fn resume_request(
+    State(state): SharedState,
+    Target { owner, id }: Target,
+    Query(query): Query<HashMap<String, String>>,
+) -> Result<Response, ApiError> {
+    let create_error =
+        || ApiError::invalid_parameter("starting_after", "the only query parameter, and an integer of at least -1");
+    // Ignoring a misspelled parameter would deliver indexes twice.
+    let starting_after = match (query.len(), query.get("starting_after").map(|index| index.trim())) {
+        (0, _) | (1, Some("-1")) => None,
+        (1, Some(index)) => Some(index.parse().map_err(|_| create_error())?),
+        _ => return Err(create_error()),
+    };
+    let stream = state.services.backend.open_stream(owner, id, starting_after).await?;
+    respond_with_events(state, stream, StreamOrigin::Resumed { starting_after })
+}
+
+async fn get_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Response, ApiError> {
+    state.respond_with_snapshot(state.services.backend.get_request(owner, id).await?).await
+}
+
+async fn cancel_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Response, ApiError> {
+    state.respond_with_snapshot(state.services.backend.cancel_request(owner, id).await?).await
+}
+
+async fn delete_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Json<Value>, ApiError> {
+    state.services.backend.delete_request(owner, id).await?;
+    Ok(Json(json!({"id": id.to_string(), "object": "request", "deleted": true})))
+}
+
+/// Names what is missing only to a caller who may read `/v1/cluster`.
+async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>) -> Result<Json<Value>, ApiError> {
+    state.check_readiness().map_err(|error| match caller.and_then(|_| state.services.group.get_status().problem) {
+        Some(message) => ApiError { message, ..error },
+        None => error,
+    })?;
+    Ok(Json(json!({"status": "ok"})))
+}
+
+async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
+    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], state.metrics.encode_with_status(&state.services.group.get_status()))
+}

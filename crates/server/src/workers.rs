@@ -1,0 +1,91 @@
+//! Threads that parse and tokenize, so that neither delays the task that sends tokens.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, mpsc};
+use std::{io, thread};
+
+use tokio::sync::oneshot;
+
+use crate::error::ApiError;
+
+/// Against a busy thread of niceness 0 on the same core, this gets about a tenth of the time.
+#[cfg(target_os = "linux")]
+const LOW_PRIORITY_NICENESS: i32 = 10;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    Normal,
+    Low,
+}
+
+/// A fixed number of threads with a FIFO queue. The budget for buffered request bodies bounds the queue.
+pub struct WorkerPool {
+    jobs: mpsc::Sender<Job>,
+}
+
+impl WorkerPool {
+    /// The threads exit when the pool is dropped.
+    pub fn new(thread_name: &str, thread_count: usize, priority: Priority) -> io::Result<Self> {
+        let (jobs, receiver) = mpsc::channel::<Job>();
+        let receiver = Arc::new(Mutex::new(receiver));
+        for _ in 0..thread_count {
+            let receiver = Arc::clone(&receiver);
+            thread::Builder::new().name(thread_name.into()).spawn(move || {
+                if priority == Priority::Low {
+                    lower_thread_priority();
+                }
+                while let Some(job) = receiver.lock().ok().and_then(|receiver| receiver.recv().ok()) {
+                    // After a panic the job's sender is dropped, and `run` reports that.
+                    let _ = catch_unwind(AssertUnwindSafe(job));
+                }
+            })?;
+        }
+        Ok(Self { jobs })
+    }
+
+    /// If the returned future is dropped while `job` is queued, `job` does not run.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.jobs.send(Box::new(move || {
+            if !sender.is_closed() {
+                let _ = sender.send(job());
+            }
+        }));
+        receiver.await.map_err(|_| ApiError::internal("the worker thread for this request failed"))?
+    }
+}
+
+/// Only Linux has a niceness per thread.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(LOW_PRIORITY_NICENESS) {
+        tracing::warn!(%error, "cannot lower the priority of a tokenizer thread");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn pool_survives_a_panic() {
+        let pool = WorkerPool::new("test", 1, Priority::Normal).unwrap();
+        assert_eq!(pool.run::<()>(|| panic!("planted")).await.unwrap_err().code, "internal_error");
+        assert_eq!(pool.run(|| Ok(7)).await.unwrap(), 7);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn low_priority_applies_only_to_the_workers() {
+        let get_niceness = || rustix::process::getpriority_process(None).unwrap();
+        let niceness = get_niceness();
+        let pool = WorkerPool::new("test", 1, Priority::Low).unwrap();
+        assert_eq!(pool.run(move || Ok(get_niceness())).await.unwrap(), (niceness + LOW_PRIORITY_NICENESS).min(19));
+        assert_eq!(get_niceness(), niceness);
+    }
+}

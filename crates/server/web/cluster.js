@@ -1,0 +1,137 @@
+// The cluster view: renders /v1/cluster, which holds no client text.
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 3000;
+const GRAPH_RADIUS = 165;
+// With more cables the labels overlap, and only the tooltips show the latency.
+const MAX_LABELLED_LINK_COUNT = 28;
+const SEVERITIES = { serving: "good", missing: "bad", refused: "bad", forming: "bad" };
+
+const getElement = (id) => document.getElementById(id);
+const getSeverity = (state) => SEVERITIES[state] ?? "warning";
+const formatNumber = (value, digitCount = 0) =>
+  value.toLocaleString("en-US", { minimumFractionDigits: digitCount, maximumFractionDigits: digitCount });
+
+function formatByteCount(byteCount) {
+  return byteCount >= 2 ** 30 ? `${formatNumber(byteCount / 2 ** 30, 1)} GiB` : `${formatNumber(byteCount / 2 ** 20)} MiB`;
+}
+
+function createElement(tag, className, ...children) {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.append(...children);
+  return element;
+}
+
+function createShape(tag, attributes, ...children) {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
+  shape.append(...children);
+  return shape;
+}
+
+function createBar(fraction, className = "") {
+  const fill = createElement("span", "");
+  fill.style.width = `${100 * fraction}%`;
+  return createElement("span", `bar ${className}`, fill);
+}
+
+function renderTiles({ state, nodes, scheduler, straggler_rank }) {
+  const rates = scheduler?.sessions.map((session) => session.tokens_per_s).filter((rate) => rate > 0) ?? [];
+  const tiles = [
+    ["Group", createElement("span", `state ${getSeverity(state)}`, state)],
+    ["Ranks serving", `${nodes.filter((node) => node.state === "serving").length} of ${nodes.length}`],
+    ["Sessions / queued", scheduler ? `${scheduler.sessions.length} / ${scheduler.queued_count}` : "–"],
+    ["Tokens/s, total", rates.length ? formatNumber(rates.reduce((sum, rate) => sum + rate)) : "–"],
+    ["Tokens/s, slowest", rates.length ? formatNumber(Math.min(...rates), 1) : "–"],
+    ["Straggler", straggler_rank === null ? "none" : createElement("span", "warning", nodes[straggler_rank].name)],
+  ];
+  getElement("tiles").replaceChildren(
+    ...tiles.map(([label, value]) => createElement("div", "", createElement("dt", "", label), createElement("dd", "", value))),
+  );
+}
+
+function renderGraph({ nodes, links, straggler_rank }) {
+  const getPosition = (rank) => {
+    const angle = (2 * Math.PI * rank) / nodes.length;
+    const radius = nodes.length > 1 ? GRAPH_RADIUS : 0;
+    return [radius * Math.sin(angle), -radius * Math.cos(angle)];
+  };
+  const lines = [];
+  const labels = [];
+  for (const link of links) {
+    const [[x1, y1], [x2, y2]] = link.ranks.map(getPosition);
+    const latency = link.latency_us === null ? "" : formatNumber(link.latency_us);
+    const details = [link.nodes.join(" – "), link.state, latency && `${latency} µs`, link.bandwidth_gbps && `${formatNumber(link.bandwidth_gbps, 1)} Gbps`];
+    const title = createShape("title", {}, details.filter(Boolean).join(", "));
+    lines.push(createShape("line", { x1, y1, x2, y2, class: link.state === "up" ? "" : "bad" }, title));
+    if (link.state === "up" && links.length <= MAX_LABELLED_LINK_COUNT) {
+      // All diameters cross at the centre, so their labels are moved off it.
+      const fraction = 2 * Math.abs(link.ranks[0] - link.ranks[1]) === nodes.length && nodes.length > 2 ? 0.4 : 0.5;
+      labels.push(createShape("text", { x: x1 + fraction * (x2 - x1), y: y1 + fraction * (y2 - y1), class: "latency" }, latency));
+    }
+  }
+  const vertices = nodes.map((node) => {
+    const [x, y] = getPosition(node.rank);
+    const severity = node.rank === straggler_rank ? "warning" : getSeverity(node.state);
+    const shapes = [createShape("circle", { r: 18 }), createShape("text", {}, node.rank), createShape("title", {}, `${node.name}: ${node.state}`)];
+    return createShape("g", { transform: `translate(${x} ${y})`, class: severity }, ...shapes);
+  });
+  getElement("graph").replaceChildren(...lines, ...labels, ...vertices);
+  getElement("cable-summary").textContent = `${links.filter((link) => link.state === "up").length} of ${links.length} up, one-way latency in µs`;
+}
+
+function createRankRow(node, isStraggler) {
+  const progress = node.state === "loading" && node.load_progress !== null ? ` ${formatNumber(100 * node.load_progress)}%` : "";
+  const state = createElement("span", `state ${getSeverity(node.state)}`, node.state + progress);
+  state.title = node.problem ?? "";
+  const { statistics, compute_ms_per_step: computeMs, wait_ms_per_step: waitMs } = node;
+  const kvFraction = statistics?.used_page_count / statistics?.kv_page_count;
+  const kvCell = statistics?.kv_page_count
+    ? [createBar(kvFraction), `${formatNumber(100 * kvFraction)}% of ${formatByteCount(statistics.kv_page_count * statistics.kv_page_byte_count)}`]
+    : ["–"];
+  const timeCell = computeMs
+    ? [createBar(computeMs / (computeMs + waitMs), isStraggler ? "warning" : ""), `${formatNumber(computeMs, 1)} + ${formatNumber(waitMs ?? 0, 1)} ms`]
+    : ["–"];
+  const name = [node.name, isStraggler ? createElement("small", "warning", " straggler") : ""];
+  return createElement("tr", "", ...[[node.rank], name, [state], kvCell, timeCell].map((cell) => createElement("td", "", ...cell)));
+}
+
+function renderSessions(sessions) {
+  const maxRate = Math.max(1, ...sessions.map((session) => session.tokens_per_s));
+  const rows = sessions.map((session) => {
+    const isInPrefill = session.tokens_per_s === 0;
+    const prefillFraction = 1 - session.pending_token_count / session.context_token_count;
+    const headline = isInPrefill
+      ? [createBar(prefillFraction, "warning"), `prefill ${formatNumber(100 * prefillFraction)}%`]
+      : [createBar(session.tokens_per_s / maxRate), `${formatNumber(session.tokens_per_s, 1)} tokens/s`];
+    const counts = `context ${formatNumber(session.context_token_count)}, generated ${formatNumber(session.generated_token_count)}`;
+    return createElement("div", "", ...headline, createElement("small", "", counts));
+  });
+  getElement("sessions").replaceChildren(...(rows.length ? rows : [createElement("span", "muted", "No session is running.")]));
+}
+
+function showProblem(problem) {
+  Object.assign(getElement("outage"), { hidden: !problem, textContent: problem ?? "" });
+}
+
+function renderStatus(status) {
+  const epochEnd = status.last_epoch_end;
+  getElement("summary").textContent = [status.model, status.epoch && `epoch ${status.epoch}`, `seen from ${status.reporting_node}`].filter(Boolean).join(" · ");
+  getElement("last-outage").textContent = epochEnd ? `Epoch ${epochEnd.epoch} ended ${formatNumber(epochEnd.age_s)} s ago: ${epochEnd.reason}` : "";
+  getElement("ranks").replaceChildren(...status.nodes.map((node) => createRankRow(node, node.rank === status.straggler_rank)));
+  showProblem(status.problem);
+  renderTiles(status);
+  renderGraph(status);
+  renderSessions(status.scheduler?.sessions ?? []);
+}
+
+async function refreshStatus() {
+  const response = await fetch("v1/cluster", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
+  const status = response?.ok ? await response.json().catch(() => null) : null;
+  document.body.classList.toggle("stale", !status);
+  if (status) renderStatus(status);
+  else showProblem(`This node ${response ? `answers HTTP ${response.status}` : "does not answer"}, so the figures are out of date. Every node serves this page.`);
+}
+
+refreshStatus();
+setInterval(() => document.hidden || refreshStatus(), POLL_INTERVAL_MS);
