@@ -1,0 +1,128 @@
+//! The supported architectures, as descriptions of what distinguishes each from `llama`.
+
+use std::fmt;
+use std::str::FromStr;
+
+use caldera_kernels::RopeLayout;
+
+use crate::config::Scoring;
+use crate::error::{CheckpointError, Result, refusal};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Architecture {
+    Llama,
+    Qwen2,
+    Qwen3,
+    Qwen3Moe,
+    GraniteMoe,
+    Glm4Moe,
+}
+
+/// Whether a group of tensors occurs in each layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Presence {
+    Absent,
+    Optional,
+    Required,
+}
+
+pub(crate) struct Description {
+    /// The value of `general.architecture` in GGUF.
+    pub gguf_name: &'static str,
+    /// The value of `model_type` in `config.json`.
+    pub model_type: &'static str,
+    /// GGUF converters permute the Q and K rows of some architectures. Safetensors files always use `Halves`.
+    pub gguf_rope_layout: RopeLayout,
+    pub gguf_ffn_norm_name: &'static str,
+    pub qkv_bias: Presence,
+    pub query_key_norm: Presence,
+    /// `None` for a dense architecture.
+    pub scoring: Option<Scoring>,
+}
+
+const LLAMA: Description = Description {
+    gguf_name: "llama",
+    model_type: "llama",
+    gguf_rope_layout: RopeLayout::Interleaved,
+    gguf_ffn_norm_name: "ffn_norm",
+    qkv_bias: Presence::Optional,
+    query_key_norm: Presence::Absent,
+    scoring: None,
+};
+const QWEN2: Description = Description {
+    gguf_name: "qwen2",
+    model_type: "qwen2",
+    gguf_rope_layout: RopeLayout::Halves,
+    qkv_bias: Presence::Required,
+    ..LLAMA
+};
+const QWEN3: Description = Description {
+    gguf_name: "qwen3",
+    model_type: "qwen3",
+    gguf_rope_layout: RopeLayout::Halves,
+    query_key_norm: Presence::Required,
+    ..LLAMA
+};
+const QWEN3_MOE: Description =
+    Description { gguf_name: "qwen3moe", model_type: "qwen3_moe", scoring: Some(Scoring::Softmax), ..QWEN3 };
+const GRANITE_MOE: Description =
+    Description { gguf_name: "granitemoe", model_type: "granitemoe", scoring: Some(Scoring::Softmax), ..LLAMA };
+const GLM4_MOE: Description = Description {
+    gguf_name: "glm4moe",
+    model_type: "glm4_moe",
+    gguf_rope_layout: RopeLayout::Halves,
+    gguf_ffn_norm_name: "post_attention_norm",
+    qkv_bias: Presence::Optional,
+    query_key_norm: Presence::Optional,
+    scoring: Some(Scoring::Sigmoid),
+};
+
+impl Architecture {
+    pub const ALL: [Self; 6] = [Self::Llama, Self::Qwen2, Self::Qwen3, Self::Qwen3Moe, Self::GraniteMoe, Self::Glm4Moe];
+
+    pub(crate) fn get_description(self) -> &'static Description {
+        match self {
+            Self::Llama => &LLAMA,
+            Self::Qwen2 => &QWEN2,
+            Self::Qwen3 => &QWEN3,
+            Self::Qwen3Moe => &QWEN3_MOE,
+            Self::GraniteMoe => &GRANITE_MOE,
+            Self::Glm4Moe => &GLM4_MOE,
+        }
+    }
+
+    /// Returns the GGUF name, such as `qwen3moe`.
+    pub fn get_name(self) -> &'static str {
+        self.get_description().gguf_name
+    }
+
+    pub fn has_experts(self) -> bool {
+        self.get_description().scoring.is_some()
+    }
+
+    pub(crate) fn from_model_type(model_type: &str) -> Result<Self> {
+        Self::find_by_name(model_type, |description| description.model_type)
+    }
+
+    fn find_by_name(name: &str, get_name: fn(&Description) -> &'static str) -> Result<Self> {
+        let names = Self::ALL.map(|architecture| get_name(architecture.get_description()));
+        let index = names.iter().position(|&candidate| candidate == name);
+        index
+            .map(|index| Self::ALL[index])
+            .ok_or_else(|| refusal!("unsupported architecture {name:?} (supported: {})", names.join(", ")))
+    }
+}
+
+impl FromStr for Architecture {
+    type Err = CheckpointError;
+
+    fn from_str(name: &str) -> Result<Self> {
+        Self::find_by_name(name, |description| description.gguf_name)
+    }
+}
+
+impl fmt::Display for Architecture {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.get_name())
+    }
+}

@@ -1,0 +1,104 @@
+//! An opened model: its configuration, tensor locations and content hash.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use caldera_kernels::WeightType;
+
+use crate::binding::ModelTensors;
+use crate::config::ModelConfig;
+use crate::error::Result;
+use crate::file::SourceFile;
+use crate::gguf::{self, Metadata};
+use crate::hash::get_file_digest;
+use crate::transformers;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OpenOptions {
+    /// Quantizes float matrices to Q8_0 or Q4_0 as they are read. Matrices that are already quantized stay unchanged.
+    pub quantize: Option<WeightType>,
+}
+
+#[derive(Clone, Copy)]
+pub enum TokenizerSource<'a> {
+    Gguf(&'a Metadata),
+    /// A directory with `tokenizer.json` and its companion files.
+    Directory(&'a Path),
+}
+
+/// What a format's reader produces.
+pub(crate) struct ModelFiles {
+    pub name: String,
+    pub config: ModelConfig,
+    pub tensors: ModelTensors,
+    /// Every file that determines the logits, in a fixed order.
+    pub files: Vec<Arc<SourceFile>>,
+    pub metadata: Option<Metadata>,
+}
+
+pub struct Checkpoint {
+    path: PathBuf,
+    options: OpenOptions,
+    model: ModelFiles,
+    content_hash: Mutex<Option<[u8; 32]>>,
+}
+
+impl Checkpoint {
+    /// Opens a GGUF file, any part of a split GGUF file, or a safetensors directory. Reads no matrix data.
+    pub fn open(path: impl AsRef<Path>, options: OpenOptions) -> Result<Self> {
+        let path = path.as_ref();
+        let mut model = if path.is_dir() { transformers::open_model(path)? } else { gguf::open_model(path)? };
+        if let Some(weight_type) = options.quantize {
+            model.tensors.set_quantization(weight_type)?;
+        }
+        Ok(Self { path: path.to_owned(), options, model, content_hash: Mutex::new(None) })
+    }
+
+    pub fn get_config(&self) -> &ModelConfig {
+        &self.model.config
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.model.name
+    }
+
+    pub fn get_tensors(&self) -> &ModelTensors {
+        &self.model.tensors
+    }
+
+    pub fn get_tokenizer_source(&self) -> TokenizerSource<'_> {
+        self.model.metadata.as_ref().map_or(TokenizerSource::Directory(&self.path), TokenizerSource::Gguf)
+    }
+
+    /// Returns the total size of the model's files.
+    pub fn get_file_byte_count(&self) -> u64 {
+        self.model.files.iter().map(|file| file.identity.byte_count).sum()
+    }
+
+    /// Returns a hash of the quantization option and of every byte of the weight and configuration files.
+    ///
+    /// A file is read again only if `cache_directory` has no entry for its size, inode, mtime and ctime.
+    pub fn get_content_hash(&self, cache_directory: Option<&Path>) -> Result<[u8; 32]> {
+        let mut content_hash = self.content_hash.lock().expect("hashing panicked on another thread");
+        if let Some(hash) = *content_hash {
+            return Ok(hash);
+        }
+        let mut hasher = blake3::Hasher::new_derive_key("caldera model content v1");
+        hasher.update(&self.options.quantize.map_or(u32::MAX, gguf::get_type_id).to_le_bytes());
+        for file in &self.model.files {
+            hasher.update(&get_file_digest(file, cache_directory)?);
+        }
+        Ok(*content_hash.insert(hasher.finalize().into()))
+    }
+
+    /// Fails if a file was written after [`Self::open`], in which case weights and content hash may disagree.
+    pub fn verify_unchanged(&self) -> Result<()> {
+        self.model.files.iter().try_for_each(|file| file.verify_unchanged())
+    }
+}
+
+impl std::fmt::Debug for Checkpoint {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Checkpoint").field("path", &self.path).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,73 @@
+//! Parallel content hashes of model files, cached by file identity.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use crate::error::Result;
+use crate::file::{FileIdentity, SourceFile};
+use crate::parallel::{get_core_count, run_in_parallel};
+
+/// Part of the hash's definition: a file's digest is the BLAKE3 hash of the BLAKE3 hashes of its chunks.
+const CHUNK_BYTE_COUNT: u64 = 1 << 20;
+
+type Digest = [u8; 32];
+
+pub(crate) fn get_file_digest(file: &SourceFile, cache_directory: Option<&Path>) -> Result<Digest> {
+    let Some(cache_directory) = cache_directory else {
+        return compute_file_digest(file);
+    };
+    let absolute_path = file.path.canonicalize().unwrap_or_else(|_| file.path.clone());
+    let path_hash = blake3::hash(absolute_path.as_os_str().as_encoded_bytes()).to_hex();
+    let entry_path = cache_directory.join(format!("{}.digest", &path_hash[..32]));
+    if let Ok(entry) = fs::read(&entry_path)
+        && let Some(digest) = entry.first_chunk()
+        && entry == encode_entry(digest, &file.identity)
+    {
+        return Ok(*digest);
+    }
+    wait_for_timestamp_tick(&file.identity);
+    let digest = compute_file_digest(file)?;
+    if let Err(error) = write_entry(cache_directory, &entry_path, &encode_entry(&digest, &file.identity)) {
+        tracing::warn!("cannot cache the model hash in {}: {error}", cache_directory.display());
+    }
+    Ok(digest)
+}
+
+fn compute_file_digest(file: &SourceFile) -> Result<Digest> {
+    let byte_count = file.identity.byte_count;
+    let mut digests = vec![[0; 32]; byte_count.div_ceil(CHUNK_BYTE_COUNT) as usize];
+    let thread_count = get_core_count().min(digests.len());
+    run_in_parallel(thread_count, digests.iter_mut().zip(0..), |buffer, (digest, chunk_index): (_, u64)| {
+        let offset = chunk_index * CHUNK_BYTE_COUNT;
+        file.read_range(offset, CHUNK_BYTE_COUNT.min(byte_count - offset) as usize, buffer)
+            .map(|()| *digest = blake3::hash(buffer).into())
+    })?;
+    file.verify_unchanged()?;
+    Ok(blake3::hash(digests.as_flattened()).into())
+}
+
+/// An entry is the digest and a checksum that binds it to the identity, so stale and corrupt entries both mismatch.
+fn encode_entry(digest: &Digest, identity: &FileIdentity) -> Vec<u8> {
+    let mut hasher = blake3::Hasher::new_derive_key("caldera file digest entry v1");
+    hasher.update(digest).update(format!("{identity:?}").as_bytes());
+    [*digest, hasher.finalize().into()].concat()
+}
+
+fn write_entry(cache_directory: &Path, entry_path: &Path, entry: &[u8]) -> io::Result<()> {
+    fs::create_dir_all(cache_directory)?;
+    let mut file = tempfile::NamedTempFile::new_in(cache_directory)?;
+    file.write_all(entry)?;
+    file.persist(entry_path)?;
+    Ok(())
+}
+
+/// A write in the same timestamp tick as the previous one keeps the identity, so hashing starts after that tick.
+fn wait_for_timestamp_tick(identity: &FileIdentity) {
+    let (seconds, nanoseconds) = identity.ctime;
+    let tick = if nanoseconds == 0 { Duration::from_secs(2) } else { Duration::from_millis(20) };
+    let ctime = UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32);
+    let age = SystemTime::now().duration_since(ctime).unwrap_or_default();
+    std::thread::sleep(tick.saturating_sub(age));
+}

@@ -1,0 +1,30 @@
+//! Model files: GGUF (single or split) and Transformers safetensors directories.
+//!
+//! [`Checkpoint::open`] reads headers only. It either binds every tensor to a role in the forward pass or refuses the
+//! model by the name of the unsupported key or tensor.
+
+mod architecture;
+mod binding;
+mod checkpoint;
+mod config;
+mod error;
+mod file;
+mod generate;
+pub mod gguf;
+mod hash;
+mod parallel;
+mod quantize;
+mod rope;
+mod tensor;
+mod transformers;
+
+pub use architecture::Architecture;
+pub use binding::{LayerTensors, MlpTensors, ModelTensors};
+pub use caldera_kernels::WeightType;
+pub use checkpoint::{Checkpoint, OpenOptions, TokenizerSource};
+pub use config::{ExpertConfig, ModelConfig, Scoring};
+pub use error::CheckpointError;
+pub use generate::{GeneratedShape, WeightTypeMix, generate_model};
+pub use gguf::{Metadata, MetadataValue};
+pub use parallel::run_in_parallel;
+pub use tensor::{ReadBuffers, Tensor};

@@ -1,0 +1,204 @@
+//! Tensor locations, and positioned reads of row and column ranges.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use caldera_kernels::{WeightType, dequantize_row};
+
+use crate::error::{Result, ensure, refusal};
+use crate::file::SourceFile;
+use crate::quantize::{quantize_row, widen_q5_0};
+
+/// The encoding of a tensor in its file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoredType {
+    Native(WeightType),
+    /// `llama-quantize` substitutes it for Q4_K in rows that are not a multiple of 256. It is read as Q8_0.
+    Q5_0,
+}
+
+impl StoredType {
+    /// Returns the number of weights and of bytes in one block.
+    pub fn get_block_shape(self) -> (usize, usize) {
+        match self {
+            Self::Native(weight_type) => (weight_type.get_block_width(), weight_type.get_block_byte_count()),
+            Self::Q5_0 => (32, 22),
+        }
+    }
+
+    /// `weight_count` is a multiple of the block size.
+    pub(crate) fn count_bytes(self, weight_count: usize) -> usize {
+        let (block_weight_count, block_byte_count) = self.get_block_shape();
+        weight_count / block_weight_count * block_byte_count
+    }
+}
+
+/// One entry of a file's tensor directory.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TensorEntry {
+    pub name: String,
+    pub stored_type: StoredType,
+    /// Outermost dimension first, as in PyTorch.
+    pub shape: Vec<usize>,
+    /// From the start of the file.
+    pub offset: u64,
+}
+
+impl TensorEntry {
+    /// Returns the size of the tensor's data, after checking that its rows are whole blocks and that it is not empty.
+    pub fn get_byte_count(&self) -> Result<u64> {
+        let (name, shape) = (&self.name, &self.shape);
+        let block_weight_count = self.stored_type.get_block_shape().0;
+        let column_count = shape.last().copied().unwrap_or(1);
+        ensure!(
+            column_count.is_multiple_of(block_weight_count),
+            "tensor {name:?} has rows of {column_count} weights, not a multiple of its block size {block_weight_count}"
+        );
+        let weight_count = shape.iter().try_fold(1usize, |product, &size| product.checked_mul(size));
+        match weight_count {
+            Some(weight_count @ 1..0x1_0000_0000_0000) => Ok(self.stored_type.count_bytes(weight_count) as u64),
+            _ => Err(refusal!("tensor {name:?} has invalid shape {shape:?}")),
+        }
+    }
+
+    pub(crate) fn validate_extent(&self, file_byte_count: u64) -> Result<()> {
+        let end = self.offset.saturating_add(self.get_byte_count()?);
+        ensure!(
+            end <= file_byte_count,
+            "the file is truncated: tensor {:?} ends at byte {end}, but the file has {file_byte_count} bytes",
+            self.name
+        );
+        Ok(())
+    }
+}
+
+/// The tensors of all of a model's files that no role has consumed yet.
+#[derive(Default)]
+pub(crate) struct TensorTable {
+    entries: BTreeMap<String, (TensorEntry, Arc<SourceFile>)>,
+}
+
+impl TensorTable {
+    pub fn insert(&mut self, entry: TensorEntry, file: &Arc<SourceFile>) -> Result<()> {
+        match self.entries.insert(entry.name.clone(), (entry, file.clone())) {
+            None => Ok(()),
+            Some((entry, other_file)) => Err(refusal!(
+                "tensor {:?} is in both {} and {}",
+                entry.name,
+                other_file.path.display(),
+                file.path.display()
+            )),
+        }
+    }
+
+    pub fn get_shape(&self, name: &str) -> Option<&[usize]> {
+        self.entries.get(name).map(|(entry, _)| entry.shape.as_slice())
+    }
+
+    /// Removes tensor `name`, which must have `shape`, and returns it with all outer dimensions flattened into rows.
+    pub fn take(&mut self, name: &str, shape: &[usize]) -> Result<Tensor> {
+        let (entry, file) = self.entries.remove(name).ok_or_else(|| refusal!("tensor {name:?} is missing"))?;
+        ensure!(entry.shape == shape, "tensor {name:?} has shape {:?}, expected {shape:?}", entry.shape);
+        let (&column_count, outer_shape) = shape.split_last().expect("every role has at least one dimension");
+        Ok(Tensor {
+            weight_type: match entry.stored_type {
+                StoredType::Native(weight_type) => weight_type,
+                StoredType::Q5_0 => WeightType::Q8_0,
+            },
+            row_count: outer_shape.iter().product(),
+            column_count,
+            stored_type: entry.stored_type,
+            offset: entry.offset,
+            file,
+        })
+    }
+
+    pub fn list_names(&self) -> impl Iterator<Item = &str> {
+        self.entries.keys().map(String::as_str)
+    }
+}
+
+/// A row-major matrix in a model file. A vector has one row.
+#[derive(Clone, Debug)]
+pub struct Tensor {
+    /// The type that reads return. It differs from the type in the file after quantization at load.
+    pub weight_type: WeightType,
+    pub row_count: usize,
+    pub column_count: usize,
+    stored_type: StoredType,
+    offset: u64,
+    file: Arc<SourceFile>,
+}
+
+/// Reusable memory for [`Tensor::read_rows`].
+#[derive(Default)]
+pub struct ReadBuffers {
+    stored: Vec<u8>,
+    values: Vec<f32>,
+    converted: Vec<u8>,
+}
+
+impl Tensor {
+    /// Returns the size of one row of `weight_type`.
+    pub fn get_row_byte_count(&self) -> usize {
+        StoredType::Native(self.weight_type).count_bytes(self.column_count)
+    }
+
+    pub fn get_stored_row_byte_count(&self) -> usize {
+        self.stored_type.count_bytes(self.column_count)
+    }
+
+    pub fn get_file_offset(&self) -> u64 {
+        self.offset
+    }
+
+    pub fn select_rows(&self, rows: Range<usize>) -> Self {
+        assert!(rows.end <= self.row_count, "rows {rows:?} exceed row count {}", self.row_count);
+        let offset = self.offset + (rows.start * self.get_stored_row_byte_count()) as u64;
+        Self { offset, row_count: rows.len(), ..self.clone() }
+    }
+
+    /// Makes reads return `weight_type` if the tensor is stored as floats and its rows are whole blocks.
+    pub(crate) fn set_quantization(&mut self, weight_type: WeightType) {
+        if self.stored_type.get_block_shape().0 == 1 && self.column_count.is_multiple_of(32) {
+            self.weight_type = weight_type;
+        }
+    }
+
+    /// Reads all rows, in the GGUF encoding of `weight_type`. Only the blocks that overlap `columns` are defined, so a
+    /// rank converts no other rank's weights.
+    pub fn read_rows<'a>(&self, columns: Range<usize>, buffers: &'a mut ReadBuffers) -> Result<&'a [u8]> {
+        let ReadBuffers { stored, values, converted } = buffers;
+        let stored_row_byte_count = self.get_stored_row_byte_count();
+        self.file.read_range(self.offset, self.row_count * stored_row_byte_count, stored)?;
+        let output_type = StoredType::Native(self.weight_type);
+        if self.stored_type == output_type {
+            return Ok(stored);
+        }
+        let (start, end) = (columns.start / 32 * 32, columns.end.next_multiple_of(32));
+        values.resize(end - start, 0.0);
+        converted.clear();
+        for (row_index, row) in stored.chunks_exact(stored_row_byte_count).enumerate() {
+            let blocks = &row[self.stored_type.count_bytes(start)..self.stored_type.count_bytes(end)];
+            converted.resize(row_index * self.get_row_byte_count() + output_type.count_bytes(start), 0);
+            match self.stored_type {
+                StoredType::Q5_0 => widen_q5_0(blocks, converted),
+                StoredType::Native(stored_type) => {
+                    dequantize_row(stored_type, blocks, values);
+                    quantize_row(self.weight_type, values, converted);
+                }
+            }
+        }
+        converted.resize(self.row_count * self.get_row_byte_count(), 0);
+        Ok(converted)
+    }
+
+    /// Reads and decodes the whole tensor.
+    pub fn read_values(&self) -> Result<Vec<f32>> {
+        let mut values = vec![0.0; self.row_count * self.column_count];
+        let mut buffers = ReadBuffers::default();
+        dequantize_row(self.weight_type, self.read_rows(0..self.column_count, &mut buffers)?, &mut values);
+        Ok(values)
+    }
+}

@@ -1,0 +1,78 @@
+//! Model directories in the Transformers layout: `config.json` and safetensors files.
+
+mod config;
+mod safetensors;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::binding::bind_tensors;
+use crate::checkpoint::ModelFiles;
+use crate::error::{Result, ensure, refusal};
+use crate::file::SourceFile;
+use crate::tensor::TensorTable;
+
+/// The limit that the safetensors format sets for its header. It also applies to the other JSON documents.
+const MAX_JSON_BYTE_COUNT: u64 = 100_000_000;
+
+pub(crate) fn open_model(directory: &Path) -> Result<ModelFiles> {
+    let config_file = SourceFile::open(&directory.join("config.json"))?;
+    let json = read_json(&config_file, 0, config_file.identity.byte_count)?;
+    let (config, mut schema) = config::read_config(&json).map_err(|error| error.add_path(&config_file.path))?;
+
+    let mut table = TensorTable::default();
+    let mut files = vec![config_file];
+    for path in list_weight_files(directory)? {
+        let file = SourceFile::open(&path)?;
+        safetensors::read_entries(&file)?.into_iter().try_for_each(|entry| table.insert(entry, &file))?;
+        files.push(file);
+    }
+    config::detect_expert_names(&table, &mut schema.names);
+    let tensors = bind_tensors(table, &config, &schema).map_err(|error| error.add_path(directory))?;
+    Ok(ModelFiles { name: get_directory_name(directory), config, tensors, files, metadata: None })
+}
+
+fn read_json<T: DeserializeOwned>(file: &SourceFile, offset: u64, byte_count: u64) -> Result<T> {
+    let path = file.path.display();
+    ensure!(byte_count <= MAX_JSON_BYTE_COUNT, "{path}: JSON of {byte_count} bytes exceeds {MAX_JSON_BYTE_COUNT}");
+    ensure!(offset + byte_count <= file.identity.byte_count, "{path}: the file is truncated inside its header");
+    let mut bytes = Vec::new();
+    file.read_range(offset, byte_count as usize, &mut bytes)?;
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    serde_json::from_slice(bytes).map_err(|error| refusal!("{path}: {error}"))
+}
+
+fn list_weight_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    #[derive(Deserialize)]
+    struct Index {
+        weight_map: BTreeMap<String, String>,
+    }
+
+    let (single_path, index_path) =
+        (directory.join("model.safetensors"), directory.join("model.safetensors.index.json"));
+    if single_path.exists() || !index_path.exists() {
+        return Ok(vec![single_path]);
+    }
+    let index_file = SourceFile::open(&index_path)?;
+    let index: Index = read_json(&index_file, 0, index_file.identity.byte_count)?;
+    let names: BTreeSet<String> = index.weight_map.into_values().collect();
+    if let Some(name) = names.iter().find(|name| name.contains('/')) {
+        return Err(refusal!("shard {name:?} is outside the model directory").add_path(&index_path));
+    }
+    Ok(names.iter().map(|name| directory.join(name)).collect())
+}
+
+/// A snapshot in the Hugging Face cache, `models--OWNER--NAME/snapshots/COMMIT`, is named `NAME`.
+fn get_directory_name(directory: &Path) -> String {
+    let directory = directory.canonicalize().unwrap_or_else(|_| directory.to_owned());
+    let components: Vec<_> = directory.iter().map(|component| component.to_string_lossy()).collect();
+    match components.as_slice() {
+        [.., repository, snapshots, _] if snapshots == "snapshots" && repository.starts_with("models--") => {
+            repository.rsplit("--").next().unwrap_or_default().to_owned()
+        }
+        _ => components.last().map(|name| name.to_string()).unwrap_or_default(),
+    }
+}
