@@ -1,0 +1,9 @@
+//! One rank's part of a model: which slices it owns, and their weights.
+
+mod error;
+mod partition;
+mod weights;
+
+pub use error::ModelError;
+pub use partition::{MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
+pub use weights::{Embedding, HeadGroup, LayerWeights, LoadOptions, Mlp, RankWeights, Router};

@@ -1,0 +1,150 @@
+//! The packed-shard cache: a copy of the arena on disk.
+//!
+//! The file holds the arena, then one keyed checksum for each chunk, then the key. A missing, partial, stale or corrupt
+//! file is a cache miss, so the file needs no atomic replacement.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+
+use caldera_checkpoint::{Checkpoint, CheckpointError, run_in_parallel};
+use caldera_kernels::{MatrixLayout, MatrixSource, WeightType, pack_matrix};
+use caldera_system::HugeBuffer;
+
+use super::assemble::ArenaPlan;
+
+/// Change the version whenever equal model files and regions give another arena for a reason other than `pack_matrix`.
+const KEY_CONTEXT: &str = "caldera packed shard v1";
+const FILE_NAME: &str = "weights.shard";
+const CHUNK_BYTE_COUNT: usize = 2 << 20;
+/// Bounds the dirty pages behind which the request store's `fsync` on the same file system can queue.
+const CHUNKS_PER_SYNC: usize = 4;
+/// The cache is not written if it would leave less free space than this for the request store.
+const MIN_FREE_BYTE_COUNT: u64 = 8 << 30;
+
+type Digest = [u8; 32];
+
+pub(super) struct ShardCache {
+    directory: PathBuf,
+    key: Digest,
+}
+
+impl ShardCache {
+    pub fn new(directory: &Path, checkpoint: &Checkpoint, plan: &ArenaPlan) -> Result<Self, CheckpointError> {
+        let mut hasher = blake3::Hasher::new_derive_key(KEY_CONTEXT);
+        hasher.update(&checkpoint.get_content_hash(Some(directory))?);
+        for region in &plan.regions {
+            let description = (region.tensor.get_file_offset(), &region.columns, region.encoding, region.get_layout());
+            hasher.update(format!("{description:?}").as_bytes());
+        }
+        for weight_type in WeightType::ALL {
+            hasher.update(&pack_sample_matrix(weight_type));
+        }
+        Ok(Self { directory: directory.to_owned(), key: hasher.finalize().into() })
+    }
+
+    fn compute_checksum(&self, chunk_index: usize, chunk: &[u8]) -> Digest {
+        blake3::Hasher::new_keyed(&self.key).update(chunk).update(&chunk_index.to_le_bytes()).finalize().into()
+    }
+
+    /// Returns whether `arena` was filled and verified. Otherwise its content is undefined.
+    pub fn read_arena(&self, arena: &mut [u8], thread_count: usize, add_progress: &(dyn Fn(usize) + Sync)) -> bool {
+        let path = self.directory.join(FILE_NAME);
+        let Ok(file) = File::open(&path) else { return false };
+        let mut trailer = vec![0; (arena.len().div_ceil(CHUNK_BYTE_COUNT) + 1) * size_of::<Digest>()];
+        if file.read_exact_at(&mut trailer, arena.len() as u64).is_err() || !trailer.ends_with(&self.key) {
+            return false;
+        }
+        let jobs = arena.chunks_mut(CHUNK_BYTE_COUNT).zip(trailer.as_chunks().0).enumerate();
+        let outcome = run_in_parallel(thread_count, jobs, |(): &mut (), (chunk_index, (chunk, checksum))| {
+            file.read_exact_at(chunk, (chunk_index * CHUNK_BYTE_COUNT) as u64)?;
+            if self.compute_checksum(chunk_index, chunk) != *checksum {
+                return Err(io::Error::other(format!("chunk {chunk_index} has a wrong checksum")));
+            }
+            add_progress(chunk.len());
+            Ok(())
+        });
+        outcome.inspect_err(|error| tracing::warn!("rebuilding the weight cache {}: {error}", path.display())).is_ok()
+    }
+
+    pub fn start_writer(self, arena: Arc<HugeBuffer>) -> CacheWriter {
+        let is_cancelled = Arc::new(AtomicBool::new(false));
+        let thread_is_cancelled = is_cancelled.clone();
+        let thread = thread::spawn(move || {
+            // On Linux the priority belongs to the calling thread. It only affects speed, so a failure is ignored.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::setpriority_process(None, 19);
+            if let Err(error) = self.write_arena(&arena, &thread_is_cancelled) {
+                let path = self.directory.join(FILE_NAME);
+                tracing::warn!("cannot write the weight cache {}: {error}", path.display());
+                // Frees the space of a partial file, if there is one.
+                let _ = fs::remove_file(path);
+            }
+        });
+        CacheWriter { thread: Some(thread), is_cancelled }
+    }
+
+    fn write_arena(&self, arena: &[u8], is_cancelled: &AtomicBool) -> io::Result<()> {
+        fs::create_dir_all(&self.directory)?;
+        let mut file = File::create(self.directory.join(FILE_NAME))?;
+        let file_system = rustix::fs::fstatvfs(&file)?;
+        let free_byte_count = file_system.f_bavail * file_system.f_frsize;
+        let reserved_byte_count = MIN_FREE_BYTE_COUNT.min(file_system.f_blocks * file_system.f_frsize / 100);
+        let required_byte_count = arena.len() as u64 + reserved_byte_count;
+        if free_byte_count < required_byte_count {
+            return Err(io::Error::other(format!(
+                "{required_byte_count} bytes must be free, but {free_byte_count} are"
+            )));
+        }
+        let mut trailer = Vec::new();
+        for (chunk_index, chunk) in arena.chunks(CHUNK_BYTE_COUNT).enumerate() {
+            if is_cancelled.load(Ordering::Relaxed) {
+                return Ok(());
+            }
+            trailer.extend(self.compute_checksum(chunk_index, chunk));
+            file.write_all(chunk)?;
+            if (chunk_index + 1).is_multiple_of(CHUNKS_PER_SYNC) {
+                file.sync_data()?;
+            }
+        }
+        trailer.extend(self.key);
+        file.write_all(&trailer)
+    }
+}
+
+/// The result is part of the key, so a change of the packed layout invalidates the cache without a version change.
+fn pack_sample_matrix(weight_type: WeightType) -> Vec<u8> {
+    let layout = MatrixLayout { weight_type, output_count: 33, input_count: 288 };
+    let row_byte_count = weight_type.get_row_byte_count(512);
+    let mut bytes = vec![0; layout.output_count * row_byte_count];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    let mut packed = vec![0; layout.get_byte_count()];
+    pack_matrix(layout, MatrixSource { bytes: &bytes, row_byte_count, first_input: 96 }, &mut packed);
+    packed
+}
+
+/// Cancels the write when dropped.
+pub(super) struct CacheWriter {
+    thread: Option<JoinHandle<()>>,
+    is_cancelled: Arc<AtomicBool>,
+}
+
+impl CacheWriter {
+    pub fn join_thread(&mut self) {
+        if let Some(thread) = self.thread.take() {
+            // A panic has been printed already, and the cache is optional.
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for CacheWriter {
+    fn drop(&mut self) {
+        self.is_cancelled.store(true, Ordering::Relaxed);
+        self.join_thread();
+    }
+}

@@ -1,0 +1,161 @@
+//! One rank's weights. All matrices are packed into one arena, in the order in which the forward pass reads them.
+
+mod assemble;
+mod cache;
+mod region;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use caldera_checkpoint::Checkpoint;
+use caldera_kernels::{ActivationForms, Matrix, WeightType, dequantize_row};
+use caldera_system::HugeBuffer;
+
+use crate::error::ModelError;
+use crate::partition::RankShare;
+use assemble::{ArenaPlan, assemble_weights};
+use cache::{CacheWriter, ShardCache};
+
+pub struct LoadOptions<'a> {
+    /// Holds the model's hash and this rank's packed weights. Each rank needs its own directory.
+    pub cache_directory: Option<PathBuf>,
+    pub thread_count: usize,
+    /// Receives the loaded and the total byte count, one call at a time. A corrupt cache restarts the count at 0.
+    pub progress: &'a (dyn Fn(u64, u64) + Sync),
+}
+
+/// The embedding matrix in its GGUF encoding. Every rank stores all of it, which saves one all-reduce in each step.
+pub struct Embedding {
+    arena: Arc<HugeBuffer>,
+    bytes: Range<usize>,
+    weight_type: WeightType,
+}
+
+impl Embedding {
+    /// Decodes the embedding of `token_id`, without the embedding multiplier. `output` has `hidden_size` elements.
+    pub fn read_row(&self, token_id: u32, output: &mut [f32]) {
+        let row_byte_count = self.weight_type.get_row_byte_count(output.len());
+        let row = &self.arena[self.bytes.clone()][token_id as usize * row_byte_count..][..row_byte_count];
+        dequantize_row(self.weight_type, row, output);
+    }
+}
+
+pub struct HeadGroup<M = Matrix> {
+    /// Local query head indexes.
+    pub heads: Range<usize>,
+    pub query: M,
+    /// Each head has `head_size` inputs, zero-padded to a multiple of 32.
+    pub output: M,
+}
+
+/// The rank's channels of one MLP.
+pub struct Mlp<M = Matrix> {
+    pub gate: M,
+    pub up: M,
+    pub down: M,
+    pub slice_width: usize,
+}
+
+pub struct Router<M = Matrix> {
+    pub matrix: M,
+    pub selection_bias: Option<Vec<f32>>,
+}
+
+pub struct LayerWeights<M = Matrix> {
+    pub attention_norm: Vec<f32>,
+    pub head_groups: Vec<HeadGroup<M>>,
+    /// `None` if the rank stores no head.
+    pub key_value: Option<[M; 2]>,
+    /// The biases of the stored query heads, then of the K heads, then of the V heads.
+    pub qkv_bias: Option<Vec<f32>>,
+    pub query_norm: Option<Vec<f32>>,
+    pub key_norm: Option<Vec<f32>>,
+    /// Added once after the reduction, so every rank stores it. Includes the residual multiplier.
+    pub output_bias: Option<Vec<f32>>,
+    pub ffn_norm: Vec<f32>,
+    /// The dense MLP or the shared expert. `None` if the layer has neither or the rank owns no slice of it.
+    pub dense: Option<Mlp<M>>,
+    pub router: Option<Router<M>>,
+    /// Empty if the layer is dense or the rank owns no slice of the experts.
+    pub experts: Vec<Mlp<M>>,
+}
+
+pub struct RankWeights {
+    pub embedding: Embedding,
+    pub layers: Vec<LayerWeights>,
+    pub output_norm: Vec<f32>,
+    /// The rows of the rank's vocabulary share.
+    pub output: Matrix,
+    activation_forms: ActivationForms,
+    byte_count: usize,
+    is_from_cache: bool,
+    cache_writer: Option<CacheWriter>,
+}
+
+impl RankWeights {
+    /// Returns what [`Self::get_byte_count`] will return after loading, without reading any weight.
+    pub fn predict_byte_count(checkpoint: &Checkpoint, share: &RankShare) -> usize {
+        ArenaPlan::new(checkpoint, share).get_total_byte_count()
+    }
+
+    /// Reads the packed weights from the cache if it is valid. Otherwise reads and packs the rank's slices of the model
+    /// files, and writes the cache in the background.
+    pub fn load(checkpoint: &Checkpoint, share: &RankShare, options: LoadOptions) -> Result<Self, ModelError> {
+        let plan = ArenaPlan::new(checkpoint, share);
+        let byte_count = plan.arena_byte_count;
+        let mut arena = HugeBuffer::new(byte_count).map_err(|cause| ModelError::Allocation { byte_count, cause })?;
+        let cache = options
+            .cache_directory
+            .as_deref()
+            .map(|directory| ShardCache::new(directory, checkpoint, &plan))
+            .transpose()?;
+        let start_progress = || {
+            (options.progress)(0, byte_count as u64);
+            let loaded_byte_count = Mutex::new(0);
+            move |increment: usize| {
+                let mut loaded_byte_count = loaded_byte_count.lock().expect("the progress callback panicked");
+                *loaded_byte_count += increment as u64;
+                (options.progress)(*loaded_byte_count, byte_count as u64);
+            }
+        };
+        let is_from_cache =
+            cache.as_ref().is_some_and(|cache| cache.read_arena(&mut arena, options.thread_count, &start_progress()));
+        if !is_from_cache {
+            region::fill_arena(&plan.regions, &mut arena, options.thread_count, &start_progress())?;
+        }
+        let arena = Arc::new(arena);
+        let (embedding, layers, output_norm, output) = assemble_weights(checkpoint, share, &arena)?;
+        checkpoint.verify_unchanged()?;
+        Ok(Self {
+            embedding,
+            layers,
+            output_norm,
+            output,
+            activation_forms: plan.get_activation_forms(),
+            byte_count: plan.get_total_byte_count(),
+            is_from_cache,
+            cache_writer: cache.filter(|_| !is_from_cache).map(|cache| cache.start_writer(arena)),
+        })
+    }
+
+    /// Returns the union of the input forms that the matrices read.
+    pub fn get_activation_forms(&self) -> ActivationForms {
+        self.activation_forms
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn is_from_cache(&self) -> bool {
+        self.is_from_cache
+    }
+
+    /// Blocks until the background write of the cache has ended. Dropping the weights cancels it instead.
+    pub fn wait_for_cache_write(&mut self) {
+        if let Some(writer) = &mut self.cache_writer {
+            writer.join_thread();
+        }
+    }
+}
