@@ -1,0 +1,187 @@
+//! The Hub's HTTP API, and resumable downloads.
+
+use std::error::Error;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use indicatif::ProgressBar;
+use reqwest::blocking::{Client, Response};
+use reqwest::{StatusCode, header};
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+
+use crate::{HubError, HubOptions, Result, convert_io_error};
+
+/// The number of consecutive attempts without a new byte after which a download fails.
+const MAX_FAILURE_COUNT: u32 = 5;
+
+#[derive(Clone, Deserialize)]
+pub(crate) struct RemoteFile {
+    pub path: String,
+    #[serde(default)]
+    pub size: u64,
+    oid: String,
+    lfs: Option<LargeFile>,
+}
+
+#[derive(Clone, Deserialize)]
+struct LargeFile {
+    /// The SHA-256 digest of the content.
+    oid: String,
+}
+
+impl RemoteFile {
+    pub fn get_blob_name(&self) -> &str {
+        self.lfs.as_ref().map_or(&self.oid, |file| &file.oid)
+    }
+}
+
+fn is_hexadecimal(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+fn convert_transfer_error(url: &str, error: &(dyn Error + 'static)) -> HubError {
+    let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+    HubError::Transfer { url: url.to_owned(), message: root_cause.to_string() }
+}
+
+pub(crate) struct HubClient<'a> {
+    client: Client,
+    endpoint: &'a str,
+    repository: &'a str,
+    token: Option<&'a str>,
+}
+
+impl<'a> HubClient<'a> {
+    pub fn new(repository: &'a str, options: &'a HubOptions) -> Result<Self> {
+        let endpoint = options.endpoint.trim_end_matches('/');
+        let builder =
+            Client::builder().user_agent(concat!("caldera/", env!("CARGO_PKG_VERSION"))).timeout(options.timeout);
+        let client = builder.build().map_err(|error| convert_transfer_error(endpoint, &error))?;
+        Ok(Self { client, endpoint, repository, token: options.token.as_deref() })
+    }
+
+    /// The client removes the token when a redirect leaves the endpoint's host.
+    fn send_request(&self, url: &str, first_byte: u64) -> Result<Response> {
+        let mut request = self.client.get(url);
+        if let Some(token) = self.token {
+            request = request.bearer_auth(token);
+        }
+        if first_byte > 0 {
+            request = request.header(header::RANGE, format!("bytes={first_byte}-"));
+        }
+        let response = request.send().map_err(|error| convert_transfer_error(url, &error))?;
+        match response.status() {
+            status if status.is_success() => Ok(response),
+            status if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS => {
+                Err(HubError::Transfer { url: url.to_owned(), message: format!("HTTP {status}") })
+            }
+            status => Err(HubError::Refused(format!(
+                "cannot download {url}: HTTP {status}; check the name, and set HF_TOKEN for a private or gated repository"
+            ))),
+        }
+    }
+
+    pub fn get_commit(&self) -> Result<String> {
+        #[derive(Deserialize)]
+        struct Revision {
+            sha: String,
+        }
+
+        let url = format!("{}/api/models/{}/revision/main", self.endpoint, self.repository);
+        let Revision { sha } =
+            self.send_request(&url, 0)?.json().map_err(|error| convert_transfer_error(&url, &error))?;
+        if is_hexadecimal(&sha) {
+            Ok(sha)
+        } else {
+            Err(HubError::Refused(format!("{url} gave the invalid commit {sha:?}")))
+        }
+    }
+
+    pub fn list_files(&self, commit: &str) -> Result<Vec<RemoteFile>> {
+        let mut files: Vec<RemoteFile> = Vec::new();
+        let tree_url = format!("{}/api/models/{}/tree/{commit}", self.endpoint, self.repository);
+        let mut next_query = Some("recursive=true".to_owned());
+        while let Some(query) = next_query {
+            let url = format!("{tree_url}?{query}");
+            let response = self.send_request(&url, 0)?;
+            // Only the query of the next page's link is used, so the token goes to no other host.
+            next_query = response.headers().get(header::LINK).and_then(|link| {
+                let next_link = link.to_str().ok()?.split(',').find(|link| link.contains("rel=\"next\""))?;
+                Some(next_link.split_once('?')?.1.split_once('>')?.0.to_owned())
+            });
+            files.extend(response.json::<Vec<_>>().map_err(|error| convert_transfer_error(&url, &error))?);
+        }
+        files.retain(|file| is_hexadecimal(file.get_blob_name()));
+        Ok(files)
+    }
+
+    /// Continues the partial file of an earlier attempt or process, verifies it, and renames it to `blob_path`.
+    pub fn download_file(
+        &self,
+        commit: &str,
+        remote: &RemoteFile,
+        blob_path: &Path,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        let url = format!("{}/{}/resolve/{commit}/{}", self.endpoint, self.repository, remote.path);
+        let partial_path = blob_path.with_extension("incomplete");
+        let convert_error = convert_io_error(&partial_path);
+        let file = File::options().create(true).append(true).open(&partial_path).map_err(&convert_error)?;
+        let get_byte_count = || file.metadata().map(|status| status.len()).map_err(&convert_error);
+        let (start_position, mut failure_count, mut longest_byte_count) = (progress.position(), 0, 0);
+        while let byte_count = get_byte_count()?
+            && byte_count < remote.size
+        {
+            let outcome = self.send_request(&url, byte_count).and_then(|response| {
+                // A server that ignores the range sends the whole file.
+                let first_byte = if response.status() == StatusCode::PARTIAL_CONTENT { byte_count } else { 0 };
+                file.set_len(first_byte).map_err(&convert_error)?;
+                progress.set_position(start_position + first_byte);
+                append_body(&url, progress.wrap_read(response), remote.size - first_byte, &file, &partial_path)
+            });
+            let Err(error) = outcome else { break };
+            failure_count = if get_byte_count()? > longest_byte_count { 1 } else { failure_count + 1 };
+            longest_byte_count = longest_byte_count.max(get_byte_count()?);
+            if failure_count == MAX_FAILURE_COUNT || !matches!(error, HubError::Transfer { .. }) {
+                return Err(error);
+            }
+            std::thread::sleep(Duration::from_millis(100 << failure_count));
+        }
+        if !verify_content(&partial_path, remote).map_err(&convert_error)? {
+            fs::remove_file(&partial_path).map_err(&convert_error)?;
+            return Err(HubError::Refused(format!(
+                "the download of {url} has a wrong size or SHA-256 digest, and was deleted"
+            )));
+        }
+        file.sync_all().and_then(|()| fs::rename(&partial_path, blob_path)).map_err(&convert_error)
+    }
+}
+
+fn append_body(
+    url: &str,
+    mut body: impl Read,
+    mut remaining_byte_count: u64,
+    mut file: &File,
+    path: &Path,
+) -> Result<()> {
+    let mut buffer = vec![0; 1 << 20];
+    while remaining_byte_count > 0 {
+        let byte_count = body.read(&mut buffer).map_err(|error| convert_transfer_error(url, &error))?;
+        if byte_count == 0 {
+            return Err(HubError::Transfer { url: url.to_owned(), message: "the response ended early".to_owned() });
+        }
+        file.write_all(&buffer[..byte_count]).map_err(convert_io_error(path))?;
+        remaining_byte_count = remaining_byte_count.saturating_sub(byte_count as u64);
+    }
+    Ok(())
+}
+
+fn verify_content(path: &Path, remote: &RemoteFile) -> io::Result<bool> {
+    let mut hasher = Sha256::new();
+    let byte_count = io::copy(&mut io::BufReader::with_capacity(1 << 20, File::open(path)?), &mut hasher)?;
+    let digest = format!("{:x}", hasher.finalize());
+    Ok(byte_count == remote.size && remote.lfs.as_ref().is_none_or(|file| file.oid == digest))
+}

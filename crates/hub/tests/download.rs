@@ -1,0 +1,183 @@
+//! Downloads from a mock hub on loopback.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use caldera_hub::{HubOptions, fetch_model, resolve_model};
+use serde_json::json;
+use sha2::{Digest, Sha256};
+
+#[derive(Default)]
+struct HubState {
+    files: Vec<(String, Vec<u8>)>,
+    /// The connection closes after this many bytes of a body.
+    body_limit: Option<usize>,
+    ignores_ranges: bool,
+    corrupts_bodies: bool,
+    /// The request line and headers of each request, in lower case.
+    requests: Vec<String>,
+}
+
+struct MockHub {
+    state: Arc<Mutex<HubState>>,
+    options: HubOptions,
+    _cache: tempfile::TempDir,
+}
+
+fn compute_digest(bytes: &[u8]) -> String {
+    format!("{:x}", Sha256::digest(bytes))
+}
+
+fn create_content(name: &str) -> Vec<u8> {
+    name.bytes().cycle().take(10_000).collect()
+}
+
+fn serve_request(mut stream: TcpStream, state: &mut HubState) {
+    let lines: Vec<_> =
+        BufReader::new(&stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+    let path = lines[0].split(' ').nth(1).unwrap();
+    state.requests.push(lines.join("\n").to_lowercase());
+    let range_start = lines.iter().find_map(|line| line.strip_prefix("range: bytes=")?.strip_suffix('-')?.parse().ok());
+    let (mut status, mut link, mut body_limit) = (200, "", usize::MAX);
+    let body = if path == "/api/models/owner/model/revision/main" {
+        json!({"sha": "c0ffee"}).to_string().into_bytes()
+    } else if let Some(query) = path.strip_prefix("/api/models/owner/model/tree/c0ffee?") {
+        let (first_page, second_page) = state.files.split_at(1);
+        let page = if query == "cursor=1" { second_page } else { first_page };
+        link = if query == "cursor=1" { "" } else { "link: </tree?cursor=1>; rel=\"next\"\r\n" };
+        let describe_file = |(name, content): &(String, Vec<u8>)| json!({"path": name, "size": content.len(), "oid": "00", "lfs": {"oid": compute_digest(content)}});
+        json!(page.iter().map(describe_file).collect::<Vec<_>>()).to_string().into_bytes()
+    } else if let Some((_, content)) =
+        state.files.iter().find(|(name, _)| path == format!("/owner/model/resolve/c0ffee/{name}"))
+    {
+        let start = range_start.filter(|_| !state.ignores_ranges).unwrap_or(0);
+        (status, body_limit) = (if start > 0 { 206 } else { 200 }, state.body_limit.unwrap_or(usize::MAX));
+        content[start..].iter().map(|byte| byte ^ u8::from(state.corrupts_bodies)).collect()
+    } else {
+        status = 404;
+        Vec::new()
+    };
+    write!(stream, "HTTP/1.1 {status} Status\r\nconnection: close\r\n{link}content-length: {}\r\n\r\n", body.len())
+        .unwrap();
+    stream.write_all(&body[..body.len().min(body_limit)]).unwrap();
+}
+
+impl MockHub {
+    fn start(names: &[&str]) -> Self {
+        let files = names.iter().map(|name| (name.to_string(), create_content(name))).collect();
+        let state = Arc::new(Mutex::new(HubState { files, ..HubState::default() }));
+        let (listener, cache) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+        let options = HubOptions {
+            endpoint: format!("http://{}/", listener.local_addr().unwrap()),
+            token: Some("test-token".to_owned()),
+            cache_directory: cache.path().to_owned(),
+            is_offline: false,
+            timeout: Duration::from_secs(60),
+        };
+        let server_state = state.clone();
+        std::thread::spawn(move || {
+            listener.incoming().for_each(|stream| serve_request(stream.unwrap(), &mut server_state.lock().unwrap()))
+        });
+        Self { state, options, _cache: cache }
+    }
+
+    fn fetch_model(&self, reference: &str) -> Result<PathBuf, String> {
+        fetch_model(reference, &self.options).map_err(|error| error.to_string())
+    }
+
+    fn take_requests(&self) -> Vec<String> {
+        std::mem::take(&mut self.state.lock().unwrap().requests)
+    }
+}
+
+fn assert_content(snapshot: &Path, names: &[&str]) {
+    for name in names {
+        assert_eq!(fs::read(snapshot.join(name)).unwrap(), create_content(name), "{name}");
+    }
+}
+
+#[test]
+fn local_path_is_unchanged() {
+    assert_eq!(resolve_model("models/a.gguf").unwrap(), Path::new("models/a.gguf"));
+}
+
+#[test]
+fn safetensors_model_is_downloaded_once() {
+    let names = ["model.safetensors", "config.json", "tokenizer.json", "chat_template.jinja", "onnx/model.onnx"];
+    let hub = MockHub::start(&names);
+    let snapshot = hub.fetch_model("owner/model").unwrap();
+    assert_content(&snapshot, &names[..4]);
+    assert!(!snapshot.join("onnx").exists());
+    assert!(hub.take_requests().iter().all(|request| request.contains("authorization: bearer test-token")));
+    assert_eq!(hub.fetch_model("owner/model").unwrap(), snapshot);
+    assert_eq!(hub.take_requests(), [""; 0]);
+}
+
+#[test]
+fn missing_shard_is_downloaded_again() {
+    let names =
+        ["config.json", "tokenizer.json", "model-00001-of-00002.safetensors", "model-00002-of-00002.safetensors"];
+    let mut hub = MockHub::start(&names);
+    let index = json!({"weight_map": {"a": names[2], "b": names[3]}}).to_string().into_bytes();
+    hub.state.lock().unwrap().files.push(("model.safetensors.index.json".to_owned(), index));
+    let snapshot = hub.fetch_model("owner/model").unwrap();
+    hub.options.is_offline = true;
+    hub.fetch_model("owner/model").unwrap();
+    fs::remove_file(snapshot.join(names[3]).canonicalize().unwrap()).unwrap();
+    assert!(hub.fetch_model("owner/model").unwrap_err().contains("HF_HUB_OFFLINE"));
+    hub.options.is_offline = false;
+    assert_content(&hub.fetch_model("owner/model").unwrap(), &names);
+}
+
+#[test]
+fn interrupted_transfer_of_split_gguf_resumes() {
+    let names = ["q4/m-00001-of-00002.gguf", "q4/m-00002-of-00002.gguf", "other.gguf"];
+    let hub = MockHub::start(&names);
+    hub.state.lock().unwrap().body_limit = Some(6000);
+    let path = hub.fetch_model("owner/model:q4/m-00002-of-00002.gguf").unwrap();
+    assert_content(path.ancestors().nth(2).unwrap(), &names[..2]);
+    assert_eq!(hub.take_requests().iter().filter(|request| request.contains("range: bytes=6000-")).count(), 2);
+}
+
+#[test]
+fn partial_file_of_an_earlier_process_is_continued() {
+    for ignores_ranges in [false, true] {
+        let (hub, content) = (MockHub::start(&["m.gguf"]), create_content("m.gguf"));
+        hub.state.lock().unwrap().ignores_ranges = ignores_ranges;
+        let blobs = hub.options.cache_directory.join("models--owner--model/blobs");
+        fs::create_dir_all(&blobs).unwrap();
+        fs::write(blobs.join(compute_digest(&content) + ".incomplete"), &content[..1234]).unwrap();
+        assert_eq!(fs::read(hub.fetch_model("owner/model:m.gguf").unwrap()).unwrap(), content);
+        assert!(hub.take_requests().last().unwrap().contains("range: bytes=1234-"));
+    }
+}
+
+#[test]
+fn corrupt_download_is_not_cached() {
+    let hub = MockHub::start(&["m.gguf"]);
+    hub.state.lock().unwrap().corrupts_bodies = true;
+    assert!(hub.fetch_model("owner/model:m.gguf").unwrap_err().contains("SHA-256"));
+    hub.state.lock().unwrap().corrupts_bodies = false;
+    assert_eq!(fs::read(hub.fetch_model("owner/model:m.gguf").unwrap()).unwrap(), create_content("m.gguf"));
+}
+
+#[test]
+fn errors_name_the_cause() {
+    let hub = MockHub::start(&["a.gguf", "b-00001-of-00002.gguf", "b-00002-of-00002.gguf"]);
+    hub.state.lock().unwrap().body_limit = Some(0);
+    for (reference, expected) in [
+        ("owner/absent", "HTTP 404"),
+        ("owner/model", "FILE with one of: a.gguf, b-00001-of-00002.gguf"),
+        ("owner/model:c.gguf", "has no file c.gguf"),
+        ("owner/model:a.gguf", "cannot download"),
+        ("model", "neither hf:OWNER/NAME"),
+        ("owner/model:../a.gguf", "neither hf:OWNER/NAME"),
+    ] {
+        let message = hub.fetch_model(reference).unwrap_err();
+        assert!(message.contains(expected), "{reference}: {message}");
+    }
+}
