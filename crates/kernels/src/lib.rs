@@ -8,9 +8,11 @@
 mod activations;
 mod attention;
 mod kernel_set;
+mod matrix;
 #[allow(unsafe_code)]
 mod simd;
 mod vector_math;
+mod weight_type;
 
 pub use activations::{ActivationForms, Activations, BLOCK_WIDTH};
 pub use attention::{
@@ -18,3 +20,5 @@ pub use attention::{
     KvType, KvTypeError, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, Rope, RopeLayout,
 };
 pub use kernel_set::{KernelSetError, Kernels};
+pub use matrix::{Matrix, MatrixLayout, MatrixSource, PANEL_WIDTH, pack_matrix};
+pub use weight_type::{WeightType, dequantize_row};
