@@ -5,6 +5,7 @@ mod config;
 pub mod formation;
 mod local;
 pub mod network;
+mod panic_guard;
 pub mod resources;
 mod settings;
 mod status;

@@ -105,6 +105,10 @@ impl Formation {
         self.own.epoch.is_some() && self.channels.values().all(|channel| channel.as_ref().is_some_and(is_echoed))
     }
 
+    pub fn is_serving(&self, now_ns: u64) -> bool {
+        self.own.stage == Stage::Serving && self.has_lease(now_ns)
+    }
+
     /// Returns false if the process `incarnation` of that peer must be refused, because another process holds one of
     /// the peer's channels. A process that is dead or frozen loses its channels within `SILENCE_TIMEOUT_NS`.
     pub fn is_acceptable(&self, id: ChannelId, incarnation: u64) -> bool {

@@ -23,6 +23,7 @@ use crate::formation::{
     Action, Activity, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, LEADER_RANK,
     SILENCE_TIMEOUT_NS, Stage, StallDetector, hash_bytes,
 };
+use crate::panic_guard::exit_on_panic;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_nanos(HEARTBEAT_INTERVAL_NS);
 /// How long a follower waits past the interval for the leader's heartbeat, before it ticks by its own timer.
@@ -76,6 +77,7 @@ pub(super) struct State {
     /// The latest published keys, encoded.
     pub api_key_frame: Option<Vec<u8>>,
     first_api_key_receiver: Option<broadcast::Receiver<Vec<u8>>>,
+    is_shutting_down: bool,
     ticks_without_epoch: u64,
     logged_problem: String,
     compute_detector: StallDetector,
@@ -139,6 +141,7 @@ impl Membership {
             last_formation_ns: None,
             api_key_frame: None,
             first_api_key_receiver: Some(first_api_key_receiver),
+            is_shutting_down: false,
             ticks_without_epoch: 0,
             logged_problem: String::new(),
             compute_detector: StallDetector::default(),
@@ -182,9 +185,10 @@ impl Membership {
 
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
     pub fn report_prepared(&self, stored_epoch_counter: u64) {
-        self.apply_event(&mut self.lock_state(), |formation, now_ns| {
-            formation.handle_prepared(stored_epoch_counter, now_ns)
-        });
+        let mut state = self.lock_state();
+        if !state.is_shutting_down {
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_prepared(stored_epoch_counter, now_ns));
+        }
     }
 
     /// Reports that the request service serves in the epoch `epoch_id`.
@@ -210,6 +214,11 @@ impl Membership {
     pub fn has_lease(&self, epoch_id: u64) -> bool {
         let state = self.lock_state();
         state.is_in_epoch(epoch_id) && state.formation.has_lease(get_monotonic_ns())
+    }
+
+    /// Returns whether this node has joined an epoch and holds its lease.
+    pub fn is_serving(&self) -> bool {
+        self.lock_state().formation.is_serving(get_monotonic_ns())
     }
 
     /// Queues a message for `EpochSession::receiver` on `peer_rank`. It is discarded if the epoch has ended.
@@ -252,9 +261,11 @@ impl Membership {
 
     /// Ends the current epoch, closes every connection and returns when the listen addresses are free.
     pub async fn shutdown(&self) {
-        self.apply_event(&mut self.lock_state(), |formation, now_ns| {
-            formation.handle_failure(EndCause::Shutdown, now_ns)
-        });
+        {
+            let mut state = self.lock_state();
+            state.is_shutting_down = true;
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(EndCause::Shutdown, now_ns));
+        }
         sleep(SHUTDOWN_FLUSH_DELAY).await;
         self.stopped.cancel();
         self.tasks.close();
@@ -262,7 +273,7 @@ impl Membership {
     }
 
     pub(super) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.spawn(self.stopped.clone().run_until_cancelled_owned(task));
+        self.tasks.spawn(self.stopped.clone().run_until_cancelled_owned(exit_on_panic(task)));
     }
 
     pub(super) fn lock_state(&self) -> MutexGuard<'_, State> {

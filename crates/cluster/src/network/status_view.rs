@@ -19,7 +19,7 @@ impl Membership {
         let (state, now_ns) = (self.lock_state(), get_monotonic_ns());
         let own = state.formation.get_own_announcement();
         let nodes: Vec<_> = (0..self.config.nodes.len()).map(|rank| self.get_node_status(&state, rank)).collect();
-        let group_state = match own.stage == Stage::Serving && state.formation.has_lease(now_ns) {
+        let group_state = match state.formation.is_serving(now_ns) {
             false => GroupState::Forming,
             true if nodes[self.rank].is_draining => GroupState::Draining,
             true => GroupState::Serving,
