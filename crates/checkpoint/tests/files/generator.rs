@@ -1,0 +1,56 @@
+use std::fs;
+
+use caldera_checkpoint::{Architecture, GeneratedShape, TokenizerSource, WeightType, WeightTypeMix, generate_model};
+
+use crate::fixture::{GgufFile, compute_rms, get_preset};
+
+#[test]
+fn file_is_a_function_of_shape_and_seed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("model.gguf");
+    let generate_bytes = |seed| {
+        generate_model(&path, &get_preset("tiny-moe"), seed).unwrap();
+        fs::read(&path).unwrap()
+    };
+    assert!(generate_bytes(1) == generate_bytes(1));
+    assert!(generate_bytes(1) != generate_bytes(2));
+}
+
+#[test]
+fn every_architecture_opens() {
+    for architecture in Architecture::ALL {
+        let checkpoint = GgufFile::generate(&GeneratedShape { architecture, ..get_preset("tiny") }).open().unwrap();
+        assert_eq!(checkpoint.get_config().architecture, architecture);
+        assert_eq!(checkpoint.get_tensors().layers[1].experts.len(), if architecture.has_experts() { 8 } else { 0 });
+    }
+}
+
+#[test]
+fn every_weight_type_has_unit_gain() {
+    for weight_type in WeightType::ALL {
+        let shape = GeneratedShape {
+            hidden_size: 256,
+            weight_types: WeightTypeMix::Uniform(weight_type),
+            ..get_preset("tiny-moe")
+        };
+        let checkpoint = GgufFile::generate(&shape).open().unwrap();
+        let layer = &checkpoint.get_tensors().layers[0];
+        for tensor in [&layer.qkv[2], &layer.experts[3].up] {
+            let gain = compute_rms(&tensor.read_values().unwrap()) * 16.0;
+            assert_eq!(tensor.weight_type, weight_type);
+            assert!((0.9..1.1).contains(&gain), "{weight_type} has gain {gain}");
+        }
+    }
+}
+
+#[test]
+fn vocabulary_has_words_after_the_reserved_tokens() {
+    let checkpoint = GgufFile::generate(&get_preset("tiny")).open().unwrap();
+    let TokenizerSource::Gguf(metadata) = checkpoint.get_tokenizer_source() else { panic!("expected GGUF metadata") };
+    let tokens = metadata.get_strings("tokenizer.ggml.tokens").unwrap().unwrap();
+    assert_eq!(tokens.len(), 2048);
+    assert_eq!(
+        [4, 5, 999, 1000, 1069, 1070, 1121].map(|id| tokens[id]),
+        ["<|im_end|>", "<0x00>", "<unused999>", "▁", "a", "▁a", "aa"]
+    );
+}

@@ -1,0 +1,9 @@
+//! Opens model files as they are published, and as they are damaged.
+
+mod content_hash;
+mod fixture;
+mod generator;
+mod gguf_models;
+mod gguf_parser;
+mod safetensors_models;
+mod split_files;

@@ -1,0 +1,128 @@
+//! The tests in `tests/oracle` at the repository root compare the logits of these directories with Transformers.
+
+use std::fs;
+use std::path::Path;
+
+use caldera_checkpoint::{Checkpoint, OpenOptions, ReadBuffers, WeightType};
+use serde_json::{Map, Value, json};
+
+use crate::fixture::{assert_refused, compute_rms, list_matrices, open_path, read_matrices};
+
+const TENSOR_SHAPES: [(&str, &[usize]); 11] = [
+    ("embed_tokens", &[100, 64]),
+    ("norm", &[64]),
+    ("layers.0.input_layernorm", &[64]),
+    ("layers.0.post_attention_layernorm", &[64]),
+    ("layers.0.self_attn.q_proj", &[64, 64]),
+    ("layers.0.self_attn.k_proj", &[64, 64]),
+    ("layers.0.self_attn.v_proj", &[64, 64]),
+    ("layers.0.self_attn.o_proj", &[64, 64]),
+    ("layers.0.mlp.gate_proj", &[96, 64]),
+    ("layers.0.mlp.up_proj", &[96, 64]),
+    ("layers.0.mlp.down_proj", &[64, 96]),
+];
+
+fn create_config() -> Value {
+    json!({
+        "model_type": "llama", "hidden_size": 64, "intermediate_size": 96, "num_attention_heads": 2, "head_dim": null,
+        "num_hidden_layers": 1, "vocab_size": 100, "max_position_embeddings": 4096, "rms_norm_eps": 1e-5,
+        "rope_scaling": null, "tie_word_embeddings": true,
+    })
+}
+
+fn write_weights(path: &Path, shapes: &[(&str, &[usize])], dtype: &str) {
+    let (mut header, mut data) = (Map::new(), Vec::new());
+    header.insert("__metadata__".to_owned(), json!({"format": "pt"}));
+    for (name, shape) in shapes {
+        let start = data.len();
+        data.extend(
+            (0..shape.iter().product()).flat_map(|index: usize| libm::sinf((index * name.len()) as f32).to_le_bytes()),
+        );
+        header.insert(
+            format!("model.{name}.weight"),
+            json!({"dtype": dtype, "shape": shape, "data_offsets": [start, data.len()]}),
+        );
+    }
+    let header = Value::Object(header).to_string();
+    fs::write(path, [&header.len().to_le_bytes(), header.as_bytes(), &data].concat()).unwrap();
+}
+
+fn create_directory() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("config.json"), format!("\u{feff}{:#}", create_config()).replace('\n', "\r\n"))
+        .unwrap();
+    write_weights(&directory.path().join("model.safetensors"), &TENSOR_SHAPES, "F32");
+    directory
+}
+
+#[test]
+fn shards_equal_the_single_file() {
+    let directory = create_directory();
+    let path = directory.path();
+    let expected = read_matrices(&open_path(path).unwrap());
+    fs::remove_file(path.join("model.safetensors")).unwrap();
+    let index = json!({"weight_map": {"model.norm.weight": "a.safetensors", "model.layers.0.mlp.up_proj.weight": "b.safetensors"}});
+    fs::write(path.join("model.safetensors.index.json"), index.to_string()).unwrap();
+    write_weights(&path.join("a.safetensors"), &TENSOR_SHAPES[..5], "F32");
+    assert_refused(open_path(path), "b.safetensors: No such file");
+    write_weights(&path.join("b.safetensors"), &TENSOR_SHAPES[5..], "F32");
+    assert!(read_matrices(&open_path(path).unwrap()) == expected);
+}
+
+#[test]
+fn unsupported_configuration_is_refused_by_name() {
+    let directory = create_directory();
+    for (key, value, expected) in [
+        ("model_type", json!("olmo2"), "unsupported architecture \"olmo2\""),
+        ("rope_scaling", json!({"type": "dynamic", "factor": 2}), "unsupported RoPE scaling type \"dynamic\""),
+        ("rope_parameters", json!({"rope_type": "llama3", "factor": 8}), "low_freq_factor is missing"),
+        ("hidden_act", json!("gelu"), "hidden_act = \"gelu\""),
+        ("use_sliding_window", json!(true), "use_sliding_window"),
+        ("quantization_config", json!({"quant_method": "awq"}), "quantization_config"),
+        ("attention_bias", json!(true), "q_proj.bias\" is missing"),
+        ("tie_word_embeddings", json!(false), "\"lm_head.weight\" is missing"),
+        ("hidden_size", json!("64"), "hidden_size: invalid type"),
+    ] {
+        let mut config = create_config();
+        config[key] = value;
+        fs::write(directory.path().join("config.json"), config.to_string()).unwrap();
+        assert_refused(open_path(directory.path()), expected);
+    }
+}
+
+#[test]
+fn damaged_weight_file_is_refused() {
+    let directory = create_directory();
+    let path = directory.path().join("model.safetensors");
+    let bytes = fs::read(&path).unwrap();
+    for byte_count in (0..bytes.len()).step_by(997).chain([bytes.len() - 1]) {
+        fs::write(&path, &bytes[..byte_count]).unwrap();
+        assert_refused(open_path(directory.path()), "model.safetensors");
+    }
+    for (dtype, expected) in [("F8_E4M3", "unsupported type F8_E4M3"), ("F16", "disagree with its shape")] {
+        write_weights(&path, &TENSOR_SHAPES, dtype);
+        assert_refused(open_path(directory.path()), expected);
+    }
+}
+
+#[test]
+fn quantization_at_load_has_bounded_error_and_is_independent_of_the_column_range() {
+    let directory = create_directory();
+    let originals = read_matrices(&open_path(directory.path()).unwrap());
+    for (weight_type, tolerance) in [(WeightType::Q8_0, 0.003), (WeightType::Q4_0, 0.06)] {
+        let checkpoint = Checkpoint::open(&directory, OpenOptions { quantize: Some(weight_type) }).unwrap();
+        for (index, (tensor, original)) in list_matrices(&checkpoint).into_iter().zip(&originals).enumerate() {
+            assert_eq!(tensor.weight_type, if index < 2 { WeightType::Q8_0 } else { weight_type });
+            let errors: Vec<f32> =
+                tensor.read_values().unwrap().iter().zip(original).map(|(left, right)| left - right).collect();
+            assert!(compute_rms(&errors) < tolerance, "{weight_type} has RMS error {}", compute_rms(&errors));
+
+            let read_second_blocks = |columns| {
+                let size = tensor.weight_type.get_block_byte_count();
+                let bytes = tensor.read_rows(columns, &mut ReadBuffers::default()).unwrap().to_vec();
+                bytes.chunks(tensor.get_row_byte_count()).map(|row| row[size..2 * size].to_vec()).collect::<Vec<_>>()
+            };
+            assert_eq!(read_second_blocks(48..64), read_second_blocks(0..64));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Every head, channel and token has exactly one owner, for every rank count.
+
+use std::ops::Range;
+
+use caldera_checkpoint::{Checkpoint, GeneratedShape, ModelConfig, OpenOptions, generate_model};
+use caldera_model::{MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
+
+fn create_config(head_count: usize, kv_head_count: usize, vocabulary_size: usize) -> ModelConfig {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    generate_model(&file, &GeneratedShape::from_name("tiny").unwrap(), 1).unwrap();
+    let config = Checkpoint::open(&file, OpenOptions::default()).unwrap().get_config().clone();
+    ModelConfig { head_count, kv_head_count, vocabulary_size, ..config }
+}
+
+#[track_caller]
+fn assert_covered_once(count: usize, ranges: impl Iterator<Item = Range<usize>>) {
+    assert!(ranges.flatten().eq(0..count));
+}
+
+#[test]
+fn shares_cover_the_model_once() {
+    for (head_count, kv_head_count, vocabulary_size) in
+        [(32, 4, 1003), (12, 4, 16), (9, 3, 49_155), (64, 4, 513), (7, 1, 100), (5, 5, 100)]
+    {
+        let (config, group_size) =
+            (create_config(head_count, kv_head_count, vocabulary_size), head_count / kv_head_count);
+        for rank_count in 1..=MAX_RANK_COUNT {
+            let partition = Partition::new(&config, rank_count).unwrap();
+            let shares: Vec<&RankShare> = (0..rank_count).map(|rank| partition.get_share(rank)).collect();
+            assert_covered_once(head_count, shares.iter().map(|share| share.owned_heads.clone()));
+            assert_covered_once(vocabulary_size, shares.iter().map(|share| share.vocabulary.clone()));
+            for ffn_size in [32, 512, 1536, 11_008, 18_944] {
+                assert_covered_once(ffn_size, shares.iter().map(|share| share.get_ffn_channels(ffn_size)));
+                assert!(
+                    shares
+                        .iter()
+                        .all(|share| share.get_ffn_channels(ffn_size).start.is_multiple_of(get_slice_width(ffn_size)))
+                );
+            }
+            for share in shares {
+                assert!(!share.vocabulary.is_empty() && share.owned_heads.len() <= head_count.div_ceil(rank_count));
+                assert_covered_once(share.stored_heads.len(), share.head_groups.iter().cloned());
+                assert!(share.owned_heads.clone().all(|head| share.stored_heads.contains(&head)));
+                for kv_head in 0..kv_head_count {
+                    let is_used = share.stored_heads.clone().any(|head| head / group_size == kv_head);
+                    assert_eq!(share.kv_heads.contains(&kv_head), is_used);
+                    assert_eq!(partition.get_kv_replicas(kv_head).contains(&share.rank), is_used);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn replicas_store_the_whole_query_group() {
+    let config = create_config(32, 4, 1003);
+    let replica_counts =
+        [1, 4, 7, 8, 12, 16].map(|rank_count| Partition::new(&config, rank_count).unwrap().get_replica_count());
+    assert_eq!(replica_counts, [None, None, None, Some(2), Some(3), Some(4)]);
+    let share = Partition::new(&config, 8).unwrap().get_share(3).clone();
+    assert_eq!((share.owned_heads, share.stored_heads, share.kv_heads, share.replica_index), (12..16, 8..16, 1..2, 1));
+    assert_eq!(share.head_groups, [0..4, 4..8]);
+}
+
+#[test]
+fn slice_widths_of_published_models_are_fixed() {
+    assert_eq!([512, 1536, 2560, 11_008, 12_288, 28_672].map(get_slice_width), [32, 32, 32, 128, 256, 512]);
+}
+
+#[test]
+fn impossible_rank_count_names_the_usable_ones() {
+    let describe_error = |vocabulary_size, rank_count| {
+        Partition::new(&create_config(8, 4, vocabulary_size), rank_count).unwrap_err().to_string()
+    };
+    assert!(describe_error(1003, 0).ends_with("(usable rank counts: 1 to 16)"));
+    assert!(describe_error(1003, 17).ends_with("(usable rank counts: 1 to 16)"));
+    assert!(describe_error(6, 8).ends_with("its vocabulary size is 6 (usable rank counts: 1 to 6)"));
+}

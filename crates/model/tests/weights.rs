@@ -1,0 +1,141 @@
+//! Loading a rank's slices, and the packed-shard cache.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Mutex;
+
+use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, ReadBuffers, Tensor, WeightTypeMix, generate_model};
+use caldera_kernels::{Matrix, MatrixSource, WeightType};
+use caldera_model::{LoadOptions, Partition, RankShare, RankWeights};
+
+/// Has every weight type, K-quant blocks that 8 ranks cut, and matrices that take several jobs.
+fn create_checkpoint(seed: u64) -> Checkpoint {
+    let shape = GeneratedShape {
+        hidden_size: 512,
+        ffn_size: 1536,
+        expert_count: 2,
+        layer_count: 3,
+        vocabulary_size: 1003,
+        weight_types: WeightTypeMix::Cycle(WeightType::ALL.to_vec()),
+        ..GeneratedShape::from_name("tiny-moe").unwrap()
+    };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    generate_model(&file, &shape, seed).unwrap();
+    Checkpoint::open(&file, OpenOptions::default()).unwrap()
+}
+
+fn get_share(checkpoint: &Checkpoint, rank: usize, rank_count: usize) -> RankShare {
+    Partition::new(checkpoint.get_config(), rank_count).unwrap().get_share(rank).clone()
+}
+
+fn load_weights(checkpoint: &Checkpoint, share: &RankShare, cache_directory: Option<&Path>) -> RankWeights {
+    let reports = Mutex::new(Vec::new());
+    let progress = |loaded, total| reports.lock().unwrap().push((loaded, total));
+    let options =
+        LoadOptions { cache_directory: cache_directory.map(Path::to_owned), thread_count: 3, progress: &progress };
+    let mut weights = RankWeights::load(checkpoint, share, options).unwrap();
+    weights.wait_for_cache_write();
+    let reports = reports.into_inner().unwrap();
+    let last_pass: Vec<_> = reports.rsplit(|&(loaded, _)| loaded == 0).next().unwrap().to_vec();
+    assert!(last_pass.is_sorted() && last_pass.last().is_some_and(|(loaded, total)| loaded == total));
+    assert_eq!(weights.get_byte_count(), RankWeights::predict_byte_count(checkpoint, share));
+    weights
+}
+
+/// Compares `matrix` with one call of the packer on `tensor`.
+#[track_caller]
+fn assert_packed(matrix: &Matrix, tensor: &Tensor, first_input: usize) {
+    let mut buffers = ReadBuffers::default();
+    let bytes = tensor.read_rows(0..tensor.column_count, &mut buffers).unwrap();
+    let source = MatrixSource { bytes, row_byte_count: tensor.get_row_byte_count(), first_input };
+    assert_eq!(
+        (matrix.get_layout().weight_type, matrix.get_layout().output_count),
+        (tensor.weight_type, tensor.row_count)
+    );
+    assert!(matrix.get_bytes() == Matrix::from_source(matrix.get_layout(), source).unwrap().get_bytes());
+}
+
+fn assert_weights(weights: &RankWeights, checkpoint: &Checkpoint, share: &RankShare) {
+    let tensors = checkpoint.get_tensors();
+    let mut row = vec![0.0; 512];
+    weights.embedding.read_row(1002, &mut row);
+    assert_eq!(row, tensors.embedding.select_rows(1002..1003).read_values().unwrap());
+    assert_packed(&weights.output, &tensors.output.select_rows(share.vocabulary.clone()), 0);
+    for (layer, tensors) in weights.layers.iter().zip(&tensors.layers) {
+        for group in &layer.head_groups {
+            let first_channel = (share.stored_heads.start + group.heads.start) * 32;
+            assert_packed(
+                &group.query,
+                &tensors.qkv[0].select_rows(first_channel..first_channel + group.heads.len() * 32),
+                0,
+            );
+            assert_packed(&group.output, &tensors.output, first_channel);
+        }
+        for (matrix, tensor) in layer.key_value.as_ref().unwrap().iter().zip(&tensors.qkv[1..]) {
+            assert_packed(matrix, &tensor.select_rows(share.kv_heads.start * 32..share.kv_heads.end * 32), 0);
+        }
+        let channels = share.get_ffn_channels(1536);
+        assert_eq!(layer.experts.len(), 2);
+        for (expert, tensors) in layer.experts.iter().zip(&tensors.experts) {
+            assert_packed(&expert.gate, &tensors.gate.select_rows(channels.clone()), 0);
+            assert_packed(&expert.up, &tensors.up.select_rows(channels.clone()), 0);
+            assert_packed(&expert.down, &tensors.down, channels.start);
+        }
+    }
+}
+
+#[test]
+fn rank_stores_exactly_its_slices() {
+    let checkpoint = create_checkpoint(1);
+    let whole_byte_count = RankWeights::predict_byte_count(&checkpoint, &get_share(&checkpoint, 0, 1));
+    for (rank, rank_count) in [(0, 1), (1, 8), (7, 8), (3, 7), (15, 16)] {
+        let share = get_share(&checkpoint, rank, rank_count);
+        let weights = load_weights(&checkpoint, &share, None);
+        assert_weights(&weights, &checkpoint, &share);
+        assert!(weights.get_byte_count() < whole_byte_count / rank_count + whole_byte_count / 16);
+    }
+}
+
+#[test]
+fn cache_is_used_only_for_the_same_model_and_share() {
+    let (directory, checkpoints) = (tempfile::tempdir().unwrap(), [1, 2].map(create_checkpoint));
+    for (checkpoint, rank) in [(&checkpoints[0], 1), (&checkpoints[1], 1), (&checkpoints[1], 2)] {
+        let share = get_share(checkpoint, rank, 8);
+        for is_from_cache in [false, true] {
+            let weights = load_weights(checkpoint, &share, Some(directory.path()));
+            assert_eq!(weights.is_from_cache(), is_from_cache);
+            assert_weights(&weights, checkpoint, &share);
+        }
+    }
+}
+
+#[test]
+fn damaged_cache_is_rebuilt() {
+    let (directory, checkpoint) = (tempfile::tempdir().unwrap(), create_checkpoint(1));
+    let (share, path) = (get_share(&checkpoint, 1, 2), directory.path().join("weights.shard"));
+    load_weights(&checkpoint, &share, Some(directory.path()));
+    let original = fs::read(&path).unwrap();
+    let flip_bit = |offset: usize| [&original[..offset], &[original[offset] ^ 1], &original[offset + 1..]].concat();
+    let size = original.len();
+    for content in [
+        flip_bit(0),
+        flip_bit(size / 2),
+        flip_bit(size - 40),
+        flip_bit(size - 1),
+        original[..size / 2].to_vec(),
+        vec![0xff; size],
+    ] {
+        fs::write(&path, content).unwrap();
+        let weights = load_weights(&checkpoint, &share, Some(directory.path()));
+        assert!(!weights.is_from_cache());
+        assert_weights(&weights, &checkpoint, &share);
+        assert!(fs::read(&path).unwrap() == original);
+    }
+}
+
+#[test]
+fn unwritable_cache_does_not_prevent_loading() {
+    let (file, checkpoint) = (tempfile::NamedTempFile::new().unwrap(), create_checkpoint(1));
+    let share = get_share(&checkpoint, 0, 8);
+    assert_weights(&load_weights(&checkpoint, &share, Some(&file.path().join("cache"))), &checkpoint, &share);
+}
