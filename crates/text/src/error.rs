@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
+    #[error(transparent)]
+    Metadata(#[from] caldera_checkpoint::CheckpointError),
     #[error("cannot read {path}: {cause}")]
     UnreadableFile { path: PathBuf, cause: String },
     #[error("{key} {name:?} is not supported; the supported values are {supported}")]

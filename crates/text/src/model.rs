@@ -3,8 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use caldera_checkpoint::{Checkpoint, Metadata, TokenizerSource};
+
 use crate::chat::{ChatInput, ChatPrompt, ChatTemplate};
 use crate::definition::directory::read_directory;
+use crate::definition::gguf::read_metadata;
 use crate::definition::plain::define_plain_vocabulary;
 use crate::definition::{TextDefinition, read_text_file};
 use crate::error::{LoadError, TextError};
@@ -42,6 +45,17 @@ pub struct TextModel {
 }
 
 impl TextModel {
+    pub fn load(checkpoint: &Checkpoint, options: TextOptions) -> Result<Self, LoadError> {
+        match checkpoint.get_tokenizer_source() {
+            TokenizerSource::Gguf(metadata) => Self::from_metadata(metadata, options),
+            TokenizerSource::Directory(directory) => Self::load_directory(directory, options),
+        }
+    }
+
+    pub fn from_metadata(metadata: &Metadata, options: TextOptions) -> Result<Self, LoadError> {
+        Self::from_definition(read_metadata(metadata)?, options, &[])
+    }
+
     /// Loads `tokenizer.json` and the configuration files beside it.
     pub fn load_directory(directory: &Path, options: TextOptions) -> Result<Self, LoadError> {
         Self::from_definition(read_directory(directory)?, options, &[])

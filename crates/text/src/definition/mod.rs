@@ -1,6 +1,7 @@
 //! Brings every source of a tokenizer into one form, which is built around the format of `tokenizer.json`.
 
 pub(crate) mod directory;
+pub(crate) mod gguf;
 pub(crate) mod plain;
 pub(crate) mod vocabulary;
 

@@ -1,0 +1,57 @@
+//! Reads the `tokenizer.*` keys of a GGUF file.
+
+use caldera_checkpoint::Metadata;
+
+use super::TextDefinition;
+use super::vocabulary::{LLAMA3_NAMES, TokenKind, Vocabulary};
+use crate::error::LoadError;
+
+pub(crate) fn read_metadata(metadata: &Metadata) -> Result<TextDefinition, LoadError> {
+    let report_missing = |key: &str| LoadError::InvalidTokenizer(format!("{key} is missing"));
+    let model = metadata.get_string("tokenizer.ggml.model")?.ok_or_else(|| report_missing("tokenizer.ggml.model"))?;
+    let pieces =
+        metadata.get_strings("tokenizer.ggml.tokens")?.ok_or_else(|| report_missing("tokenizer.ggml.tokens"))?;
+    let types = metadata.get_integers("tokenizer.ggml.token_type")?.unwrap_or_else(|| vec![1; pieces.len()]);
+    if types.len() != pieces.len() {
+        let cause = format!("it has {} token types for {} tokens", types.len(), pieces.len());
+        return Err(LoadError::InvalidTokenizer(cause));
+    }
+    let kinds = types.into_iter().map(|token_type| match token_type {
+        1 => TokenKind::Normal,
+        2 => TokenKind::Unknown,
+        3 => TokenKind::Control,
+        4 => TokenKind::UserDefined,
+        _ => TokenKind::Unmergeable,
+    });
+    let is_sentencepiece = model == "llama";
+    let adds_space_prefix = is_sentencepiece && metadata.get_bool("tokenizer.ggml.add_space_prefix")?.unwrap_or(true);
+    let is_granite = metadata.get_string("general.architecture")?.is_some_and(|name| name.starts_with("granite"));
+    let pre_tokenizer = match metadata.get_string("tokenizer.ggml.pre")? {
+        // Granite files carry this name, but Granite's published tokenizer has no separate stage for digits.
+        Some("refact") if is_granite => Some("gpt-2"),
+        name => name,
+    };
+    let scores = metadata.get_floats("tokenizer.ggml.scores")?.unwrap_or_default();
+    let vocabulary = Vocabulary {
+        model,
+        pre_tokenizer,
+        tokens: pieces.into_iter().zip(kinds).collect(),
+        scores: scores.into_iter().map(|score| score as f32).collect(),
+        adds_space_prefix,
+        merges: metadata.get_strings("tokenizer.ggml.merges")?.unwrap_or_default(),
+    };
+    let read_id = |role: &str| -> Result<Option<u32>, LoadError> {
+        Ok(metadata.get_integer(&format!("tokenizer.ggml.{role}_token_id"))?.and_then(|id| id.try_into().ok()))
+    };
+    let adds_bos_by_default = is_sentencepiece || pre_tokenizer.is_some_and(|name| LLAMA3_NAMES.contains(&name));
+    Ok(TextDefinition {
+        tokenizer_json: vocabulary.build_tokenizer_json()?,
+        bos_id: read_id("bos")?,
+        eos_id: read_id("eos")?,
+        other_stop_ids: read_id("eot")?.into_iter().chain(read_id("eom")?).collect(),
+        adds_bos: metadata.get_bool("tokenizer.ggml.add_bos_token")?.unwrap_or(adds_bos_by_default),
+        adds_space_prefix,
+        chat_template: metadata.get_string("tokenizer.chat_template")?.map(String::from),
+        tool_template: metadata.get_string("tokenizer.chat_template.tool_use")?.map(String::from),
+    })
+}
