@@ -7,7 +7,7 @@ use caldera_system::{Barrier, SharedSlice, ThreadPool};
 
 use super::cache::{KvCache, PageMap};
 use super::format::{GroupLayout, QuantizedHead};
-use super::head::{HeadBuffer, get_hadamard_order};
+use super::head::{BATCH_HEAD_COUNT, HeadBatch, HeadScratch, get_hadamard_order, with_head_batch};
 use super::plan::{AttentionPlan, StepData};
 use super::prefetch::SpanPrefetcher;
 use super::schedule::{Block, SpanJob, StoreJob};
@@ -18,7 +18,7 @@ use super::span::{
 use super::{GROUP_TOKEN_COUNT, Line, SPAN_PAGE_COUNT, SPAN_TOKEN_COUNT};
 use crate::activations::{ActivationWriter, Activations, BLOCK_WIDTH};
 use crate::kernel_set::{Kernels, dispatch};
-use crate::simd::Simd;
+use crate::simd::{LANE_COUNT, Simd};
 
 #[derive(Clone, Copy)]
 pub struct AttentionInput<'a> {
@@ -33,9 +33,9 @@ pub struct AttentionInput<'a> {
 }
 
 pub(super) struct ThreadScratch {
-    head: HeadBuffer,
-    key: QuantizedHead,
-    value: QuantizedHead,
+    heads: HeadScratch,
+    keys: [QuantizedHead; BATCH_HEAD_COUNT],
+    values: [QuantizedHead; BATCH_HEAD_COUNT],
     /// The queries of the blocks of the current job.
     queries: Vec<QuantizedHead>,
     tile: TileScratch,
@@ -43,11 +43,11 @@ pub(super) struct ThreadScratch {
 }
 
 impl ThreadScratch {
-    pub(super) fn new(head_size: usize, layout: &GroupLayout) -> Self {
+    pub(super) fn new(layout: &GroupLayout) -> Self {
         Self {
-            head: HeadBuffer::new(head_size, layout.padded_size),
-            key: Zeroable::zeroed(),
-            value: Zeroable::zeroed(),
+            heads: Zeroable::zeroed(),
+            keys: Zeroable::zeroed(),
+            values: Zeroable::zeroed(),
             queries: Vec::new(),
             tile: Zeroable::zeroed(),
             tile_partials: vec![Line::default(); MAX_TILE_SIZE * get_partial_line_count(layout)],
@@ -127,8 +127,8 @@ impl Call<'_> {
     fn run_thread<S: Simd>(&self, simd: S, thread_index: usize, scratch: &mut ThreadScratch) {
         let schedule = &self.step.schedule;
         let thread = &schedule.get_threads()[thread_index];
-        for job in &thread.stores {
-            self.store_rows(simd, job, scratch);
+        for jobs in thread.stores.chunks(BATCH_HEAD_COUNT) {
+            self.store_tokens(simd, jobs, scratch);
         }
         if schedule.needs_store_barrier {
             self.barrier.wait();
@@ -147,61 +147,84 @@ impl Call<'_> {
 
         if schedule.has_split_blocks {
             self.barrier.wait();
-            self.merge_split_blocks(simd, thread_index, scratch);
+            self.merge_split_blocks(simd, thread_index, &mut scratch.heads);
         }
     }
 
-    /// Loads head `head_index` of `row`, counted over the Q, K and V heads.
+    /// Appends head `head_index` of `row`, counted over the Q, K and V heads.
     #[inline(always)]
-    fn load_head<S: Simd>(&self, simd: S, row: usize, head_index: usize, head: &mut HeadBuffer) {
+    fn load_head<S: Simd>(&self, simd: S, row: usize, head_index: usize, batch: &mut HeadBatch) {
         let values = &self.input.qkv[row * self.row_width..][..self.row_width];
-        head.load_head(simd, values, self.input.bias, head_index * self.step.shape.head_size);
+        batch.load_head(simd, values, self.input.bias, head_index * self.step.shape.head_size);
     }
 
-    /// Applies the steps that Q and K have in common.
+    /// Applies the steps that Q and K have in common. Head `i` of `batch` belongs to `get_row(i)`.
     #[inline(always)]
-    fn transform_head<S: Simd>(&self, simd: S, row: usize, norm: Option<&[f32]>, head: &mut HeadBuffer) {
+    fn transform_heads<S: Simd>(
+        &self,
+        simd: S,
+        norm: Option<&[f32]>,
+        get_row: impl Fn(usize) -> usize,
+        batch: &mut HeadBatch,
+    ) {
         if let Some(weights) = norm {
-            head.apply_rms_norm(simd, weights, self.input.epsilon);
+            batch.apply_rms_norm(simd, weights, self.input.epsilon);
         }
-        head.apply_rope(simd, &self.step.shape.rope, self.step.get_rope_table(row));
-        head.apply_hadamard(simd);
+        batch.apply_rope(simd, &self.step.shape.rope, |index| self.step.get_rope_table(get_row(index)));
+        batch.apply_hadamard(simd);
     }
 
+    /// Runs at most `BATCH_HEAD_COUNT` store jobs.
     #[inline(always)]
-    fn store_rows<S: Simd>(&self, simd: S, job: &StoreJob, scratch: &mut ThreadScratch) {
+    fn store_tokens<S: Simd>(&self, simd: S, jobs: &[StoreJob], scratch: &mut ThreadScratch) {
         let StepData { shape, layout, .. } = self.step;
-        let ThreadScratch { head, key, value, .. } = scratch;
-        let page_start = self.page_map.get_range(self.layer_index, job.kv_head, job.page).start;
-        let start = page_start + job.group_index * layout.byte_count;
-        // SAFETY: `prepare` checked that the page occurs once in the batch, so one store job has this group. Any other
-        // thread that reads it does so after the store barrier.
-        let group = unsafe { self.cache.get_mut(start..start + layout.byte_count) };
-        let key_index = shape.query_head_kv_heads.len() + job.kv_head;
-        for (row, token) in (job.first_row..).zip(job.tokens.clone()) {
-            self.load_head(simd, row, key_index, head);
-            self.transform_head(simd, row, self.input.key_norm, head);
-            head.quantize_key(simd, layout.kv_type.get_key_bits(), key);
-            self.load_head(simd, row, key_index + shape.kv_head_count, head);
-            head.apply_hadamard(simd);
-            head.quantize_value(simd, layout.kv_type.get_value_bits(), value);
-            layout.store_token(simd, group, token, key, value);
-        }
+        let first_key = shape.query_head_kv_heads.len();
+        with_head_batch!(simd, shape.head_size, &mut scratch.heads, |batch| {
+            for job in jobs {
+                self.load_head(simd, job.row, first_key + job.kv_head, batch);
+            }
+            self.transform_heads(simd, self.input.key_norm, |index| jobs[index].row, batch);
+            batch.quantize_keys(simd, layout.kv_type.get_key_bits(), &mut scratch.keys);
+
+            batch.clear();
+            for job in jobs {
+                self.load_head(simd, job.row, first_key + shape.kv_head_count + job.kv_head, batch);
+            }
+            batch.apply_hadamard(simd);
+            batch.quantize_values(simd, layout.kv_type.get_value_bits(), &mut scratch.values);
+
+            for ((job, key), value) in jobs.iter().zip(&scratch.keys).zip(&scratch.values) {
+                let page_start = self.page_map.get_range(self.layer_index, job.kv_head, job.page).start;
+                let start = page_start + job.group_index * layout.byte_count;
+                // SAFETY: `prepare` checked that the page occurs once in the batch, and gave all stores to this group
+                // to one thread. Any other thread that reads the group does so after the store barrier.
+                let group = unsafe { self.cache.get_mut(start..start + layout.byte_count) };
+                layout.store_token(simd, group, job.token, [key, value], batch.get_padded_size());
+            }
+        });
     }
 
     #[inline(always)]
     fn prepare_queries<S: Simd>(&self, simd: S, blocks: &[Block], scratch: &mut ThreadScratch) {
-        let mut query_index = 0;
-        for block in blocks {
-            for row in block.first_row..block.first_row + block.row_count {
-                for head_index in block.heads.clone() {
-                    self.load_head(simd, row, head_index, &mut scratch.head);
-                    self.transform_head(simd, row, self.input.query_norm, &mut scratch.head);
-                    scratch.head.quantize_query(simd, self.step.score_factor, &mut scratch.queries[query_index]);
-                    query_index += 1;
+        let key_bits = self.step.layout.kv_type.get_key_bits();
+        let mut targets = &mut scratch.queries[..];
+        with_head_batch!(simd, self.step.shape.head_size, &mut scratch.heads, |batch| {
+            for block in blocks {
+                for first_query in (0..block.get_query_count()).step_by(BATCH_HEAD_COUNT) {
+                    let query_count = (block.get_query_count() - first_query).min(BATCH_HEAD_COUNT);
+                    let mut rows = [0; BATCH_HEAD_COUNT];
+                    batch.clear();
+                    for (slot, (row, head_index)) in rows[..query_count].iter_mut().zip(block.list_queries(first_query))
+                    {
+                        *slot = row;
+                        self.load_head(simd, row, head_index, batch);
+                    }
+                    self.transform_heads(simd, self.input.query_norm, |index| rows[index], batch);
+                    batch.quantize_queries(simd, self.step.score_factor, key_bits, targets);
+                    targets = &mut std::mem::take(&mut targets)[query_count..];
                 }
             }
-        }
+        });
     }
 
     /// Returns the bytes that `job` reads from each page of its span.
@@ -251,7 +274,7 @@ impl Call<'_> {
             self.compute_block_span(simd, block, job.span_index, &groups, first_query, &mut prefetcher, scratch);
             first_query += block.get_query_count();
             if job.span_index + 1 == block.get_span_count() && !block.is_split() {
-                self.write_outputs(simd, block, 0..block.get_query_count(), &mut scratch.head);
+                self.write_outputs(simd, block, 0..block.get_query_count(), &mut scratch.heads);
             }
         }
         prefetcher.prefetch_rest();
@@ -273,19 +296,13 @@ impl Call<'_> {
         let layout = &self.step.layout;
         let line_count = get_partial_line_count(layout);
         let span_start = span_index * SPAN_TOKEN_COUNT;
-        // Rows before the span have no tokens in it.
-        let mut position = block.first_position.max(span_start);
-        let mut query_index = (position - block.first_position) * block.heads.len();
-        let mut head_offset = 0;
+        let mut query_index = block.find_first_query(span_index);
+        let mut rows = block.list_queries(query_index);
         while query_index < block.get_query_count() {
             let tile_size = get_tile_size::<S>(block.get_query_count() - query_index);
             let mut token_counts = [0; MAX_TILE_SIZE];
-            for token_count in &mut token_counts[..tile_size] {
-                *token_count = (position + 1 - span_start).min(SPAN_TOKEN_COUNT);
-                head_offset += 1;
-                if head_offset == block.heads.len() {
-                    (position, head_offset) = (position + 1, 0);
-                }
+            for (token_count, (row, _)) in token_counts[..tile_size].iter_mut().zip(&mut rows) {
+                *token_count = (block.first_position + (row - block.first_row) + 1 - span_start).min(SPAN_TOKEN_COUNT);
             }
             let tile = Tile {
                 layout,
@@ -310,15 +327,14 @@ impl Call<'_> {
     }
 
     #[inline(always)]
-    fn merge_split_blocks<S: Simd>(&self, simd: S, thread_index: usize, scratch: &mut ThreadScratch) {
+    fn merge_split_blocks<S: Simd>(&self, simd: S, thread_index: usize, scratch: &mut HeadScratch) {
         let schedule = &self.step.schedule;
         let thread_count = schedule.active_thread_count;
         for (index, block) in schedule.blocks.iter().filter(|block| block.is_split()).enumerate() {
             let part_index = (thread_index + index) % thread_count;
             let queries = caldera_system::split_evenly(block.get_query_count(), thread_count, part_index);
             for span_index in block.merged_span_count..block.get_span_count() {
-                let first_row_index = (span_index * SPAN_TOKEN_COUNT).saturating_sub(block.first_position);
-                for query_index in queries.start.max(first_row_index * block.heads.len())..queries.end {
+                for query_index in queries.start.max(block.find_first_query(span_index))..queries.end {
                     let state_range = self.get_partial_range(block, 0, query_index..query_index + 1);
                     let partial_range = self.get_partial_range(block, span_index, query_index..query_index + 1);
                     // SAFETY: the slots differ, and after the merge barrier each query is used by only one thread.
@@ -327,27 +343,35 @@ impl Call<'_> {
                     merge_partial(simd, state, partial);
                 }
             }
-            self.write_outputs(simd, block, queries, &mut scratch.head);
+            self.write_outputs(simd, block, queries, scratch);
         }
     }
 
     /// Writes the outputs of `queries`, all of whose spans this thread has merged.
     #[inline(always)]
-    fn write_outputs<S: Simd>(&self, simd: S, block: &Block, queries: Range<usize>, head: &mut HeadBuffer) {
-        let padded_size = self.step.layout.padded_size;
-        for query_index in queries {
-            // SAFETY: no other thread uses this query any more.
-            let state = unsafe { self.partials.get(self.get_partial_range(block, 0, query_index..query_index + 1)) };
-            normalize_partial(simd, state, get_hadamard_order(padded_size) as f32, head.get_lines());
-            head.apply_hadamard(simd);
-            head.clear_padding();
-            let row = block.first_row + query_index / block.heads.len();
-            let first_block = (block.heads.start + query_index % block.heads.len()) * (padded_size / BLOCK_WIDTH);
-            for (index, [low, high]) in head.get_lines().as_chunks().0.iter().enumerate() {
-                let vectors = [simd.load_f32(&low.0), simd.load_f32(&high.0)];
-                // SAFETY: `prepare` checked that rows do not overlap, so each (row, head) is one query of one thread.
-                unsafe { self.output.write_block(simd, row, first_block + index, vectors) };
+    fn write_outputs<S: Simd>(&self, simd: S, block: &Block, queries: Range<usize>, scratch: &mut HeadScratch) {
+        with_head_batch!(simd, self.step.shape.head_size, scratch, |batch| {
+            let padded_size = batch.get_padded_size();
+            for first_query in queries.clone().step_by(BATCH_HEAD_COUNT) {
+                let query_count = (queries.end - first_query).min(BATCH_HEAD_COUNT);
+                let range = self.get_partial_range(block, 0, first_query..first_query + query_count);
+                // SAFETY: no other thread uses these queries any more.
+                let states = unsafe { self.partials.get(range) };
+                batch.clear();
+                for state in states.chunks_exact(padded_size / LANE_COUNT + 1) {
+                    normalize_partial(simd, state, get_hadamard_order(padded_size) as f32, batch.push_head());
+                }
+                batch.apply_hadamard(simd);
+                batch.clear_padding();
+                for (index, (row, head_index)) in (0..query_count).zip(block.list_queries(first_query)) {
+                    let first_block = head_index * (padded_size / BLOCK_WIDTH);
+                    for (offset, [low, high]) in batch.get_head(index).as_chunks().0.iter().enumerate() {
+                        let vectors = [simd.load_f32(&low.0), simd.load_f32(&high.0)];
+                        // SAFETY: `prepare` checked that rows do not overlap, so one query has this row and head.
+                        unsafe { self.output.write_block(simd, row, first_block + offset, vectors) };
+                    }
+                }
             }
-        }
+        });
     }
 }

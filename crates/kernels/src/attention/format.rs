@@ -150,8 +150,8 @@ pub(super) struct QuantizedHead {
     pub(super) integers: [i16; MAX_HEAD_SIZE],
     /// NaN if the head has a non-finite value. For K and V, the low 16 bits are zero.
     pub(super) scale: f32,
-    /// The sum of `integers`, which cancels the storage bias of K. Only set for Q.
-    pub(super) sum: i32,
+    /// For Q: the initial value of a dot product, which cancels the storage bias of K.
+    pub(super) bias_correction: i32,
 }
 
 /// The byte layout of a group.
@@ -205,14 +205,15 @@ impl GroupLayout {
     }
 
     /// Writes `token` of `group`. The integers of `key` and `value` include their storage bias.
+    /// `padded_size` equals the field of that name, but can be a constant.
     #[inline(always)]
     pub(super) fn store_token<S: Simd>(
         &self,
         simd: S,
         group: &mut [u8],
         token: usize,
-        key: &QuantizedHead,
-        value: &QuantizedHead,
+        [key, value]: [&QuantizedHead; 2],
+        padded_size: usize,
     ) {
         // A NaN K scale makes the softmax sum NaN, so it also reports a non-finite value head.
         let is_finite = !key.scale.is_nan() && !value.scale.is_nan();
@@ -220,10 +221,11 @@ impl GroupLayout {
         group[4 * token..][..4].copy_from_slice(&scales.to_le_bytes());
 
         let key_quads = &mut group[self.get_key_offset(token)..][..self.key_stride];
+        let key_integers = &key.integers[..padded_size];
         match self.kv_type {
-            KvType::K8V8 => store_key::<8>(key_quads, token % LANE_COUNT, key),
-            KvType::K12V8 => store_key::<12>(key_quads, token % LANE_COUNT, key),
-            KvType::K16V16 => store_key::<16>(key_quads, token % LANE_COUNT, key),
+            KvType::K8V8 => store_key::<8>(key_quads, token % LANE_COUNT, key_integers),
+            KvType::K12V8 => store_key::<12>(key_quads, token % LANE_COUNT, key_integers),
+            KvType::K16V16 => store_key::<16>(key_quads, token % LANE_COUNT, key_integers),
         }
 
         let (pair_index, half_index) = (token / 2 % 2, token % 2);
@@ -233,7 +235,7 @@ impl GroupLayout {
         };
         let mask = simd.splat_i32(mask << shift);
         let value_quads = &mut group[self.get_value_offset(token)..][..self.value_stride];
-        for (index, integers) in value.integers[..self.padded_size].as_chunks().0.iter().enumerate() {
+        for (index, integers) in value.integers[..padded_size].as_chunks().0.iter().enumerate() {
             let target = &mut value_quads[(index * vector_count + vector_index) * VECTOR_BYTE_COUNT..];
             let (old, new) = (simd.load_bytes(target), simd.shift_left_i32(simd.widen_i16(integers), shift as u32));
             simd.store_bytes(simd.xor_i32(old, simd.and_i32(simd.xor_i32(old, new), mask)), target);
@@ -242,11 +244,12 @@ impl GroupLayout {
 }
 
 #[inline(always)]
-fn store_key<const BITS: usize>(quads: &mut [u8], lane: usize, key: &QuantizedHead) {
-    let channels = key.integers.as_chunks::<KEY_QUAD_CHANNEL_COUNT>().0;
-    for (quad, &integers) in quads.chunks_exact_mut(get_quad_byte_count(BITS)).zip(channels) {
+fn store_key<const BITS: usize>(quads: &mut [u8], lane: usize, integers: &[i16]) {
+    let channels = integers.as_chunks::<KEY_QUAD_CHANNEL_COUNT>().0;
+    let vectors = quads[..channels.len() * get_quad_byte_count(BITS)].as_chunks_mut::<VECTOR_BYTE_COUNT>().0;
+    for (quad_index, &integers) in channels.iter().enumerate() {
         let words = pack_lane::<BITS>(bytemuck::cast(integers));
-        for (vector, word) in quad.as_chunks_mut::<VECTOR_BYTE_COUNT>().0.iter_mut().zip(words) {
+        for (vector, word) in vectors[quad_index * (BITS / 4)..][..BITS / 4].iter_mut().zip(words) {
             vector[4 * lane..][..4].copy_from_slice(&word.to_le_bytes());
         }
     }

@@ -1,10 +1,17 @@
-//! Operations on one head of one row: bias, RMS norm, RoPE, Hadamard transform and quantization.
+//! Operations on Q, K, V and output heads: bias, RMS norm, RoPE, Hadamard transform and quantization.
+//!
+//! The operations on one head form a long dependency chain. Each of them therefore runs over a batch of heads, whose
+//! chains the CPU overlaps.
+
+use bytemuck::Zeroable;
 
 use super::format::{QuantizedHead, get_storage_bias};
 use super::rope::{Rope, RopeLayout};
-use super::{LANE_INDEXES, Line, MAX_HEAD_SIZE};
+use super::{Line, MAX_HEAD_SIZE};
+use crate::activations::BLOCK_WIDTH;
 use crate::simd::{LANE_COUNT, Simd};
 
+pub(super) const BATCH_HEAD_COUNT: usize = LANE_COUNT;
 const MAX_LINE_COUNT: usize = MAX_HEAD_SIZE / LANE_COUNT;
 /// 2^-40. A head with a smaller magnitude is quantized to zero.
 const MIN_MAGNITUDE: f32 = f32::from_bits((127 - 40) << 23);
@@ -13,96 +20,150 @@ const NORM_LIMIT: f32 = 32000.0;
 /// The greatest magnitude of 16-bit V. The remaining bits of the `i32` sums go to the weights.
 const WIDE_VALUE_LIMIT: f32 = 8191.0;
 
-/// One head in `f32`, padded with zeros to a multiple of 32 channels.
-pub(super) struct HeadBuffer {
-    head_size: usize,
-    line_count: usize,
-    lines: [Line; MAX_LINE_COUNT],
-    /// A copy of the head between two margins of zeros, from which RoPE loads the partners of the channels.
-    partners: [Line; 2 * MAX_LINE_COUNT],
+#[derive(Zeroable)]
+pub(super) struct HeadScratch {
+    lines: [[Line; MAX_LINE_COUNT]; BATCH_HEAD_COUNT],
+    /// The RoPE partner of each channel of one head.
+    partners: [Line; MAX_LINE_COUNT],
 }
 
+/// Up to 16 heads in `f32`, each padded with zeros to a multiple of 32 channels.
+pub(super) struct HeadBatch<'a> {
+    head_size: usize,
+    line_count: usize,
+    head_count: usize,
+    scratch: &'a mut HeadScratch,
+}
+
+/// Evaluates `$body` with a `HeadBatch` whose head size is a constant for the common sizes, which unrolls its loops.
+macro_rules! with_head_batch {
+    ($simd:expr, $head_size:expr, $scratch:expr, |$batch:ident| $body:expr) => {
+        match $head_size {
+            32 => with_head_batch!(@call $simd, 32, $scratch, $batch, $body),
+            64 => with_head_batch!(@call $simd, 64, $scratch, $batch, $body),
+            128 => with_head_batch!(@call $simd, 128, $scratch, $batch, $body),
+            head_size => with_head_batch!(@call $simd, head_size, $scratch, $batch, $body),
+        }
+    };
+    (@call $simd:expr, $head_size:expr, $scratch:expr, $batch:ident, $body:expr) => {
+        $simd.vectorize(
+            #[inline(always)]
+            || {
+                let $batch = &mut HeadBatch::new($head_size, $scratch);
+                $body
+            },
+        )
+    };
+}
+pub(super) use with_head_batch;
+
 /// Returns the order of the blocks of the Hadamard transform: the greatest power of two that divides `padded_size`.
+#[inline(always)]
 pub(super) fn get_hadamard_order(padded_size: usize) -> usize {
     1 << padded_size.trailing_zeros()
 }
 
-impl HeadBuffer {
-    pub(super) fn new(head_size: usize, padded_size: usize) -> Self {
-        Self { head_size, line_count: padded_size / LANE_COUNT, lines: <_>::default(), partners: <_>::default() }
+impl<'a> HeadBatch<'a> {
+    #[inline(always)]
+    pub(super) fn new(head_size: usize, scratch: &'a mut HeadScratch) -> Self {
+        Self { head_size, line_count: head_size.next_multiple_of(BLOCK_WIDTH) / LANE_COUNT, head_count: 0, scratch }
     }
 
     #[inline(always)]
-    pub(super) fn get_lines(&mut self) -> &mut [Line] {
-        &mut self.lines[..self.line_count]
+    pub(super) fn get_padded_size(&self) -> usize {
+        self.line_count * LANE_COUNT
     }
 
-    /// Loads the head at `column` of `row`, and adds the same columns of `bias`.
+    #[inline(always)]
+    pub(super) fn clear(&mut self) {
+        self.head_count = 0;
+    }
+
+    #[inline(always)]
+    pub(super) fn get_head(&mut self, index: usize) -> &mut [Line] {
+        &mut self.scratch.lines.as_flattened_mut()[index * self.line_count..][..self.line_count]
+    }
+
+    /// Appends a head, which the caller overwrites.
+    #[inline(always)]
+    pub(super) fn push_head(&mut self) -> &mut [Line] {
+        self.head_count += 1;
+        self.get_head(self.head_count - 1)
+    }
+
+    /// Appends the head at `column` of `row`, plus the same columns of `bias`.
     #[inline(always)]
     pub(super) fn load_head<S: Simd>(&mut self, simd: S, row: &[f32], bias: Option<&[f32]>, column: usize) {
-        let columns = column..column + self.head_size;
-        for (index, line) in self.get_lines().iter_mut().enumerate() {
-            let mut vector = load_padded(simd, &row[columns.clone()], index);
-            if let Some(bias) = bias {
-                vector = simd.add_f32(vector, load_padded(simd, &bias[columns.clone()], index));
-            }
-            line.0 = simd.to_array_f32(vector);
+        let head_size = self.head_size;
+        let head = self.push_head();
+        for (index, line) in head.iter_mut().enumerate() {
+            line.0 = simd.to_array_f32(load_padded(simd, &row[column..][..head_size], index));
+        }
+        let Some(bias) = bias else { return };
+        for (index, line) in head.iter_mut().enumerate() {
+            let addend = load_padded(simd, &bias[column..][..head_size], index);
+            line.0 = simd.to_array_f32(simd.add_f32(simd.load_f32(&line.0), addend));
         }
     }
 
     #[inline(always)]
     pub(super) fn apply_rms_norm<S: Simd>(&mut self, simd: S, weights: &[f32], epsilon: f32) {
-        let mean_square = self.sum_squares(simd) / self.head_size as f32;
-        let factor = simd.splat_f32(1.0 / (mean_square + epsilon).sqrt());
-        for (index, line) in self.get_lines().iter_mut().enumerate() {
-            let normalized = simd.mul_f32(simd.load_f32(&line.0), factor);
-            line.0 = simd.to_array_f32(simd.mul_f32(normalized, load_padded(simd, weights, index)));
+        let weights = &weights[..self.head_size];
+        let factors = self.sum_squares(simd).map(|sum| 1.0 / (sum / self.head_size as f32 + epsilon).sqrt());
+        for (head_index, &factor) in factors[..self.head_count].iter().enumerate() {
+            for (index, line) in self.get_head(head_index).iter_mut().enumerate() {
+                let normalized = simd.mul_f32(simd.load_f32(&line.0), simd.splat_f32(factor));
+                line.0 = simd.to_array_f32(simd.mul_f32(normalized, load_padded(simd, weights, index)));
+            }
         }
     }
 
-    /// `table` is the output of `Rope::write_table`.
+    /// `get_table(head_index)` is the output of `Rope::write_table` for the position of that head.
     #[inline(always)]
-    pub(super) fn apply_rope<S: Simd>(&mut self, simd: S, rope: &Rope, table: &[Line]) {
-        const MARGIN: usize = MAX_LINE_COUNT / 2;
-        let lines = &mut self.lines[..self.line_count];
-        if rope.layout == RopeLayout::Halves {
-            self.partners[MARGIN..][..lines.len()].copy_from_slice(lines);
-        }
-        let partners: &[f32] = bytemuck::cast_slice(&self.partners);
-        let pair_count = rope.frequencies.len();
-        let (cosines, sines) = table.split_at(lines.len());
-        for (index, line) in lines.iter_mut().enumerate() {
-            let vector = simd.load_f32(&line.0);
-            let partner = match rope.layout {
-                RopeLayout::Interleaved => swap_lanes::<S, 1>(simd, vector),
-                RopeLayout::Halves => simd.select_less_f32(
-                    simd.load_f32(&LANE_INDEXES),
-                    simd.splat_f32((pair_count as i32 - (index * LANE_COUNT) as i32) as f32),
-                    simd.load_f32(&partners[(MARGIN + index) * LANE_COUNT + pair_count..]),
-                    simd.load_f32(&partners[(MARGIN + index) * LANE_COUNT - pair_count..]),
-                ),
-            };
-            let product = simd.mul_f32(vector, simd.load_f32(&cosines[index].0));
-            line.0 = simd.to_array_f32(simd.fma_f32(partner, simd.load_f32(&sines[index].0), product));
+    pub(super) fn apply_rope<'t, S: Simd>(&mut self, simd: S, rope: &Rope, get_table: impl Fn(usize) -> &'t [Line]) {
+        let line_count = self.line_count;
+        let partners = &mut self.scratch.partners[..line_count];
+        for head_index in 0..self.head_count {
+            let head = &mut self.scratch.lines.as_flattened_mut()[head_index * line_count..][..line_count];
+            partners.copy_from_slice(head);
+            match (rope.layout, rope.frequencies.len()) {
+                (RopeLayout::Interleaved, _) => {
+                    for line in partners.iter_mut() {
+                        line.0 = simd.to_array_f32(swap_lanes::<S, 1>(simd, simd.load_f32(&line.0)));
+                    }
+                }
+                // The same as the next case, but with a count that is constant if the head size is.
+                (RopeLayout::Halves, count) if count == self.head_size / 2 => swap_halves(partners, self.head_size / 2),
+                (RopeLayout::Halves, count) => swap_halves(partners, count),
+            }
+            let (cosines, sines) = get_table(head_index)[..2 * line_count].split_at(line_count);
+            for (index, line) in head.iter_mut().enumerate() {
+                let product = simd.mul_f32(simd.load_f32(&line.0), simd.load_f32(&cosines[index].0));
+                let (partner, sine) = (simd.load_f32(&partners[index].0), simd.load_f32(&sines[index].0));
+                line.0 = simd.to_array_f32(simd.fma_f32(partner, sine, product));
+            }
         }
     }
 
     /// Applies the unnormalized Walsh-Hadamard transform, which spreads outlier channels before quantization.
-    /// Applying it twice multiplies the head by `get_hadamard_order`.
+    /// Applying it twice multiplies a head by `get_hadamard_order`.
     #[inline(always)]
     pub(super) fn apply_hadamard<S: Simd>(&mut self, simd: S) {
-        let lines = self.get_lines();
-        for line in lines.iter_mut() {
-            let vector = apply_butterflies::<S, 1>(simd, simd.load_f32(&line.0));
-            let vector = apply_butterflies::<S, 4>(simd, apply_butterflies::<S, 2>(simd, vector));
-            line.0 = simd.to_array_f32(apply_butterflies::<S, 8>(simd, vector));
-        }
-        for stage in 0..lines.len().trailing_zeros() {
-            for low_index in (0..lines.len()).filter(|index| index >> stage & 1 == 0) {
-                let high_index = low_index + (1 << stage);
-                let (low, high) = (simd.load_f32(&lines[low_index].0), simd.load_f32(&lines[high_index].0));
-                lines[low_index].0 = simd.to_array_f32(simd.add_f32(low, high));
-                lines[high_index].0 = simd.to_array_f32(simd.sub_f32(low, high));
+        for head_index in 0..self.head_count {
+            let lines = self.get_head(head_index);
+            for line in lines.iter_mut() {
+                let vector = apply_butterflies::<S, 1>(simd, simd.load_f32(&line.0));
+                let vector = apply_butterflies::<S, 4>(simd, apply_butterflies::<S, 2>(simd, vector));
+                line.0 = simd.to_array_f32(apply_butterflies::<S, 8>(simd, vector));
+            }
+            for stage in 0..lines.len().trailing_zeros() {
+                for pair_index in 0..lines.len() / 2 {
+                    let low_index = pair_index + (pair_index >> stage << stage);
+                    let high_index = low_index + (1 << stage);
+                    let (low, high) = (simd.load_f32(&lines[low_index].0), simd.load_f32(&lines[high_index].0));
+                    lines[low_index].0 = simd.to_array_f32(simd.add_f32(low, high));
+                    lines[high_index].0 = simd.to_array_f32(simd.sub_f32(low, high));
+                }
             }
         }
     }
@@ -110,78 +171,111 @@ impl HeadBuffer {
     #[inline(always)]
     pub(super) fn clear_padding(&mut self) {
         let head_size = self.head_size;
-        bytemuck::cast_slice_mut::<Line, f32>(self.get_lines())[head_size..].fill(0.0);
+        for head_index in 0..self.head_count {
+            bytemuck::cast_slice_mut::<Line, f32>(self.get_head(head_index))[head_size..].fill(0.0);
+        }
     }
 
-    /// `score_factor` is folded into the scale of `target`.
+    /// Folds `score_factor` into the scales of `targets`.
     #[inline(always)]
-    pub(super) fn quantize_query<S: Simd>(&self, simd: S, score_factor: f32, target: &mut QuantizedHead) {
-        let sums = self.quantize_head(simd, self.sum_squares(simd).sqrt(), NORM_LIMIT, 0, target);
-        target.sum = simd.reduce_sum_i32(sums);
-        target.scale *= score_factor;
+    pub(super) fn quantize_queries<S: Simd>(
+        &mut self,
+        simd: S,
+        score_factor: f32,
+        key_bits: usize,
+        targets: &mut [QuantizedHead],
+    ) {
+        let norms = self.sum_squares(simd).map(f32::sqrt);
+        self.quantize_heads(simd, norms, NORM_LIMIT, 0, targets);
+        for target in &mut targets[..self.head_count] {
+            let mut sums = simd.splat_i32(0);
+            for integers in target.integers[..self.get_padded_size()].as_chunks().0 {
+                sums = simd.add_i32(sums, simd.widen_i16(integers));
+            }
+            target.bias_correction = simd.reduce_sum_i32(sums).wrapping_mul(-get_storage_bias(key_bits));
+            target.scale *= score_factor;
+        }
     }
 
     #[inline(always)]
-    pub(super) fn quantize_key<S: Simd>(&self, simd: S, bits: usize, target: &mut QuantizedHead) {
+    pub(super) fn quantize_keys<S: Simd>(&mut self, simd: S, bits: usize, targets: &mut [QuantizedHead]) {
         let bias = get_storage_bias(bits);
-        let (magnitude, limit) = match bits {
-            16 => (self.sum_squares(simd).sqrt(), NORM_LIMIT),
-            _ => (self.find_max_magnitude(simd), (bias - 1) as f32),
+        let (magnitudes, limit) = match bits {
+            16 => (self.sum_squares(simd).map(f32::sqrt), NORM_LIMIT),
+            _ => (self.find_max_magnitudes(simd), (bias - 1) as f32),
         };
-        self.quantize_head(simd, magnitude, limit, bias, target);
+        self.quantize_heads(simd, magnitudes, limit, bias, targets);
     }
 
     #[inline(always)]
-    pub(super) fn quantize_value<S: Simd>(&self, simd: S, bits: usize, target: &mut QuantizedHead) {
+    pub(super) fn quantize_values<S: Simd>(&mut self, simd: S, bits: usize, targets: &mut [QuantizedHead]) {
         let bias = get_storage_bias(bits);
         let limit = if bits == 16 { WIDE_VALUE_LIMIT } else { (bias - 1) as f32 };
-        self.quantize_head(simd, self.find_max_magnitude(simd), limit, bias, target);
+        let magnitudes = self.find_max_magnitudes(simd);
+        self.quantize_heads(simd, magnitudes, limit, bias, targets);
     }
 
-    /// Quantizes with a bf16 scale that maps `magnitude` to at most `limit`. Returns the lane sums of the integers.
+    /// Quantizes each head with the least bf16 scale that maps its magnitude to at most `limit`.
     #[inline(always)]
-    fn quantize_head<S: Simd>(
-        &self,
+    fn quantize_heads<S: Simd>(
+        &mut self,
         simd: S,
-        magnitude: f32,
+        magnitudes: [f32; BATCH_HEAD_COUNT],
         limit: f32,
         bias: i32,
-        target: &mut QuantizedHead,
-    ) -> S::I32 {
-        let mut sums = simd.splat_i32(0);
-        if !(MIN_MAGNITUDE..f32::INFINITY).contains(&magnitude) {
-            target.scale = if magnitude.is_finite() { 0.0 } else { f32::NAN };
-            target.integers.fill(bias as i16);
-            return sums;
+        targets: &mut [QuantizedHead],
+    ) {
+        let exact_scales = simd.to_bits(simd.div_f32(simd.load_f32(&magnitudes), simd.splat_f32(limit)));
+        let rounded_scales = simd.and_i32(simd.add_i32(exact_scales, simd.splat_i32(0xffff)), simd.splat_i32(!0xffff));
+        let scales = simd.to_array_f32(simd.cast_bits_to_f32(rounded_scales));
+        let inverse_scales = simd.to_array_f32(simd.div_f32(simd.splat_f32(1.0), simd.load_f32(&scales)));
+        for (index, target) in targets[..self.head_count].iter_mut().enumerate() {
+            if !(MIN_MAGNITUDE..f32::INFINITY).contains(&magnitudes[index]) {
+                target.scale = if magnitudes[index].is_finite() { 0.0 } else { f32::NAN };
+                target.integers.fill(bias as i16);
+                continue;
+            }
+            target.scale = scales[index];
+            for (line, output) in self.get_head(index).iter().zip(target.integers.as_chunks_mut().0) {
+                let scaled = simd.mul_f32(simd.load_f32(&line.0), simd.splat_f32(inverse_scales[index]));
+                *output = simd.narrow_to_i16(simd.add_i32(simd.round_to_i32(scaled), simd.splat_i32(bias)));
+            }
         }
-        target.scale = f32::from_bits(((magnitude / limit).to_bits() + 0xffff) & 0xffff_0000);
-        let inverse_scale = simd.splat_f32(1.0 / target.scale);
-        for (line, output) in self.lines[..self.line_count].iter().zip(target.integers.as_chunks_mut().0) {
-            let integers = simd.round_to_i32(simd.mul_f32(simd.load_f32(&line.0), inverse_scale));
-            sums = simd.add_i32(sums, integers);
-            *output = simd.narrow_to_i16(simd.add_i32(integers, simd.splat_i32(bias)));
-        }
-        sums
     }
 
     #[inline(always)]
-    fn sum_squares<S: Simd>(&self, simd: S) -> f32 {
-        let mut sums = simd.splat_f32(0.0);
-        for line in &self.lines[..self.line_count] {
-            sums = simd.fma_f32(simd.load_f32(&line.0), simd.load_f32(&line.0), sums);
+    fn sum_squares<S: Simd>(&mut self, simd: S) -> [f32; BATCH_HEAD_COUNT] {
+        let mut totals = [1.0; BATCH_HEAD_COUNT];
+        for (index, total) in totals[..self.head_count].iter_mut().enumerate() {
+            let mut sums = simd.splat_f32(0.0);
+            for line in self.get_head(index) {
+                sums = simd.fma_f32(simd.load_f32(&line.0), simd.load_f32(&line.0), sums);
+            }
+            *total = simd.reduce_sum_f32(sums);
         }
-        simd.reduce_sum_f32(sums)
+        totals
     }
 
-    /// Returns NaN if a channel is NaN.
+    /// The result for a head with a NaN is NaN.
     #[inline(always)]
-    fn find_max_magnitude<S: Simd>(&self, simd: S) -> f32 {
-        let mut maxima = simd.splat_i32(0);
-        for line in &self.lines[..self.line_count] {
-            maxima = simd.max_i32(maxima, simd.to_magnitude_bits(simd.load_f32(&line.0)));
+    fn find_max_magnitudes<S: Simd>(&mut self, simd: S) -> [f32; BATCH_HEAD_COUNT] {
+        let mut magnitudes = [1.0; BATCH_HEAD_COUNT];
+        for (index, magnitude) in magnitudes[..self.head_count].iter_mut().enumerate() {
+            let mut maxima = simd.splat_i32(0);
+            for line in self.get_head(index) {
+                maxima = simd.max_i32(maxima, simd.to_magnitude_bits(simd.load_f32(&line.0)));
+            }
+            *magnitude = f32::from_bits(simd.reduce_max_i32(maxima) as u32);
         }
-        f32::from_bits(simd.reduce_max_i32(maxima) as u32)
+        magnitudes
     }
+}
+
+/// Exchanges the first `count` channels with the next `count`.
+#[inline(always)]
+fn swap_halves(lines: &mut [Line], count: usize) {
+    let (first, second) = bytemuck::cast_slice_mut::<Line, f32>(lines).split_at_mut(count);
+    first.swap_with_slice(&mut second[..count]);
 }
 
 /// Returns vector `index` of `values`, with zeros past their end.

@@ -7,7 +7,7 @@ use super::execute::ThreadScratch;
 use super::format::{GroupLayout, KvType};
 use super::head::get_hadamard_order;
 use super::rope::Rope;
-use super::schedule::{Batch, Schedule, Sequence};
+use super::schedule::{Batch, Schedule, Sequence, StoreJob};
 use super::span::get_partial_line_count;
 use super::{Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT};
 use crate::simd::LANE_COUNT;
@@ -143,7 +143,7 @@ impl AttentionPlan {
         step.schedule.assign_jobs(&batch, thread_count);
         let partial_line_count = step.schedule.partial_count * get_partial_line_count(&step.layout);
         self.partials.resize(partial_line_count.max(self.partials.len()), Line::default());
-        self.scratches.resize_with(thread_count, || ThreadScratch::new(step.shape.head_size, &step.layout));
+        self.scratches.resize_with(thread_count, || ThreadScratch::new(&step.layout));
         let max_query_count = step.schedule.span_jobs.iter().map(|job| job.query_count).max().unwrap_or(0);
         self.scratches.iter_mut().for_each(|scratch| scratch.reserve_queries(max_query_count));
     }
@@ -191,9 +191,12 @@ impl AttentionPlan {
     ) {
         let StepData { layout, pages, schedule, .. } = &self.step;
         let Some(thread) = schedule.get_threads().get(thread_index) else { return };
-        for job in &thread.stores {
+        let get_group = |job: &StoreJob| (job.kv_head, job.page, job.group_index);
+        for jobs in thread.stores.chunk_by(|left, right| get_group(left) == get_group(right)) {
+            let job = &jobs[0];
             let group = &cache.get_page(layer_index, job.kv_head, job.page)[job.group_index * layout.byte_count..];
-            if !layout.get_token_ranges(job.tokens.clone()).into_iter().all(|range| visit(&group[range])) {
+            if !layout.get_token_ranges(job.token..job.token + jobs.len()).into_iter().all(|range| visit(&group[range]))
+            {
                 return;
             }
         }

@@ -68,6 +68,24 @@ impl Block {
         self.get_end_position().div_ceil(SPAN_TOKEN_COUNT)
     }
 
+    /// Returns the first query that has a token in the span `span_index`.
+    #[inline(always)]
+    pub(super) fn find_first_query(&self, span_index: usize) -> usize {
+        (span_index * SPAN_TOKEN_COUNT).saturating_sub(self.first_position) * self.heads.len()
+    }
+
+    /// Returns the row and the head of each query from `first_query` on, without end.
+    #[inline(always)]
+    pub(super) fn list_queries(&self, first_query: usize) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let heads = self.heads.clone();
+        let mut next = (self.first_row + first_query / heads.len(), heads.start + first_query % heads.len());
+        std::iter::repeat_with(move || {
+            let (row, head) = next;
+            next = if head + 1 < heads.end { (row, head + 1) } else { (row + 1, heads.start) };
+            (row, head)
+        })
+    }
+
     /// Returns whether several threads compute the spans of this block.
     #[inline(always)]
     pub(super) fn is_split(&self) -> bool {
@@ -104,15 +122,15 @@ impl SpanJob {
     }
 }
 
-/// Stores the keys and values of consecutive rows that fall into one group.
+/// Stores the key and the value of one row and KV head.
 pub(super) struct StoreJob {
     pub(super) kv_head: usize,
     pub(super) page: u32,
     /// The index of the group in its page.
     pub(super) group_index: usize,
-    /// Indexes within the group.
-    pub(super) tokens: Range<usize>,
-    pub(super) first_row: usize,
+    /// The index of the token in its group.
+    pub(super) token: usize,
+    pub(super) row: usize,
 }
 
 #[derive(Default)]
@@ -333,19 +351,18 @@ impl Schedule {
         }
     }
 
-    /// The only reader of a sequence's new tokens also stores them. Other stores go to the threads in turn.
+    /// The only reader of a sequence's new tokens also stores them. Other groups go to the threads in turn.
     fn assign_store_jobs(&mut self, batch: &Batch) {
         let mut next_thread = 0;
         for (index, &readers) in self.readers.iter().enumerate() {
             let sequence = &batch.sequences[index / batch.head_groups.len()];
-            let end_position = sequence.first_position + sequence.row_count;
-            let mut position = sequence.first_position;
-            while position < end_position {
-                let first_token = position % GROUP_TOKEN_COUNT;
-                let token_count = (GROUP_TOKEN_COUNT - first_token).min(end_position - position);
+            for row_index in 0..sequence.row_count {
+                let position = sequence.first_position + row_index;
+                let token = position % GROUP_TOKEN_COUNT;
                 let thread_index = match readers {
                     Readers::One(thread_index) => thread_index,
-                    Readers::None | Readers::Several => {
+                    _ if row_index > 0 && token > 0 => next_thread,
+                    _ => {
                         next_thread = (next_thread + 1) % self.active_thread_count;
                         next_thread
                     }
@@ -354,10 +371,9 @@ impl Schedule {
                     kv_head: index % batch.head_groups.len(),
                     page: batch.pages[sequence.page_offset + position / PAGE_TOKEN_COUNT],
                     group_index: position % PAGE_TOKEN_COUNT / GROUP_TOKEN_COUNT,
-                    tokens: first_token..first_token + token_count,
-                    first_row: sequence.first_row + position - sequence.first_position,
+                    token,
+                    row: sequence.first_row + row_index,
                 });
-                position += token_count;
             }
         }
     }

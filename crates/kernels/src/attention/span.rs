@@ -10,7 +10,7 @@ use super::format::{
     get_storage_bias, unpack_quad,
 };
 use super::prefetch::SpanPrefetcher;
-use super::{GROUP_TOKEN_COUNT, LANE_INDEXES, Line, SPAN_TOKEN_COUNT};
+use super::{GROUP_TOKEN_COUNT, Line, SPAN_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
 use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 use crate::vector_math::ROUNDING_BIAS;
@@ -18,6 +18,7 @@ use crate::vector_math::ROUNDING_BIAS;
 pub(super) const MAX_TILE_SIZE: usize = 8;
 pub(super) const SPAN_GROUP_COUNT: usize = SPAN_TOKEN_COUNT / GROUP_TOKEN_COUNT;
 const SPAN_LINE_COUNT: usize = SPAN_TOKEN_COUNT / LANE_COUNT;
+const LANE_INDEXES: [f32; LANE_COUNT] = [0., 1., 2., 3., 4., 5., 6., 7., 8., 9., 10., 11., 12., 13., 14., 15.];
 const EXPONENT_LANE: usize = 0;
 const SUM_LANE: usize = 1;
 
@@ -36,7 +37,21 @@ const WEIGHT_SUM_LIMIT: f32 = 260_000.0;
 struct Weights {
     integers: [[i16; LANE_COUNT]; SPAN_LINE_COUNT],
     scale: f32,
-    sum: i32,
+    /// The initial value of an output sum, which cancels the storage bias of V.
+    bias_correction: i32,
+}
+
+impl Weights {
+    #[inline(always)]
+    fn quantize_lines<S: Simd, const BITS: usize>(&mut self, simd: S, lines: &[Line], inverse_scale: f32) {
+        let mut sums = simd.splat_i32(0);
+        for (output, line) in self.integers.iter_mut().zip(lines) {
+            let integers = simd.round_to_i32(simd.mul_f32(simd.load_f32(&line.0), simd.splat_f32(inverse_scale)));
+            sums = simd.add_i32(sums, integers);
+            *output = simd.narrow_to_i16(integers);
+        }
+        self.bias_correction = simd.reduce_sum_i32(sums).wrapping_mul(-get_storage_bias(BITS));
+    }
 }
 
 #[derive(Zeroable)]
@@ -45,6 +60,45 @@ pub(super) struct TileScratch {
     scores: [[Line; SPAN_LINE_COUNT]; MAX_TILE_SIZE],
     value_scales: [Line; SPAN_LINE_COUNT],
     weights: [Weights; MAX_TILE_SIZE],
+}
+
+/// Lane-wise statistics of the softmax of one query.
+#[derive(Clone, Copy)]
+struct LaneTotals<S: Simd> {
+    probability_sums: S::F32,
+    weight_sums: S::F32,
+    /// Non-negative floats order like their bits.
+    weight_maxima: S::I32,
+}
+
+impl<S: Simd> LaneTotals<S> {
+    #[inline(always)]
+    fn add_line(&mut self, simd: S, probabilities: S::F32, weights: S::F32) {
+        self.probability_sums = simd.add_f32(self.probability_sums, probabilities);
+        self.weight_sums = simd.add_f32(self.weight_sums, weights);
+        self.weight_maxima = simd.max_i32(self.weight_maxima, simd.to_bits(weights));
+    }
+
+    /// Replaces the scores in `lines` with weights, `COUNT` lines at a time. Returns how many lines it replaced.
+    #[inline(always)]
+    fn convert_scores<const COUNT: usize>(
+        &mut self,
+        simd: S,
+        exponent: f32,
+        lines: &mut [Line],
+        value_scales: &[Line],
+    ) -> usize {
+        let chunks = lines.as_chunks_mut::<COUNT>().0;
+        for (lines, value_scales) in chunks.iter_mut().zip(value_scales.as_chunks::<COUNT>().0) {
+            let probabilities = compute_probabilities(simd, lines, exponent);
+            for ((line, probabilities), value_scales) in lines.iter_mut().zip(probabilities).zip(value_scales) {
+                let weights = simd.mul_f32(probabilities, simd.load_f32(&value_scales.0));
+                self.add_line(simd, probabilities, weights);
+                line.0 = simd.to_array_f32(weights);
+            }
+        }
+        chunks.len() * COUNT
+    }
 }
 
 /// Queries that share the loads of one span.
@@ -126,7 +180,7 @@ impl Tile<'_> {
         for (group_index, group) in self.groups.iter().take(SPAN_GROUP_COUNT).enumerate() {
             let mut sums = [[simd.splat_i32(0); 2]; SIZE];
             for (sums, query) in sums.iter_mut().zip(queries) {
-                *sums = [simd.splat_i32(query.sum.wrapping_mul(-get_storage_bias(BITS))); 2];
+                *sums = [simd.splat_i32(query.bias_correction); 2];
             }
             let first_quads = &group[layout.get_key_offset(0)..][..layout.key_stride];
             let second_quads = &group[layout.get_key_offset(LANE_COUNT)..][..layout.key_stride];
@@ -147,15 +201,18 @@ impl Tile<'_> {
                     }
                 }
             }
-            for half in 0..2 {
-                let line_index = 2 * group_index + half;
+            let mut key_scales = [simd.splat_f32(0.0); 2];
+            for (half, key_scales) in key_scales.iter_mut().enumerate() {
                 let scales = simd.load_bytes(&group[half * VECTOR_BYTE_COUNT..]);
-                let key_scales = simd.cast_bits_to_f32(simd.and_i32(scales, simd.splat_i32(!0xffff)));
+                *key_scales = simd.cast_bits_to_f32(simd.and_i32(scales, simd.splat_i32(!0xffff)));
                 let value_scales = simd.cast_bits_to_f32(simd.shift_left_i32(scales, 16));
-                scratch.value_scales[line_index].0 = simd.to_array_f32(value_scales);
-                for ((scores, sums), query) in scratch.scores.iter_mut().zip(&sums).zip(queries) {
-                    let products = simd.mul_f32(simd.convert_to_f32(sums[half]), key_scales);
-                    scores[line_index].0 = simd.to_array_f32(simd.mul_f32(products, simd.splat_f32(query.scale)));
+                scratch.value_scales[2 * group_index + half].0 = simd.to_array_f32(value_scales);
+            }
+            for ((scores, sums), query) in scratch.scores.iter_mut().zip(&sums).zip(queries) {
+                for half in 0..2 {
+                    let products = simd.mul_f32(simd.convert_to_f32(sums[half]), key_scales[half]);
+                    let line = &mut scores[2 * group_index + half];
+                    line.0 = simd.to_array_f32(simd.mul_f32(products, simd.splat_f32(query.scale)));
                 }
             }
         }
@@ -173,59 +230,57 @@ impl Tile<'_> {
         let token_counts = &self.token_counts[..SIZE];
         let mut exponents = [0.0; SIZE];
         for ((exponent, scores), &token_count) in exponents.iter_mut().zip(&scratch.scores).zip(token_counts) {
-            let (last, full_lines) = scores[..token_count.div_ceil(LANE_COUNT)].split_last().expect("token_count > 0");
-            let mut maxima = mask_last_line(simd, simd.load_f32(&last.0), token_count, f32::NEG_INFINITY);
-            for line in full_lines {
-                maxima = simd.max_f32(maxima, simd.load_f32(&line.0));
+            *exponent = find_max_score(simd, scores, token_count).ceil();
+        }
+
+        let zero = simd.splat_f32(0.0);
+        let no_totals = LaneTotals::<S> { probability_sums: zero, weight_sums: zero, weight_maxima: simd.splat_i32(0) };
+        let mut tile_totals = [no_totals; SIZE];
+        for (index, &token_count) in token_counts.iter().enumerate() {
+            prefetcher.prefetch_step();
+            let (exponent, value_scales, mut totals) = (exponents[index], &scratch.value_scales, no_totals);
+            let (lines, tail) = scratch.scores[index].split_at_mut(token_count / LANE_COUNT);
+            let converted_count = match S::REGISTER_COUNT {
+                32.. => totals.convert_scores::<8>(simd, exponent, lines, value_scales),
+                _ => 0,
+            };
+            totals.convert_scores::<1>(simd, exponent, &mut lines[converted_count..], &value_scales[converted_count..]);
+            if !token_count.is_multiple_of(LANE_COUNT) {
+                let [probabilities] = compute_probabilities(simd, &[tail[0]], exponent);
+                let weights = simd.mul_f32(probabilities, simd.load_f32(&value_scales[lines.len()].0));
+                let weights = mask_last_line(simd, weights, token_count, 0.0);
+                totals.add_line(simd, mask_last_line(simd, probabilities, token_count, 0.0), weights);
+                tail[0].0 = simd.to_array_f32(weights);
             }
-            *exponent = simd.reduce_max_f32(maxima).ceil();
+            tile_totals[index] =
+                LaneTotals { weight_sums: if BITS == 16 { totals.weight_sums } else { zero }, ..totals };
         }
 
         let partial_line_count = get_partial_line_count(self.layout);
-        for (index, &token_count) in token_counts.iter().enumerate() {
-            prefetcher.prefetch_step();
-            let exponent = simd.splat_f32(exponents[index]);
-            let last_index = (token_count - 1) / LANE_COUNT;
-            let zero = simd.splat_f32(0.0);
-            let (mut probability_sums, mut weight_sums, mut weight_maxima) = (zero, zero, simd.splat_i32(0));
-            let lines = scratch.scores[index][..=last_index].iter_mut().zip(&scratch.value_scales);
-            for (line_index, (line, value_scales)) in lines.enumerate() {
-                let mut probabilities = compute_exp2(simd, simd.sub_f32(simd.load_f32(&line.0), exponent));
-                let mut weights = simd.mul_f32(probabilities, simd.load_f32(&value_scales.0));
-                if line_index == last_index {
-                    probabilities = mask_last_line(simd, probabilities, token_count, 0.0);
-                    weights = mask_last_line(simd, weights, token_count, 0.0);
-                }
-                probability_sums = simd.add_f32(probability_sums, probabilities);
-                weight_sums = simd.add_f32(weight_sums, weights);
-                // Non-negative floats order like their bits.
-                weight_maxima = simd.max_i32(weight_maxima, simd.to_bits(weights));
-                line.0 = simd.to_array_f32(weights);
-            }
-            let max_weight = f32::from_bits(simd.reduce_max_i32(weight_maxima) as u32).max(MIN_WEIGHT);
+        let mut inverse_scales = [0.0; SIZE];
+        for (index, totals) in tile_totals.iter().enumerate() {
+            let max_weight = f32::from_bits(simd.reduce_max_i32(totals.weight_maxima) as u32).max(MIN_WEIGHT);
             let mut scale = max_weight * (1.0 / f32::from(i16::MAX));
             if BITS == 16 {
-                scale = scale.max(simd.reduce_sum_f32(weight_sums) * (1.0 / WEIGHT_SUM_LIMIT));
+                scale = scale.max(simd.reduce_sum_f32(totals.weight_sums) * (1.0 / WEIGHT_SUM_LIMIT));
             }
-            scratch.weights[index].scale = scale;
+            (scratch.weights[index].scale, inverse_scales[index]) = (scale, 1.0 / scale);
             let statistics = &mut partials[(index + 1) * partial_line_count - 1].0;
             statistics[EXPONENT_LANE] = exponents[index];
-            statistics[SUM_LANE] = simd.reduce_sum_f32(probability_sums);
+            statistics[SUM_LANE] = simd.reduce_sum_f32(totals.probability_sums);
         }
 
         let tile_line_count = token_counts[SIZE - 1].div_ceil(LANE_COUNT);
-        for ((weights, lines), &token_count) in scratch.weights.iter_mut().zip(&scratch.scores).zip(token_counts) {
-            let line_count = token_count.div_ceil(LANE_COUNT);
-            let inverse_scale = simd.splat_f32(1.0 / weights.scale);
-            let mut sums = simd.splat_i32(0);
-            for (output, line) in weights.integers.iter_mut().zip(&lines[..line_count]) {
-                let integers = simd.round_to_i32(simd.mul_f32(simd.load_f32(&line.0), inverse_scale));
-                sums = simd.add_i32(sums, integers);
-                *output = simd.narrow_to_i16(integers);
-            }
-            weights.sum = simd.reduce_sum_i32(sums);
-            if line_count < tile_line_count {
-                weights.integers[line_count..tile_line_count].fill([0; LANE_COUNT]);
+        for (index, (weights, lines)) in scratch.weights[..SIZE].iter_mut().zip(&scratch.scores).enumerate() {
+            match token_counts[index].div_ceil(LANE_COUNT) {
+                // A constant count unrolls the loop.
+                SPAN_LINE_COUNT => weights.quantize_lines::<S, BITS>(simd, lines, inverse_scales[index]),
+                line_count => {
+                    weights.quantize_lines::<S, BITS>(simd, &lines[..line_count], inverse_scales[index]);
+                    if line_count < tile_line_count {
+                        weights.integers[line_count..tile_line_count].fill([0; LANE_COUNT]);
+                    }
+                }
             }
         }
     }
@@ -245,7 +300,7 @@ impl Tile<'_> {
         for block_index in 0..layout.padded_size / BLOCK_WIDTH {
             let mut sums = [[simd.splat_i32(0); 2]; SIZE];
             for (sums, weights) in sums.iter_mut().zip(&scratch.weights) {
-                *sums = [simd.splat_i32(weights.sum.wrapping_mul(-get_storage_bias(BITS))); 2];
+                *sums = [simd.splat_i32(weights.bias_correction); 2];
             }
             for (group_index, group) in self.groups.iter().enumerate() {
                 prefetcher.prefetch_step();
@@ -286,19 +341,53 @@ fn mask_last_line<S: Simd>(simd: S, vector: S::F32, token_count: usize, padding:
     simd.select_less_f32(simd.load_f32(&LANE_INDEXES), lane_count, vector, simd.splat_f32(padding))
 }
 
-/// Returns 2^max(input, -64) for `input <= 0`, and NaN for NaN.
 #[inline(always)]
-fn compute_exp2<S: Simd>(simd: S, input: S::F32) -> S::F32 {
-    let clamped = simd.max_f32(simd.splat_f32(MIN_EXPONENT), input);
-    // The low bits of `biased` hold the exponent field of 2^round(clamped).
-    let bias = simd.splat_f32(ROUNDING_BIAS + 127.0);
-    let biased = simd.add_f32(clamped, bias);
-    let fraction = simd.sub_f32(clamped, simd.sub_f32(biased, bias));
-    let mut polynomial = simd.splat_f32(EXP2_COEFFICIENTS[0]);
-    for &coefficient in &EXP2_COEFFICIENTS[1..] {
-        polynomial = simd.fma_f32(polynomial, fraction, simd.splat_f32(coefficient));
+fn find_max_score<S: Simd>(simd: S, scores: &[Line; SPAN_LINE_COUNT], token_count: usize) -> f32 {
+    let mut maxima = [simd.splat_f32(f32::NEG_INFINITY); 2];
+    if token_count == SPAN_TOKEN_COUNT {
+        for (index, line) in scores.iter().enumerate() {
+            maxima[index % 2] = simd.max_f32(maxima[index % 2], simd.load_f32(&line.0));
+        }
+    } else {
+        let (last, lines) = scores[..token_count.div_ceil(LANE_COUNT)].split_last().expect("token_count is positive");
+        maxima[1] = mask_last_line(simd, simd.load_f32(&last.0), token_count, f32::NEG_INFINITY);
+        for line in lines {
+            maxima[0] = simd.max_f32(maxima[0], simd.load_f32(&line.0));
+        }
     }
-    simd.mul_f32(polynomial, simd.cast_bits_to_f32(simd.shift_left_i32(simd.to_bits(biased), 23)))
+    simd.reduce_max_f32(simd.max_f32(maxima[0], maxima[1]))
+}
+
+/// Returns 2^max(score - exponent, -64) for scores of at most `exponent`, and NaN for NaN. Each operation runs over all
+/// `COUNT` lines, which keeps independent instructions within the scheduler's window.
+#[inline(always)]
+fn compute_probabilities<S: Simd, const COUNT: usize>(
+    simd: S,
+    scores: &[Line; COUNT],
+    exponent: f32,
+) -> [S::F32; COUNT] {
+    let bias = simd.splat_f32(ROUNDING_BIAS + 127.0);
+    let (mut fractions, mut powers) = ([bias; COUNT], [bias; COUNT]);
+    for (fraction, line) in fractions.iter_mut().zip(scores) {
+        let difference = simd.sub_f32(simd.load_f32(&line.0), simd.splat_f32(exponent));
+        *fraction = simd.max_f32(simd.splat_f32(MIN_EXPONENT), difference);
+    }
+    for (fraction, power) in fractions.iter_mut().zip(&mut powers) {
+        // The low bits of `biased` hold the exponent field of 2^round(fraction).
+        let biased = simd.add_f32(*fraction, bias);
+        *fraction = simd.sub_f32(*fraction, simd.sub_f32(biased, bias));
+        *power = simd.cast_bits_to_f32(simd.shift_left_i32(simd.to_bits(biased), 23));
+    }
+    let mut results = [simd.splat_f32(EXP2_COEFFICIENTS[0]); COUNT];
+    for &coefficient in &EXP2_COEFFICIENTS[1..] {
+        for (result, &fraction) in results.iter_mut().zip(&fractions) {
+            *result = simd.fma_f32(*result, fraction, simd.splat_f32(coefficient));
+        }
+    }
+    for (result, &power) in results.iter_mut().zip(&powers) {
+        *result = simd.mul_f32(*result, power);
+    }
+    results
 }
 
 /// Merges `partial`, the result of the next span, into `state`, the result of all earlier spans.
