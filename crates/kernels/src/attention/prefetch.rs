@@ -2,6 +2,9 @@
 
 use caldera_system::{CACHE_LINE_BYTE_COUNT, prefetch_bytes};
 
+/// Every page is a multiple of this size.
+const CHUNK_BYTE_COUNT: usize = 4 * CACHE_LINE_BYTE_COUNT;
+
 pub(super) struct SpanPrefetcher<'a> {
     /// The rest of the current page.
     bytes: &'a [u8],
@@ -14,7 +17,7 @@ impl<'a> SpanPrefetcher<'a> {
     #[inline(always)]
     pub(super) fn new(pages: &'a [&'a [u8]], step_count: usize) -> Self {
         let byte_count: usize = pages.iter().map(|page| page.len()).sum();
-        let step_byte_count = byte_count.div_ceil(step_count.max(1)).next_multiple_of(CACHE_LINE_BYTE_COUNT);
+        let step_byte_count = byte_count.div_ceil(step_count.max(1)).next_multiple_of(CHUNK_BYTE_COUNT);
         Self { bytes: &[], later_pages: pages, step_byte_count }
     }
 
@@ -32,7 +35,10 @@ impl<'a> SpanPrefetcher<'a> {
     fn prefetch_next(&mut self, mut byte_count: usize) {
         loop {
             let (requested, rest) = self.bytes.split_at(byte_count.min(self.bytes.len()));
-            prefetch_bytes(requested);
+            // A constant length unrolls the loop, which otherwise has four instructions per line.
+            let (chunks, tail) = requested.as_chunks::<CHUNK_BYTE_COUNT>();
+            chunks.iter().for_each(|chunk| prefetch_bytes(chunk));
+            prefetch_bytes(tail);
             self.bytes = rest;
             byte_count -= requested.len();
             match self.later_pages {

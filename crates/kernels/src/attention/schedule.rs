@@ -15,17 +15,20 @@ const SMALL_BLOCK_QUERY_COUNT: usize = 32;
 const LARGE_BLOCK_QUERY_COUNT: usize = 128;
 const LARGE_BLOCK_MIN_POSITION: usize = 1024;
 
-// The cost model, in nanoseconds on one Zen 5 thread. Only the balance depends on it, never a result.
-const BYTE_COST: f32 = 0.1;
+// The cost model, in nanoseconds on one Zen 5 thread of a busy machine. Only the balance depends on it, never a result.
+/// Per KV byte: reading it from memory, which overlaps with the other costs, and prefetching and loading it.
+const MEMORY_COST: f32 = 0.09;
+const LOAD_COST: f32 = 0.03;
 /// Per query and token: the softmax, and the dot products of 32 channels.
-const SOFTMAX_COST: f32 = 0.2;
-const DOT_COST: f32 = 0.45;
+const SOFTMAX_COST: f32 = 0.45;
+const DOT_COST: f32 = 0.65;
 /// Per 32 channels of a head: preparing a query and writing its output, or storing a key and a value.
-const HEAD_COST: f32 = 40.0;
+const HEAD_COST: f32 = 70.0;
 /// A call with a lower cost runs on the calling thread.
 const MIN_PARALLEL_COST: f32 = 5000.0;
-/// Consecutive jobs of the same blocks stay on one thread below this cost, which often saves the merge phase.
-const MIN_SPLIT_COST: f32 = 4000.0;
+/// The imbalance that is cheaper than splitting a block between threads: a constant plus a part of a thread's share.
+const SPLIT_COST: f64 = 1500.0;
+const SPLIT_COST_FRACTION: f64 = 0.03;
 
 /// An `AttentionSequence` whose page numbers are `pages[page_offset..]` of the plan.
 #[derive(Clone)]
@@ -264,11 +267,9 @@ impl Schedule {
         let (first, last) = (&self.blocks[blocks.start], &self.blocks[blocks.end - 1]);
         let end_span = if blocks.len() == 1 { first.get_span_count() } else { batch.count_common_spans(first, last) };
         let query_count: usize = self.blocks[blocks.clone()].iter().map(Block::get_query_count).sum();
-        let byte_cost = BYTE_COST * (batch.layout.byte_count / GROUP_TOKEN_COUNT) as f32;
+        let byte_count = (batch.layout.byte_count / GROUP_TOKEN_COUNT) as f32;
         let query_cost = SOFTMAX_COST + DOT_COST * (batch.layout.padded_size / BLOCK_WIDTH) as f32;
-        let arithmetic_cost = query_cost * query_count as f32;
-        // Prefetch overlaps memory and arithmetic, though not completely.
-        let token_cost = byte_cost.max(arithmetic_cost) + 0.25 * byte_cost.min(arithmetic_cost);
+        let token_cost = (byte_count * MEMORY_COST).max(byte_count * LOAD_COST + query_count as f32 * query_cost);
         for span_index in first_span..end_span {
             let token_count = (first.get_end_position() - span_index * SPAN_TOKEN_COUNT).min(SPAN_TOKEN_COUNT);
             let head_count = if span_index == first_span { query_count } else { 0 };
@@ -294,13 +295,17 @@ impl Schedule {
         }
     }
 
-    /// Gives each job to the thread whose share of `total_cost` contains the job's midpoint.
+    /// Gives each job to the thread whose share of `total_cost` contains the job's midpoint. Consecutive jobs of the
+    /// same blocks count as one if they lie almost entirely within one share.
     fn split_span_jobs(&mut self, total_cost: f32) {
         let thread_cost = f64::from(total_cost) / self.active_thread_count as f64;
+        let tolerance = SPLIT_COST + SPLIT_COST_FRACTION * thread_cost;
         let (mut preceding_cost, mut job_index, mut thread_index) = (0.0, 0, 0);
         for run in self.span_jobs.chunk_by(|left, right| left.blocks == right.blocks) {
-            let is_splittable = run.iter().map(|job| job.cost).sum::<f32>() >= MIN_SPLIT_COST;
-            for jobs in run.chunks(if is_splittable { 1 } else { run.len() }) {
+            let run_cost = f64::from(run.iter().map(|job| job.cost).sum::<f32>());
+            let next_boundary = ((preceding_cost + tolerance) / thread_cost).ceil() * thread_cost;
+            let is_split = next_boundary < preceding_cost + run_cost - tolerance;
+            for jobs in run.chunks(if is_split { 1 } else { run.len() }) {
                 let cost = f64::from(jobs.iter().map(|job| job.cost).sum::<f32>());
                 let owner = (((preceding_cost + cost / 2.0) / thread_cost) as usize).min(self.active_thread_count - 1);
                 if owner > thread_index {

@@ -304,17 +304,19 @@ impl Tile<'_> {
             }
             for (group_index, group) in self.groups.iter().enumerate() {
                 prefetcher.prefetch_step();
-                let mut offset = layout.get_value_offset(0) + block_index * get_quad_byte_count(BITS);
-                for quad_index in group_index * GROUP_QUAD_COUNT..quad_count.min((group_index + 1) * GROUP_QUAD_COUNT) {
-                    let values = unpack_quad::<S, BITS>(simd, &group[offset..offset + get_quad_byte_count(BITS)]);
-                    offset += layout.value_stride;
-                    for pair_index in 0..2 {
-                        for (sums, weights) in sums.iter_mut().zip(&scratch.weights) {
-                            let pair = splat_pair(simd, weights.integers.as_flattened(), 2 * quad_index + pair_index);
-                            for (half, sum) in sums.iter_mut().enumerate() {
-                                *sum = simd.dot_i16(*sum, values[2 * half + pair_index], pair);
-                            }
-                        }
+                let quads = &group[layout.get_value_offset(0) + block_index * get_quad_byte_count(BITS)..];
+                let first_quad = group_index * GROUP_QUAD_COUNT;
+                // Two quads per iteration halve the loop overhead. Weights past the last token are zero.
+                for pair_index in 0..(quad_count - first_quad).min(GROUP_QUAD_COUNT).div_ceil(2) {
+                    for quad_index in [2 * pair_index, 2 * pair_index + 1] {
+                        let quad = &quads[quad_index * layout.value_stride..][..get_quad_byte_count(BITS)];
+                        add_value_quad::<S, SIZE, BITS>(
+                            simd,
+                            quad,
+                            &scratch.weights,
+                            first_quad + quad_index,
+                            &mut sums,
+                        );
                     }
                 }
             }
@@ -323,6 +325,26 @@ impl Tile<'_> {
                 for (line, &sum) in lines.iter_mut().zip(sums) {
                     line.0 = simd.to_array_f32(simd.mul_f32(simd.convert_to_f32(sum), simd.splat_f32(weights.scale)));
                 }
+            }
+        }
+    }
+}
+
+/// Adds the products of `quad`, the values of tokens `4 * quad_index..`, and their weights to `sums`.
+#[inline(always)]
+fn add_value_quad<S: Simd, const SIZE: usize, const BITS: usize>(
+    simd: S,
+    quad: &[u8],
+    weights: &[Weights],
+    quad_index: usize,
+    sums: &mut [[S::I32; 2]; SIZE],
+) {
+    let values = unpack_quad::<S, BITS>(simd, quad);
+    for pair_index in 0..2 {
+        for (sums, weights) in sums.iter_mut().zip(weights) {
+            let pair = splat_pair(simd, weights.integers.as_flattened(), 2 * quad_index + pair_index);
+            for (half, sum) in sums.iter_mut().enumerate() {
+                *sum = simd.dot_i16(*sum, values[2 * half + pair_index], pair);
             }
         }
     }
