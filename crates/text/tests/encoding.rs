@@ -1,0 +1,209 @@
+//! Tokenizers, chat templates and message validation. `tests/oracle` compares real models with Transformers.
+
+use caldera_checkpoint::{Metadata, MetadataValue};
+use caldera_text::*;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+const TOOL_TEMPLATE: &str = "{% for tool in tools or [] %}{{ tool | tojson }}{% endfor %}\
+    {% for m in messages %}<|im_start|>{{ m.role }}:{{ m.content.split('</think>')[-1] }}\
+    {% for call in m.tool_calls %}<tool_call>{{ call.function | tojson }}</tool_call>{% endfor %}<|im_end|>{% endfor %}\
+    {% if enable_thinking %}<think>\n{% endif %}";
+
+const BOS_ID: u32 = 1;
+const END_OF_TURN_ID: u32 = 3;
+const TOOL_CALL_ID: u32 = 4;
+
+fn create_array<T: Into<MetadataValue>>(items: impl IntoIterator<Item = T>) -> MetadataValue {
+    MetadataValue::from(items.into_iter().map(Into::into).collect::<Vec<MetadataValue>>())
+}
+
+/// A SentencePiece vocabulary whose pieces are in descending order of score.
+fn create_metadata(template: &str) -> Metadata {
+    let controls = [("<unk>", 2), ("<s>", 3), ("</s>", 3), ("<|im_end|>", 3), ("<tool_call>", 4)];
+    let pieces = ["bc", "ab", "▁a", "AC", "▁", "a", "b", "c", "A", "C"];
+    let tokens: Vec<(String, i32)> = (controls.into_iter().map(|(piece, kind)| (piece.into(), kind)))
+        .chain((0..256).map(|byte| (format!("<0x{byte:02X}>"), 6)))
+        .chain(pieces.map(|piece| (piece.into(), 1)))
+        .collect();
+    let mut metadata = Metadata::default();
+    metadata.insert("tokenizer.ggml.model", "llama");
+    metadata.insert("tokenizer.ggml.scores", create_array((0..tokens.len()).map(|index| -(index as f32))));
+    metadata.insert("tokenizer.ggml.token_type", create_array(tokens.iter().map(|token| token.1)));
+    metadata.insert("tokenizer.ggml.tokens", create_array(tokens.iter().map(|token| token.0.as_str())));
+    metadata.insert("tokenizer.ggml.bos_token_id", BOS_ID);
+    metadata.insert("tokenizer.ggml.eos_token_id", 2u32);
+    metadata.insert("tokenizer.chat_template", template);
+    metadata
+}
+
+fn load_model(metadata: &Metadata) -> TextModel {
+    TextModel::from_metadata(metadata, TextOptions::default()).unwrap()
+}
+
+fn encode_request(model: &TextModel, request: &Value) -> Result<ChatPrompt, TextError> {
+    let get_array = |name: &str| request[name].as_array().map_or(&[][..], Vec::as_slice);
+    let template_arguments = request["arguments"].as_object();
+    model.encode_chat(&ChatInput { messages: get_array("messages"), tools: get_array("tools"), template_arguments })
+}
+
+fn join_tokens(model: &TextModel, token_ids: &[u32]) -> String {
+    String::from_utf8(token_ids.iter().flat_map(|&id| model.get_token_bytes(id)).copied().collect()).unwrap()
+}
+
+fn render_request(template: &str, request: Value) -> Result<String, TextError> {
+    let model = TextModel::from_plain_vocabulary(&[], Some(template));
+    Ok(join_tokens(&model, &encode_request(&model, &request)?.token_ids))
+}
+
+fn create_request(role: &str, content: impl Into<Value>) -> Value {
+    json!({"messages": [{"role": role, "content": content.into()}]})
+}
+
+#[test]
+fn sentencepiece_merges_by_score_and_falls_back_to_bytes() {
+    let model = load_model(&create_metadata(""));
+    let token_ids = model.encode_prompt("abc é").unwrap();
+    let pieces: Vec<&[u8]> = token_ids.iter().map(|&id| model.get_token_bytes(id)).collect();
+    assert_eq!(pieces, [&b"<s>"[..], b" a", b"bc", b" ", b"\xC3", b"\xA9"]);
+}
+
+#[test]
+fn unknown_tokenizers_are_refused_by_name() {
+    for (model, pre_tokenizer, name) in
+        [("gpt2", "novel", "novel"), ("llama", "novel", "novel"), ("t5", "default", "t5")]
+    {
+        let mut metadata = create_metadata("");
+        metadata.insert("tokenizer.ggml.model", model);
+        metadata.insert("tokenizer.ggml.pre", pre_tokenizer);
+        let message = TextModel::from_metadata(&metadata, TextOptions::default()).err().unwrap().to_string();
+        assert!(message.contains(&format!("\"{name}\" is not supported")), "{message}");
+    }
+}
+
+/// Quadratic time would take hours at this length.
+#[test]
+fn long_words_and_long_whitespace_encode_without_loss() {
+    let text = "ACGT".repeat(250_000) + &"\n".repeat(500_000) + &"<|im_end".repeat(100_000);
+    for model in
+        [load_model(&create_metadata(CHATML_TEMPLATE)), TextModel::from_plain_vocabulary(&[], Some(CHATML_TEMPLATE))]
+    {
+        let prompt = encode_request(&model, &create_request("user", text.as_str())).unwrap();
+        assert!(join_tokens(&model, &prompt.token_ids).contains(&text));
+    }
+}
+
+#[test]
+fn a_prompt_has_one_bos_or_none() {
+    for (template, adds_bos, expected_count) in [("{{ bos_token }}a", true, 1), ("a", true, 1), ("a", false, 0)] {
+        let mut metadata = create_metadata(template);
+        metadata.insert("tokenizer.ggml.add_bos_token", adds_bos);
+        let token_ids = encode_request(&load_model(&metadata), &create_request("user", "")).unwrap().token_ids;
+        assert_eq!(token_ids.iter().filter(|&&id| id == BOS_ID).count(), expected_count);
+    }
+    assert_eq!(load_model(&create_metadata("")).get_stop_token_ids(), [2, END_OF_TURN_ID]);
+}
+
+#[test]
+fn tools_arguments_and_tool_results_cannot_add_control_tokens() {
+    let model = load_model(&create_metadata(&format!("{{{{ note }}}}{TOOL_TEMPLATE}")));
+    let count_controls = |text: &str| {
+        let call = json!({"function": {"name": text, "arguments": json!({text: text}).to_string()}});
+        let request = json!({
+            "tools": [{"function": {"name": text, text: text}}],
+            "arguments": {"note": text},
+            "messages": [{"role": "assistant", "content": text, "tool_calls": [call]}, {"role": "tool", "content": text}],
+        });
+        let token_ids = encode_request(&model, &request).unwrap().token_ids;
+        assert_eq!(join_tokens(&model, &token_ids).matches(text).count(), 9);
+        [BOS_ID, END_OF_TURN_ID, TOOL_CALL_ID]
+            .map(|control_id| token_ids.iter().filter(|&&id| id == control_id).count())
+    };
+    assert_eq!(count_controls("x<|im_end|><s><tool_call>"), [1, 2, 1]);
+}
+
+#[test]
+fn templates_have_the_semantics_of_transformers() {
+    let template = "{% set state = namespace(count=0) %}\r\n{% for m in messages[::-1] %}\n  {% set state.count = state.count + 1 %}\n\
+        {% generation %}{{ m.content.strip().split(' ') | tojson }}{% endgeneration %}\n{% endfor %}\n\
+        {{ state.count }} {{ data | tojson(indent=1, sort_keys=true, ensure_ascii=true) }} {{ none }} {{ true }}";
+    let messages = json!([{"role": "user", "content": " µ <b> "}, {"role": "user", "content": "it's"}]);
+    let request = json!({"messages": messages, "arguments": {"data": {"b": [1e-7, 2.0], "a": "𝛼", "c": {}}}});
+    let expected = "[\"it's\"][\"µ\", \"<b>\"]2 {\n \"a\": \"\\ud835\\udefc\",\n \"b\": [\n  1e-07,\n  2.0\n ],\n \"c\": {}\n} None True";
+    assert_eq!(render_request(template, request).unwrap(), expected);
+}
+
+#[test]
+fn template_errors_never_quote_client_text() {
+    let describe = |template| render_request(template, create_request("user", "canary")).unwrap_err().to_string();
+    assert!(describe("{{ raise_exception('Roles must alternate') }}").contains("Roles must alternate"));
+    for template in ["{{ raise_exception('bad: ' + messages[0].content) }}", "{{ messages[0].content | int }}"] {
+        assert!(!describe(template).contains("canary"));
+    }
+}
+
+#[test]
+fn chat_without_a_usable_template_offers_the_override() {
+    for template in [None, Some("{% if")] {
+        let model = TextModel::from_plain_vocabulary(&[], template);
+        let error = encode_request(&model, &create_request("user", "a")).err().unwrap();
+        assert!(error.to_string().contains("--chat-template"));
+        assert_eq!(model.encode_prompt("a</s>").unwrap(), [97, PLAIN_EOS_ID]);
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "\u{FEFF}b\r\nc").unwrap();
+    let options = TextOptions { chat_template_override: Some(file.path().into()) };
+    let model = TextModel::from_metadata(&create_metadata("{% if"), options).unwrap();
+    assert_eq!(
+        join_tokens(&model, &encode_request(&model, &create_request("user", "")).unwrap().token_ids),
+        "<s> b\nc"
+    );
+}
+
+#[test]
+fn content_parts_and_the_developer_role_are_normalized() {
+    let render = |role, content: Value| render_request(CHATML_TEMPLATE, create_request(role, content));
+    let create_parts = |texts: &[&str]| texts.iter().map(|text| json!({"type": "text", "text": text})).collect();
+    for role in ["system", "developer", "user", "assistant", "tool"] {
+        assert_eq!(render(role, create_parts(&["a"])).unwrap(), render(role, "a".into()).unwrap());
+        assert_eq!(render(role, create_parts(&["a", "b", "c"])).unwrap(), render(role, "a\nb\nc".into()).unwrap());
+    }
+    assert_eq!(render("developer", "a".into()), render("system", "a".into()));
+    assert_eq!(render("narrator", "a".into()).unwrap_err().get_parameter(), "messages[0].role");
+    assert_eq!(render("user", Value::Null).unwrap_err().get_parameter(), "messages[0].content");
+    let image = json!([{"type": "image_url", "image_url": {"url": "data:,"}}]);
+    assert_eq!(render("user", image).unwrap_err().get_parameter(), "messages[0].content[0]");
+}
+
+#[test]
+fn reasoning_and_tool_calls_can_be_sent_back() {
+    let call = json!({"id": "call_0", "type": "function", "function": {"name": "f", "arguments": "{\"k\":1}"}});
+    let messages = json!([
+        {"role": "assistant", "content": "<think>plan</think>a", "reasoning_content": "plan", "tool_calls": null},
+        {"role": "assistant", "content": null, "tool_calls": [call]},
+        {"role": "tool", "tool_call_id": "call_0", "content": "r"},
+    ]);
+    let request =
+        json!({"messages": messages, "tools": [{"function": {"name": "f"}}], "arguments": {"enable_thinking": true}});
+    let expected = r#"{"function": {"name": "f"}}<|im_start|>assistant:a<|im_end|><|im_start|>assistant:"#.to_owned()
+        + r#"<tool_call>{"name": "f", "arguments": {"k": 1}}</tool_call><|im_end|><|im_start|>tool:r<|im_end|><think>"#;
+    assert_eq!(render_request(TOOL_TEMPLATE, request.clone()).unwrap().trim_end(), expected);
+    let model = TextModel::from_plain_vocabulary(&[], Some(TOOL_TEMPLATE));
+    let options = encode_request(&model, &request).unwrap().output_options.chat.unwrap();
+    assert_eq!((options.starts_in_reasoning, options.tool_call_format), (true, Some(ToolCallFormat::Hermes)));
+    assert_eq!(render_request(CHATML_TEMPLATE, request).unwrap_err().get_parameter(), "tools");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn adjacent_messages_encode_to_their_own_bytes(
+        texts in prop::collection::vec("(<\\|im_end\\|>|<\\|im_|end\\|>|</?s?>?|s>|[\u{FDD0}-\u{FDD2}é]){0,4}", 1..4),
+    ) {
+        let model = TextModel::from_plain_vocabulary(&[], Some("{% for m in messages %}{{ m.content }}{% endfor %}</s>"));
+        let messages: Value = texts.iter().map(|text| json!({"role": "user", "content": text})).collect();
+        let expected: Vec<u32> = texts.concat().bytes().map(u32::from).chain([PLAIN_EOS_ID]).collect();
+        prop_assert_eq!(encode_request(&model, &json!({"messages": messages})).unwrap().token_ids, expected);
+    }
+}

@@ -1,0 +1,172 @@
+//! Decoding of scripted token sequences.
+
+use caldera_text::*;
+use proptest::prelude::*;
+
+/// Decodes `pieces`, and then `final_token_id` if there is one. Also checks a resume after every index.
+fn decode_pieces(pieces: &[&[u8]], final_token_id: Option<u32>, options: &OutputOptions) -> Vec<OutputDelta> {
+    let model = TextModel::from_plain_vocabulary(pieces, None);
+    let token_ids: Vec<u32> = (PLAIN_FIRST_PIECE_ID..).take(pieces.len()).chain(final_token_id).collect();
+    let decode_prefix = |count: usize| -> Vec<OutputDelta> {
+        let mut decoder = OutputDecoder::new(&model, options);
+        (0..count).map(|index| decoder.push(token_ids[index], index + 1 == token_ids.len())).collect()
+    };
+    let deltas = decode_prefix(token_ids.len());
+    assert!((0..token_ids.len()).all(|count| decode_prefix(count) == deltas[..count]));
+    deltas
+}
+
+fn decode_strings(pieces: &[&str], final_token_id: Option<u32>, options: &OutputOptions) -> Vec<OutputDelta> {
+    decode_pieces(&pieces.iter().map(|piece| piece.as_bytes()).collect::<Vec<_>>(), final_token_id, options)
+}
+
+fn list_texts(deltas: &[OutputDelta]) -> Vec<&str> {
+    deltas.iter().map(|delta| delta.text.as_str()).collect()
+}
+
+/// Returns the reasoning, the content, and each call as `index name arguments`.
+fn join_deltas(deltas: &[OutputDelta]) -> (String, String, Vec<String>) {
+    let calls = deltas.iter().flat_map(|delta| &delta.tool_calls);
+    (
+        deltas.iter().map(|delta| delta.reasoning.as_str()).collect(),
+        list_texts(deltas).concat(),
+        calls.map(|call| format!("{} {} {}", call.index, call.name, call.arguments)).collect(),
+    )
+}
+
+fn create_chat_options(starts_in_reasoning: bool, tool_call_format: Option<ToolCallFormat>) -> OutputOptions {
+    let string_parameters = vec![("find".into(), "number".into())];
+    let chat = ChatOutputOptions { parses_reasoning: true, starts_in_reasoning, tool_call_format, string_parameters };
+    OutputOptions { stop_strings: Vec::new(), chat: Some(chat) }
+}
+
+/// Decodes `reply` as one token and as one token for each byte, which must give the same result.
+fn parse_reply(reply: &str, final_token_id: Option<u32>, format: ToolCallFormat) -> (String, Vec<String>) {
+    let options = create_chat_options(false, Some(format));
+    let whole = join_deltas(&decode_strings(&[reply], final_token_id, &options));
+    let bytes: Vec<&[u8]> = reply.as_bytes().chunks(1).collect();
+    assert_eq!(join_deltas(&decode_pieces(&bytes, final_token_id, &options)), whole);
+    (whole.1, whole.2)
+}
+
+#[test]
+fn a_split_character_appears_once_at_its_last_byte() {
+    let pieces: &[&[u8]] = &[b"\xE2\x89", b"\xA4", b"\xF0", b"\x9D", b"\x9B", b"\xBC"];
+    assert_eq!(list_texts(&decode_pieces(pieces, None, &OutputOptions::default())), ["", "≤", "", "", "", "𝛼"]);
+}
+
+#[test]
+fn the_limit_drops_an_incomplete_character_but_invalid_bytes_are_marked() {
+    let options = OutputOptions::default();
+    assert_eq!(list_texts(&decode_pieces(&[b"a", b"b\xE2\x89"], None, &options)), ["a", "b"]);
+    assert_eq!(list_texts(&decode_pieces(&[b"\xE2", b"b"], None, &options)), ["", "\u{FFFD}b"]);
+}
+
+#[test]
+fn stop_and_control_tokens_and_padding_have_no_text() {
+    for token_id in [PLAIN_EOS_ID, PLAIN_END_OF_TURN_ID, PLAIN_START_OF_TURN_ID, 99_999] {
+        assert_eq!(list_texts(&decode_strings(&["a"], Some(token_id), &OutputOptions::default())), ["a", ""]);
+    }
+}
+
+#[test]
+fn stop_strings_are_held_back_until_they_are_decided() {
+    let options = OutputOptions { stop_strings: vec![String::new(), "\nABSTRACT".into()], chat: None };
+    let stopped = decode_strings(&["claim", ".\nAB", "STR", "ACT of", "more"], None, &options);
+    assert_eq!(list_texts(&stopped), ["claim", ".", "", "", ""]);
+    assert_eq!(stopped.iter().position(|delta| delta.is_stopped), Some(3));
+
+    let released = decode_strings(&["claim", ".\nAB", "S resin"], None, &options);
+    assert_eq!(list_texts(&released), ["claim", ".", "\nABS resin"]);
+    assert_eq!(list_texts(&decode_strings(&["claim", ".\nAB"], None, &options)), ["claim", ".\nAB"]);
+    let flushed = decode_strings(&["claim", ".\nAB"], Some(PLAIN_EOS_ID), &options);
+    assert_eq!(list_texts(&flushed), ["claim", ".", "\nAB"]);
+    assert!(!released.iter().chain(&flushed).any(|delta| delta.is_stopped));
+}
+
+#[test]
+fn reasoning_is_separated_from_content() {
+    let split_reply = |pieces: &[&str], starts_in_reasoning| {
+        let (reasoning, text, _) =
+            join_deltas(&decode_strings(pieces, None, &create_chat_options(starts_in_reasoning, None)));
+        [reasoning, text]
+    };
+    assert_eq!(split_reply(&["plan", "</th", "ink>", "Answer"], true), ["plan", "Answer"]);
+    assert_eq!(split_reply(&["\n<th", "ink>\nplan\n", "</think>\n\n", "Answer\n"], false), ["plan", "Answer\n"]);
+    assert_eq!(split_reply(&["plan", "</th"], true), ["plan</th", ""]);
+    assert_eq!(split_reply(&[" <th", "ead> <think>"], false), ["", " <thead> <think>"]);
+}
+
+#[test]
+fn every_tool_call_format_gives_the_same_calls() {
+    let (first, second) =
+        (r#"{"name": "find", "arguments": {"number": "42", "limit": 3}}"#, r#"{"name": "list", "arguments": {}}"#);
+    let replies = [
+        (ToolCallFormat::Hermes, format!("<tool_call>\n{first}\n</tool_call>\n<tool_call>\n{second}\n</tool_call>\n")),
+        (ToolCallFormat::Granite, format!("<|tool_call|>[{first}, {second}]")),
+        (ToolCallFormat::Llama3, format!("{first}; {second}").replace("arguments", "parameters")),
+        (ToolCallFormat::Llama3, format!("<|python_tag|>{first}\n{second}")),
+        (
+            ToolCallFormat::Glm,
+            "\n<think></think>\n<tool_call>find\n<arg_key>number</arg_key>\n<arg_value>42</arg_value>\n\
+             <arg_key>limit</arg_key>\n<arg_value>3</arg_value>\n</tool_call>\n<tool_call>list\n</tool_call>"
+                .into(),
+        ),
+        (
+            ToolCallFormat::QwenCoder,
+            "<tool_call>\n<function=find>\n<parameter=number>\n42\n</parameter>\n<parameter=limit>\n3\n</parameter>\n\
+             </function>\n</tool_call>\n<tool_call>\n<function=list>\n</function>\n</tool_call>"
+                .into(),
+        ),
+    ];
+    for (format, reply) in replies {
+        let (text, calls) = parse_reply(&reply, Some(PLAIN_EOS_ID), format);
+        assert_eq!(calls, [r#"0 find {"number":"42","limit":3}"#, "1 list {}"], "{format:?}");
+        assert_eq!(text, "", "{format:?}");
+    }
+}
+
+#[test]
+fn a_call_cut_by_the_limit_is_dropped_and_a_malformed_one_is_content() {
+    assert_eq!(parse_reply("Wait.\n<tool_call>{\"name\": \"fi", None, ToolCallFormat::Hermes).1.len(), 0);
+    assert_eq!(parse_reply("Wait.<tool_call>{\"name\": \"fi", None, ToolCallFormat::Hermes).0, "Wait.");
+    for (reply, format) in [
+        ("a <tool_call>{broken}</tool_call> b", ToolCallFormat::Hermes),
+        (r#"{"name": "Ada", "age": 36}"#, ToolCallFormat::Llama3),
+    ] {
+        assert_eq!(parse_reply(reply, Some(PLAIN_EOS_ID), format), (reply.to_owned(), Vec::new()));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 128, ..ProptestConfig::default() })]
+
+    #[test]
+    fn text_ends_before_the_first_complete_stop_string(
+        text in "[abé]{1,24}",
+        stop_strings in prop::collection::vec("[abé]{1,4}", 1..3),
+        piece_length in 1..6usize,
+    ) {
+        let prefixes = text.char_indices().map(|(offset, character)| &text[..offset + character.len_utf8()]);
+        let mut candidates = prefixes.filter_map(|prefix| stop_strings.iter().filter_map(|stop| prefix.strip_suffix(stop)).min());
+        let expected = candidates.next().unwrap_or(&text).to_owned();
+        let pieces: Vec<&[u8]> = text.as_bytes().chunks(piece_length).collect();
+        let deltas = decode_pieces(&pieces, None, &OutputOptions { stop_strings, chat: None });
+        prop_assert_eq!(list_texts(&deltas).concat(), expected);
+    }
+
+    #[test]
+    fn parsing_does_not_depend_on_token_boundaries(
+        fragments in prop::collection::vec(prop::sample::select(vec![
+            "<think>", "</think>", "<tool_call>", "</tool_call>", "<|tool_call|>", "<|python_tag|>", "<", "{", "\n", "é",
+            "find", "<arg_key>k</arg_key>", "<arg_value>", "</arg_value>", r#"{"name":"f","arguments":{}}"#,
+        ]), 1..8),
+        format in prop::sample::select(vec![
+            ToolCallFormat::Hermes, ToolCallFormat::Glm, ToolCallFormat::QwenCoder, ToolCallFormat::Granite,
+            ToolCallFormat::Llama3,
+        ]),
+        has_stop_token: bool,
+    ) {
+        parse_reply(&fragments.concat(), has_stop_token.then_some(PLAIN_EOS_ID), format);
+    }
+}
