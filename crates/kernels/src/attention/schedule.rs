@@ -7,13 +7,14 @@
 use std::ops::Range;
 
 use super::format::GroupLayout;
+use super::span::MAX_TILE_SIZE;
 use super::{GROUP_TOKEN_COUNT, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, SPAN_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
 
 /// Query counts of a block. Small blocks balance short contexts; large blocks read a long context less often.
 const SMALL_BLOCK_QUERY_COUNT: usize = 32;
-const LARGE_BLOCK_QUERY_COUNT: usize = 128;
-const LARGE_BLOCK_MIN_POSITION: usize = 1024;
+const LARGE_BLOCK_QUERY_COUNT: usize = 64;
+const LARGE_BLOCK_MIN_POSITION: usize = 4096;
 
 // The cost model, in nanoseconds on one Zen 5 thread of a busy machine. Only the balance depends on it, never a result.
 /// Per KV byte: reading it from memory, which overlaps with the other costs, and prefetching and loading it.
@@ -202,7 +203,7 @@ impl Schedule {
     }
 
     pub(super) fn assign_jobs(&mut self, batch: &Batch, thread_count: usize) {
-        self.create_span_jobs(batch, thread_count);
+        self.create_span_jobs(batch);
         let span_cost: f32 = self.span_jobs.iter().map(|job| job.cost).sum();
         let row_count: usize = batch.sequences.iter().map(|sequence| sequence.row_count).sum();
         let store_cost = (row_count * batch.head_groups.len()) as f32 * batch.get_head_cost();
@@ -218,7 +219,7 @@ impl Schedule {
         self.assign_store_jobs(batch);
     }
 
-    fn create_span_jobs(&mut self, batch: &Batch, thread_count: usize) {
+    fn create_span_jobs(&mut self, batch: &Batch) {
         self.blocks.clear();
         self.span_jobs.clear();
         // In this order, sequences with a common prefix are adjacent.
@@ -233,23 +234,23 @@ impl Schedule {
                     let sequence = &batch.sequences[sequence_index];
                     let heads =
                         sequence.query_heads.start.max(head_group.start)..sequence.query_heads.end.min(head_group.end);
-                    let block_count = count_blocks(sequence, heads.len(), thread_count);
-                    if (block_count == 1) != is_single_block {
+                    if heads.is_empty() {
                         continue;
                     }
-                    self.blocks.extend((0..block_count).map(|block_index| {
-                        let rows = caldera_system::split_evenly(sequence.row_count, block_count, block_index);
-                        Block {
-                            sequence_index,
-                            first_position: sequence.first_position + rows.start,
-                            first_row: sequence.first_row + rows.start,
-                            row_count: rows.len(),
-                            heads: heads.clone(),
-                            merged_span_count: 0,
-                            first_thread: 0,
-                            shares_spans: false,
-                            first_partial: 0,
-                        }
+                    let block_row_count = get_block_row_count(sequence, heads.len());
+                    if (sequence.row_count <= block_row_count) != is_single_block {
+                        continue;
+                    }
+                    self.blocks.extend((0..sequence.row_count).step_by(block_row_count).map(|row_index| Block {
+                        sequence_index,
+                        first_position: sequence.first_position + row_index,
+                        first_row: sequence.first_row + row_index,
+                        row_count: block_row_count.min(sequence.row_count - row_index),
+                        heads: heads.clone(),
+                        merged_span_count: 0,
+                        first_thread: 0,
+                        shares_spans: false,
+                        first_partial: 0,
                     }));
                 }
                 let blocks = first_block..self.blocks.len();
@@ -384,13 +385,9 @@ impl Schedule {
     }
 }
 
-/// Returns the number of blocks of `sequence` with `head_count` query heads.
-fn count_blocks(sequence: &Sequence, head_count: usize, thread_count: usize) -> usize {
+/// Returns the row count of a block of `sequence` with `head_count` query heads, such that all its tiles are full.
+fn get_block_row_count(sequence: &Sequence, head_count: usize) -> usize {
     let is_large = sequence.first_position >= LARGE_BLOCK_MIN_POSITION;
-    let block_size = if is_large { LARGE_BLOCK_QUERY_COUNT } else { SMALL_BLOCK_QUERY_COUNT };
-    match (sequence.row_count * head_count).div_ceil(block_size) {
-        block_count @ (0 | 1) => block_count,
-        // Equal shares then end near block boundaries, and few spans need a slot of their own.
-        block_count => block_count.next_multiple_of(thread_count).min(sequence.row_count),
-    }
+    let query_count = if is_large { LARGE_BLOCK_QUERY_COUNT } else { SMALL_BLOCK_QUERY_COUNT };
+    query_count.div_ceil(head_count).next_multiple_of((MAX_TILE_SIZE >> head_count.trailing_zeros()).max(1))
 }
