@@ -1,7 +1,23 @@
 //! The replicated request store, the leader's request coordinator and the token streams.
+//!
+//! `node`, `clients`, `leader`, `merge` and `store` hold the logic and do no I/O, so the simulation and the model
+//! checker run the production code. `service` drives them with tokio, and `store::worker` with one SQLite thread.
 
 mod api;
+mod clients;
 mod epoch;
+mod leader;
+mod merge;
+mod message;
+mod node;
+mod options;
+mod record;
+mod service;
+mod store;
 
 pub use api::*;
 pub use epoch::*;
+pub use options::RequestOptions;
+pub use service::RequestService;
+pub use store::StoreError;
+pub use store::sqlite::STORE_FORMAT_VERSION;

@@ -1,0 +1,305 @@
+//! The calls and streams of this node's clients, as a state machine without I/O. It outlives epochs.
+//!
+//! A reader pulls events. One that stops reading delays nobody, and its buffer never exceeds its request's output.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use crate::api::{Owner, RequestError, RequestId, RequestStatus, StreamEvent, Token};
+use crate::message::{Call, CallId, Event, Operation, Reply};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Subscription {
+    /// Waits for the next epoch, or has ended.
+    None,
+    Requested,
+    Active,
+}
+
+struct Stream {
+    starting_after: Option<u32>,
+    /// Of every received token, for comparison with those that a later epoch generates again.
+    token_ids: Vec<u32>,
+    unread_tokens: VecDeque<Token>,
+    /// The number of tokens returned to the reader.
+    read_count: u32,
+    unread_progress: Option<StreamEvent>,
+    /// `Finished`, or the error. It follows the unread tokens.
+    end: Option<Result<StreamEvent, RequestError>>,
+}
+
+impl Stream {
+    fn get_last_delivered_index(&self) -> i64 {
+        (i64::from(self.read_count) - 1).max(self.starting_after.map_or(-1, i64::from))
+    }
+
+    fn push_token(&mut self, index: u32, token: Token) {
+        if self.end.is_some() {
+            return;
+        }
+        if index as usize == self.token_ids.len() {
+            self.token_ids.push(token.id);
+            self.unread_tokens.push_back(token);
+            self.unread_progress = None;
+        } else if self.token_ids.get(index as usize) != Some(&token.id) {
+            self.end = Some(Err(RequestError::Diverged { index }));
+        }
+    }
+
+    fn apply_status(&mut self, status: RequestStatus, cached_token_count: u32) {
+        let token_count = self.token_ids.len() as u32;
+        let end = match status {
+            RequestStatus::Running => return,
+            RequestStatus::Completed(reason) => Ok(StreamEvent::Finished { reason, token_count, cached_token_count }),
+            RequestStatus::Failed(error) => Err(error),
+            // The leader resumes a request before it opens a stream, and interrupts it only without one.
+            RequestStatus::Interrupted { .. } => Err(RequestError::Unavailable),
+        };
+        self.end.get_or_insert(end);
+    }
+}
+
+struct Client {
+    request_id: RequestId,
+    owner: Owner,
+    /// The first reply has not arrived.
+    is_awaiting_reply: bool,
+    unread_reply: Option<Reply>,
+    stream: Option<Stream>,
+    subscription: Subscription,
+    /// The reader is gone, and the leader is told so when it has registered the stream.
+    is_closed: bool,
+    waker: Option<Waker>,
+}
+
+impl Client {
+    fn wake_reader(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+
+    fn create_call(&self, call_id: CallId, operation: Operation) -> Call {
+        Call { call_id, request_id: self.request_id, owner: self.owner, operation }
+    }
+
+    fn fail_call(&mut self, error: RequestError) {
+        if std::mem::take(&mut self.is_awaiting_reply) {
+            self.stream = None;
+            self.unread_reply = Some(Err(error));
+        } else if let Some(stream) = &mut self.stream {
+            stream.end.get_or_insert(Err(error));
+        }
+        self.subscription = Subscription::None;
+        self.wake_reader();
+    }
+}
+
+pub(crate) struct Clients {
+    clients: BTreeMap<CallId, Client>,
+    last_call_id: CallId,
+    grace_period: Duration,
+    /// `None` while this node serves.
+    outage_started_at: Option<Duration>,
+    is_shut_down: bool,
+    /// To the leader.
+    pub outbox: Vec<Call>,
+}
+
+impl Clients {
+    pub fn new(grace_period: Duration) -> Self {
+        Self {
+            clients: BTreeMap::new(),
+            last_call_id: 0,
+            grace_period,
+            outage_started_at: Some(Duration::ZERO),
+            is_shut_down: false,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.outage_started_at.is_none() && !self.is_shut_down
+    }
+
+    pub fn get_stream_count(&self) -> usize {
+        self.clients.values().filter(|client| client.stream.is_some()).count()
+    }
+
+    /// Returns when open streams end, unless an epoch starts first.
+    pub fn get_grace_deadline(&self) -> Option<Duration> {
+        self.outage_started_at.map(|started_at| started_at.saturating_add(self.grace_period))
+    }
+
+    /// Every started call must be passed to `close_call`.
+    pub fn start_call(
+        &mut self,
+        request_id: RequestId,
+        owner: Owner,
+        operation: Operation,
+        starting_after: Option<u32>,
+    ) -> Result<CallId, RequestError> {
+        if !self.is_serving() {
+            return Err(RequestError::Unavailable);
+        }
+        let stream = matches!(operation, Operation::Submit(_) | Operation::Open).then(|| Stream {
+            starting_after,
+            token_ids: Vec::new(),
+            unread_tokens: VecDeque::new(),
+            read_count: 0,
+            unread_progress: None,
+            end: None,
+        });
+        let client = Client {
+            request_id,
+            owner,
+            is_awaiting_reply: true,
+            unread_reply: None,
+            subscription: if stream.is_some() { Subscription::Requested } else { Subscription::None },
+            stream,
+            is_closed: false,
+            waker: None,
+        };
+        self.last_call_id += 1;
+        self.outbox.push(client.create_call(self.last_call_id, operation));
+        self.clients.insert(self.last_call_id, client);
+        Ok(self.last_call_id)
+    }
+
+    /// The snapshot of a stream has no tokens, since they are events.
+    pub fn poll_reply(&mut self, call_id: CallId, waker: &Waker) -> Poll<Reply> {
+        let client = self.clients.get_mut(&call_id).expect("the call is not closed");
+        client.waker = Some(waker.clone());
+        client.unread_reply.take().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Must be called again at `get_grace_deadline`.
+    pub fn poll_event(&mut self, call_id: CallId, now: Duration, waker: &Waker) -> Poll<StreamEvent> {
+        let is_grace_elapsed = self.get_grace_deadline().is_some_and(|deadline| now >= deadline);
+        let client = self.clients.get_mut(&call_id).expect("the call is not closed");
+        let stream = client.stream.as_mut().expect("the call opened a stream");
+        if let Some(token) = stream.unread_tokens.pop_front() {
+            let index = stream.read_count;
+            stream.read_count += 1;
+            let is_prefix = Some(index) <= stream.starting_after;
+            return Poll::Ready(if is_prefix {
+                StreamEvent::Prefix { index, token }
+            } else {
+                StreamEvent::Token { index, token }
+            });
+        }
+        if is_grace_elapsed {
+            stream.end.get_or_insert(Err(RequestError::Unavailable));
+        }
+        let last_delivered_index = stream.get_last_delivered_index();
+        let end = stream
+            .end
+            .clone()
+            .map(|end| end.unwrap_or_else(|error| StreamEvent::Error { error, last_delivered_index }));
+        end.or_else(|| stream.unread_progress.take()).map_or_else(
+            || {
+                client.waker = Some(waker.clone());
+                Poll::Pending
+            },
+            Poll::Ready,
+        )
+    }
+
+    /// Only a close inside an epoch reaches the leader, so a failure never interrupts a request.
+    pub fn close_call(&mut self, call_id: CallId) {
+        let Some(client) = self.clients.get_mut(&call_id) else { return };
+        match (client.subscription, &client.stream) {
+            (Subscription::Requested, _) => return client.is_closed = true,
+            (Subscription::Active, Some(stream)) => {
+                let operation = Operation::Close { last_delivered_index: stream.get_last_delivered_index() };
+                self.outbox.push(client.create_call(call_id, operation));
+            }
+            _ => {}
+        }
+        self.clients.remove(&call_id);
+    }
+
+    pub fn start_serving(&mut self) {
+        self.outage_started_at = None;
+        for (&call_id, client) in &mut self.clients {
+            if client.stream.as_ref().is_some_and(|stream| stream.end.is_none()) {
+                client.subscription = Subscription::Requested;
+                self.outbox.push(client.create_call(call_id, Operation::Reattach));
+            }
+        }
+    }
+
+    /// Fails the calls that have no reply. Open streams wait for the next epoch.
+    pub fn stop_serving(&mut self, now: Duration) {
+        self.outage_started_at.get_or_insert(now);
+        self.outbox.clear();
+        self.clients.retain(|_, client| !client.is_closed);
+        for client in self.clients.values_mut() {
+            if client.is_awaiting_reply {
+                client.fail_call(RequestError::Unavailable);
+            }
+            client.subscription = Subscription::None;
+            client.wake_reader();
+        }
+    }
+
+    /// Ends every call and stream without telling the leader, so their requests keep running.
+    pub fn shut_down(&mut self) {
+        self.is_shut_down = true;
+        self.clients.retain(|_, client| !client.is_closed);
+        self.clients.values_mut().for_each(|client| client.fail_call(RequestError::Unavailable));
+    }
+
+    pub fn handle_reply(&mut self, call_id: CallId, mut reply: Reply) {
+        let Some(client) = self.clients.get_mut(&call_id).filter(|_| !self.is_shut_down) else { return };
+        match (&mut reply, &mut client.stream) {
+            (Err(error), _) => client.fail_call(error.clone()),
+            (Ok(Some(snapshot)), Some(stream)) => {
+                // An idempotency key may have selected an earlier request.
+                client.request_id = snapshot.info.id;
+                let is_running = snapshot.status == RequestStatus::Running;
+                client.subscription = if is_running { Subscription::Active } else { Subscription::None };
+                (0..)
+                    .zip(std::mem::take(&mut snapshot.tokens))
+                    .for_each(|(index, token)| stream.push_token(index, token));
+                stream.apply_status(snapshot.status.clone(), snapshot.cached_token_count);
+            }
+            _ => {}
+        }
+        if std::mem::take(&mut client.is_awaiting_reply) {
+            client.unread_reply = Some(reply);
+        }
+        client.wake_reader();
+        if client.is_closed {
+            self.close_call(call_id);
+        }
+    }
+
+    pub fn handle_event(&mut self, call_id: CallId, event: Event) {
+        let Some(client) = self.clients.get_mut(&call_id) else { return };
+        let Some(stream) = &mut client.stream else { return };
+        match event {
+            Event::Token { index, token } => stream.push_token(index, token),
+            Event::Progress { cached_token_count, processed_token_count } => {
+                stream.unread_progress = Some(StreamEvent::Progress { cached_token_count, processed_token_count });
+            }
+            Event::Ended { status, cached_token_count } => {
+                stream.apply_status(status, cached_token_count);
+                client.subscription = Subscription::None;
+            }
+        }
+        client.wake_reader();
+    }
+
+    /// Ends the open streams of a deleted request, and drops their copies of its tokens.
+    pub fn erase_request(&mut self, id: RequestId) {
+        for client in self.clients.values_mut().filter(|client| client.request_id == id && !client.is_awaiting_reply) {
+            if let Some(stream) = &mut client.stream {
+                (stream.token_ids, stream.unread_tokens) = Default::default();
+                stream.end = Some(Err(RequestError::Deleted));
+                client.wake_reader();
+            }
+        }
+    }
+}

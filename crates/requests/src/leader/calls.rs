@@ -1,0 +1,200 @@
+//! Client calls on the leader.
+
+use std::sync::Arc;
+
+use caldera_engine::Refusal;
+
+use super::entry::Entry;
+use super::{DISK_FULL_INTERVAL, Leader, Pending, RankCall};
+use crate::api::{NewRequest, RequestError, RequestId};
+use crate::message::{Call, Message, Operation, ProtocolError, Reply};
+use crate::record::{Body, Phase, State, Suspicion, Update, Version};
+use crate::store::{ReadRange, StoreCommand};
+
+impl Leader {
+    pub fn handle_call(&mut self, rank: usize, call: Call) -> Result<(), ProtocolError> {
+        self.serving_since.ok_or(ProtocolError)?;
+        let call = RankCall { rank, call };
+        match &call.call.operation {
+            Operation::Submit(request) => self.start_submission(Arc::clone(request), call),
+            Operation::Expire(_) => return Err(ProtocolError),
+            Operation::Close { .. } if !self.entries.contains_key(&call.call.request_id) => {}
+            _ => self.route_call(call),
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_reply(&mut self, call: &RankCall, reply: Reply) {
+        self.outbox.push((call.rank, Message::Reply { call_id: call.call.call_id, reply }));
+    }
+
+    fn start_submission(&mut self, request: Arc<NewRequest>, call: RankCall) {
+        let Some(idempotency) = &request.idempotency else { return self.create_request(request, call) };
+        let calls = self.key_calls.entry(idempotency.key_hash).or_default();
+        calls.push(call);
+        if calls.len() == 1 {
+            self.query_store(Pending::FindKey(idempotency.key_hash), StoreCommand::FindKey(idempotency.key_hash));
+        }
+    }
+
+    /// The result is current only for the first waiting call, so the others repeat the lookup.
+    pub(super) fn finish_key_lookup(&mut self, key_hash: [u8; 32], existing_id: Option<RequestId>) {
+        for (index, call) in self.key_calls.remove(&key_hash).into_iter().flatten().enumerate() {
+            let Operation::Submit(request) = call.call.operation.clone() else { continue };
+            match existing_id {
+                _ if index > 0 => self.start_submission(request, call),
+                Some(id) => self.route_call_to(id, call),
+                None => self.create_request(request, call),
+            }
+        }
+    }
+
+    /// Admission precedes the write, and prefill may start during it. The call is answered when the write is confirmed.
+    fn create_request(&mut self, request: Arc<NewRequest>, call: RankCall) {
+        if let Some((rank, _)) = self.full_disk.filter(|&(_, reported_at)| self.now < reported_at + DISK_FULL_INTERVAL)
+        {
+            return self.send_reply(&call, Err(RequestError::DiskFull { node_name: self.node_names[rank].clone() }));
+        }
+        let id = call.call.request_id;
+        let order = Version { epoch_counter: self.counter, sequence: self.allocate_sequence() };
+        let state = State { version: order, phase: Phase::Running(Suspicion::default()), cached_token_count: None };
+        let body = Body { request, fingerprint: self.settings.fingerprint, order };
+        let record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
+        self.entries.insert(id, Entry::from_record(record.clone()).expect("the record has a body"));
+        if let Err(refusal) = self.admit_generation(id) {
+            self.entries.remove(&id);
+            return self.send_reply(&call, Err(RequestError::Refused(refusal)));
+        }
+        self.get_entry(id).deferred_calls.push(call);
+        self.start_write(vec![id], StoreCommand::Create(record));
+    }
+
+    pub(super) fn route_call(&mut self, call: RankCall) {
+        self.route_call_to(call.call.request_id, call);
+    }
+
+    /// `id` differs from the call's `request_id` for a submission with a known idempotency key.
+    fn route_call_to(&mut self, id: RequestId, call: RankCall) {
+        if self.entries.contains_key(&id) {
+            return self.execute_calls(id, vec![call]);
+        }
+        let calls = self.loading_calls.entry(id).or_default();
+        calls.push(call);
+        if calls.len() == 1 {
+            let range = ReadRange { id, includes_body: true, first_index: 0 };
+            self.query_store(Pending::Load(id), StoreCommand::Read(vec![range]));
+        }
+    }
+
+    pub(super) fn finish_load(&mut self, id: RequestId, record: Option<Update>) {
+        let calls = self.loading_calls.remove(&id).unwrap_or_default();
+        match record.and_then(Entry::from_record) {
+            Some(entry) => {
+                self.entries.insert(id, entry);
+                self.execute_calls(id, calls);
+            }
+            None => calls.into_iter().for_each(|call| self.answer_absent_request(call, false)),
+        }
+    }
+
+    /// `is_just_deleted` says that the call waited for the tombstone's write, after its owner was checked.
+    pub(super) fn answer_absent_request(&mut self, call: RankCall, is_just_deleted: bool) {
+        match call.call.operation.clone() {
+            Operation::Submit(request) => self.start_submission(request, call),
+            Operation::Close { .. } | Operation::Expire(_) => {}
+            Operation::Delete if is_just_deleted => self.send_reply(&call, Ok(None)),
+            _ => self.send_reply(&call, Err(RequestError::NotFound)),
+        }
+    }
+
+    /// Executes or defers the calls in order, then drops the entry if nothing needs it.
+    pub(super) fn execute_calls(&mut self, id: RequestId, calls: Vec<RankCall>) {
+        for call in calls {
+            let entry = self.get_entry(id);
+            let is_expiry = matches!(call.call.operation, Operation::Expire(_));
+            if !is_expiry && call.call.owner != entry.body.request.owner {
+                self.send_reply(&call, Err(RequestError::NotFound));
+                continue;
+            }
+            if entry.unconfirmed_write_count == 0
+                && let Some(reply) = self.execute_call(id, &call)
+            {
+                self.send_reply(&call, reply);
+                continue;
+            }
+            // A call that started a write runs again when that is confirmed, and then only reads.
+            let entry = self.get_entry(id);
+            if entry.unconfirmed_write_count > 0 {
+                entry.deferred_calls.push(call);
+            }
+        }
+        let entry = self.get_entry(id);
+        if !entry.state.is_running() && entry.unconfirmed_write_count == 0 {
+            self.entries.remove(&id);
+        }
+    }
+
+    /// The entry's state is confirmed. Returns `None` if the call started a write or has no reply.
+    fn execute_call(&mut self, id: RequestId, RankCall { rank, call }: &RankCall) -> Option<Reply> {
+        let tokenizer_fingerprint = self.settings.fingerprint.tokenizer;
+        let entry = self.get_entry(id);
+        let subscriber = (*rank, call.call_id);
+        let is_interrupted = matches!(entry.state.phase, Phase::Interrupted { .. });
+        match &call.operation {
+            Operation::Close { last_delivered_index } => {
+                let was_only_subscriber = entry.subscribers == [subscriber];
+                entry.subscribers.retain(|&other| other != subscriber);
+                if was_only_subscriber && !entry.body.request.is_background {
+                    self.write_phase(id, Phase::Interrupted { last_delivered_index: *last_delivered_index });
+                }
+            }
+            Operation::Expire(version) if *version != entry.state.version => {}
+            Operation::Delete | Operation::Expire(_) => self.delete_request(id),
+            Operation::Cancel if entry.state.is_running() || is_interrupted => {
+                self.write_phase(id, Phase::Failed(RequestError::Cancelled));
+            }
+            Operation::Submit(request) if request.idempotency != entry.body.request.idempotency => {
+                return Some(Err(RequestError::IdempotencyConflict));
+            }
+            // Another tokenizer would turn the saved token IDs into other text.
+            _ if entry.body.fingerprint.tokenizer != tokenizer_fingerprint => {
+                return Some(Err(RequestError::ModelChanged));
+            }
+            Operation::Get | Operation::Cancel => return Some(Ok(Some(entry.create_snapshot()))),
+            Operation::Submit(_) | Operation::Open | Operation::Reattach if is_interrupted => {
+                let result = self.resume_request(id, matches!(call.operation, Operation::Reattach));
+                return result.err().map(|refusal| Err(RequestError::Refused(refusal)));
+            }
+            Operation::Submit(_) | Operation::Open | Operation::Reattach => {
+                if entry.state.is_running() {
+                    entry.subscribers.push(subscriber);
+                }
+                return Some(Ok(Some(entry.create_snapshot())));
+            }
+        }
+        None
+    }
+
+    fn resume_request(&mut self, id: RequestId, skips_admission: bool) -> Result<(), Refusal> {
+        if let Some(phase) = self.find_final_phase(&self.entries[&id]) {
+            self.write_phase(id, phase);
+            return Ok(());
+        }
+        if !skips_admission {
+            self.admit_generation(id)?;
+        }
+        let token_count = self.get_entry(id).tokens.len() as u32;
+        self.write_phase(id, Phase::Running(Suspicion { token_count, ..Suspicion::default() }));
+        self.update_generations();
+        Ok(())
+    }
+
+    pub(super) fn delete_request(&mut self, id: RequestId) {
+        let entry = self.get_entry(id);
+        let request = Arc::clone(&entry.body.request);
+        let token_ids = request.prompt.iter().copied().chain(entry.tokens.iter().map(|token| token.id)).collect();
+        // The write cancels the generation first, since a purge spares the pages of a running one.
+        self.write_phase(id, Phase::Deleted);
+        self.purge_cache(request.owner.0, token_ids);
+    }
+}

@@ -1,0 +1,113 @@
+//! A request in the leader's memory: running, or the subject of a call or an unconfirmed write.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use caldera_engine::{Generation, GenerationId};
+
+use super::RankCall;
+use crate::api::{RequestError, RequestId, RequestInfo, RequestSnapshot, RequestStatus, Token};
+use crate::message::CallId;
+use crate::options::StopDetector;
+use crate::record::{Body, Phase, State, Update};
+
+/// How a running request is treated in this epoch. See `isolation`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Isolation {
+    None,
+    AwaitingTrial,
+    /// A suspect that started at this time and has produced no token since.
+    Started(Duration),
+}
+
+pub(super) struct Entry {
+    pub id: RequestId,
+    pub body: Arc<Body>,
+    /// Confirmed once `unconfirmed_write_count` is 0.
+    pub state: State,
+    pub tokens: Vec<Token>,
+    /// Tokens that were sent to the stores.
+    pub saved_count: usize,
+    /// Tokens that were sent to the stores or as a backup.
+    pub backup_count: usize,
+    pub unconfirmed_write_count: usize,
+    /// Calls wait while a write is unconfirmed, so that no client sees a state that could still be lost.
+    pub deferred_calls: Vec<RankCall>,
+    /// (rank, call) of each open stream.
+    pub subscribers: Vec<(usize, CallId)>,
+    /// `Some` while the request is in the scheduler.
+    pub generation_id: Option<GenerationId>,
+    pub stop_detector: Option<StopDetector>,
+    pub isolation: Isolation,
+}
+
+impl Entry {
+    /// Returns `None` for a tombstone.
+    pub fn from_record(record: Update) -> Option<Self> {
+        Some(Self {
+            id: record.id,
+            body: record.body?,
+            state: record.state,
+            saved_count: record.tokens.len(),
+            backup_count: record.tokens.len(),
+            tokens: record.tokens,
+            unconfirmed_write_count: 0,
+            deferred_calls: Vec::new(),
+            subscribers: Vec::new(),
+            generation_id: None,
+            stop_detector: None,
+            isolation: Isolation::None,
+        })
+    }
+
+    /// Returns the state and the tokens that the stores do not have.
+    pub fn take_unsaved_update(&mut self) -> Update {
+        self.backup_count = std::mem::replace(&mut self.saved_count, self.tokens.len());
+        self.take_backup_update()
+    }
+
+    /// Returns the state and the tokens that the other nodes do not have.
+    pub fn take_backup_update(&mut self) -> Update {
+        let first_index = std::mem::replace(&mut self.backup_count, self.tokens.len());
+        let tokens = self.tokens[first_index..].to_vec();
+        Update { first_index: first_index as u32, tokens, ..Update::from_state(self.id, self.state.clone()) }
+    }
+
+    pub fn get_status(&self) -> RequestStatus {
+        match self.state.phase.clone() {
+            Phase::Running(_) => RequestStatus::Running,
+            Phase::Interrupted { last_delivered_index } => RequestStatus::Interrupted { last_delivered_index },
+            Phase::Completed(reason) => RequestStatus::Completed(reason),
+            Phase::Failed(error) => RequestStatus::Failed(error),
+            Phase::Deleted => RequestStatus::Failed(RequestError::Deleted),
+        }
+    }
+
+    pub fn create_snapshot(&self) -> RequestSnapshot {
+        let request = &self.body.request;
+        RequestSnapshot {
+            info: RequestInfo {
+                id: self.id,
+                prompt_token_count: request.prompt.len() as u32,
+                output_options_json: request.output_options_json.clone(),
+                presentation: request.presentation.clone(),
+            },
+            status: self.get_status(),
+            tokens: self.tokens.clone(),
+            cached_token_count: self.state.cached_token_count.unwrap_or(0),
+        }
+    }
+
+    pub fn create_generation(&self, id: GenerationId) -> Generation {
+        let request = &self.body.request;
+        Generation {
+            id,
+            cache_scope: request.owner.0,
+            prompt: request.prompt.as_slice().into(),
+            generated: self.tokens.iter().map(|token| token.id).collect(),
+            sampling: request.sampling.clone(),
+            max_token_count: request.max_token_count,
+            stop_token_ids: request.stop_token_ids.clone(),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The leader's use of the scheduler: starting and stopping requests, and releasing their tokens.
+
+use caldera_engine::{FinishReason, Generation, GenerationEvent, Refusal};
+
+use super::Leader;
+use super::entry::{Entry, Isolation};
+use crate::api::{RequestError, RequestId, Token};
+use crate::message::Event;
+use crate::record::Phase;
+
+impl Leader {
+    /// Returns the final phase of a saved request that must not be generated further.
+    pub(super) fn find_final_phase(&self, entry: &Entry) -> Option<Phase> {
+        let is_model_changed = entry.body.fingerprint != self.settings.fingerprint;
+        let completion = entry.tokens.last().and_then(|token| token.finish).map(Phase::Completed);
+        completion.or(is_model_changed.then_some(Phase::Failed(RequestError::ModelChanged)))
+    }
+
+    /// Each start gets a new generation ID, so that events that follow a cancellation are ignored.
+    fn register_generation(&mut self, id: RequestId) -> Generation {
+        let generation_id = self.allocate_sequence();
+        self.generations.insert(generation_id, id);
+        let mut stop_detector =
+            (self.settings.create_stop_detector)(&self.entries[&id].body.request.output_options_json);
+        let entry = self.get_entry(id);
+        if let Some(stop_detector) = &mut stop_detector {
+            for token in &entry.tokens {
+                stop_detector(token.id, false);
+            }
+        }
+        entry.stop_detector = stop_detector;
+        entry.generation_id = Some(generation_id);
+        entry.create_generation(generation_id)
+    }
+
+    pub(super) fn admit_generation(&mut self, id: RequestId) -> Result<(), Refusal> {
+        let generation = self.register_generation(id);
+        let result = self.scheduler.submit(generation);
+        if result.is_err() || self.get_isolated_id().is_some() {
+            self.stop_generation(id);
+        }
+        result
+    }
+
+    pub(super) fn stop_generation(&mut self, id: RequestId) {
+        if let Some(generation_id) = self.get_entry(id).generation_id.take() {
+            self.generations.remove(&generation_id);
+            self.scheduler.cancel(generation_id);
+        }
+    }
+
+    /// Makes the scheduler hold exactly the running requests that isolation allows, in their order of admission.
+    pub(super) fn update_generations(&mut self) {
+        let isolated_id = self.get_isolated_id();
+        let mut changes = Vec::new();
+        for entry in self.entries.values().filter(|entry| entry.state.is_running()) {
+            let may_run = isolated_id.map_or(entry.isolation != Isolation::AwaitingTrial, |id| id == entry.id);
+            if may_run != entry.generation_id.is_some() {
+                changes.push((may_run, entry.body.order, entry.id));
+            }
+        }
+        changes.sort();
+        for (may_run, _, id) in changes {
+            if may_run {
+                let generation = self.register_generation(id);
+                self.scheduler.restore(generation);
+            } else {
+                self.stop_generation(id);
+            }
+        }
+    }
+
+    /// Handles the events of one step.
+    pub fn handle_generation_events(&mut self, events: Vec<GenerationEvent>) {
+        for event in events {
+            let (GenerationEvent::Progress { id: generation_id, .. }
+            | GenerationEvent::Token { id: generation_id, .. }
+            | GenerationEvent::Failed { id: generation_id, .. }) = event;
+            let Some(&id) = self.generations.get(&generation_id) else { continue };
+            match event {
+                GenerationEvent::Progress { cached_token_count, processed_token_count, .. } => {
+                    let counter = self.counter;
+                    let state = &mut self.get_entry(id).state;
+                    if state.cached_token_count.is_none() {
+                        // It reaches the stores with the next tokens.
+                        state.cached_token_count = Some(cached_token_count);
+                        state.increment_version(counter);
+                    }
+                    self.publish_event(id, &Event::Progress { cached_token_count, processed_token_count });
+                }
+                GenerationEvent::Token { index, token_id, logprobs, finish, .. } => {
+                    self.release_token(id, index, Token { id: token_id, logprobs, finish });
+                }
+                GenerationEvent::Failed { cause, .. } => {
+                    self.write_phase(id, Phase::Failed(RequestError::Refused(cause)))
+                }
+            }
+        }
+    }
+
+    /// A token needs no write before it leaves, since it can be recomputed from the confirmed body. Streams subscribe
+    /// only to a confirmed request.
+    fn release_token(&mut self, id: RequestId, index: u32, mut token: Token) {
+        let entry = self.get_entry(id);
+        if index as usize != entry.tokens.len() {
+            let index = entry.tokens.len() as u32;
+            return self.write_phase(id, Phase::Failed(RequestError::Diverged { index }));
+        }
+        if entry.stop_detector.as_mut().is_some_and(|is_stopped| is_stopped(token.id, token.finish.is_some())) {
+            token.finish = Some(FinishReason::Stop);
+        }
+        let (finish, is_suspect) = (token.finish, entry.isolation != Isolation::None);
+        entry.tokens.push(token.clone());
+        self.publish_event(id, &Event::Token { index, token });
+        match finish {
+            Some(reason) => self.write_phase(id, Phase::Completed(reason)),
+            None if is_suspect => self.clear_suspicion(id),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Finds a request that crashes the group each time it runs, without failing one that only met unrelated faults.
+//!
+//! A request is a suspect after several epochs without a new token. It is then held back for a control period, and
+//! afterwards runs alone for a much shorter trial window. A trial fails if the epoch ends inside the window. Unrelated
+//! faults mostly fall into the control periods, which double with each failed trial, and each such fault resets the
+//! count. See journal/crashing-requests.md.
+
+use std::time::Duration;
+
+use super::Leader;
+use super::entry::{Entry, Isolation};
+use crate::api::{RequestError, RequestId};
+use crate::record::{Phase, Suspicion};
+
+const SUSPECT_EPOCH_COUNT: u8 = 3;
+const MAX_FAILED_TRIAL_COUNT: u8 = 4;
+const MIN_TRIAL_WINDOW: Duration = Duration::from_millis(500);
+
+/// A window of 34 minutes, which exceeds the longest prefill.
+const MAX_WINDOW_EXPONENT: u8 = 12;
+
+/// The first control period, in trial windows.
+const CONTROL_WINDOW_COUNT: u32 = 4;
+
+impl Suspicion {
+    fn get_trial_window(&self) -> Duration {
+        MIN_TRIAL_WINDOW * (1 << self.window_exponent)
+    }
+
+    fn get_control_period(&self) -> Duration {
+        self.get_trial_window() * (CONTROL_WINDOW_COUNT << self.failed_trial_count)
+    }
+}
+
+impl Entry {
+    /// Returns the saved suspicion, or none if a token was generated after it was saved.
+    fn get_current_suspicion(&self) -> Option<Suspicion> {
+        match self.state.phase {
+            Phase::Running(suspicion) if suspicion.token_count as usize == self.tokens.len() => Some(suspicion),
+            _ => None,
+        }
+    }
+
+    fn create_clear_phase(&self) -> Phase {
+        Phase::Running(Suspicion { token_count: self.tokens.len() as u32, ..Suspicion::default() })
+    }
+}
+
+impl Leader {
+    /// Returns the phase of each merged running request, given that the previous epoch has ended.
+    pub(super) fn assess_running_requests(&mut self) -> Vec<(RequestId, Phase)> {
+        // A failed trial explains the end of the epoch, so it says nothing about the other suspects.
+        let has_failed_trial =
+            self.entries.values().filter_map(Entry::get_current_suspicion).any(|suspicion| suspicion.is_on_trial);
+        let assess_entry = |entry: &Entry| {
+            let Some(mut suspicion) = entry.get_current_suspicion() else { return entry.create_clear_phase() };
+            suspicion.stalled_epoch_count = suspicion.stalled_epoch_count.saturating_add(1);
+            if std::mem::take(&mut suspicion.is_on_trial) {
+                suspicion.failed_trial_count += 1;
+            } else if !has_failed_trial {
+                suspicion.failed_trial_count = 0;
+            }
+            if suspicion.failed_trial_count < MAX_FAILED_TRIAL_COUNT {
+                return Phase::Running(suspicion);
+            }
+            tracing::error!(request_id = %entry.id, "failing a request that crashes the group when it runs alone");
+            Phase::Failed(RequestError::CrashedGroup { trial_count: suspicion.failed_trial_count })
+        };
+        let phases: Vec<_> = (self.entries.values())
+            .map(|entry| (entry.id, self.find_final_phase(entry).unwrap_or_else(|| assess_entry(entry))))
+            .collect();
+        for (id, phase) in &phases {
+            if matches!(phase, Phase::Running(suspicion) if suspicion.stalled_epoch_count >= SUSPECT_EPOCH_COUNT) {
+                self.get_entry(*id).isolation = Isolation::AwaitingTrial;
+            }
+        }
+        phases
+    }
+
+    /// Returns the request that runs alone.
+    pub(super) fn get_isolated_id(&self) -> Option<RequestId> {
+        self.trial_id.filter(|id| self.entries[id].isolation != Isolation::AwaitingTrial)
+    }
+
+    /// Ends the trials whose window has elapsed, and selects the next suspect.
+    pub(super) fn advance_trials(&mut self) {
+        let mut elapsed_trials = Vec::new();
+        for entry in self.entries.values() {
+            if let (Isolation::Started(started_at), Some(suspicion)) = (entry.isolation, entry.get_current_suspicion())
+                && self.now >= started_at + suspicion.get_trial_window()
+                && (suspicion.is_on_trial || suspicion.window_exponent < MAX_WINDOW_EXPONENT)
+            {
+                // The request continues beside the others. If it crashes later, its next window covers that time.
+                let window_exponent = MAX_WINDOW_EXPONENT.min(suspicion.window_exponent + 1);
+                let suspicion = Suspicion { window_exponent, failed_trial_count: 0, is_on_trial: false, ..suspicion };
+                elapsed_trials.push((entry.id, suspicion));
+            }
+        }
+        for (id, suspicion) in elapsed_trials {
+            self.write_phase(id, Phase::Running(suspicion));
+            self.end_trial(id);
+        }
+        self.select_suspect();
+    }
+
+    fn select_suspect(&mut self) {
+        let (Some(serving_since), None) = (self.serving_since, self.trial_id) else { return };
+        let next = (self.entries.values())
+            .filter(|entry| entry.isolation == Isolation::AwaitingTrial)
+            .filter_map(|entry| Some((entry, entry.get_current_suspicion()?)))
+            .filter(|(_, suspicion)| self.now >= serving_since + suspicion.get_control_period())
+            .min_by_key(|(entry, suspicion)| (suspicion.failed_trial_count, entry.body.order));
+        if let Some((&Entry { id, .. }, suspicion)) = next {
+            self.trial_id = Some(id);
+            self.write_phase(id, Phase::Running(Suspicion { is_on_trial: true, ..suspicion }));
+        }
+    }
+
+    /// Called when `is_on_trial` is confirmed.
+    pub(super) fn start_trial(&mut self, id: RequestId) {
+        self.get_entry(id).isolation = Isolation::Started(self.now);
+        self.update_generations();
+    }
+
+    /// Called when a suspect has produced a token.
+    pub(super) fn clear_suspicion(&mut self, id: RequestId) {
+        let phase = self.get_entry(id).create_clear_phase();
+        self.write_phase(id, phase);
+        self.release_suspect(id);
+    }
+
+    pub(super) fn release_suspect(&mut self, id: RequestId) {
+        self.get_entry(id).isolation = Isolation::None;
+        self.end_trial(id);
+    }
+
+    fn end_trial(&mut self, id: RequestId) {
+        if self.trial_id == Some(id) {
+            self.trial_id = None;
+            self.update_generations();
+            self.select_suspect();
+        }
+    }
+}

@@ -1,0 +1,360 @@
+//! The request coordinator of one epoch, as a state machine without I/O.
+//!
+//! It is the only writer of the stores, and answers every client call. A write is confirmed when every node has synced
+//! it. Only running requests stay in memory; others are read from the leader's own store for the time of a call.
+
+mod calls;
+mod entry;
+mod generation;
+mod isolation;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use caldera_engine::{CacheScope, GenerationId, SchedulerHandle};
+
+use self::entry::Entry;
+use crate::api::{Owner, RequestError, RequestId};
+use crate::merge::{Merge, MergeAction};
+use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
+use crate::options::Settings;
+use crate::record::{Phase, Update};
+use crate::store::{StoreCommand, StoreReply};
+
+/// Tokens are copied to the memory of the other nodes at this interval, which bounds the loss if the leader dies.
+const BACKUP_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Tokens are written to disk at this interval, which bounds the loss if all nodes die. It is long, and all nodes write
+/// at the same time, because disk work takes cores from the compute threads.
+const SAVE_INTERVAL: Duration = Duration::from_secs(10);
+
+const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+
+/// After a node reports a nearly full disk, new requests are refused for this time without asking it.
+const DISK_FULL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A purge is repeated in the next epoch unless this one lasts this much longer, since the ranks may have missed it.
+const PURGE_RETRY_INTERVAL: Duration = Duration::from_secs(3);
+
+const MERGE_TICKET: u64 = 0;
+
+/// The reply to a command with this ticket is ignored.
+const BACKGROUND_TICKET: u64 = 1;
+
+struct RankCall {
+    rank: usize,
+    call: Call,
+}
+
+/// The cached KV of a deleted request.
+pub(crate) struct Purge {
+    cache_scope: CacheScope,
+    token_ids: Vec<u32>,
+    sent_at: Duration,
+}
+
+/// What a store command was sent for.
+enum Pending {
+    Write { ids: Vec<RequestId>, awaited_count: usize, full_rank: Option<usize> },
+    Load(RequestId),
+    FindKey([u8; 32]),
+    ListExpired,
+}
+
+pub(crate) struct Leader {
+    settings: Arc<Settings>,
+    counter: u64,
+    node_names: Vec<String>,
+    scheduler: SchedulerHandle,
+    /// The time of the input that is being handled.
+    pub now: Duration,
+    /// (destination rank, message).
+    outbox: Vec<(usize, Message)>,
+    /// By rank, stream events that leave as one message.
+    rank_events: Vec<Vec<(CallId, Event)>>,
+    /// `Some` until every store has synced the merge.
+    merge: Option<Merge>,
+    /// `Some` once the nodes serve.
+    serving_since: Option<Duration>,
+    entries: BTreeMap<RequestId, Entry>,
+    generations: BTreeMap<GenerationId, RequestId>,
+    /// Calls that wait for a record from the store.
+    loading_calls: BTreeMap<RequestId, Vec<RankCall>>,
+    /// Submissions that wait for the lookup of their idempotency key.
+    key_calls: BTreeMap<[u8; 32], Vec<RankCall>>,
+    pending: BTreeMap<u64, Pending>,
+    /// The source of tickets, generation IDs and admission order.
+    last_sequence: u64,
+    /// The suspect that runs alone, or will once its write is confirmed.
+    trial_id: Option<RequestId>,
+    /// (rank, time) of the latest report of a nearly full disk.
+    full_disk: Option<(usize, Duration)>,
+    purges: Vec<Purge>,
+    next_backup_at: Duration,
+    next_save_at: Duration,
+    next_expiry_at: Duration,
+}
+
+impl Leader {
+    pub fn start(
+        settings: Arc<Settings>,
+        counter: u64,
+        node_names: Vec<String>,
+        scheduler: SchedulerHandle,
+        purges: Vec<Purge>,
+        now: Duration,
+    ) -> Self {
+        let (merge, action) = Merge::start(node_names.len(), counter);
+        let mut leader = Self {
+            settings,
+            counter,
+            rank_events: vec![Vec::new(); node_names.len()],
+            node_names,
+            scheduler,
+            now,
+            outbox: Vec::new(),
+            merge: Some(merge),
+            serving_since: None,
+            entries: BTreeMap::new(),
+            generations: BTreeMap::new(),
+            loading_calls: BTreeMap::new(),
+            key_calls: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            last_sequence: BACKGROUND_TICKET,
+            trial_id: None,
+            full_disk: None,
+            purges: Vec::new(),
+            next_backup_at: now,
+            next_save_at: now + SAVE_INTERVAL,
+            next_expiry_at: now,
+        };
+        for purge in purges {
+            leader.purge_cache(purge.cache_scope, purge.token_ids);
+        }
+        leader.apply_merge_action(action);
+        leader
+    }
+
+    /// Returns the tokens that this node's store lacks, and the purges to repeat.
+    pub fn end_epoch(mut self) -> (Vec<Update>, Vec<Purge>) {
+        (self.take_unsaved_updates(), self.purges)
+    }
+
+    pub fn get_running_count(&self) -> usize {
+        self.entries.values().filter(|entry| entry.state.is_running()).count()
+    }
+
+    /// Returns the number of records, calls and commands in memory.
+    #[cfg(test)]
+    pub fn get_item_count(&self) -> usize {
+        self.entries.len() + self.generations.len() + self.loading_calls.len() + self.key_calls.len()
+    }
+
+    pub fn take_messages(&mut self) -> Vec<(usize, Message)> {
+        let batches = self.rank_events.iter_mut().enumerate().filter(|(_, events)| !events.is_empty());
+        self.outbox.extend(batches.map(|(rank, events)| (rank, Message::Events(std::mem::take(events)))));
+        std::mem::take(&mut self.outbox)
+    }
+
+    /// Returns when `handle_timeout` is due.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let is_idle = self.entries.is_empty() && self.purges.is_empty();
+        self.serving_since.map(|_| if is_idle { self.next_expiry_at } else { self.next_backup_at })
+    }
+
+    pub fn handle_timeout(&mut self) {
+        let Some(serving_since) = self.serving_since else { return };
+        let now = self.now;
+        self.next_backup_at = now + BACKUP_INTERVAL;
+        self.purges.retain(|purge| now < purge.sent_at.max(serving_since) + PURGE_RETRY_INTERVAL);
+        self.advance_trials();
+        if now >= self.next_save_at {
+            self.next_save_at = now + SAVE_INTERVAL;
+            let updates = self.take_unsaved_updates();
+            if !updates.is_empty() {
+                self.broadcast_command(BACKGROUND_TICKET, StoreCommand::Write(updates));
+            }
+        }
+        let entries = self.entries.values_mut().filter(|entry| entry.backup_count < entry.tokens.len());
+        let backups: Vec<_> = entries.map(Entry::take_backup_update).collect();
+        if !backups.is_empty() {
+            self.outbox.extend((1..self.node_names.len()).map(|rank| (rank, Message::Backup(backups.clone()))));
+        }
+        if now >= self.next_expiry_at {
+            let retention = self.settings.options.retention;
+            self.next_expiry_at = now + (retention / 4).clamp(BACKUP_INTERVAL, MAX_EXPIRY_INTERVAL);
+            self.broadcast_command(BACKGROUND_TICKET, StoreCommand::SaveClock);
+            let retention_ms = u64::try_from(retention.as_millis()).unwrap_or(u64::MAX);
+            self.query_store(Pending::ListExpired, StoreCommand::ListExpired { retention_ms });
+        }
+    }
+
+    pub fn handle_store_reply(&mut self, rank: usize, ticket: u64, reply: StoreReply) -> Result<(), ProtocolError> {
+        if ticket == BACKGROUND_TICKET {
+            return Ok(());
+        }
+        if ticket == MERGE_TICKET {
+            let action = self.merge.as_mut().ok_or(ProtocolError)?.handle_reply(rank, reply)?;
+            self.apply_merge_action(action);
+            return Ok(());
+        }
+        match (self.pending.remove(&ticket).ok_or(ProtocolError)?, reply) {
+            (Pending::Write { ids, awaited_count, full_rank }, reply @ (StoreReply::Done | StoreReply::NearlyFull)) => {
+                let full_rank = full_rank.or(matches!(reply, StoreReply::NearlyFull).then_some(rank));
+                if awaited_count > 1 {
+                    self.pending.insert(ticket, Pending::Write { ids, awaited_count: awaited_count - 1, full_rank });
+                } else {
+                    ids.into_iter().for_each(|id| self.confirm_write(id, full_rank));
+                    if self.serving_since.is_none() {
+                        self.start_serving();
+                    }
+                }
+            }
+            (Pending::Load(id), StoreReply::Records(mut records)) => self.finish_load(id, records.pop()),
+            (Pending::FindKey(key_hash), StoreReply::Key(id)) => self.finish_key_lookup(key_hash, id),
+            (Pending::ListExpired, StoreReply::Summaries(summaries)) => {
+                if !summaries.is_empty() {
+                    // More requests than one batch may have expired.
+                    self.next_expiry_at = self.now + BACKUP_INTERVAL;
+                }
+                for summary in summaries {
+                    let operation = Operation::Expire(summary.state.version);
+                    let call = Call { call_id: 0, request_id: summary.id, owner: Owner([0; 32]), operation };
+                    self.route_call(RankCall { rank: LEADER_RANK, call });
+                }
+            }
+            _ => return Err(ProtocolError),
+        }
+        Ok(())
+    }
+
+    fn apply_merge_action(&mut self, action: MergeAction) {
+        match action {
+            MergeAction::Send(commands) => self.outbox.extend(
+                commands.into_iter().map(|(rank, command)| (rank, Message::Store { ticket: MERGE_TICKET, command })),
+            ),
+            MergeAction::Finish(running_records) => {
+                self.merge = None;
+                let entries = running_records.into_iter().filter_map(Entry::from_record);
+                self.entries = entries.map(|entry| (entry.id, entry)).collect();
+                let phases = self.assess_running_requests();
+                self.broadcast_command(BACKGROUND_TICKET, StoreCommand::FinishMerge);
+                // The stalled epoch counts are confirmed before a request can crash the group again.
+                self.write_phases(phases);
+            }
+        }
+    }
+
+    fn start_serving(&mut self) {
+        self.serving_since = Some(self.now);
+        self.update_generations();
+        self.broadcast_message(&Message::Serve);
+    }
+
+    fn allocate_sequence(&mut self) -> u64 {
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+
+    fn get_entry(&mut self, id: RequestId) -> &mut Entry {
+        self.entries.get_mut(&id).expect("an entry stays in memory while it runs or has a call or a write")
+    }
+
+    fn take_unsaved_updates(&mut self) -> Vec<Update> {
+        let entries = self.entries.values_mut().filter(|entry| entry.saved_count < entry.tokens.len());
+        entries.map(Entry::take_unsaved_update).collect()
+    }
+
+    fn broadcast_message(&mut self, message: &Message) {
+        self.outbox.extend((0..self.node_names.len()).map(|rank| (rank, message.clone())));
+    }
+
+    fn broadcast_command(&mut self, ticket: u64, command: StoreCommand) {
+        self.broadcast_message(&Message::Store { ticket, command });
+    }
+
+    /// Reads from the leader's own store, which executes commands in order and so reflects every earlier write.
+    fn query_store(&mut self, pending: Pending, command: StoreCommand) {
+        let ticket = self.allocate_sequence();
+        self.pending.insert(ticket, pending);
+        self.outbox.push((LEADER_RANK, Message::Store { ticket, command }));
+    }
+
+    fn start_write(&mut self, ids: Vec<RequestId>, command: StoreCommand) {
+        for &id in &ids {
+            self.get_entry(id).unconfirmed_write_count += 1;
+        }
+        let ticket = self.allocate_sequence();
+        self.pending.insert(ticket, Pending::Write { ids, awaited_count: self.node_names.len(), full_rank: None });
+        self.broadcast_command(ticket, command);
+    }
+
+    fn write_phase(&mut self, id: RequestId, phase: Phase) {
+        self.write_phases(vec![(id, phase)]);
+    }
+
+    /// Writes the new phases with all unsaved tokens, and stops the requests that no longer run.
+    fn write_phases(&mut self, phases: Vec<(RequestId, Phase)>) {
+        let (counter, mut updates) = (self.counter, Vec::new());
+        for (id, phase) in phases {
+            let entry = self.get_entry(id);
+            if phase == Phase::Deleted {
+                entry.state = crate::record::State::TOMBSTONE;
+                (entry.tokens, entry.saved_count) = (Vec::new(), 0);
+            } else {
+                entry.state.phase = phase;
+                entry.state.increment_version(counter);
+            }
+            updates.push(entry.take_unsaved_update());
+            if !entry.state.is_running() {
+                self.stop_generation(id);
+                self.release_suspect(id);
+            }
+        }
+        self.start_write(updates.iter().map(|update| update.id).collect(), StoreCommand::Write(updates));
+    }
+
+    fn confirm_write(&mut self, id: RequestId, full_rank: Option<usize>) {
+        self.get_entry(id).unconfirmed_write_count -= 1;
+        if let Some(full_rank) = full_rank {
+            // The first deferred call is the submission. The other nodes have saved it, so they get a tombstone.
+            self.full_disk = Some((full_rank, self.now));
+            let submission = self.get_entry(id).deferred_calls.remove(0);
+            let node_name = self.node_names[full_rank].clone();
+            self.send_reply(&submission, Err(RequestError::DiskFull { node_name }));
+            self.delete_request(id);
+        }
+        if self.get_entry(id).unconfirmed_write_count > 0 {
+            return;
+        }
+        if self.trial_id == Some(id) {
+            self.start_trial(id);
+        }
+        let entry = self.get_entry(id);
+        let calls = std::mem::take(&mut entry.deferred_calls);
+        if entry.state.is_deleted() {
+            self.entries.remove(&id);
+            self.broadcast_message(&Message::Deleted(id));
+            return calls.into_iter().for_each(|call| self.answer_absent_request(call, true));
+        }
+        if !entry.state.is_running() {
+            let cached_token_count = entry.state.cached_token_count.unwrap_or(0);
+            let event = Event::Ended { status: entry.get_status(), cached_token_count };
+            self.publish_event(id, &event);
+            self.get_entry(id).subscribers.clear();
+        }
+        self.execute_calls(id, calls);
+    }
+
+    fn publish_event(&mut self, id: RequestId, event: &Event) {
+        for &(rank, call_id) in &self.entries[&id].subscribers {
+            self.rank_events[rank].push((call_id, event.clone()));
+        }
+    }
+
+    fn purge_cache(&mut self, cache_scope: CacheScope, token_ids: Vec<u32>) {
+        self.scheduler.purge_cache(cache_scope, token_ids.clone());
+        self.purges.push(Purge { cache_scope, token_ids, sent_at: self.now });
+    }
+}

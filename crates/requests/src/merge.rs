@@ -1,0 +1,182 @@
+//! The leader's merge of all stores at formation, as a state machine without I/O.
+//!
+//! It compares bucket digests, lists the buckets that differ a few at a time, reads each differing record from the
+//! node with the most tokens, and writes the join to the nodes that lack part of it. Memory is bounded by one round.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::api::RequestId;
+use crate::message::{LEADER_RANK, ProtocolError};
+use crate::record::{Summary, Update};
+use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
+
+const ROUND_BUCKET_COUNT: usize = 32;
+
+/// A record of which some node lacks a part.
+#[cfg_attr(test, derive(Clone, serde::Serialize))]
+struct Repair {
+    joined: Summary,
+    source_rank: usize,
+    target_ranks: Vec<usize>,
+    range: ReadRange,
+}
+
+#[derive(Clone, Copy)]
+#[cfg_attr(test, derive(serde::Serialize))]
+enum Step {
+    Digests,
+    List,
+    Read,
+    Write,
+    ReadRunning,
+}
+
+pub(crate) enum MergeAction {
+    /// (rank, command). Empty while replies are outstanding.
+    Send(Vec<(usize, StoreCommand)>),
+    /// Every store has synced the join of all stores, whose running requests these are.
+    Finish(Vec<Update>),
+}
+
+#[cfg_attr(test, derive(Clone, serde::Serialize))]
+pub(crate) struct Merge {
+    rank_count: usize,
+    step: Step,
+    awaited_ranks: Vec<usize>,
+    replies: BTreeMap<usize, StoreReply>,
+    /// Buckets that differ and are not yet listed, each with its digests by rank.
+    buckets: VecDeque<(usize, Vec<u128>)>,
+    /// By rank, the lowest rank that has the same digests in this round. Only those are asked for a list.
+    representative_ranks: Vec<usize>,
+    repairs: BTreeMap<RequestId, Repair>,
+}
+
+impl Merge {
+    pub fn start(rank_count: usize, counter: u64) -> (Self, MergeAction) {
+        let mut merge = Self {
+            rank_count,
+            step: Step::Digests,
+            awaited_ranks: Vec::new(),
+            replies: BTreeMap::new(),
+            buckets: VecDeque::new(),
+            representative_ranks: Vec::new(),
+            repairs: BTreeMap::new(),
+        };
+        let commands = (0..rank_count).map(|rank| (rank, StoreCommand::BeginEpoch { counter }));
+        let action = merge.start_step(Step::Digests, commands);
+        (merge, action)
+    }
+
+    pub fn handle_reply(&mut self, rank: usize, reply: StoreReply) -> Result<MergeAction, ProtocolError> {
+        let index = self.awaited_ranks.iter().position(|&awaited_rank| awaited_rank == rank).ok_or(ProtocolError)?;
+        self.awaited_ranks.remove(index);
+        self.replies.insert(rank, reply);
+        if !self.awaited_ranks.is_empty() {
+            return Ok(MergeAction::Send(Vec::new()));
+        }
+        let mut replies = std::mem::take(&mut self.replies);
+        match self.step {
+            Step::Digests => self.compare_digests(replies)?,
+            Step::List => self.compare_summaries(replies)?,
+            Step::Read => return self.write_repairs(replies),
+            Step::Write => {}
+            Step::ReadRunning => {
+                let Some(StoreReply::Records(records)) = replies.remove(&LEADER_RANK) else {
+                    return Err(ProtocolError);
+                };
+                return Ok(MergeAction::Finish(records));
+            }
+        }
+        Ok(self.start_next_step())
+    }
+
+    fn start_step(&mut self, step: Step, commands: impl IntoIterator<Item = (usize, StoreCommand)>) -> MergeAction {
+        let commands: Vec<_> = commands.into_iter().collect();
+        self.step = step;
+        self.awaited_ranks = commands.iter().map(|(rank, _)| *rank).collect();
+        MergeAction::Send(commands)
+    }
+
+    fn start_next_step(&mut self) -> MergeAction {
+        if let Some(source_rank) = self.repairs.values().map(|repair| repair.source_rank).min() {
+            let repairs = self.repairs.values().filter(|repair| repair.source_rank == source_rank);
+            let command = StoreCommand::Read(repairs.map(|repair| repair.range.clone()).collect());
+            return self.start_step(Step::Read, [(source_rank, command)]);
+        }
+        if self.buckets.is_empty() {
+            return self.start_step(Step::ReadRunning, [(LEADER_RANK, StoreCommand::ReadRunning)]);
+        }
+        let round: Vec<_> = self.buckets.drain(..ROUND_BUCKET_COUNT.min(self.buckets.len())).collect();
+        let are_equal = |rank: usize, other: usize| round.iter().all(|(_, digests)| digests[rank] == digests[other]);
+        self.representative_ranks =
+            (0..self.rank_count).map(|rank| (0..rank).find(|&other| are_equal(rank, other)).unwrap_or(rank)).collect();
+        let command = StoreCommand::ListBuckets(round.iter().map(|(bucket, _)| *bucket).collect());
+        let ranks = (0..self.rank_count).filter(|&rank| self.representative_ranks[rank] == rank);
+        self.start_step(Step::List, ranks.map(|rank| (rank, command.clone())).collect::<Vec<_>>())
+    }
+
+    fn compare_digests(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<(), ProtocolError> {
+        let get_digests = |reply| match reply {
+            StoreReply::Digests(digests) if digests.len() == BUCKET_COUNT => Ok(digests),
+            _ => Err(ProtocolError),
+        };
+        let rank_digests = replies.into_values().map(get_digests).collect::<Result<Vec<_>, _>>()?;
+        self.buckets = (0..BUCKET_COUNT)
+            .filter(|&bucket| rank_digests.iter().any(|digests| digests[bucket] != rank_digests[0][bucket]))
+            .map(|bucket| (bucket, rank_digests.iter().map(|digests| digests[bucket]).collect()))
+            .collect();
+        Ok(())
+    }
+
+    fn compare_summaries(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<(), ProtocolError> {
+        let mut listed = BTreeMap::<RequestId, BTreeMap<usize, Summary>>::new();
+        for (rank, reply) in replies {
+            let StoreReply::Summaries(summaries) = reply else { return Err(ProtocolError) };
+            for summary in summaries {
+                listed.entry(summary.id).or_default().insert(rank, summary);
+            }
+        }
+        for (id, summaries) in listed {
+            let copies: Vec<_> = self.representative_ranks.iter().map(|rank| summaries.get(rank)).collect();
+            let joined = summaries.values().cloned().reduce(|joined, summary| joined.join_with(&summary));
+            let joined = joined.expect("an ID is listed with a summary");
+            let target_ranks: Vec<_> = (0..self.rank_count).filter(|&rank| copies[rank] != Some(&joined)).collect();
+            let stored_counts = target_ranks.iter().map(|&rank| copies[rank].map(|summary| summary.token_count));
+            // `None`, a target without the record, is the minimum.
+            let Some(min_stored_count) = stored_counts.min() else { continue };
+            let (&source_rank, _) = summaries
+                .iter()
+                .filter(|(_, summary)| summary.state.is_deleted() == joined.state.is_deleted())
+                .min_by_key(|(_, summary)| (summary.token_count != joined.token_count, summary.state != joined.state))
+                .expect("one copy has the joined state");
+            let range =
+                ReadRange { id, includes_body: min_stored_count.is_none(), first_index: min_stored_count.unwrap_or(0) };
+            self.repairs.insert(id, Repair { joined, source_rank, target_ranks, range });
+        }
+        Ok(())
+    }
+
+    fn write_repairs(&mut self, mut replies: BTreeMap<usize, StoreReply>) -> Result<MergeAction, ProtocolError> {
+        let Some((_, StoreReply::Records(records))) = replies.pop_first() else { return Err(ProtocolError) };
+        let mut rank_updates = BTreeMap::<usize, Vec<Update>>::new();
+        for mut record in records {
+            let Repair { joined, target_ranks, .. } = self.repairs.remove(&record.id).ok_or(ProtocolError)?;
+            if record.get_end_index() != joined.token_count {
+                return Err(ProtocolError);
+            }
+            if record.state != joined.state {
+                // The source's age belongs to an earlier state, and would make the request expire early.
+                record.age_ms = 0;
+                record.state = joined.state;
+            }
+            for rank in target_ranks {
+                rank_updates.entry(rank).or_default().push(record.clone());
+            }
+        }
+        if rank_updates.is_empty() {
+            return Err(ProtocolError);
+        }
+        let commands = rank_updates.into_iter().map(|(rank, updates)| (rank, StoreCommand::Write(updates)));
+        Ok(self.start_step(Step::Write, commands))
+    }
+}

@@ -1,0 +1,80 @@
+//! Messages between the leader and each node, the leader's own node included.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token};
+use crate::record::{Update, Version};
+use crate::store::{StoreCommand, StoreReply};
+
+pub(crate) const LEADER_RANK: usize = 0;
+
+/// Unique within one node process. A stream keeps the ID of the call that opened it, across epochs.
+pub(crate) type CallId = u64;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    Submit(Arc<NewRequest>),
+    Open,
+    /// `Open` for a stream of an earlier epoch, which a full queue must not refuse.
+    Reattach,
+    Get,
+    Cancel,
+    Delete,
+    /// The client closed the stream. There is no reply.
+    Close {
+        last_delivered_index: i64,
+    },
+    /// The leader's own `Delete`, if the record still has this version. There is no reply.
+    Expire(Version),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Call {
+    pub call_id: CallId,
+    pub request_id: RequestId,
+    pub owner: Owner,
+    pub operation: Operation,
+}
+
+/// `Delete` returns `None`. For a stream, `Event`s follow a snapshot whose status is `Running`.
+pub(crate) type Reply = Result<Option<RequestSnapshot>, RequestError>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Event {
+    Token { index: u32, token: Token },
+    Progress { cached_token_count: u32, processed_token_count: u32 },
+    Ended { status: RequestStatus, cached_token_count: u32 },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// To the leader.
+    Call(Call),
+    /// To the leader, after the command's effect is synced.
+    StoreReply {
+        ticket: u64,
+        reply: StoreReply,
+    },
+    Store {
+        ticket: u64,
+        command: StoreCommand,
+    },
+    /// Every node has synced the merge.
+    Serve,
+    Reply {
+        call_id: CallId,
+        reply: Reply,
+    },
+    /// The events of one step for the streams of the destination node.
+    Events(Vec<(CallId, Event)>),
+    /// Tokens to keep in memory, and to write only if the epoch ends before the leader saves them.
+    Backup(Vec<Update>),
+    /// A deletion is confirmed.
+    Deleted(RequestId),
+}
+
+/// A message that the protocol does not allow.
+#[derive(Debug)]
+pub(crate) struct ProtocolError;

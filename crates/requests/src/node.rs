@@ -1,0 +1,188 @@
+//! One node's request logic, as a state machine without I/O: its clients, its replica, and the leader on rank 0.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use caldera_engine::{GenerationEvent, SchedulerHandle};
+
+use crate::api::RequestId;
+use crate::clients::Clients;
+use crate::epoch::EpochEnd;
+use crate::leader::{Leader, Purge};
+use crate::message::{LEADER_RANK, Message, ProtocolError};
+use crate::options::Settings;
+use crate::record::Update;
+use crate::store::worker::{ReplyAddress, StoreJob};
+use crate::store::{StoreCommand, StoreReply};
+
+pub(crate) enum Output {
+    /// (destination rank, message), for the current epoch.
+    Send(usize, Message),
+    /// Jobs must execute in order.
+    Store(StoreJob),
+}
+
+/// The caller sets the time, passes one input, and then calls `take_outputs`.
+pub(crate) struct Node {
+    settings: Arc<Settings>,
+    now: Duration,
+    pub clients: Clients,
+    /// `Some` during an epoch.
+    rank: Option<usize>,
+    epoch_index: u64,
+    leader: Option<Leader>,
+    /// Tokens from the leader that are not in the store.
+    backups: BTreeMap<RequestId, Update>,
+    purges: Vec<Purge>,
+    outputs: Vec<Output>,
+    /// Why this node ended the latest epoch.
+    pub failure: Option<EpochEnd>,
+}
+
+impl Node {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            clients: Clients::new(settings.options.grace_period),
+            settings: Arc::new(settings),
+            now: Duration::ZERO,
+            rank: None,
+            epoch_index: 0,
+            leader: None,
+            backups: BTreeMap::new(),
+            purges: Vec::new(),
+            outputs: Vec::new(),
+            failure: None,
+        }
+    }
+
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+        if let Some(leader) = &mut self.leader {
+            leader.now = now;
+        }
+    }
+
+    pub fn get_leader(&self) -> Option<&Leader> {
+        self.leader.as_ref()
+    }
+
+    /// `scheduler` is `Some` on the leader.
+    pub fn start_epoch(
+        &mut self,
+        counter: u64,
+        rank: usize,
+        node_names: Vec<String>,
+        scheduler: Option<SchedulerHandle>,
+    ) {
+        self.end_epoch();
+        self.epoch_index += 1;
+        (self.rank, self.failure) = (Some(rank), None);
+        let purges = std::mem::take(&mut self.purges);
+        let settings = Arc::clone(&self.settings);
+        self.leader =
+            scheduler.map(|scheduler| Leader::start(settings, counter, node_names, scheduler, purges, self.now));
+    }
+
+    /// Saves the tokens that are only in memory, so that the next merge includes them.
+    pub fn end_epoch(&mut self) {
+        if self.rank.take().is_none() {
+            return;
+        }
+        self.clients.stop_serving(self.now);
+        self.outputs.retain(|output| matches!(output, Output::Store(_)));
+        let mut updates: Vec<_> = std::mem::take(&mut self.backups).into_values().collect();
+        if let Some(leader) = self.leader.take() {
+            (updates, self.purges) = leader.end_epoch();
+        }
+        if !updates.is_empty() {
+            self.outputs.push(Output::Store(StoreJob { command: StoreCommand::Write(updates), address: None }));
+        }
+    }
+
+    pub fn fail_epoch(&mut self, failure: EpochEnd) {
+        self.failure.get_or_insert(failure);
+        self.end_epoch();
+    }
+
+    pub fn handle_timeout(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_timeout();
+        }
+    }
+
+    pub fn handle_generation_events(&mut self, events: Vec<GenerationEvent>) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_generation_events(events);
+        }
+    }
+
+    pub fn handle_store_reply(&mut self, address: ReplyAddress, reply: StoreReply) {
+        if address.epoch_index == self.epoch_index {
+            self.send_message(LEADER_RANK, Message::StoreReply { ticket: address.ticket, reply });
+        }
+    }
+
+    pub fn handle_message(&mut self, source_rank: usize, message: Message) {
+        if self.rank.is_some() && self.apply_message(source_rank, message).is_err() {
+            self.fail_epoch(EpochEnd::Protocol { rank: source_rank });
+        }
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        loop {
+            let mut messages = self.leader.as_mut().map(Leader::take_messages).unwrap_or_default();
+            messages.extend(self.clients.outbox.drain(..).map(|call| (LEADER_RANK, Message::Call(call))));
+            if messages.is_empty() {
+                return std::mem::take(&mut self.outputs);
+            }
+            messages.into_iter().for_each(|(rank, message)| self.send_message(rank, message));
+        }
+    }
+
+    fn send_message(&mut self, destination_rank: usize, message: Message) {
+        match self.rank {
+            Some(rank) if rank == destination_rank => self.handle_message(rank, message),
+            Some(_) => self.outputs.push(Output::Send(destination_rank, message)),
+            None => {}
+        }
+    }
+
+    fn apply_message(&mut self, source_rank: usize, message: Message) -> Result<(), ProtocolError> {
+        match message {
+            Message::Call(call) => self.leader.as_mut().ok_or(ProtocolError)?.handle_call(source_rank, call)?,
+            Message::StoreReply { ticket, reply } => {
+                self.leader.as_mut().ok_or(ProtocolError)?.handle_store_reply(source_rank, ticket, reply)?;
+            }
+            _ if source_rank != LEADER_RANK => return Err(ProtocolError),
+            Message::Store { ticket, command } => {
+                if let StoreCommand::Write(updates) = &command {
+                    // A write includes every token that was sent as a backup.
+                    updates.iter().for_each(|update| drop(self.backups.remove(&update.id)));
+                }
+                let address = Some(ReplyAddress { epoch_index: self.epoch_index, ticket });
+                self.outputs.push(Output::Store(StoreJob { command, address }));
+            }
+            Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
+            Message::Serve => self.clients.start_serving(),
+            Message::Reply { call_id, reply } => self.clients.handle_reply(call_id, reply),
+            Message::Events(events) => {
+                events.into_iter().for_each(|(call_id, event)| self.clients.handle_event(call_id, event));
+            }
+            Message::Deleted(id) => self.clients.erase_request(id),
+        }
+        Ok(())
+    }
+
+    fn append_backup(&mut self, update: Update) -> Result<(), ProtocolError> {
+        match self.backups.get_mut(&update.id) {
+            Some(backup) if backup.get_end_index() != update.first_index => return Err(ProtocolError),
+            Some(backup) => {
+                backup.state = update.state;
+                backup.tokens.extend(update.tokens);
+            }
+            None => drop(self.backups.insert(update.id, update)),
+        }
+        Ok(())
+    }
+}

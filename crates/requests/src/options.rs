@@ -1,0 +1,38 @@
+//! Settings of the request service.
+
+use std::time::Duration;
+
+use crate::record::Fingerprint;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestOptions {
+    /// How long an open stream waits for the next epoch before it ends with `RequestError::Unavailable`.
+    pub grace_period: Duration,
+    /// How long a request is kept after it stops running. Only the leader's value has an effect.
+    pub retention: Duration,
+    /// New requests are refused while less disk space is available.
+    pub min_free_byte_count: u64,
+}
+
+impl Default for RequestOptions {
+    fn default() -> Self {
+        Self {
+            grace_period: Duration::from_secs(300),
+            retention: Duration::from_secs(24 * 3600),
+            min_free_byte_count: 256 << 20,
+        }
+    }
+}
+
+/// Takes (token ID, whether it is the last) for each token in order, and returns whether a stop string is complete.
+pub(crate) type StopDetector = Box<dyn FnMut(u32, bool) -> bool + Send>;
+
+/// Takes `NewRequest::output_options_json`, and returns `None` if the request has no stop string.
+pub(crate) type StopDetectorFactory = Box<dyn Fn(&str) -> Option<StopDetector> + Send + Sync>;
+
+/// What stays the same for the life of a node process.
+pub(crate) struct Settings {
+    pub options: RequestOptions,
+    pub fingerprint: Fingerprint,
+    pub create_stop_detector: StopDetectorFactory,
+}

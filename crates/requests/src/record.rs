@@ -1,0 +1,143 @@
+//! The replicated data: one record per request, and the order that decides between two copies of it.
+//!
+//! Copies form a join-semilattice (highest state, longest tokens), so a merge gives the same result in any order and
+//! never loses what one copy holds. The postcard encoding of these types is part of the store format.
+
+use std::sync::Arc;
+
+use caldera_engine::FinishReason;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{NewRequest, RequestError, RequestId, Token};
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(value).expect("postcard encodes every record and message type")
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Version {
+    pub epoch_counter: u64,
+    pub sequence: u64,
+}
+
+/// What a request's tokens depend on besides the request.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fingerprint {
+    /// Model, numerics version and KV type.
+    pub engine: [u8; 32],
+    pub tokenizer: [u8; 32],
+}
+
+/// The immutable part of a record.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Body {
+    pub request: Arc<NewRequest>,
+    pub fingerprint: Fingerprint,
+    /// The order of admission.
+    pub order: Version,
+}
+
+/// Evidence that a running request crashes the group. It is saved, since the leader may be the node that crashes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Suspicion {
+    /// The request's token count when `stalled_epoch_count` was last 0.
+    pub token_count: u32,
+    /// Consecutive epochs that ended without a new token.
+    pub stalled_epoch_count: u8,
+    pub failed_trial_count: u8,
+    /// The trial window is the shortest one times 2 to this power.
+    pub window_exponent: u8,
+    /// The request runs alone, and its trial window has not elapsed.
+    pub is_on_trial: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    Running(Suspicion),
+    Interrupted { last_delivered_index: i64 },
+    Completed(FinishReason),
+    Failed(RequestError),
+    Deleted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub version: Version,
+    pub phase: Phase,
+    /// The prefix cache hit of the first prefill.
+    pub cached_token_count: Option<u32>,
+}
+
+impl State {
+    pub const TOMBSTONE: Self =
+        Self { version: Version { epoch_counter: 0, sequence: 0 }, phase: Phase::Deleted, cached_token_count: None };
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.phase, Phase::Running(_))
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.phase == Phase::Deleted
+    }
+
+    /// Makes this state supersede its earlier value, even if `epoch_counter` has restarted.
+    pub fn increment_version(&mut self, epoch_counter: u64) {
+        let Version { epoch_counter: previous_counter, sequence } = self.version;
+        self.version = Version { epoch_counter: epoch_counter.max(previous_counter), sequence: sequence + 1 };
+    }
+
+    /// Epoch counters of disks that were never in the same group are not comparable, so a final state wins over a
+    /// resumable one whatever its version, and the encoding breaks ties.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        let get_key = |state: &Self| {
+            let finality = match state.phase {
+                Phase::Running(_) | Phase::Interrupted { .. } => 0,
+                Phase::Completed(_) | Phase::Failed(_) => 1,
+                Phase::Deleted => 2,
+            };
+            (finality, state.version, encode_value(state))
+        };
+        self != other && get_key(self) > get_key(other)
+    }
+}
+
+/// Two copies of a record are equal if their summaries are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub id: RequestId,
+    pub state: State,
+    pub token_count: u32,
+}
+
+impl Summary {
+    pub fn join_with(mut self, other: &Self) -> Self {
+        if other.state.supersedes(&self.state) {
+            self.state = other.state.clone();
+        }
+        self.token_count = if self.state.is_deleted() { 0 } else { self.token_count.max(other.token_count) };
+        self
+    }
+}
+
+/// A record, or the part of it that a store lacks.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Update {
+    pub id: RequestId,
+    pub state: State,
+    /// Monotonic time since the request stopped running. Stores exchange ages, since each has its own clock.
+    pub age_ms: u64,
+    pub body: Option<Arc<Body>>,
+    /// The index of `tokens[0]`.
+    pub first_index: u32,
+    pub tokens: Vec<Token>,
+}
+
+impl Update {
+    pub fn from_state(id: RequestId, state: State) -> Self {
+        Self { id, state, age_ms: 0, body: None, first_index: 0, tokens: Vec::new() }
+    }
+
+    pub fn get_end_index(&self) -> u32 {
+        self.first_index + self.tokens.len() as u32
+    }
+}

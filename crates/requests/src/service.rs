@@ -1,0 +1,342 @@
+//! Drives a `Node` with tokio and the store thread.
+
+use std::future::poll_fn;
+use std::path::Path;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::task::{Context, Poll};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use caldera_text::{OutputDecoder, OutputOptions, TextModel};
+use futures_util::Stream;
+use tokio::sync::Notify;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::api::*;
+use crate::epoch::{Epoch, EpochEnd, LeaderScheduler, StoreProgress};
+use crate::leader::Leader;
+use crate::message::{CallId, Message, Operation};
+use crate::node::{Node, Output};
+use crate::options::{RequestOptions, Settings, StopDetector};
+use crate::record::{Fingerprint, encode_value};
+use crate::store::StoreError;
+use crate::store::files::StoreFiles;
+use crate::store::worker::{StoreCounters, StoreJob, StoreWorker};
+
+struct Connections {
+    counter: u64,
+    send: Box<dyn Fn(usize, Vec<u8>) + Send + Sync>,
+    lease: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
+struct Locked {
+    node: Node,
+    connections: Option<Connections>,
+}
+
+/// Each input is handled on the thread that has it, so a token passes no queue between the leader's event channel, the
+/// socket and its reader.
+struct Shared {
+    locked: Mutex<Locked>,
+    started_at: Instant,
+    store_jobs: mpsc::Sender<Option<StoreJob>>,
+    store_counters: Arc<StoreCounters>,
+    last_epoch_counter: AtomicU64,
+    /// Tells `run_epoch` that the node has failed or that its deadline has changed.
+    epoch_changed: Notify,
+}
+
+impl Shared {
+    fn lock_node(&self) -> MutexGuard<'_, Locked> {
+        // A panic ends the epoch, which discards the leader's state.
+        self.locked.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn update_node<T>(&self, update: impl FnOnce(&mut Node) -> T) -> T {
+        let Locked { node, connections } = &mut *self.lock_node();
+        let get_deadline = |node: &Node| node.get_leader().and_then(Leader::get_deadline);
+        let previous_deadline = get_deadline(node);
+        node.set_time(self.started_at.elapsed());
+        let result = update(node);
+        for output in node.take_outputs() {
+            match (output, &*connections) {
+                (Output::Send(rank, message), Some(Connections { counter, send, .. })) => {
+                    send(rank, encode_value(&(counter, message)));
+                }
+                (Output::Send(..), None) => {}
+                (Output::Store(job), _) => {
+                    if self.store_jobs.send(Some(job)).is_err() {
+                        node.fail_epoch(EpochEnd::Store("its thread has exited".into()));
+                    }
+                }
+            }
+        }
+        if node.failure.is_some() || get_deadline(node) != previous_deadline {
+            self.epoch_changed.notify_one();
+        }
+        result
+    }
+
+    fn is_serving(&self) -> bool {
+        let Locked { node, connections } = &*self.lock_node();
+        node.clients.is_serving() && connections.as_ref().is_some_and(|connections| (connections.lease)())
+    }
+}
+
+/// Waits for the queued writes when the last `RequestService` is dropped.
+struct StoreThread {
+    jobs: mpsc::Sender<Option<StoreJob>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drop for StoreThread {
+    fn drop(&mut self) {
+        if self.jobs.send(None).is_ok() && self.thread.take().is_some_and(|thread| thread.join().is_err()) {
+            tracing::error!("the request store thread panicked");
+        }
+    }
+}
+
+/// Ends the epoch when `run_epoch` returns or is cancelled.
+struct EpochGuard<'a>(&'a Shared);
+
+impl Drop for EpochGuard<'_> {
+    fn drop(&mut self) {
+        self.0.update_node(Node::end_epoch);
+        self.0.lock_node().connections = None;
+    }
+}
+
+/// The requests of one node. Clones share the store.
+#[derive(Clone)]
+pub struct RequestService {
+    shared: Arc<Shared>,
+    _store_thread: Arc<StoreThread>,
+}
+
+impl RequestService {
+    /// Opens or creates the store in `data_directory`, and sets a corrupt one aside. It blocks.
+    /// `engine_fingerprint` covers the model, the numerics version and the KV type.
+    pub fn open(
+        data_directory: &Path,
+        text: Arc<TextModel>,
+        engine_fingerprint: [u8; 32],
+        options: RequestOptions,
+    ) -> Result<Self, StoreError> {
+        let fingerprint = Fingerprint { engine: engine_fingerprint, tokenizer: text.get_fingerprint() };
+        let create_stop_detector = Box::new(move |options_json: &str| {
+            let options: OutputOptions = serde_json::from_str(options_json).ok()?;
+            (!options.stop_strings.is_empty()).then(|| {
+                let mut decoder = OutputDecoder::new(&text, &options);
+                Box::new(move |token_id, is_last| decoder.push(token_id, is_last).is_stopped) as StopDetector
+            })
+        });
+        Self::open_with_settings(data_directory, Settings { options, fingerprint, create_stop_detector })
+    }
+
+    pub(crate) fn open_with_settings(data_directory: &Path, settings: Settings) -> Result<Self, StoreError> {
+        let min_free_byte_count = settings.options.min_free_byte_count;
+        let store_counters = Arc::new(StoreCounters::default());
+        let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count };
+        let worker = StoreWorker::open(files, Arc::clone(&store_counters))?;
+        let (jobs, job_receiver) = mpsc::channel();
+        let shared = Arc::new(Shared {
+            locked: Mutex::new(Locked { node: Node::new(settings), connections: None }),
+            started_at: Instant::now(),
+            store_jobs: jobs.clone(),
+            store_counters,
+            last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
+            epoch_changed: Notify::new(),
+        });
+        let thread_shared = Arc::clone(&shared);
+        let thread = std::thread::Builder::new().name("request-store".into()).spawn(move || {
+            worker.run_jobs(&job_receiver, |result| {
+                thread_shared.update_node(|node| match result {
+                    Ok(replies) => {
+                        replies.into_iter().for_each(|(address, reply)| node.handle_store_reply(address, reply))
+                    }
+                    Err(error) => node.fail_epoch(EpochEnd::Store(error.to_string())),
+                });
+            });
+        })?;
+        Ok(Self { shared, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
+    }
+
+    pub fn get_last_epoch_counter(&self) -> u64 {
+        self.shared.last_epoch_counter.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether every node has synced the merge of this epoch, and this node holds its lease.
+    pub fn is_serving(&self) -> bool {
+        self.shared.is_serving()
+    }
+
+    pub fn get_store_progress(&self) -> StoreProgress {
+        let StoreCounters { progress_count, is_busy } = &*self.shared.store_counters;
+        StoreProgress {
+            progress_count: progress_count.load(Ordering::Relaxed),
+            is_busy: is_busy.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Returns the number of queued and generating requests in the group on the leader, and 0 on other nodes.
+    pub fn get_running_count(&self) -> usize {
+        self.shared.lock_node().node.get_leader().map_or(0, Leader::get_running_count)
+    }
+
+    pub fn get_open_stream_count(&self) -> usize {
+        self.shared.lock_node().node.clients.get_stream_count()
+    }
+
+    /// Ends this node's calls and streams with `RequestError::Unavailable`, and refuses later ones. No request is
+    /// interrupted. Call it before the HTTP server closes its connections.
+    pub fn shutdown(&self) {
+        self.shared.update_node(|node| node.clients.shut_down());
+    }
+
+    /// Merges the stores, then serves. The epoch must end when this returns. `scheduler` is `Some` on rank 0.
+    /// Dropping the future also stops serving. Calls must not overlap.
+    pub async fn run_epoch(&self, epoch: Epoch, scheduler: Option<LeaderScheduler>) -> EpochEnd {
+        let Epoch { counter, rank, node_names, send, mut receiver, lease, ended } = epoch;
+        let (handle, mut events) = scheduler.map(|scheduler| (scheduler.handle, scheduler.events)).unzip();
+        let (shared, rank_count) = (&*self.shared, node_names.len());
+        shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
+        let _guard = EpochGuard(shared);
+        shared.lock_node().connections = Some(Connections { counter, send, lease });
+        shared.update_node(|node| node.start_epoch(counter, rank, node_names, handle));
+        loop {
+            let deadline = {
+                let node = &shared.lock_node().node;
+                if let Some(failure) = &node.failure {
+                    return failure.clone();
+                }
+                node.get_leader().and_then(Leader::get_deadline).map(|deadline| shared.started_at + deadline)
+            };
+            tokio::select! {
+                () = ended.cancelled() => return EpochEnd::Ended,
+                () = shared.epoch_changed.notified() => {}
+                () = sleep_until(deadline.unwrap_or(shared.started_at)), if deadline.is_some() => {
+                    shared.update_node(Node::handle_timeout);
+                }
+                Some(step_events) = async { events.as_mut()?.recv().await } => {
+                    shared.update_node(|node| node.handle_generation_events(step_events));
+                }
+                Some((source_rank, bytes)) = receiver.recv() => {
+                    match postcard::from_bytes_exact::<(u64, Message)>(&bytes) {
+                        Ok((message_counter, message)) if message_counter == counter && source_rank < rank_count => {
+                            shared.update_node(|node| node.handle_message(source_rank, message));
+                        }
+                        _ => return EpochEnd::Protocol { rank: source_rank },
+                    }
+                }
+            }
+        }
+    }
+
+    async fn call_leader(
+        &self,
+        id: RequestId,
+        owner: Owner,
+        operation: Operation,
+        starting_after: Option<u32>,
+    ) -> Result<(OpenCall, Option<RequestSnapshot>), RequestError> {
+        if !self.is_serving() {
+            return Err(RequestError::Unavailable);
+        }
+        let call_id = self.shared.update_node(|node| node.clients.start_call(id, owner, operation, starting_after))?;
+        let call = OpenCall { shared: Arc::clone(&self.shared), call_id, grace_timer: None, is_ended: false };
+        match poll_fn(|context| self.shared.lock_node().node.clients.poll_reply(call_id, context.waker())).await {
+            // A later epoch without this node may have the request.
+            Err(RequestError::NotFound) if !self.is_serving() => Err(RequestError::Unavailable),
+            reply => Ok((call, reply?)),
+        }
+    }
+
+    async fn call_for_snapshot(
+        &self,
+        id: RequestId,
+        owner: Owner,
+        operation: Operation,
+    ) -> Result<RequestSnapshot, RequestError> {
+        self.call_leader(id, owner, operation, None).await?.1.ok_or(RequestError::Unavailable)
+    }
+
+    async fn call_for_stream(
+        &self,
+        id: RequestId,
+        owner: Owner,
+        operation: Operation,
+        starting_after: Option<u32>,
+    ) -> Result<RequestStream, RequestError> {
+        let (call, snapshot) = self.call_leader(id, owner, operation, starting_after).await?;
+        Ok(RequestStream { info: snapshot.ok_or(RequestError::Unavailable)?.info, events: Box::pin(call) })
+    }
+}
+
+#[async_trait]
+impl RequestBackend for RequestService {
+    async fn submit(&self, request: NewRequest) -> Result<RequestStream, RequestError> {
+        self.call_for_stream(RequestId(rand::random()), request.owner, Operation::Submit(Arc::new(request)), None).await
+    }
+
+    async fn open_stream(
+        &self,
+        owner: Owner,
+        id: RequestId,
+        starting_after: Option<u32>,
+    ) -> Result<RequestStream, RequestError> {
+        self.call_for_stream(id, owner, Operation::Open, starting_after).await
+    }
+
+    async fn get_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
+        self.call_for_snapshot(id, owner, Operation::Get).await
+    }
+
+    async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
+        self.call_for_snapshot(id, owner, Operation::Cancel).await
+    }
+
+    async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
+        self.call_leader(id, owner, Operation::Delete, None).await.map(drop)
+    }
+}
+
+/// Closes the call when it is dropped.
+struct OpenCall {
+    shared: Arc<Shared>,
+    call_id: CallId,
+    /// Set during an outage.
+    grace_timer: Option<Pin<Box<Sleep>>>,
+    is_ended: bool,
+}
+
+impl Stream for OpenCall {
+    type Item = StreamEvent;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<StreamEvent>> {
+        if self.is_ended {
+            return Poll::Ready(None);
+        }
+        let now = self.shared.started_at.elapsed();
+        let (poll, grace_deadline) = {
+            let clients = &mut self.shared.lock_node().node.clients;
+            (clients.poll_event(self.call_id, now, context.waker()), clients.get_grace_deadline())
+        };
+        self.is_ended = matches!(poll, Poll::Ready(StreamEvent::Finished { .. } | StreamEvent::Error { .. }));
+        let remaining: Option<Duration> = grace_deadline.map(|deadline| deadline.saturating_sub(now));
+        self.grace_timer = remaining.map(|remaining| Box::pin(tokio::time::sleep(remaining)));
+        if self.grace_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready()) {
+            context.waker().wake_by_ref();
+        }
+        poll.map(Some)
+    }
+}
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        self.shared.update_node(|node| node.clients.close_call(self.call_id));
+    }
+}

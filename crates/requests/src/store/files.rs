@@ -1,0 +1,137 @@
+//! The files of a store: permissions, the disk reserve, and corrupt files that were set aside.
+
+use std::fs::{self, File, OpenOptions, Permissions};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use super::StoreError;
+
+const DATABASE_NAME: &str = "requests.sqlite3";
+const RESERVE_NAME: &str = "requests.reserve";
+const CORRUPT_PREFIX: &str = "requests.corrupt-";
+const WAL_SUFFIX: &str = "-wal";
+
+/// Released when another program fills the disk, so that running requests can still finish.
+const RESERVE_BYTE_COUNT: u64 = 8 << 20;
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::StorageFull { Self::DiskFull } else { Self::Io(error.to_string()) }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct StoreFiles {
+    pub directory: PathBuf,
+    /// New requests are refused if less is available.
+    pub min_free_byte_count: u64,
+}
+
+fn open_private_file(path: &Path) -> io::Result<File> {
+    let file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    // A file restored from a backup may have wider permissions.
+    file.set_permissions(Permissions::from_mode(0o600))?;
+    Ok(file)
+}
+
+fn get_wal_path(database_path: &Path) -> PathBuf {
+    let mut path = database_path.as_os_str().to_owned();
+    path.push(WAL_SUFFIX);
+    path.into()
+}
+
+impl StoreFiles {
+    pub fn get_database_path(&self) -> PathBuf {
+        self.directory.join(DATABASE_NAME)
+    }
+
+    /// Creates the database file for its owner only. SQLite gives a new WAL the same permissions.
+    pub fn create_database_file(&self) -> io::Result<PathBuf> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
+        let path = self.get_database_path();
+        open_private_file(&path)?;
+        if get_wal_path(&path).exists() {
+            open_private_file(&get_wal_path(&path))?;
+        }
+        self.sync_directory()?;
+        // The data directory may be new too. A parent that cannot be read was not written by this user.
+        if let Ok(parent) = File::open(self.directory.join("..")) {
+            let _ = parent.sync_all();
+        }
+        Ok(path)
+    }
+
+    /// Also allocates the reserve if it is missing and there is room for it.
+    pub fn is_nearly_full(&self) -> io::Result<bool> {
+        let statistics = rustix::fs::statvfs(&self.directory)?;
+        let is_nearly_full = statistics.f_bavail.saturating_mul(statistics.f_frsize) < self.min_free_byte_count;
+        let path = self.directory.join(RESERVE_NAME);
+        if !is_nearly_full && !path.exists() {
+            let flags = rustix::fs::FallocateFlags::empty();
+            if let Err(error) = rustix::fs::fallocate(open_private_file(&path)?, flags, 0, RESERVE_BYTE_COUNT) {
+                tracing::warn!(%error, "cannot allocate the disk reserve of the request store");
+            }
+        }
+        Ok(is_nearly_full)
+    }
+
+    /// SQLite holds no POSIX lock on the WAL, so closing this descriptor releases none.
+    pub fn sync_wal(&self) -> io::Result<()> {
+        File::open(get_wal_path(&self.get_database_path()))?.sync_all()
+    }
+
+    /// Returns whether there was a reserve.
+    pub fn release_reserve(&self) -> bool {
+        fs::remove_file(self.directory.join(RESERVE_NAME)).is_ok()
+    }
+
+    /// Renames the database and its WAL. No connection may be open.
+    pub fn set_database_aside(&self) -> io::Result<()> {
+        let source = self.get_database_path();
+        let target = self.directory.join(format!("{CORRUPT_PREFIX}{:016x}", rand::random::<u64>()));
+        if get_wal_path(&source).exists() {
+            fs::rename(get_wal_path(&source), get_wal_path(&target))?;
+        }
+        fs::rename(source, target)?;
+        self.sync_directory()
+    }
+
+    pub fn list_corrupt_databases(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths = self.list_corrupt_files()?;
+        paths.retain(|path| !path.to_string_lossy().ends_with(WAL_SUFFIX));
+        Ok(paths)
+    }
+
+    /// Overwrites the files before it unlinks them, since they hold client text.
+    pub fn remove_corrupt_files(&self, record_progress: &dyn Fn()) -> io::Result<()> {
+        const CHUNK_BYTE_COUNT: u64 = 16 << 20;
+        for path in self.list_corrupt_files()? {
+            let mut file = open_private_file(&path)?;
+            let byte_count = file.metadata()?.len();
+            for offset in (0..byte_count).step_by(CHUNK_BYTE_COUNT as usize) {
+                io::copy(&mut io::repeat(0).take(CHUNK_BYTE_COUNT.min(byte_count - offset)), &mut file)?;
+                file.sync_data()?;
+                record_progress();
+            }
+            fs::remove_file(path)?;
+            self.sync_directory()?;
+        }
+        Ok(())
+    }
+
+    fn list_corrupt_files(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(CORRUPT_PREFIX) {
+                paths.push(entry.path());
+            }
+        }
+        Ok(paths)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+}

@@ -1,0 +1,240 @@
+//! The SQLite format of the store.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, params};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::files::StoreFiles;
+use super::{BUCKET_BIT_COUNT, Database, Metadata, Row, StoreError, StoreResult};
+use crate::api::{RequestId, Token};
+use crate::record::{Body, encode_value};
+
+/// Covers the schema and the postcard encoding of every saved type.
+pub const STORE_FORMAT_VERSION: u32 = 1;
+
+const PAGE_BYTE_COUNT: usize = 1024;
+const CHECKSUM_BYTE_COUNT: usize = 16;
+
+/// The `first_index` of the chunk that holds the body.
+const BODY_INDEX: i64 = -1;
+
+/// Every `data` value is a postcard encoding followed by a checksum. The other columns only serve the indexes.
+///
+/// `secure_delete` zeroes freed cells and pages, but not the stale copies that B-tree rebalancing leaves in a page's
+/// unallocated space. `padding` is one page of zeros, so client data lies entirely in overflow pages, which SQLite
+/// never copies. See journal/secure-deletion.md.
+const SCHEMA: &str = "
+    CREATE TABLE metadata (id INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;
+    CREATE TABLE requests (
+        id BLOB PRIMARY KEY, is_running INTEGER NOT NULL, ended_at_ms INTEGER, data BLOB NOT NULL
+    ) STRICT, WITHOUT ROWID;
+    CREATE INDEX running_requests ON requests (is_running) WHERE is_running;
+    CREATE INDEX ended_requests ON requests (ended_at_ms) WHERE ended_at_ms IS NOT NULL;
+    CREATE TABLE chunks (
+        id BLOB NOT NULL, first_index INTEGER NOT NULL, key_hash BLOB, padding BLOB NOT NULL, data BLOB NOT NULL,
+        UNIQUE (id, first_index)
+    ) STRICT;
+    CREATE INDEX idempotency_keys ON chunks (key_hash) WHERE key_hash IS NOT NULL;
+";
+
+impl From<rusqlite::Error> for StoreError {
+    fn from(error: rusqlite::Error) -> Self {
+        // Only the code is reported: a message about a damaged schema can quote the file's bytes.
+        match error.sqlite_error() {
+            Some(error) => match error.code {
+                ErrorCode::DiskFull => Self::DiskFull,
+                ErrorCode::DatabaseCorrupt
+                | ErrorCode::NotADatabase
+                | ErrorCode::ConstraintViolation
+                | ErrorCode::Unknown => Self::Corrupt(error.to_string()),
+                _ => Self::Io(error.to_string()),
+            },
+            None => Self::Corrupt("a column or a value does not match the schema".into()),
+        }
+    }
+}
+
+fn compute_checksum(id: RequestId, encoding: &[u8]) -> [u8; CHECKSUM_BYTE_COUNT] {
+    let mut checksum = [0; CHECKSUM_BYTE_COUNT];
+    blake3::Hasher::new().update(&id.0).update(encoding).finalize_xof().fill(&mut checksum);
+    checksum
+}
+
+/// SQLite has no checksums, and a merge would copy a damaged record to every node.
+fn seal_value(id: RequestId, value: &impl Serialize) -> Vec<u8> {
+    let mut data = encode_value(value);
+    data.extend(compute_checksum(id, &data));
+    data
+}
+
+fn unseal_value<T: DeserializeOwned>(id: RequestId, data: &[u8]) -> StoreResult<T> {
+    data.split_last_chunk()
+        .filter(|(encoding, checksum)| compute_checksum(id, encoding) == **checksum)
+        .and_then(|(encoding, _)| postcard::from_bytes_exact(encoding).ok())
+        .ok_or_else(|| StoreError::Corrupt("a value does not match its checksum".into()))
+}
+
+pub(crate) struct SqliteDatabase {
+    connection: Connection,
+    files: StoreFiles,
+    progress_count: Arc<AtomicU64>,
+    /// The WAL holds erased content until it is truncated.
+    has_erased_content: bool,
+}
+
+impl SqliteDatabase {
+    pub fn open(path: &Path, files: StoreFiles, progress_count: Arc<AtomicU64>) -> StoreResult<Self> {
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = Connection::open_with_flags(path, flags)?;
+        connection.set_prepared_statement_cache_capacity(32);
+        // An exclusive lock keeps the WAL index in memory. `fullfsync` only has an effect on macOS.
+        connection.execute_batch(&format!(
+            "PRAGMA page_size = {PAGE_BYTE_COUNT}; PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
+             PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
+             PRAGMA cell_size_check = ON; PRAGMA wal_autocheckpoint = 4000; PRAGMA journal_size_limit = 8388608;"
+        ))?;
+        match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+            0 => connection
+                .execute_batch(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {STORE_FORMAT_VERSION}; COMMIT;"))?,
+            STORE_FORMAT_VERSION => {}
+            found => return Err(StoreError::UnsupportedFormat { found, supported: STORE_FORMAT_VERSION }),
+        }
+        Ok(Self { connection, files, progress_count, has_erased_content: true })
+    }
+
+    fn record_progress(&self) {
+        self.progress_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn execute_statement(&mut self, statement: &str, parameters: impl Params) -> StoreResult<()> {
+        if self.connection.is_autocommit() {
+            self.connection.execute_batch("BEGIN")?;
+        }
+        self.connection.prepare_cached(statement)?.execute(parameters)?;
+        self.record_progress();
+        Ok(())
+    }
+
+    /// `statement` selects (id, data).
+    fn query_values<T: DeserializeOwned>(&self, statement: &str, parameters: impl Params) -> StoreResult<Vec<T>> {
+        self.record_progress();
+        let mut statement = self.connection.prepare_cached(statement)?;
+        let values = statement.query_and_then(parameters, |row| {
+            unseal_value(RequestId(row.get(0)?), row.get_ref(1)?.as_blob().map_err(rusqlite::Error::from)?)
+        })?;
+        values.collect()
+    }
+
+    fn insert_chunk(
+        &mut self,
+        id: RequestId,
+        first_index: i64,
+        key_hash: Option<[u8; 32]>,
+        value: &impl Serialize,
+    ) -> StoreResult<()> {
+        let parameters = params![id.0, first_index, key_hash, PAGE_BYTE_COUNT as i64, seal_value(id, value)];
+        self.execute_statement("INSERT INTO chunks VALUES (?, ?, ?, zeroblob(?), ?)", parameters)
+    }
+}
+
+impl Database for SqliteDatabase {
+    fn read_metadata(&mut self) -> StoreResult<Metadata> {
+        Ok(self.query_values("SELECT zeroblob(16), data FROM metadata", [])?.pop().unwrap_or_default())
+    }
+
+    fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>> {
+        Ok(self.query_values("SELECT id, data FROM requests WHERE id = ?", [id.0])?.pop())
+    }
+
+    fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>> {
+        let first_id = (bucket as u128) << (128 - BUCKET_BIT_COUNT);
+        let bounds = [first_id, first_id | u128::MAX >> BUCKET_BIT_COUNT].map(u128::to_be_bytes);
+        self.query_values("SELECT id, data FROM requests WHERE id BETWEEN ? AND ?", bounds)
+    }
+
+    fn list_running(&mut self) -> StoreResult<Vec<Row>> {
+        let rows: Vec<Row> =
+            self.query_values("SELECT id, data FROM requests INDEXED BY running_requests WHERE is_running", [])?;
+        check_index(rows, |row| row.summary.state.is_running())
+    }
+
+    fn list_ended(&mut self, latest_ms: i64, limit: usize) -> StoreResult<Vec<Row>> {
+        let statement = "SELECT id, data FROM requests WHERE ended_at_ms <= ? ORDER BY ended_at_ms LIMIT ?";
+        let rows: Vec<Row> = self.query_values(statement, [latest_ms, limit as i64])?;
+        check_index(rows, |row| row.ended_at_ms.is_some_and(|ended_at_ms| ended_at_ms <= latest_ms))
+    }
+
+    fn list_key(&mut self, key_hash: &[u8; 32]) -> StoreResult<Vec<RequestId>> {
+        let mut statement = self.connection.prepare_cached("SELECT id FROM chunks WHERE key_hash = ?")?;
+        Ok(statement.query_map([key_hash], |row| row.get(0).map(RequestId))?.collect::<Result<_, _>>()?)
+    }
+
+    fn read_body(&mut self, id: RequestId) -> StoreResult<Arc<Body>> {
+        let statement = "SELECT id, data FROM chunks WHERE id = ? AND first_index = ?";
+        let body = self.query_values(statement, params![id.0, BODY_INDEX])?.pop();
+        body.ok_or_else(|| StoreError::Corrupt(format!("{id} has no body")))
+    }
+
+    fn read_tokens(&mut self, id: RequestId) -> StoreResult<Vec<Token>> {
+        let statement = "SELECT id, data FROM chunks WHERE id = ? AND first_index >= 0 ORDER BY first_index";
+        let mut tokens = Vec::new();
+        for (first_index, chunk) in self.query_values::<(u32, Vec<Token>)>(statement, [id.0])? {
+            if first_index as usize != tokens.len() {
+                return Err(StoreError::Corrupt(format!("{id} has no token at index {}", tokens.len())));
+            }
+            tokens.extend(chunk);
+        }
+        Ok(tokens)
+    }
+
+    fn write_row(&mut self, row: &Row) -> StoreResult<()> {
+        let id = row.summary.id;
+        let parameters = params![id.0, row.summary.state.is_running(), row.ended_at_ms, seal_value(id, row)];
+        self.execute_statement("INSERT OR REPLACE INTO requests VALUES (?, ?, ?, ?)", parameters)
+    }
+
+    fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<()> {
+        let key_hash = body.request.idempotency.as_ref().map(|idempotency| idempotency.key_hash);
+        self.insert_chunk(id, BODY_INDEX, key_hash, body)
+    }
+
+    fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<()> {
+        self.insert_chunk(id, first_index.into(), None, &(first_index, tokens))
+    }
+
+    fn erase_content(&mut self, id: RequestId) -> StoreResult<()> {
+        self.has_erased_content = true;
+        self.execute_statement("DELETE FROM chunks WHERE id = ?", [id.0])
+    }
+
+    fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()> {
+        let data = seal_value(RequestId([0; 16]), &metadata);
+        self.execute_statement("INSERT OR REPLACE INTO metadata VALUES (0, ?)", [data])?;
+        self.connection.execute_batch("COMMIT")?;
+        self.record_progress();
+        if self.has_erased_content {
+            // With an exclusive lock no reader can block the checkpoint. SQLite does not sync the truncation.
+            self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
+            self.files.sync_wal()?;
+            self.has_erased_content = false;
+        }
+        Ok(())
+    }
+
+    fn is_nearly_full(&mut self) -> StoreResult<bool> {
+        Ok(self.files.is_nearly_full()?)
+    }
+
+    fn remove_corrupt_files(&mut self) -> StoreResult<()> {
+        Ok(self.files.remove_corrupt_files(&|| self.record_progress())?)
+    }
+}
+
+/// Index entries have no checksum, so each row that one selects is compared with the condition.
+fn check_index(rows: Vec<Row>, is_match: impl Fn(&Row) -> bool) -> StoreResult<Vec<Row>> {
+    if rows.iter().all(is_match) { Ok(rows) } else { Err(StoreError::Corrupt("an index does not match".into())) }
+}
