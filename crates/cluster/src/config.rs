@@ -177,6 +177,7 @@ impl ClusterConfig {
 
     pub fn get_cache_directory(&self, rank: usize) -> PathBuf {
         let configured = self.find_path(rank, |settings| &settings.cache_directory);
+        let configured = configured.map(|directory| directory.join(&self.nodes[rank].name));
         configured.unwrap_or_else(|| self.get_data_directory(rank).join("cache"))
     }
 

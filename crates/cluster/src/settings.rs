@@ -43,7 +43,7 @@ define_settings! {
     chat_template: PathBuf,
     /// Holds the request store and the lock. Default: the node's name.
     data_directory: PathBuf,
-    /// Holds the model hash and the packed weights. Default: `cache` in `data_directory`.
+    /// Holds the model hash and the packed weights, in a subdirectory for each node. Default: `cache` in `data_directory`.
     cache_directory: PathBuf,
     /// Default: `certificates`.
     certificate_directory: PathBuf,
@@ -71,7 +71,7 @@ define_settings! {
     min_tokens_per_s: f64,
     /// Requests that may wait for admission.
     queue_limit: usize,
-    /// The largest prefill chunk, in tokens. Must be equal on all nodes.
+    /// The largest prefill chunk, in tokens.
     max_prefill_tokens: usize,
     /// Speculative decoding by prompt lookup.
     speculation: bool,

@@ -272,6 +272,11 @@ impl Membership {
         self.tasks.wait().await;
     }
 
+    /// Returns a token that `shutdown` cancels.
+    pub fn get_stop_token(&self) -> CancellationToken {
+        self.stopped.child_token()
+    }
+
     pub(super) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.tasks.spawn(self.stopped.clone().run_until_cancelled_owned(exit_on_panic(task)));
     }
