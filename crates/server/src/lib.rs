@@ -31,8 +31,10 @@ use tokio_util::sync::CancellationToken;
 
 pub use crate::access::key_ring::KeyRing;
 pub use crate::access::keys::{KeyError, KeyFile, KeyList, KeyRecord};
+pub use crate::error::ApiError;
 pub use crate::listener::TlsFiles;
 pub use crate::options::ServerOptions;
+pub use crate::parse::{CompletionRequest, Endpoint, Prompt, parse_request};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
