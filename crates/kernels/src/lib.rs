@@ -8,7 +8,11 @@
 mod activations;
 mod attention;
 mod kernel_set;
+#[allow(unsafe_code)]
+mod matmul;
 mod matrix;
+#[allow(unsafe_code)]
+mod residual;
 #[allow(unsafe_code)]
 mod simd;
 mod vector_math;
@@ -20,5 +24,7 @@ pub use attention::{
     KvType, KvTypeError, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, Rope, RopeLayout,
 };
 pub use kernel_set::{KernelSetError, Kernels};
+pub use matmul::{GatedProjection, Projection, ReducedProjection};
 pub use matrix::{Matrix, MatrixLayout, MatrixSource, PANEL_WIDTH, pack_matrix};
+pub use residual::ResidualUpdate;
 pub use weight_type::{WeightType, dequantize_row};

@@ -99,6 +99,14 @@ unsafe impl Simd for Avx512 {
             let pair = _mm_max_ps(quarter, _mm_movehl_ps(quarter, quarter));
             _mm_cvtss_f32(_mm_max_ss(pair, _mm_movehdup_ps(pair)))
         }
+        is_zero(vector: __m512i) -> bool { _mm512_test_epi32_mask(vector, vector) == 0 }
+        add_to_i64(vector: __m512i, sums: &mut [i64; LANE_COUNT]) -> () {
+            let halves = [_mm512_castsi512_si256(vector), _mm512_extracti64x4_epi64::<1>(vector)];
+            for (target, half) in sums.as_chunks_mut::<8>().0.iter_mut().zip(halves) {
+                let target = target.as_mut_ptr();
+                _mm512_storeu_epi64(target, _mm512_add_epi64(_mm512_loadu_epi64(target), _mm512_cvtepi32_epi64(half)));
+            }
+        }
         reduce_sum_i32(vector: __m512i) -> i32 { _mm512_reduce_add_epi32(vector) }
         reduce_max_i32(vector: __m512i) -> i32 { _mm512_reduce_max_epi32(vector) }
     }

@@ -92,6 +92,18 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     /// Adds to each lane the dot product of its two pairs of `i16`.
     fn dot_i16(self, sums: Self::I32, left: Self::I32, right: Self::I32) -> Self::I32;
 
+    #[inline(always)]
+    fn is_zero(self, vector: Self::I32) -> bool {
+        self.to_array_i32(vector).into_iter().fold(0, |bits, lane| bits | lane) == 0
+    }
+    /// Adds each sign-extended lane to its element of `sums`.
+    #[inline(always)]
+    fn add_to_i64(self, vector: Self::I32, sums: &mut [i64; LANE_COUNT]) {
+        for (sum, lane) in sums.iter_mut().zip(self.to_array_i32(vector)) {
+            *sum = sum.wrapping_add(lane.into());
+        }
+    }
+
     /// Adds the lanes in a fixed tree: lane `i` and lane `i + 8`, then distances 4, 2 and 1.
     #[inline(always)]
     fn reduce_sum_f32(self, vector: Self::F32) -> f32 {
@@ -178,7 +190,7 @@ macro_rules! define_operations {
     ($($name:ident($($parameter:ident: $type:ty),*) -> $output:ty { $($body:tt)* })*) => {$(
         #[inline(always)]
         fn $name(self, $($parameter: $type),*) -> $output {
-            // SAFETY: `self` exists only if the CPU has the backend's target features. The bodies read memory only
+            // SAFETY: `self` exists only if the CPU has the backend's target features. The bodies access memory only
             // within their array parameters, and transmute only between plain data of equal size.
             unsafe { $($body)* }
         }

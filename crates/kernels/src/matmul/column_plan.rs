@@ -1,0 +1,140 @@
+//! The work list of a product that is split by output column.
+//!
+//! Work is ordered by job, then chunk of rows, then panel, then *unit* of a few rows. Each unit occupies an interval
+//! of one cost axis, so any interval of that axis names a set of units, and a thread can get part of a panel's rows.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+
+use super::schedule::{BATCH_JOB_COUNT, estimate_panel_cost, get_chunk_row_count, get_thread_share};
+use crate::matrix::{Matrix, PANEL_WIDTH, Panels};
+
+/// `N` matrices of equal shape that multiply the same rows.
+pub(super) struct ColumnJob<'a, const N: usize> {
+    pub(super) matrices: [Panels<'a>; N],
+    pub(super) rows: &'a [u32],
+    pub(super) output_count: usize,
+    /// The first output column or row.
+    pub(super) output_offset: usize,
+    unit_row_count: u32,
+    unit_count: u32,
+    chunk_unit_count: u32,
+    unit_cost: usize,
+    start_cost: usize,
+}
+
+impl<const N: usize> ColumnJob<'_, N> {
+    fn get_panel_count(&self) -> usize {
+        self.output_count.div_ceil(PANEL_WIDTH)
+    }
+}
+
+/// One panel of each matrix of a job, and some of the job's rows.
+pub(super) struct Task<'p, 'a, const N: usize> {
+    pub(super) job: &'p ColumnJob<'a, N>,
+    pub(super) panel_index: usize,
+    /// Indexes into `job.rows`.
+    pub(super) rows: Range<usize>,
+    end_cost: usize,
+}
+
+impl<'a, const N: usize> Task<'_, 'a, N> {
+    #[inline(always)]
+    pub(super) fn get_panel(&self, matrix_index: usize) -> Panels<'a> {
+        self.job.matrices[matrix_index].select(self.panel_index..self.panel_index + 1)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ColumnPlan<'a, const N: usize> {
+    pub(super) jobs: ArrayVec<ColumnJob<'a, N>, BATCH_JOB_COUNT>,
+    pub(super) cost: usize,
+}
+
+impl<'a, const N: usize> ColumnPlan<'a, N> {
+    pub(super) fn add_job(&mut self, matrices: [&'a Matrix; N], rows: &'a [u32], output_offset: usize) {
+        let get_shape = |matrix: &Matrix| (matrix.get_layout().output_count, matrix.get_layout().input_count);
+        let (output_count, input_count) = get_shape(matrices[0]);
+        assert!(
+            matrices.iter().all(|matrix| get_shape(matrix) == (output_count, input_count)),
+            "shapes differ: {matrices:?}"
+        );
+        if rows.is_empty() || output_count == 0 {
+            return;
+        }
+        let matrices = matrices.map(Matrix::get_panels);
+        let unit_row_count = if matrices[0].weight_type.is_quantized() { 4 } else { 8 };
+        let unit_count = rows.len().div_ceil(unit_row_count);
+        let panel_cost: usize = matrices.iter().map(|&panels| estimate_panel_cost(panels, rows.len())).sum();
+        let job = ColumnJob {
+            matrices,
+            rows,
+            output_count,
+            output_offset,
+            unit_row_count: unit_row_count as u32,
+            unit_count: unit_count as u32,
+            chunk_unit_count: (get_chunk_row_count(matrices[0], rows.len()) / unit_row_count) as u32,
+            unit_cost: panel_cost / unit_count + 1,
+            start_cost: self.cost,
+        };
+        self.cost += job.unit_cost * unit_count * job.get_panel_count();
+        self.jobs.push(job);
+    }
+
+    /// Returns the units that start in `costs`, as far as they belong to the same task as the first of them.
+    fn find_task(&self, first_job_index: &mut usize, costs: Range<usize>) -> Option<Task<'_, 'a, N>> {
+        loop {
+            let job = self.jobs.get(*first_job_index)?;
+            let (unit_count, chunk_unit_count) = (job.unit_count as usize, job.chunk_unit_count as usize);
+            let get_position = |cost: usize| cost.saturating_sub(job.start_cost).div_ceil(job.unit_cost);
+            let (position, end_position) = (get_position(costs.start), get_position(costs.end));
+            if position >= unit_count * job.get_panel_count() {
+                *first_job_index += 1;
+                continue;
+            }
+            if position >= end_position {
+                return None;
+            }
+            let chunk_start = position / (chunk_unit_count * job.get_panel_count()) * chunk_unit_count;
+            let chunk_length = chunk_unit_count.min(unit_count - chunk_start);
+            let position_in_chunk = position - chunk_start * job.get_panel_count();
+            let (panel_index, unit_in_chunk) = (position_in_chunk / chunk_length, position_in_chunk % chunk_length);
+            let length = (chunk_length - unit_in_chunk).min(end_position - position);
+            let get_row = |unit: usize| ((chunk_start + unit) * job.unit_row_count as usize).min(job.rows.len());
+            let rows = get_row(unit_in_chunk)..get_row(unit_in_chunk + length);
+            return Some(Task {
+                job,
+                panel_index,
+                rows,
+                end_cost: job.start_cost + (position + length) * job.unit_cost,
+            });
+        }
+    }
+
+    /// Calls `visit(task, next_task)` for the units that start in `costs`. The next task may extend to `share_end`.
+    #[inline(always)]
+    pub(super) fn visit_tasks(
+        &self,
+        costs: Range<usize>,
+        share_end: usize,
+        mut visit: impl FnMut(&Task<'_, 'a, N>, Option<&Task<'_, 'a, N>>),
+    ) {
+        let mut job_index = self.jobs.partition_point(|job| job.start_cost <= costs.start).saturating_sub(1);
+        let mut current = self.find_task(&mut job_index, costs.clone());
+        while let Some(task) = current {
+            let is_last = task.end_cost >= costs.end;
+            let next = self.find_task(&mut job_index, task.end_cost..if is_last { share_end } else { costs.end });
+            visit(&task, next.as_ref());
+            current = next.filter(|_| !is_last);
+        }
+    }
+
+    /// Visits the weights of the share of thread `thread_index`, in the order in which it reads them.
+    pub(super) fn visit_bytes(&self, thread_index: usize, thread_count: usize, visit: &mut dyn FnMut(&'a [u8])) {
+        let share = get_thread_share(self.cost, self.cost, thread_index, thread_count);
+        self.visit_tasks(share.clone(), share.end, |task, _| {
+            (0..N).for_each(|matrix_index| visit(task.get_panel(matrix_index).get_bytes()));
+        });
+    }
+}

@@ -1,0 +1,275 @@
+//! Products that are split by output column: plain and gated.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use caldera_system::{SharedSlice, ThreadPool};
+
+use super::assert_readable;
+use super::column_plan::{ColumnJob, ColumnPlan, Task};
+use super::prefetch::Prefetcher;
+use super::schedule::{run_pieces, split_into_batches};
+use super::tile::{MAX_TILE_HEIGHT, PanelProduct, PanelRow, get_tile_height, split_into_tiles};
+use crate::activations::Activations;
+use crate::kernel_set::{Kernels, dispatch};
+use crate::matrix::{Matrix, PANEL_WIDTH};
+use crate::simd::Simd;
+use crate::vector_math::compute_exp;
+
+/// For each `row` in `rows`, `output[row][output_column..]` becomes the product of `matrix` and input row `row`.
+#[derive(Clone, Copy)]
+pub struct Projection<'a> {
+    pub matrix: &'a Matrix,
+    pub rows: &'a [u32],
+    pub output_column: usize,
+}
+
+/// Output row `first_output_row + i` becomes `silu(gate * x) * (up * x)`, where `x` is input row `rows[i]`.
+#[derive(Clone, Copy)]
+pub struct GatedProjection<'a> {
+    pub gate: &'a Matrix,
+    pub up: &'a Matrix,
+    pub rows: &'a [u32],
+    pub first_output_row: usize,
+}
+
+impl<'a> ColumnPlan<'a, 1> {
+    fn add_projections(&mut self, jobs: Range<usize>, get_job: &dyn Fn(usize) -> Projection<'a>) {
+        jobs.map(get_job).for_each(|job| self.add_job([job.matrix], job.rows, job.output_column));
+    }
+}
+
+impl<'a> ColumnPlan<'a, 2> {
+    fn add_gated_projections(&mut self, jobs: Range<usize>, get_job: &dyn Fn(usize) -> GatedProjection<'a>) {
+        jobs.map(get_job).for_each(|job| self.add_job([job.gate, job.up], job.rows, job.first_output_row));
+    }
+}
+
+impl Kernels {
+    /// Runs the jobs `get_job(0..job_count)`. `output` has rows of `output_stride` values.
+    ///
+    /// Panics if a job is out of bounds, if two outputs overlap, or if `input` lacks the form that a matrix reads.
+    pub fn project<'a>(
+        self,
+        pool: &ThreadPool,
+        input: &Activations,
+        job_count: usize,
+        get_job: impl Fn(usize) -> Projection<'a>,
+        output: &mut [f32],
+        output_stride: usize,
+    ) {
+        for batch in split_into_batches(job_count) {
+            let mut plan = ColumnPlan::default();
+            plan.add_projections(batch, &get_job);
+            run_projections(self, pool, input, &plan, output, output_stride);
+        }
+    }
+
+    /// Runs the jobs `get_job(0..job_count)`. A job writes the first `gate.output_count` columns of its output rows,
+    /// padded with zeros to a multiple of 32. Panics like `project`.
+    pub fn project_gated<'a>(
+        self,
+        pool: &ThreadPool,
+        input: &Activations,
+        job_count: usize,
+        get_job: impl Fn(usize) -> GatedProjection<'a>,
+        output: &mut Activations,
+    ) {
+        for batch in split_into_batches(job_count) {
+            let mut plan = ColumnPlan::default();
+            plan.add_gated_projections(batch, &get_job);
+            run_gated_projections(self, pool, input, &plan, output);
+        }
+    }
+
+    /// Visits the weights that thread `thread_index` reads in `project` with the same jobs, in order.
+    pub fn visit_projection_bytes<'a>(
+        self,
+        job_count: usize,
+        get_job: impl Fn(usize) -> Projection<'a>,
+        thread_index: usize,
+        thread_count: usize,
+        mut visit: impl FnMut(&'a [u8]),
+    ) {
+        for batch in split_into_batches(job_count) {
+            let mut plan = ColumnPlan::default();
+            plan.add_projections(batch, &get_job);
+            plan.visit_bytes(thread_index, thread_count, &mut visit);
+        }
+    }
+
+    /// Visits the weights that thread `thread_index` reads in `project_gated` with the same jobs, in order.
+    pub fn visit_gated_bytes<'a>(
+        self,
+        job_count: usize,
+        get_job: impl Fn(usize) -> GatedProjection<'a>,
+        thread_index: usize,
+        thread_count: usize,
+        mut visit: impl FnMut(&'a [u8]),
+    ) {
+        for batch in split_into_batches(job_count) {
+            let mut plan = ColumnPlan::default();
+            plan.add_gated_projections(batch, &get_job);
+            plan.visit_bytes(thread_index, thread_count, &mut visit);
+        }
+    }
+}
+
+fn run_projections(
+    kernels: Kernels,
+    pool: &ThreadPool,
+    input: &Activations,
+    plan: &ColumnPlan<'_, 1>,
+    output: &mut [f32],
+    stride: usize,
+) {
+    let get_columns = |job: &ColumnJob<'_, 1>| job.output_offset..job.output_offset + job.output_count;
+    for (job_index, job) in plan.jobs.iter().enumerate() {
+        let last_row = assert_readable(input, job.matrices[0], job.rows, 0);
+        let columns = get_columns(job);
+        assert!(
+            columns.start <= stride && columns.end <= stride && last_row * stride + columns.end <= output.len(),
+            "row {last_row}, columns {columns:?} is outside an output of {} values with output_stride {stride}",
+            output.len()
+        );
+        let mut neighbors = plan.jobs[..job_index]
+            .iter()
+            .filter(|other| get_columns(other).start < columns.end && columns.start < get_columns(other).end)
+            .peekable();
+        if neighbors.peek().is_some() || !job.rows.is_sorted_by(|left, right| left < right) {
+            let other_rows = neighbors.flat_map(|other| other.rows).map(|&row| row as usize);
+            assert_distinct_rows(input.get_row_capacity(), job.rows.iter().map(|&row| row as usize), other_rows);
+        }
+    }
+    let output = SharedSlice::new(output);
+    run_pieces(pool, plan.cost, plan.cost, move |costs, share_end| {
+        dispatch!(kernels, |simd| multiply_tasks(
+            simd,
+            input,
+            plan,
+            costs,
+            share_end,
+            #[inline(always)]
+            |task, index, [values]| {
+                let first_column = task.panel_index * PANEL_WIDTH;
+                let start = task.job.rows[index] as usize * stride + task.job.output_offset + first_column;
+                let width = PANEL_WIDTH.min(task.job.output_count - first_column);
+                // SAFETY: the outputs of the jobs' rows are disjoint, and each panel of each row is in exactly one task.
+                let target = unsafe { output.get_mut(start..start + width) };
+                match <&mut [f32; PANEL_WIDTH]>::try_from(&mut *target) {
+                    Ok(target) => *target = values.0,
+                    Err(_) => target.copy_from_slice(&values.0[..width]),
+                }
+            }
+        ));
+    });
+}
+
+fn run_gated_projections(
+    kernels: Kernels,
+    pool: &ThreadPool,
+    input: &Activations,
+    plan: &ColumnPlan<'_, 2>,
+    output: &mut Activations,
+) {
+    let get_rows = |job: &ColumnJob<'_, 2>| job.output_offset..job.output_offset.saturating_add(job.rows.len());
+    for job in &plan.jobs {
+        for panels in job.matrices {
+            assert_readable(input, panels, job.rows, 0);
+        }
+        assert!(
+            get_rows(job).end <= output.get_row_capacity() && job.output_count <= output.get_width(),
+            "rows {:?} of {} values are outside the output",
+            get_rows(job),
+            job.output_count
+        );
+    }
+    if !plan.jobs.is_sorted_by(|left, right| get_rows(left).end <= right.output_offset) {
+        assert_distinct_rows(output.get_row_capacity(), plan.jobs.iter().flat_map(get_rows), std::iter::empty());
+    }
+    let writer = output.get_writer();
+    run_pieces(pool, plan.cost, plan.cost, move |costs, share_end| {
+        dispatch!(kernels, |simd| multiply_tasks(
+            simd,
+            input,
+            plan,
+            costs,
+            share_end,
+            #[inline(always)]
+            |task, index, [gate, up]| {
+                let (gate, up) = (gate.load(simd), up.load(simd));
+                let values = [apply_gate(simd, gate[0], up[0]), apply_gate(simd, gate[1], up[1])];
+                // SAFETY: the jobs' output rows are disjoint, and each panel of each row is in exactly one task.
+                unsafe { writer.write_block(simd, task.job.output_offset + index, task.panel_index, values) };
+            }
+        ));
+    });
+}
+
+/// Returns `silu(gate) * up`.
+#[inline(always)]
+fn apply_gate<S: Simd>(simd: S, gate: S::F32, up: S::F32) -> S::F32 {
+    let denominator = simd.add_f32(simd.splat_f32(1.0), compute_exp(simd, simd.sub_f32(simd.splat_f32(0.0), gate)));
+    simd.mul_f32(simd.div_f32(gate, denominator), up)
+}
+
+/// Panics if a row occurs twice in `rows`, or in both `rows` and `other_rows`.
+fn assert_distinct_rows(
+    row_capacity: usize,
+    rows: impl Iterator<Item = usize>,
+    mut other_rows: impl Iterator<Item = usize>,
+) {
+    thread_local!(static IS_ROW_USED: RefCell<Vec<bool>> = const { RefCell::new(Vec::new()) });
+    IS_ROW_USED.with_borrow_mut(|is_used| {
+        is_used.clear();
+        is_used.resize(row_capacity, false);
+        let duplicate = { rows }.find(|&row| std::mem::replace(&mut is_used[row], true));
+        if let Some(row) = duplicate.or_else(|| other_rows.find(|&row| is_used[row])) {
+            panic!("the outputs of row {row} overlap");
+        }
+    });
+}
+
+/// Computes the tasks in `costs`, and calls `store(task, index in job.rows, products)` for each of their rows.
+#[inline(always)]
+fn multiply_tasks<'a, S: Simd, const N: usize>(
+    simd: S,
+    input: &Activations,
+    plan: &ColumnPlan<'a, N>,
+    costs: Range<usize>,
+    share_end: usize,
+    store: impl Fn(&Task<'_, 'a, N>, usize, [&PanelRow; N]),
+) {
+    let mut products = [[PanelRow::default(); MAX_TILE_HEIGHT]; N];
+    plan.visit_tasks(
+        costs,
+        share_end,
+        #[inline(always)]
+        |task, next| {
+            let rows = &task.job.rows[task.rows.clone()];
+            let height = task
+                .job
+                .matrices
+                .iter()
+                .fold(MAX_TILE_HEIGHT, |height, &panels| height.min(get_tile_height::<S>(panels)));
+            let mut prefetchers: [Prefetcher; N] = std::array::from_fn(|index| {
+                Prefetcher::new(
+                    task.get_panel(index),
+                    rows.len().div_ceil(height),
+                    next.map(|next| next.get_panel(index)),
+                )
+            });
+            for tile in split_into_tiles(rows.len(), height) {
+                for (matrix_index, (outputs, prefetcher)) in products.iter_mut().zip(&mut prefetchers).enumerate() {
+                    let panel = task.get_panel(matrix_index);
+                    let (blocks, rows) = (0..panel.block_count as usize, &rows[tile.clone()]);
+                    PanelProduct { panel, blocks, activations: input, rows, first_input_block: 0, prefetcher, outputs }
+                        .compute(simd);
+                }
+                for offset in 0..tile.len() {
+                    store(task, task.rows.start + tile.start + offset, products.each_ref().map(|rows| &rows[offset]));
+                }
+            }
+        },
+    );
+}

@@ -1,0 +1,165 @@
+//! Register tiles: the product of panels and a few input rows, specialized for the weight type and the row count.
+
+use std::ops::Range;
+
+use super::block::{Float, Format, Quantized, Tile};
+use super::prefetch::Prefetcher;
+use crate::activations::Activations;
+use crate::matrix::{Line, PANEL_WIDTH, Panels};
+use crate::simd::{LANE_COUNT, Simd};
+use crate::weight_type::{SUPER_BLOCK_LENGTH, WeightType};
+
+pub(super) const MAX_TILE_HEIGHT: usize = 8;
+
+/// The outputs of one panel for one row.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub(super) struct PanelRow(pub(super) [f32; PANEL_WIDTH]);
+
+impl PanelRow {
+    #[inline(always)]
+    pub(super) fn load<S: Simd>(&self, simd: S) -> [S::F32; 2] {
+        [simd.load_f32(&self.0), simd.load_f32(&self.0[LANE_COUNT..])]
+    }
+}
+
+/// Returns the greatest row count whose accumulators fit in registers. Quantized types need two sets of them.
+const fn get_max_tile_height<S: Simd>(weight_type: WeightType) -> usize {
+    match (S::REGISTER_COUNT, weight_type.is_quantized()) {
+        (32.., true) => 4,
+        (32.., false) => MAX_TILE_HEIGHT,
+        (8.., _) => 2,
+        _ => 1,
+    }
+}
+
+/// Splits `0..row_count` into tiles of the heights that `run_tile` supports.
+#[inline(always)]
+pub(super) fn split_into_tiles(row_count: usize, max_height: usize) -> impl Iterator<Item = Range<usize>> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let remaining_count = row_count - start;
+        let height = if remaining_count >= max_height { max_height } else { remaining_count.min(4) };
+        start += height;
+        (height > 0).then(|| start - height..start)
+    })
+}
+
+#[inline(always)]
+pub(super) fn get_tile_height<S: Simd>(panels: Panels<'_>) -> usize {
+    get_max_tile_height::<S>(panels.weight_type)
+}
+
+/// An operation on one tile.
+pub(super) trait TileKernel {
+    /// Must be `#[inline(always)]`.
+    fn run<S: Simd, F: Format, const R: usize>(&mut self, simd: S);
+}
+
+/// Calls the specialization of `kernel` for `weight_type` and `height` rows.
+#[inline(always)]
+pub(super) fn run_tile<S: Simd>(simd: S, weight_type: WeightType, height: usize, kernel: &mut impl TileKernel) {
+    use WeightType::*;
+    match weight_type {
+        Q4_0 => run_format::<S, Quantized<{ Q4_0 as usize }>>(simd, height, kernel),
+        Q8_0 => run_format::<S, Quantized<{ Q8_0 as usize }>>(simd, height, kernel),
+        Q4K => run_format::<S, Quantized<{ Q4K as usize }>>(simd, height, kernel),
+        Q5K => run_format::<S, Quantized<{ Q5K as usize }>>(simd, height, kernel),
+        Q6K => run_format::<S, Quantized<{ Q6K as usize }>>(simd, height, kernel),
+        F16 => run_format::<S, Float<{ F16 as usize }>>(simd, height, kernel),
+        BF16 => run_format::<S, Float<{ BF16 as usize }>>(simd, height, kernel),
+        F32 => run_format::<S, Float<{ F32 as usize }>>(simd, height, kernel),
+    }
+}
+
+#[inline(always)]
+fn run_format<S: Simd, F: Format>(simd: S, height: usize, kernel: &mut impl TileKernel) {
+    macro_rules! run_heights {
+        ($($height:literal),*) => {$(
+            // The constant condition prevents the instantiation of tiles that are never used.
+            if const { $height <= get_max_tile_height::<S>(F::TYPE) } {
+                if height == $height {
+                    return simd.vectorize(#[inline(always)] || kernel.run::<S, F, $height>(simd));
+                }
+            }
+        )*};
+    }
+    run_heights!(1, 2, 3, 4, 8);
+    unreachable!("no tile has {height} rows");
+}
+
+/// The input blocks of the rows of a tile. All slices have the same length.
+pub(super) struct TileInputs<'a, F: Format, const R: usize>([&'a [F::Input]; R]);
+
+impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
+    /// Selects `block_count` blocks from block `first_block` on, of the first `R` of `rows`.
+    #[inline(always)]
+    pub(super) fn new(activations: &'a Activations, rows: &[u32], first_block: usize, block_count: usize) -> Self {
+        let mut inputs: [&[F::Input]; R] = [&[]; R];
+        for (input, &row) in inputs.iter_mut().zip(&rows[..R]) {
+            let start = row as usize * activations.get_row_stride() + first_block;
+            *input = &F::get_inputs(activations)[start..][..block_count];
+        }
+        Self(inputs)
+    }
+
+    /// Returns the product of these rows and blocks `blocks` of `panel`, which is one of `panels`.
+    #[inline(always)]
+    pub(super) fn multiply<S: Simd>(
+        &self,
+        simd: S,
+        panels: Panels<'_>,
+        panel: &[Line],
+        blocks: Range<usize>,
+        prefetcher: &mut Prefetcher,
+    ) -> Tile<S::F32, R> {
+        let (block_line_count, header_line_count) = (F::TYPE.get_block_line_count(), F::TYPE.get_header_line_count());
+        let (headers, block_lines) = panel.split_at(panels.header_line_count as usize);
+        let mut sums = [[simd.splat_f32(0.0); 2]; R];
+        for block_index in blocks {
+            prefetcher.advance();
+            let super_block_index = (usize::from(panels.phase) + block_index) / SUPER_BLOCK_LENGTH;
+            let header = &headers[super_block_index * header_line_count..][..header_line_count];
+            let block = &block_lines[block_index * block_line_count..][..block_line_count];
+            let mut inputs = [&self.0[0][block_index]; R];
+            for (input, row) in inputs.iter_mut().zip(self.0) {
+                *input = &row[block_index];
+            }
+            F::accumulate_block(simd, header, block, inputs, &mut sums);
+        }
+        sums
+    }
+}
+
+/// The product of `blocks` of one panel and one tile of `rows`.
+pub(super) struct PanelProduct<'a> {
+    pub(super) panel: Panels<'a>,
+    pub(super) blocks: Range<usize>,
+    pub(super) activations: &'a Activations,
+    pub(super) rows: &'a [u32],
+    /// The block of `activations` that block 0 of the panel reads.
+    pub(super) first_input_block: usize,
+    pub(super) prefetcher: &'a mut Prefetcher,
+    pub(super) outputs: &'a mut [PanelRow; MAX_TILE_HEIGHT],
+}
+
+impl PanelProduct<'_> {
+    #[inline(always)]
+    pub(super) fn compute<S: Simd>(mut self, simd: S) {
+        run_tile(simd, self.panel.weight_type, self.rows.len(), &mut self);
+    }
+}
+
+impl TileKernel for PanelProduct<'_> {
+    #[inline(always)]
+    fn run<S: Simd, F: Format, const R: usize>(&mut self, simd: S) {
+        let inputs = TileInputs::<F, R>::new(self.activations, self.rows, self.first_input_block, self.blocks.end);
+        let mut prefetcher = *self.prefetcher;
+        let sums = inputs.multiply(simd, self.panel, self.panel.lines, self.blocks.clone(), &mut prefetcher);
+        *self.prefetcher = prefetcher;
+        for (output, [low, high]) in self.outputs.iter_mut().zip(sums) {
+            simd.store_f32(low, &mut output.0);
+            simd.store_f32(high, &mut output.0[LANE_COUNT..]);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The step between two half-layers: add the reduced sums to the residual, choose the next quantum, and normalize.
+
+use std::ops::Range;
+
+use caldera_system::{SharedSlice, ThreadPool, split_evenly};
+
+use crate::activations::{ActivationWriter, Activations, BLOCK_WIDTH};
+use crate::kernel_set::{Kernels, dispatch};
+use crate::simd::{LANE_COUNT, Simd};
+
+/// A smaller root mean square, such as that of a zero row, gets the quantum of 2 to this power.
+const MIN_RMS_EXPONENT: i32 = -16;
+const MAX_FRACTION_BITS: u32 = 30;
+/// Fewer values than this are processed on the calling thread.
+const MIN_PARALLEL_VALUE_COUNT: usize = 4096;
+
+/// Rows have `norm_weight.len()` values. Slices may be longer than `row_count` rows.
+pub struct ResidualUpdate<'a> {
+    pub row_count: usize,
+    pub residual: &'a mut [f32],
+    /// Multiples of the old quanta, which are added to the residual and then zeroed.
+    pub sums: Option<&'a mut [i64]>,
+    /// Added to each row after the sums.
+    pub bias: Option<&'a [f32]>,
+    /// Replaced with `2^(floor(log2(rms(row))) - fraction_bits)`.
+    pub quanta: &'a mut [f32],
+    /// Set, and never cleared, for a row whose mean square is not finite. The output of such a row is NaN.
+    pub failed: &'a mut [bool],
+    pub fraction_bits: u32,
+    pub norm_weight: &'a [f32],
+    pub epsilon: f32,
+}
+
+/// A `ResidualUpdate` whose rows are processed by several threads.
+struct SharedUpdate<'a> {
+    residual: SharedSlice<'a, f32>,
+    sums: Option<SharedSlice<'a, i64>>,
+    bias: Option<&'a [f32]>,
+    quanta: SharedSlice<'a, f32>,
+    failed: SharedSlice<'a, bool>,
+    fraction_bits: u32,
+    norm_weight: &'a [f32],
+    epsilon: f32,
+    writer: ActivationWriter<'a>,
+}
+
+impl Kernels {
+    /// Applies `update`, and stores `rms_norm(residual) * norm_weight` in the first `row_count` rows of `output`.
+    ///
+    /// Panics if a slice is too short, or if the width of `output` is not `norm_weight.len()`.
+    pub fn advance_residual(self, pool: &ThreadPool, update: ResidualUpdate<'_>, output: &mut Activations) {
+        let ResidualUpdate { row_count, residual, sums, bias, quanta, failed, fraction_bits, norm_weight, epsilon } =
+            update;
+        let width = norm_weight.len();
+        assert!(
+            width == output.get_width() && row_count <= output.get_row_capacity(),
+            "{row_count} rows of {width} values do not match the output"
+        );
+        assert!(fraction_bits <= MAX_FRACTION_BITS, "fraction_bits {fraction_bits} exceeds {MAX_FRACTION_BITS}");
+        let update = SharedUpdate {
+            residual: SharedSlice::new(&mut residual[..row_count * width]),
+            sums: sums.map(|sums| SharedSlice::new(&mut sums[..row_count * width])),
+            bias: bias.map(|bias| &bias[..width]),
+            quanta: SharedSlice::new(&mut quanta[..row_count]),
+            failed: SharedSlice::new(&mut failed[..row_count]),
+            fraction_bits,
+            norm_weight,
+            epsilon,
+            writer: output.get_writer(),
+        };
+        // SAFETY: each call below gets different rows.
+        let advance_rows = move |rows: Range<usize>| dispatch!(self, |simd| unsafe { update.advance_rows(simd, rows) });
+        if row_count == 1 || row_count * width < MIN_PARALLEL_VALUE_COUNT {
+            advance_rows(0..row_count);
+        } else {
+            let thread_count = pool.get_thread_count();
+            pool.run(move |thread_index| advance_rows(split_evenly(row_count, thread_count, thread_index)));
+        }
+    }
+}
+
+impl SharedUpdate<'_> {
+    /// # Safety
+    /// No other thread may process `rows` concurrently.
+    #[inline(always)]
+    unsafe fn advance_rows<S: Simd>(&self, simd: S, rows: Range<usize>) {
+        let width = self.norm_weight.len();
+        for row in rows {
+            let columns = row * width..(row + 1) * width;
+            // SAFETY: the caller guarantees exclusive access to the row.
+            let (values, sums, quantum, is_failed) = unsafe {
+                (
+                    self.residual.get_mut(columns.clone()),
+                    self.sums.as_ref().map(|sums| sums.get_mut(columns)),
+                    &mut self.quanta.get_mut(row..row + 1)[0],
+                    &mut self.failed.get_mut(row..row + 1)[0],
+                )
+            };
+            if let Some(sums) = sums {
+                let quantum = *quantum;
+                for (value, sum) in values.iter_mut().zip(sums) {
+                    *value += std::mem::take(sum) as f32 * quantum;
+                }
+            }
+            for (value, bias) in values.iter_mut().zip(self.bias.unwrap_or_default()) {
+                *value += bias;
+            }
+            let blocks = values.as_chunks::<BLOCK_WIDTH>().0;
+            let mean_square = sum_squares(simd, blocks) / width as f32;
+            *quantum = compute_quantum(mean_square, self.fraction_bits);
+            let scale = if mean_square.is_finite() {
+                1.0 / (mean_square + self.epsilon).sqrt()
+            } else {
+                *is_failed = true;
+                f32::NAN
+            };
+            for (block_index, (block, weights)) in
+                blocks.iter().zip(self.norm_weight.as_chunks::<BLOCK_WIDTH>().0).enumerate()
+            {
+                let mut normalized = [simd.splat_f32(scale); 2];
+                for (vector, offset) in normalized.iter_mut().zip([0, LANE_COUNT]) {
+                    let scaled = simd.mul_f32(simd.load_f32(&block[offset..]), *vector);
+                    *vector = simd.mul_f32(scaled, simd.load_f32(&weights[offset..]));
+                }
+                // SAFETY: the caller guarantees exclusive access to the row.
+                unsafe { self.writer.write_block(simd, row, block_index, normalized) };
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn sum_squares<S: Simd>(simd: S, blocks: &[[f32; BLOCK_WIDTH]]) -> f32 {
+    let mut sums = [simd.splat_f32(0.0); 2];
+    for block in blocks {
+        for (sum, offset) in sums.iter_mut().zip([0, LANE_COUNT]) {
+            let values = simd.load_f32(&block[offset..]);
+            *sum = simd.fma_f32(values, values, *sum);
+        }
+    }
+    simd.reduce_sum_f32(simd.add_f32(sums[0], sums[1]))
+}
+
+/// `floor(log2(rms))` is half the exponent of the mean square, rounded down, so no square root is rounded.
+fn compute_quantum(mean_square: f32, fraction_bits: u32) -> f32 {
+    let rms_exponent = if mean_square.is_finite() { ((mean_square.to_bits() >> 23) as i32 - 127) >> 1 } else { 0 };
+    f32::from_bits(((rms_exponent.max(MIN_RMS_EXPONENT) - fraction_bits as i32 + 127) as u32) << 23)
+}
