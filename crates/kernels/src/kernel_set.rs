@@ -6,7 +6,11 @@ use crate::simd;
 pub(crate) enum Backend {
     Portable(simd::portable::Portable),
     #[cfg(target_arch = "x86_64")]
+    Avx2(simd::avx2::Avx2),
+    #[cfg(target_arch = "x86_64")]
     Avx512(simd::avx512::Avx512),
+    #[cfg(target_arch = "aarch64")]
+    Neon(simd::neon::Neon),
 }
 
 /// Evaluates `$body` with `$simd` bound to the backend of `$kernels`, in a function that has its target features.
@@ -19,7 +23,19 @@ macro_rules! dispatch {
                 || $body,
             ),
             #[cfg(target_arch = "x86_64")]
+            $crate::kernel_set::Backend::Avx2($simd) => $crate::simd::Simd::vectorize(
+                $simd,
+                #[inline(always)]
+                || $body,
+            ),
+            #[cfg(target_arch = "x86_64")]
             $crate::kernel_set::Backend::Avx512($simd) => $crate::simd::Simd::vectorize(
+                $simd,
+                #[inline(always)]
+                || $body,
+            ),
+            #[cfg(target_arch = "aarch64")]
+            $crate::kernel_set::Backend::Neon($simd) => $crate::simd::Simd::vectorize(
                 $simd,
                 #[inline(always)]
                 || $body,
@@ -53,7 +69,11 @@ impl Kernels {
         let backends = [
             Some(Backend::Portable(simd::portable::Portable)),
             #[cfg(target_arch = "x86_64")]
+            simd::avx2::Avx2::detect().map(Backend::Avx2),
+            #[cfg(target_arch = "x86_64")]
             simd::avx512::Avx512::detect().map(Backend::Avx512),
+            #[cfg(target_arch = "aarch64")]
+            simd::neon::Neon::detect().map(Backend::Neon),
         ];
         backends.into_iter().flatten().map(|backend| Self { backend }).collect()
     }
@@ -73,7 +93,11 @@ impl Kernels {
         match self.backend {
             Backend::Portable(_) => "portable",
             #[cfg(target_arch = "x86_64")]
+            Backend::Avx2(_) => "avx2",
+            #[cfg(target_arch = "x86_64")]
             Backend::Avx512(_) => "avx512",
+            #[cfg(target_arch = "aarch64")]
+            Backend::Neon(_) => "neon",
         }
     }
 }

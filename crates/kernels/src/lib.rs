@@ -2,8 +2,6 @@
 //!
 //! `docs/numerics.md` specifies the arithmetic. Each kernel is written once, generic over `simd::Simd`.
 
-#![allow(dead_code, unused_imports)]
-
 #[allow(unsafe_code)]
 mod activations;
 mod attention;

@@ -3,6 +3,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
+use super::avx2::reduce_register;
 use super::{LANE_COUNT, Simd, define_operations};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +54,6 @@ unsafe impl Simd for Avx512 {
         }
         add_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_add_epi32(left, right) }
         sub_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_sub_epi32(left, right) }
-        mul_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_mullo_epi32(left, right) }
         max_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_max_epi32(left, right) }
         and_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_and_epi32(left, right) }
         or_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_or_epi32(left, right) }
@@ -61,18 +61,12 @@ unsafe impl Simd for Avx512 {
         shift_left_i32(vector: __m512i, bit_count: u32) -> __m512i {
             _mm512_sll_epi32(vector, _mm_cvtsi32_si128(bit_count as i32))
         }
-        shift_right_i32(vector: __m512i, bit_count: u32) -> __m512i {
-            _mm512_sra_epi32(vector, _mm_cvtsi32_si128(bit_count as i32))
-        }
         shift_right_u32(vector: __m512i, bit_count: u32) -> __m512i {
             _mm512_srl_epi32(vector, _mm_cvtsi32_si128(bit_count as i32))
         }
         convert_to_f32(vector: __m512i) -> __m512 { _mm512_cvtepi32_ps(vector) }
         round_to_i32(vector: __m512) -> __m512i { _mm512_cvtps_epi32(vector) }
         widen_f16(bits: &[u16; LANE_COUNT]) -> __m512 { _mm512_cvtph_ps(_mm256_loadu_si256(bits.as_ptr().cast())) }
-        narrow_to_f16(vector: __m512) -> [u16; LANE_COUNT] {
-            transmute::<__m256i, [u16; LANE_COUNT]>(_mm512_cvtps_ph::<_MM_FROUND_TO_NEAREST_INT>(vector))
-        }
         widen_i8(values: &[i8; LANE_COUNT]) -> __m512i { _mm512_cvtepi8_epi32(_mm_loadu_si128(values.as_ptr().cast())) }
         widen_i16(values: &[i16; LANE_COUNT]) -> __m512i {
             _mm512_cvtepi16_epi32(_mm256_loadu_si256(values.as_ptr().cast()))
@@ -89,15 +83,11 @@ unsafe impl Simd for Avx512 {
         dot_i16(sums: __m512i, left: __m512i, right: __m512i) -> __m512i { emit_dpwssd(sums, left, right) }
         reduce_sum_f32(vector: __m512) -> f32 {
             let half = _mm256_add_ps(_mm512_castps512_ps256(vector), _mm512_extractf32x8_ps::<1>(vector));
-            let quarter = _mm_add_ps(_mm256_castps256_ps128(half), _mm256_extractf128_ps::<1>(half));
-            let pair = _mm_add_ps(quarter, _mm_movehl_ps(quarter, quarter));
-            _mm_cvtss_f32(_mm_add_ss(pair, _mm_movehdup_ps(pair)))
+            reduce_register!(_mm_add_ps, half)
         }
         reduce_max_f32(vector: __m512) -> f32 {
             let half = _mm256_max_ps(_mm512_castps512_ps256(vector), _mm512_extractf32x8_ps::<1>(vector));
-            let quarter = _mm_max_ps(_mm256_castps256_ps128(half), _mm256_extractf128_ps::<1>(half));
-            let pair = _mm_max_ps(quarter, _mm_movehl_ps(quarter, quarter));
-            _mm_cvtss_f32(_mm_max_ss(pair, _mm_movehdup_ps(pair)))
+            reduce_register!(_mm_max_ps, half)
         }
         is_zero(vector: __m512i) -> bool { _mm512_test_epi32_mask(vector, vector) == 0 }
         add_to_i64(vector: __m512i, sums: &mut [i64; LANE_COUNT]) -> () {

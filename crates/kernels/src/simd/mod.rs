@@ -6,7 +6,11 @@
 //! iterator adapters or `ThreadPool::run`: dispatch inside the pool's task, and use plain loops.
 
 #[cfg(target_arch = "x86_64")]
+pub(crate) mod avx2;
+#[cfg(target_arch = "x86_64")]
 pub(crate) mod avx512;
+#[cfg(target_arch = "aarch64")]
+pub(crate) mod neon;
 pub(crate) mod portable;
 
 pub(crate) const LANE_COUNT: usize = 16;
@@ -48,15 +52,12 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     /// Wraps on overflow, like all integer operations.
     fn add_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
     fn sub_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
-    fn mul_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
     fn max_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
     fn and_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
     fn or_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
     fn xor_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
     /// `bit_count` must be below 32 in all shifts, and should be a constant after inlining.
     fn shift_left_i32(self, vector: Self::I32, bit_count: u32) -> Self::I32;
-    /// Arithmetic shift.
-    fn shift_right_i32(self, vector: Self::I32, bit_count: u32) -> Self::I32;
     /// Logical shift.
     fn shift_right_u32(self, vector: Self::I32, bit_count: u32) -> Self::I32;
 
@@ -67,8 +68,6 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
 
     /// Widens 16 IEEE half-precision values.
     fn widen_f16(self, bits: &[u16; LANE_COUNT]) -> Self::F32;
-    /// Rounds to IEEE half precision, ties to even.
-    fn narrow_to_f16(self, vector: Self::F32) -> [u16; LANE_COUNT];
     fn widen_i8(self, values: &[i8; LANE_COUNT]) -> Self::I32;
     fn widen_i16(self, values: &[i16; LANE_COUNT]) -> Self::I32;
     /// Every lane must be in the range of `i8`; the result is backend-specific otherwise.
@@ -128,10 +127,6 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     fn load_f32(self, values: &[f32]) -> Self::F32 {
         // SAFETY: the slice has 64 readable bytes, and the trait's contract makes any bits a valid vector.
         unsafe { values[..LANE_COUNT].as_ptr().cast::<Self::F32>().read_unaligned() }
-    }
-    #[inline(always)]
-    fn load_i32(self, values: &[i32]) -> Self::I32 {
-        self.load_bytes(bytemuck::cast_slice(values))
     }
     /// Loads the first 64 bytes.
     #[inline(always)]

@@ -57,7 +57,6 @@ unsafe impl Simd for Portable {
     define_binary! { Self::I32:
         add_i32(left, right) => left.wrapping_add(right);
         sub_i32(left, right) => left.wrapping_sub(right);
-        mul_i32(left, right) => left.wrapping_mul(right);
         max_i32(left, right) => left.max(right);
         and_i32(left, right) => left & right;
         or_i32(left, right) => left | right;
@@ -80,11 +79,6 @@ unsafe impl Simd for Portable {
     }
 
     #[inline]
-    fn shift_right_i32(self, vector: Self::I32, bit_count: u32) -> Self::I32 {
-        vector.map(|lane| lane >> bit_count)
-    }
-
-    #[inline]
     fn shift_right_u32(self, vector: Self::I32, bit_count: u32) -> Self::I32 {
         vector.map(|lane| (lane as u32 >> bit_count) as i32)
     }
@@ -102,11 +96,6 @@ unsafe impl Simd for Portable {
     #[inline]
     fn widen_f16(self, bits: &[u16; LANE_COUNT]) -> Self::F32 {
         bits.map(|lane| f16::from_bits(lane).to_f32())
-    }
-
-    #[inline]
-    fn narrow_to_f16(self, vector: Self::F32) -> [u16; LANE_COUNT] {
-        vector.map(|lane| f16::from_f32(lane).to_bits())
     }
 
     #[inline]

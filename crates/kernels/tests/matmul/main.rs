@@ -1,0 +1,9 @@
+//! Tests of the matrix products, the residual step and the vector functions, on every available kernel set.
+
+mod golden;
+mod project;
+mod reduce;
+mod residual;
+mod support;
+mod vector_math;
+mod weights;

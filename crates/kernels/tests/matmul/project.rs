@@ -1,0 +1,153 @@
+use caldera_kernels::{ActivationForms, Activations, GatedProjection, Kernels, Matrix, Projection, WeightType};
+
+use crate::support::{Configurations, Random, Tensor, create_activations, create_pool, read_activations, to_bits};
+
+const UNWRITTEN: f32 = -7.0;
+
+#[test]
+fn projections_are_near_the_f64_product_and_write_only_their_outputs() {
+    let (configurations, mut random) = (Configurations::new(), Random::new(3));
+    // The last shape has several chunks of rows, and is large enough for work stealing.
+    for (output_count, width, row_count) in [(1, 32, 1), (31, 96, 2), (64, 288, 7), (97, 512, 13), (70, 4096, 140)] {
+        for weight_type in WeightType::ALL {
+            let (capacity, stride, first_input) = (row_count + 2, output_count + 5, 32 * random.draw_index(8));
+            let inputs = first_input..first_input + width;
+            let tensor = Tensor::generate(&mut random, weight_type, output_count, inputs.end);
+            let (matrix, rows) = (tensor.pack(inputs.clone()), random.draw_rows(row_count, capacity));
+            let values = random.draw_values(capacity * width);
+            let label = format!("{:?}, {row_count} rows", matrix.get_layout());
+            let output = configurations.compute_everywhere(&label, |kernels, pool| {
+                // The job split differs between configurations too.
+                let parts: Vec<_> = rows.chunks(row_count.div_ceil(pool.get_thread_count() / 2 + 1)).collect();
+                let get_job = |index: usize| Projection { matrix: &matrix, rows: parts[index], output_column: 3 };
+                let mut output = vec![UNWRITTEN; capacity * stride];
+                kernels.project(
+                    pool,
+                    &create_activations(kernels, &values, width),
+                    parts.len(),
+                    get_job,
+                    &mut output,
+                    stride,
+                );
+                to_bits(&output)
+            });
+            let input = create_activations(Kernels::detect(), &values, width);
+            for (row, output) in output.chunks(stride).enumerate() {
+                let mut expected = vec![(f64::from(UNWRITTEN), 0.0); stride];
+                if rows.contains(&(row as u32)) {
+                    expected[3..3 + output_count].copy_from_slice(&tensor.multiply(inputs.clone(), &input, row));
+                }
+                for (&bits, (expected, tolerance)) in output.iter().zip(expected) {
+                    let actual = f64::from(f32::from_bits(bits));
+                    assert!((actual - expected).abs() <= tolerance, "{label}: {actual} != {expected}");
+                }
+            }
+        }
+    }
+}
+
+/// Saturating 16-bit instructions would fail here.
+#[test]
+fn extreme_quants_do_not_saturate() {
+    let configurations = Configurations::new();
+    for (weight, value) in [(-128i8, -127.0), (-128, 127.0), (127, 127.0), (127, -127.0)] {
+        let block = [&half::f16::ONE.to_le_bytes()[..], &[weight as u8; 32]].concat();
+        let matrix = Tensor::from_bytes(WeightType::Q8_0, block, 32).pack(0..32);
+        let actual = configurations.compute_everywhere("Q8_0", |kernels, pool| {
+            let (job, mut output) = (Projection { matrix: &matrix, rows: &[0], output_column: 0 }, [0.0]);
+            kernels.project(pool, &create_activations(kernels, &[value; 32], 32), 1, |_| job, &mut output, 1);
+            output[0]
+        });
+        assert_eq!(actual, 32.0 * f32::from(weight) * value);
+    }
+}
+
+#[test]
+fn gated_projections_are_near_the_f64_formula_and_confine_nan_to_its_row() {
+    let (configurations, mut random) = (Configurations::new(), Random::new(4));
+    let (width, capacity, nan_row) = (160, 12, 5);
+    // More jobs than fit in one batch, with mixed types, widths and row counts.
+    let experts: Vec<([Tensor; 2], [Matrix; 2])> = (0..16)
+        .map(|index| {
+            let types = [WeightType::ALL[index % 8], WeightType::ALL[(index + index / 8 * 3) % 8]];
+            let tensors =
+                types.map(|weight_type| Tensor::generate(&mut random, weight_type, [64, 40, 32][index % 3], width));
+            let matrices = tensors.each_ref().map(|tensor| tensor.pack(0..width));
+            (tensors, matrices)
+        })
+        .collect();
+    let job_rows: Vec<_> =
+        (0..270).map(|index| random.draw_rows(if index < 48 { index % 11 } else { 1 }, capacity)).collect();
+    let get_first_output_row = |index: usize| job_rows[index + 1..].iter().map(Vec::len).sum();
+    let output_row_count = get_first_output_row(0) + job_rows[0].len();
+    let mut values = random.draw_values(capacity * width);
+    values[nan_row * width + 100] = f32::NAN;
+    let output = configurations.compute_everywhere("gated", |kernels, pool| {
+        let get_job = |index: usize| {
+            let [gate, up] = &experts[index % 16].1;
+            GatedProjection { gate, up, rows: &job_rows[index], first_output_row: get_first_output_row(index) }
+        };
+        let mut output = Activations::new(output_row_count, 64, ActivationForms::ALL);
+        kernels.project_gated(pool, &create_activations(kernels, &values, width), job_rows.len(), get_job, &mut output);
+        to_bits(&read_activations(&output))
+    });
+    let input = create_activations(Kernels::detect(), &values, width);
+    for (index, rows) in job_rows.iter().enumerate() {
+        for (&row, output) in rows.iter().zip(output.chunks(2 * 64).skip(get_first_output_row(index))) {
+            let [gates, ups] =
+                experts[index % 16].0.each_ref().map(|tensor| tensor.multiply(0..width, &input, row as usize));
+            for ((&bits, (gate, gate_error)), (up, up_error)) in output.iter().zip(gates).zip(ups) {
+                let (actual, expected) = (f64::from(f32::from_bits(bits)), gate / (1.0 + libm::exp(-gate)) * up);
+                assert_eq!(actual.is_nan(), row as usize == nan_row);
+                let tolerance = 2.0 * (gate_error * up.abs() + up_error * gate.abs());
+                assert!(
+                    actual.is_nan() || (actual - expected).abs() <= tolerance,
+                    "job {index}: {actual} != {expected}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn visited_bytes_of_all_threads_cover_each_weight_once_for_one_row() {
+    let (kernels, mut random) = (Kernels::detect(), Random::new(5));
+    let matrices =
+        [96, 32, 320].map(|count| Tensor::generate(&mut random, WeightType::Q4_0, count, 2048).pack(0..2048));
+    for thread_count in [1, 3, 20] {
+        let (mut plain, mut gated) = (Vec::new(), Vec::new());
+        for thread_index in 0..thread_count {
+            let get_job = |index: usize| Projection { matrix: &matrices[index], rows: &[0], output_column: 0 };
+            kernels.visit_projection_bytes(3, get_job, thread_index, thread_count, |bytes| plain.push(bytes));
+            let job = GatedProjection { gate: &matrices[2], up: &matrices[2], rows: &[0], first_output_row: 0 };
+            kernels.visit_gated_bytes(1, |_| job, thread_index, thread_count, |bytes| gated.push(bytes));
+        }
+        assert!(plain.concat() == matrices.each_ref().map(Matrix::get_bytes).concat());
+        assert_eq!(gated.concat().len(), 2 * matrices[2].get_bytes().len());
+    }
+}
+
+fn project_two_jobs(rows: [&[u32]; 2], output_columns: [usize; 2]) {
+    let (kernels, matrix) = (Kernels::detect(), Tensor::repeat_row(&[1.0; 32]).pack(0..32));
+    let get_job =
+        |index: usize| Projection { matrix: &matrix, rows: rows[index], output_column: output_columns[index] };
+    kernels.project(&create_pool(1), &create_activations(kernels, &[1.0; 96], 32), 2, get_job, &mut [0.0; 192], 64);
+}
+
+#[test]
+#[should_panic(expected = "the outputs of row 1 overlap")]
+fn overlapping_jobs_are_rejected() {
+    project_two_jobs([&[0, 1], &[1, 2]], [0, 31]);
+}
+
+#[test]
+#[should_panic(expected = "the outputs of row 2 overlap")]
+fn a_repeated_row_is_rejected() {
+    project_two_jobs([&[2, 2], &[1]], [0, 32]);
+}
+
+#[test]
+#[should_panic(expected = "outside an input of 3 rows")]
+fn a_row_outside_the_input_is_rejected() {
+    project_two_jobs([&[3], &[1]], [0, 32]);
+}
