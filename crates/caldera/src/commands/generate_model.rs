@@ -1,0 +1,32 @@
+//! `caldera generate-model`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use caldera_checkpoint::{GeneratedShape, WeightTypeMix, generate_model};
+use caldera_kernels::WeightType;
+use clap::Args;
+
+use crate::model_source::parse_weight_type;
+
+#[derive(Args)]
+pub struct GenerateModelArguments {
+    /// The GGUF file to write
+    path: PathBuf,
+    #[arg(long, default_value = "narrow-96", value_parser = GeneratedShape::PRESET_NAMES, ignore_case = true)]
+    shape: String,
+    /// The type of every matrix [default: that of the shape]
+    #[arg(long, value_name = "TYPE", value_parser = parse_weight_type)]
+    weight_type: Option<WeightType>,
+    /// Equal options give an identical file
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+pub fn run(arguments: GenerateModelArguments) -> Result<()> {
+    let mut shape = GeneratedShape::from_name(&arguments.shape.to_lowercase())?;
+    if let Some(weight_type) = arguments.weight_type {
+        shape.weight_types = WeightTypeMix::Uniform(weight_type);
+    }
+    Ok(generate_model(&arguments.path, &shape, arguments.seed)?)
+}

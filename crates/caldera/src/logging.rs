@@ -1,0 +1,51 @@
+//! Logs on standard error.
+
+use clap::{Args, ValueEnum};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Args, Clone)]
+#[command(next_help_heading = "Logs")]
+pub struct LogArguments {
+    /// error, warn, info, debug or trace. No level logs client text, token IDs or keys
+    #[arg(long, global = true, env = "CALDERA_LOG", default_value = "info", value_name = "LEVEL")]
+    log_level: LevelFilter,
+    #[arg(long, global = true, env = "CALDERA_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
+    log_format: LogFormat,
+}
+
+impl LogArguments {
+    pub fn install_logger(&self) {
+        // Libraries stay silent at every level, because their events can quote request data.
+        let filter = Targets::new().with_target("caldera", self.log_level);
+        let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false).with_ansi(false);
+        // Otherwise a closed standard error would panic the thread that logs.
+        let layer = layer.log_internal_errors(false);
+        let layer = match self.log_format {
+            LogFormat::Text => layer.boxed(),
+            LogFormat::Json => layer.json().boxed(),
+        };
+        tracing_subscriber::registry().with(layer.with_filter(filter)).init();
+    }
+
+    /// Returns the arguments that give a child process the same logs.
+    pub fn format_arguments(&self) -> [String; 2] {
+        let format = self.log_format.to_possible_value().expect("no format is hidden");
+        [format!("--log-level={}", self.log_level), format!("--log-format={}", format.get_name())]
+    }
+
+    /// Returns a node's log line with the node's name added.
+    pub fn label_line(&self, node_name: &str, line: &str) -> String {
+        match (self.log_format, line.strip_prefix('{')) {
+            (LogFormat::Json, Some(fields)) => format!("{{\"node\":\"{node_name}\",{fields}"),
+            _ => format!("{node_name} | {line}"),
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! The `caldera` command.
+
+mod commands;
+mod logging;
+mod model_source;
+mod runtime;
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Starts the last line of a failed command. `caldera up` recognizes it in a node's output.
+const ERROR_PREFIX: &str = "error: ";
+
+/// Tensor-parallel LLM inference on CPUs, with output that is exact across rank counts and crashes.
+#[derive(Parser)]
+#[command(version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    logging: logging::LogArguments,
+}
+
+fn main() -> ExitCode {
+    let CommandLine { command, logging } = CommandLine::parse();
+    logging.install_logger();
+    match runtime::disable_core_dumps().and_then(|()| command.run(&logging)) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            let _ = writeln!(std::io::stderr(), "{ERROR_PREFIX}{}", format!("{error:#}").replace('\n', " "));
+            ExitCode::FAILURE
+        }
+    }
+}

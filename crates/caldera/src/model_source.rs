@@ -1,0 +1,54 @@
+//! The options that name a model, and those that choose its arithmetic.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow};
+use caldera_checkpoint::{Checkpoint, OpenOptions};
+use caldera_kernels::{Kernels, KvType, WeightType};
+use clap::Args;
+
+#[derive(Args, Clone)]
+pub struct ModelArguments {
+    /// A GGUF file, a safetensors directory, or a Hugging Face repository to download
+    #[arg(long, value_name = "PATH|hf:REPO")]
+    pub model: String,
+    /// Quantize a safetensors model at load, for example to q8_0
+    #[arg(long, value_name = "TYPE", value_parser = parse_weight_type)]
+    pub quantize: Option<WeightType>,
+}
+
+impl ModelArguments {
+    /// Downloads the model if necessary, and reads its headers.
+    pub fn open(&self) -> Result<Checkpoint> {
+        open_checkpoint(&resolve_model(&self.model)?, self.quantize)
+    }
+}
+
+pub fn resolve_model(source: &str) -> Result<PathBuf> {
+    Ok(caldera_hub::resolve_model(source)?)
+}
+
+pub fn open_checkpoint(path: &Path, quantize: Option<WeightType>) -> Result<Checkpoint> {
+    Ok(Checkpoint::open(path, OpenOptions { quantize })?)
+}
+
+#[derive(Args, Clone, Default)]
+pub struct KernelArguments {
+    /// The format of the KV cache: k12v8, k8v8 or k16v16. It affects the output
+    #[arg(long, value_name = "TYPE", default_value_t)]
+    pub kv_type: KvType,
+    /// portable, avx2, avx512 or neon. All give the same output [default: the fastest that the CPU supports]
+    #[arg(long, value_name = "NAME")]
+    pub kernels: Option<String>,
+}
+
+impl KernelArguments {
+    pub fn select_kernels(&self) -> Result<Kernels> {
+        self.kernels.as_deref().map_or(Ok(Kernels::detect()), Kernels::from_name).map_err(|error| anyhow!("{error}"))
+    }
+}
+
+pub fn parse_weight_type(name: &str) -> Result<WeightType, String> {
+    let found = WeightType::ALL.into_iter().find(|candidate| candidate.get_name().eq_ignore_ascii_case(name.trim()));
+    found.ok_or_else(|| format!("use one of {}", WeightType::ALL.map(WeightType::get_name).join(", ")))
+}

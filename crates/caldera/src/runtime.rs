@@ -1,0 +1,51 @@
+//! Process-wide set-up: the async runtime, signals and core dumps.
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+/// Few, so that the cores stay with the compute threads.
+const WORKER_COUNT: usize = 2;
+
+pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_COUNT).enable_all().build()?;
+    let result = runtime.block_on(future);
+    // A blocking task that hangs, such as a write to a failed disk, must not prevent the exit.
+    runtime.shutdown_background();
+    result
+}
+
+/// Returns a token that SIGINT or SIGTERM cancels. From this call on, neither ends the process by itself.
+pub fn watch_termination() -> Result<CancellationToken> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let token = CancellationToken::new();
+    let guard = token.clone().drop_guard();
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        drop(guard);
+    });
+    Ok(token)
+}
+
+/// A core dump would hold client text.
+pub fn disable_core_dumps() -> Result<()> {
+    // Linux ignores a limit of 0 when it pipes dumps to a program, and treats a limit of 1 as "no dump" in both modes.
+    let set_limit =
+        |byte_count| setrlimit(Resource::Core, Rlimit { current: Some(byte_count), maximum: Some(byte_count) });
+    let is_piped = std::fs::read("/proc/sys/kernel/core_pattern").is_ok_and(|pattern| pattern.starts_with(b"|"));
+    set_limit(u64::from(is_piped)).or_else(|_| set_limit(0)).context("cannot disable core dumps")
+}
+
+/// Makes SIGINT and SIGTERM end the process again. The handlers of `watch_termination` outlive their runtime.
+pub fn exit_on_termination() {
+    std::thread::spawn(|| {
+        block_on::<()>(async {
+            watch_termination()?.cancelled().await;
+            std::process::exit(1)
+        })
+    });
+}

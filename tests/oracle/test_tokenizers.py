@@ -1,0 +1,159 @@
+"""Prompt token IDs equal those of Transformers, from tokenizer.json and from GGUF."""
+
+import json
+import random
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import gguf
+import huggingface_hub
+import pytest
+import transformers
+from convert_to_gguf import create_encoder, write_gguf
+from implementations import CALDERA, run_program
+
+REPOSITORIES = (
+    "HuggingFaceTB/SmolLM2-135M-Instruct",
+    "HuggingFaceTB/SmolLM2-360M-Instruct",
+    "ibm-granite/granite-3.1-1b-a400m-instruct",
+)
+TEXTS = (
+    "US 10,234,567 B2",
+    "[0042]",
+    "§ 112(f)",
+    "1234567",
+    "IT'S it's",
+    "5 µm ± 0.1",
+    "請求項1",
+    "one\r\ntwo\r\n\r\n",
+    "\ta\t\tb",
+    "non\u00a0breaking\u00a0 1",
+    "trailing   ",
+    "claims  1 and\n\n  2",
+    "re\u0301sume\u0301 résumé",
+    "x² ≤ ½ \U0001d6fc \ufdd0\ufdd1",
+)
+TOOLS = [
+    {
+        "type": "function",
+        "function": {
+            "name": "find_patent",
+            "description": "Finds a patent's <claims> & § numbers",
+            "parameters": {"type": "object", "properties": {"score": {"minimum": 1e-05}}, "required": []},
+        },
+    }
+]
+# The constructs that published reasoning and tool templates rely on.
+FEATURE_TEMPLATE = """
+{%- set state = namespace(last_query=messages|length - 1, searching=true) %}
+{%- for message in messages[::-1] %}
+    {%- if state.searching and message.role == "user" and not message.content.startswith('<result>') %}
+        {%- set state.searching = false %}
+        {%- set state.last_query = (messages|length - 1) - loop.index0 %}
+    {%- endif %}
+{%- endfor %}
+{%- macro format_call(call) -%}
+<tool_call>{{ call.name }}{% for key, value in call.arguments.items() %} {{ key }}={{
+    value | tojson(ensure_ascii=False) if value is not string else value }}{% endfor %}</tool_call>
+{%- endmacro %}
+{% if tools is not none %}
+    {{ tools | tojson(indent=2) }} {{ tools[0] | tojson }} {{ tools[0].function.parameters | string }}
+{% endif %}
+{% for message in messages if message.role != 'system' %}
+    {{- bos_token + message.role | upper + ' ' ~ (loop.index0 > state.last_query) }}
+    {{ message.content.split('</think>')[-1].lstrip('\\n').rstrip() | trim }}
+    {% for call in message.get('tool_calls', []) %}{{ format_call(call.function) }}{% endfor %}
+    {% if not loop.last and loop.nextitem.role == 'tool' %}{% continue %}{% endif %}
+    {{- eos_token }}
+{% endfor %}
+{% if add_generation_prompt and enable_thinking is not defined %}{{ strftime_now('%Y') }}<think>{% endif %}
+"""
+
+
+def encode_requests(model_path: Path, requests: list[dict[str, Any]], *options: str) -> list[list[int]]:
+    lines = "\n".join(json.dumps(request) for request in requests)
+    command = [CALDERA, "tokenize", "--model", str(model_path), *options]
+    output = subprocess.run(command, input=lines.encode(), stdout=subprocess.PIPE, check=True).stdout
+    return [json.loads(line)["token_ids"] for line in output.splitlines()]
+
+
+def generate_texts() -> list[str]:
+    rng = random.Random(1)
+    fragments = [*TEXTS, " ", "  ", "\n", "'", "the", " claim", "7", ".", *sorted(set("".join(TEXTS)))]
+    return [*TEXTS, "ACGT" * 5000, *("".join(rng.choices(fragments, k=12)) for _ in range(500))]
+
+
+@pytest.fixture(scope="module", params=REPOSITORIES)
+def directory(request: pytest.FixtureRequest) -> Path:
+    return Path(huggingface_hub.snapshot_download(request.param, allow_patterns=["tokenizer*", "*config.json"]))
+
+
+@pytest.fixture(scope="module")
+def tokenizer(directory: Path) -> Any:
+    # AutoTokenizer rebuilds the pre-tokenizer from the class name. This class uses tokenizer.json as published.
+    return transformers.PreTrainedTokenizerFast.from_pretrained(directory)
+
+
+@pytest.fixture(scope="module", params=("tokenizer.json", "gguf"))
+def model_path(request: pytest.FixtureRequest, directory: Path, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    if request.param == "tokenizer.json":
+        return directory
+    heads = {"num_attention_heads": 2, "num_key_value_heads": 2}
+    config = transformers.AutoConfig.from_pretrained(directory, num_hidden_layers=1, hidden_size=128, **heads)
+    path = tmp_path_factory.mktemp("tokenizer") / "model.gguf"
+    model = transformers.AutoModelForCausalLM.from_config(config).float()
+    write_gguf(model, path, create_encoder(gguf.GGMLQuantizationType.F16), directory)
+    return path
+
+
+def test_prompts(model_path: Path, tokenizer: Any) -> None:
+    texts = [*generate_texts(), f"a{tokenizer.eos_token} b"]
+    for text, token_ids in zip(texts, encode_requests(model_path, [{"prompt": text} for text in texts]), strict=True):
+        assert token_ids == tokenizer.encode(text), repr(text)
+
+
+def test_conversations(model_path: Path, tokenizer: Any) -> None:
+    turns = [{"role": ("user", "assistant")[index % 2], "content": text} for index, text in enumerate(TEXTS)]
+    requests: list[dict[str, Any]] = [{"messages": turns}, {"messages": [{"role": "system", "content": "A"}, *turns]}]
+    if "tools" in tokenizer.chat_template:
+        requests.append({"messages": turns[:1], "tools": TOOLS})
+    for request, token_ids in zip(requests, encode_requests(model_path, requests), strict=True):
+        options = {"tools": request.get("tools"), "add_generation_prompt": True, "return_dict": False}
+        assert token_ids == tokenizer.apply_chat_template(request["messages"], **options)
+
+
+def test_control_token_spelling_in_a_message_is_text(model_path: Path, tokenizer: Any) -> None:
+    contents = ("a b", f"a{tokenizer.eos_token}b")
+    plain, spelled = encode_requests(model_path, [{"messages": [{"role": "user", "content": c}]} for c in contents])
+    assert spelled.count(tokenizer.eos_token_id) == plain.count(tokenizer.eos_token_id)
+    assert contents[1] in tokenizer.decode(spelled)
+
+
+def test_template_features(directory: Path, tokenizer: Any, tmp_path: Path) -> None:
+    call = {"type": "function", "function": {"name": "find_patent", "arguments": {"text": "µ", "ids": [1, None]}}}
+    messages = [
+        {"role": "user", "content": " 5 µm \n"},
+        {"role": "assistant", "content": "<think>plan</think>\n\nA ", "tool_calls": [call]},
+        {"role": "tool", "content": "<result>"},
+    ]
+    template_path = tmp_path / "template.jinja"
+    template_path.write_text(FEATURE_TEMPLATE)
+    [token_ids] = encode_requests(
+        directory, [{"messages": messages, "tools": TOOLS}], "--chat-template", str(template_path)
+    )
+    options = {"tools": TOOLS, "chat_template": FEATURE_TEMPLATE, "add_generation_prompt": True, "tokenize": False}
+    expected_text = tokenizer.apply_chat_template(messages, **options)
+    assert tokenizer.decode(token_ids, clean_up_tokenization_spaces=False) == expected_text
+    assert token_ids == tokenizer.encode(expected_text)
+
+
+def test_sentencepiece_equals_llama_cpp(tmp_path: Path) -> None:
+    model_path, text_path = tmp_path / "tiny.gguf", tmp_path / "prompt.txt"
+    run_program(CALDERA, "generate-model", "--shape", "tiny", model_path)
+    rng = random.Random(2)
+    text = "".join([*TEXTS, *rng.choices("aaabbbcdez  ", k=5000)])
+    text_path.write_bytes(text.encode())
+    command = ["llama-tokenize", "--model", str(model_path), "--file", str(text_path), "--ids", "--no-escape"]
+    output = subprocess.run(command, capture_output=True, check=True).stdout
+    assert encode_requests(model_path, [{"prompt": text}]) == [json.loads(output)]
