@@ -146,7 +146,7 @@ impl Rank<'_> {
         let layer_count = shape.layer_count;
         let mut cache = KvCache::new(shape, page_count).expect("cannot allocate the cache");
         let frequencies =
-            (0..head_size / 2).map(|index| 1e6_f64.powf(-2.0 * index as f64 / head_size as f64)).collect();
+            (0..head_size / 2).map(|index| libm::pow(1e6, -2.0 * index as f64 / head_size as f64)).collect();
         let mut plan = AttentionPlan::new(AttentionShape {
             head_size,
             query_head_kv_heads: vec![0; group_size],

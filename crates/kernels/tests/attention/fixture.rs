@@ -84,7 +84,7 @@ impl Layer {
                 RopeLayout::Interleaved => (2 * index, 2 * index + 1),
                 RopeLayout::Halves => (index, index + rope.frequencies.len()),
             };
-            let (sine, cosine) = (position as f64 * frequency).sin_cos();
+            let (sine, cosine) = libm::sincos(position as f64 * frequency);
             let [x, y] = [head[first], head[second]].map(|value| value * f64::from(rope.magnitude));
             (head[first], head[second]) = (x * cosine - y * sine, y * cosine + x * sine);
         }
@@ -102,7 +102,7 @@ impl Layer {
                 let key = self.compute_naive_head(qkv, token, key_index, Some(1));
                 let value = self.compute_naive_head(qkv, token, key_index + self.shape.kv_head_count, None);
                 let dot: f64 = query.iter().zip(&key).map(|(left, right)| left * right).sum();
-                let weight = (dot * f64::from(self.shape.score_scale)).exp();
+                let weight = libm::exp(dot * f64::from(self.shape.score_scale));
                 sum += weight;
                 output.iter_mut().zip(&value).for_each(|(output, value)| *output += weight * value);
             }

@@ -35,7 +35,7 @@ fn get_tolerance(kv_type: KvType) -> f64 {
 fn assert_close_to_naive(layer: &Layer, qkv: &[f32], position: usize, actual: &[f32]) {
     let expected = layer.compute_naive_row(qkv, position);
     assert_eq!(actual.len(), expected.len());
-    let error: f64 = actual.iter().zip(&expected).map(|(&left, right)| (f64::from(left) - right).powi(2)).sum();
+    let error: f64 = actual.iter().zip(&expected).map(|(&left, right)| libm::pow(f64::from(left) - right, 2.0)).sum();
     let relative_error = (error / expected.iter().map(|value| value * value).sum::<f64>()).sqrt();
     let (kv_type, head_size) = (layer.shape.kv_type, layer.shape.head_size);
     assert!(
