@@ -1,6 +1,5 @@
 //! The router, its guard and its handlers.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -216,14 +215,17 @@ impl<S: Send + Sync> FromRequestParts<S> for Target {
 async fn resume_request(
     State(state): SharedState,
     Target { owner, id }: Target,
-    Query(query): Query<HashMap<String, String>>,
+    Query(query): Query<Vec<(String, String)>>,
 ) -> Result<Response, ApiError> {
     let create_error =
         || ApiError::invalid_parameter("starting_after", "the only query parameter, and an integer of at least -1");
     // Ignoring a misspelled parameter would deliver indexes twice.
-    let starting_after = match (query.len(), query.get("starting_after").map(|index| index.trim())) {
-        (0, _) | (1, Some("-1")) => None,
-        (1, Some(index)) => Some(index.parse().map_err(|_| create_error())?),
+    let starting_after = match &query[..] {
+        [] => None,
+        [(name, index)] if name == "starting_after" => match index.trim() {
+            "-1" => None,
+            index => Some(index.parse().map_err(|_| create_error())?),
+        },
         _ => return Err(create_error()),
     };
     let stream = state.services.backend.open_stream(owner, id, starting_after).await?;

@@ -53,8 +53,10 @@ fn saved_forms_of_a_body_equal_the_clean_form() {
 #[test]
 fn documented_and_unsupported_parameters_are_validated_without_quoting() {
     let unsupported_names = UNSUPPORTED_PARAMETERS.iter().map(|(name, _)| name.to_string());
-    for name in
-        list_documented_parameters().into_iter().chain(unsupported_names).filter(|name| name != "chat_template_kwargs")
+    for name in list_documented_parameters()
+        .into_iter()
+        .chain(unsupported_names)
+        .filter(|name| !["chat_template_kwargs", "stream_options"].contains(&name.as_str()))
     {
         let error =
             parse_chat_with(json!({&name: {CANARY: [CANARY]}})).err().unwrap_or_else(|| panic!("{name} was accepted"));

@@ -1,0 +1,209 @@
+//! The text and the shape of successful responses.
+
+use caldera_text::{CHATML_TEMPLATE, PLAIN_END_OF_TURN_ID, PLAIN_FIRST_PIECE_ID};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+/// Returns the events and the choice of the non-streamed completion.
+///
+/// Asserts that both have the same text and finish reason, and that a resume after any index gives the remaining events.
+async fn generate_both_ways(server: &TestServer, path: &str, members: Value) -> (Vec<Value>, Value) {
+    let stream = server.open_stream(path, members.clone()).await;
+    let id = stream.id.clone();
+    let events = stream.read_to_end().await;
+    for skipped_count in 0..=list_token_values(&events, "").len() {
+        assert_eq!(
+            server.resume_stream(&id, skipped_count as i64 - 1).await.read_to_end().await,
+            events[skipped_count..]
+        );
+    }
+    let choice = fetch_json(server.post(path, members), 200).await["choices"][0].take();
+    for (streamed, whole) in [
+        ("/text", "/text"),
+        ("/delta/content", "/message/content"),
+        ("/delta/reasoning_content", "/message/reasoning_content"),
+    ] {
+        assert_eq!(
+            join_token_texts(&events, streamed),
+            choice.pointer(whole).and_then(Value::as_str).unwrap_or_default()
+        );
+    }
+    let [.., final_event, done] = &events[..] else { panic!("{events:?}") };
+    assert_eq!((&final_event["choices"][0]["finish_reason"], done), (&choice["finish_reason"], &json!("[DONE]")));
+    (events, choice)
+}
+
+fn get_prompt_text(server: &TestServer) -> String {
+    server.get_last_generation().prompt.iter().map(|&id| u8::try_from(id).map_or('|', char::from)).collect()
+}
+
+#[tokio::test]
+async fn stream_has_one_event_per_token_and_optional_usage() {
+    let server = TestServer::start(Setup::new(&["a\n", "b"])).await;
+    for (path, object) in [(COMPLETIONS, "text_completion"), (CHAT, "chat.completion.chunk")] {
+        let stream = server.open_stream(path, json!({"stream_options": {"include_usage": true}})).await;
+        let id = stream.id.clone();
+        let events = stream.read_to_end().await;
+        let prompt_token_count = server.get_last_generation().prompt.len();
+        assert_eq!(
+            list_token_values(&events, "/token_id"),
+            [PLAIN_FIRST_PIECE_ID, PLAIN_FIRST_PIECE_ID + 1, PLAIN_END_OF_TURN_ID]
+        );
+        assert!(
+            events[..5]
+                .iter()
+                .all(|event| event["id"] == id && event["object"] == object && event["model"] == "scripted")
+        );
+        assert_eq!(events[3]["choices"][0]["finish_reason"], "stop");
+        let usage = json!({
+            "prompt_tokens": prompt_token_count, "completion_tokens": 3, "total_tokens": prompt_token_count + 3,
+            "prompt_tokens_details": {"cached_tokens": prompt_token_count - 1},
+        });
+        assert_eq!(
+            (&events[4]["choices"], &events[4]["usage"], &events[5..]),
+            (&json!([]), &usage, &[json!("[DONE]")][..])
+        );
+        assert_eq!(fetch_json(server.post(path, json!({})), 200).await["usage"], usage);
+        let (events, _) = generate_both_ways(&server, path, json!({})).await;
+        assert_eq!(events.len(), 5);
+        assert_eq!(events[0]["choices"][0]["delta"]["role"] == "assistant", path == CHAT);
+    }
+}
+
+#[tokio::test]
+async fn split_characters_appear_once() {
+    let pieces: Vec<&[u8]> = vec![b"\xe2\x89", b"\xa4", b"\xf0", b"\x9d", b"\x9b", b"\xbc"];
+    let server = TestServer::start(Setup { pieces, ..Setup::new(&[]) }).await;
+    let (events, _) = generate_both_ways(&server, COMPLETIONS, json!({})).await;
+    assert_eq!(list_token_values(&events, "/text"), ["", "≤", "", "", "", "𝛼", ""]);
+    let (_, choice) = generate_both_ways(&server, CHAT, json!({"max_tokens": 4})).await;
+    assert_eq!((&choice["message"]["content"], &choice["finish_reason"]), (&json!("≤"), &json!("length")));
+}
+
+#[tokio::test]
+async fn stop_string_is_withheld_and_other_text_is_flushed() {
+    for (pieces, max_tokens, texts, finish_reason) in [
+        (&["claim", ".\nAB", "STR", "ACT of", "more"][..], None, &["claim", ".", "", ""][..], "stop"),
+        (&["claim", ".\nAB", "S resin"], None, &["claim", ".", "\nABS resin", ""], "stop"),
+        (&["claim", ".\nAB"], None, &["claim", ".", "\nAB"], "stop"),
+        (&["claim", ".\nAB", "STR"], Some(2), &["claim", ".\nAB"], "length"),
+    ] {
+        let server = TestServer::start(Setup::new(pieces)).await;
+        let members = json!({"prompt": "\nABSTRACT", "stop": "\nABSTRACT", "max_tokens": max_tokens});
+        let (events, choice) = generate_both_ways(&server, COMPLETIONS, members).await;
+        assert_eq!(list_token_values(&events, "/text"), texts);
+        assert_eq!(choice["finish_reason"], finish_reason);
+    }
+}
+
+#[tokio::test]
+async fn reasoning_is_separate_and_counts_against_the_limit() {
+    let template = Some(format!("{CHATML_TEMPLATE}<think>"));
+    let server = TestServer::start(Setup { template, ..Setup::new(&["plan", "</th", "ink>", "Answer"]) }).await;
+    let (_, choice) = generate_both_ways(&server, CHAT, json!({})).await;
+    assert_eq!(choice["message"], json!({"role": "assistant", "content": "Answer", "reasoning_content": "plan"}));
+    let (_, choice) = generate_both_ways(&server, CHAT, json!({"max_completion_tokens": 1, "max_tokens": 9})).await;
+    assert_eq!((&choice["message"]["content"], &choice["finish_reason"]), (&json!(""), &json!("length")));
+    fetch_json(server.post(CHAT, json!({"messages": [choice["message"], {"role": "user", "content": "Go on"}]})), 200)
+        .await;
+}
+
+#[tokio::test]
+async fn tool_calls_are_parsed_and_can_be_sent_back() {
+    let template = "{% for m in messages %}{{ m.role }}:{{ m.content }}{% for call in m.tool_calls or [] %}\
+        <tool_call>{{ call.function.name }}={{ call.function.arguments.n }}{% endfor %};{% endfor %}";
+    let pieces = [
+        "<tool_call>{\"name\": \"f\", \"argum",
+        "ents\": {\"n\": 1}}</tool_call>\n",
+        "<tool_call>{\"name\": \"g\"",
+        ", \"arguments\": {\"n\": 2}}</tool_call>",
+    ];
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&pieces) }).await;
+    let tools = ["f", "g"].map(|name| json!({"type": "function", "function": {"name": name}}));
+    let (events, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools})).await;
+    assert_eq!((&choice["finish_reason"], &choice["message"]["content"]), (&json!("tool_calls"), &Value::Null));
+    let streamed_calls: Vec<Value> =
+        list_token_values(&events, "/delta/tool_calls/0").into_iter().filter(Value::is_object).collect();
+    for calls in [&streamed_calls, choice["message"]["tool_calls"].as_array().unwrap()] {
+        assert_eq!(calls.len(), 2);
+        assert_ne!(calls[0]["id"], calls[1]["id"]);
+        for (index, call) in calls.iter().enumerate() {
+            assert_eq!((&call["index"], &call["function"]["name"]), (&json!(index), &tools[index]["function"]["name"]));
+            assert_eq!(
+                call["function"]["arguments"].as_str().unwrap().parse::<Value>().unwrap(),
+                json!({"n": index + 1})
+            );
+        }
+    }
+    let results =
+        streamed_calls.iter().map(|call| json!({"role": "tool", "tool_call_id": call["id"], "content": "ok"}));
+    let messages: Value = [choice["message"].clone()].into_iter().chain(results).collect();
+    fetch_json(server.post(CHAT, json!({"messages": messages, "tools": tools})), 200).await;
+    assert_eq!(get_prompt_text(&server), "assistant:<tool_call>f=1<tool_call>g=2;tool:ok;tool:ok;");
+
+    let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "max_tokens": 3})).await;
+    assert_eq!(choice["finish_reason"], "length");
+    let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "tool_choice": "none"})).await;
+    assert_eq!(choice["finish_reason"], "stop");
+}
+
+#[tokio::test]
+async fn roles_and_content_parts_reach_the_template() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    for (role, rendered_role) in
+        [("developer", "system"), ("system", "system"), ("user", "user"), ("assistant", "assistant"), ("tool", "tool")]
+    {
+        let parts = ["a", "b", "c"].map(|text| json!({"type": "text", "text": text}));
+        for (content, expected) in [(json!("a"), "a"), (json!(parts[..1]), "a"), (json!(parts), "a\nb\nc")] {
+            fetch_json(server.post(CHAT, json!({"messages": [{"role": role, "content": content}]})), 200).await;
+            assert_eq!(get_prompt_text(&server), format!("|{rendered_role}\n{expected}|\n|assistant\n"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn logprobs_have_the_shape_of_each_endpoint() {
+    let server = TestServer::start(Setup::new(&["é", "b"])).await;
+    let (events, choice) = generate_both_ways(&server, CHAT, json!({"logprobs": true, "top_logprobs": 2})).await;
+    let mut expected = json!({"token": "é", "logprob": -0.5, "bytes": [0xc3, 0xa9]});
+    expected["top_logprobs"] = json!([expected, {"token": "bytes:\\xe2", "logprob": -9999.0, "bytes": [0xe2]}]);
+    assert_eq!(choice["logprobs"]["content"][0], expected);
+    assert_eq!(choice["logprobs"]["content"], json!(list_token_values(&events, "/logprobs/content/0")));
+    let (_, choice) = generate_both_ways(&server, COMPLETIONS, json!({"logprobs": 1, "max_tokens": 2})).await;
+    let expected = json!({"tokens": ["é", "b"], "token_logprobs": [-0.5, -0.5], "top_logprobs": [{"é": -0.5}, {"b": -0.5}], "text_offset": [0, 1]});
+    assert_eq!(choice["logprobs"], expected);
+}
+
+#[tokio::test]
+async fn sampling_parameters_reach_the_scheduler() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    let members = json!({
+        "prompt": [256, 7], "temperature": 0.5, "top_p": 0.25, "top_k": 3, "min_p": 0.125, "seed": 0, "presence_penalty": 1.5,
+        "frequency_penalty": -1, "logit_bias": {"10": 1, "9": -100}, "ignore_eos": true, "max_tokens": 5,
+    });
+    assert_eq!(fetch_json(server.post(COMPLETIONS, members), 200).await["usage"]["completion_tokens"], 5);
+    let generation = server.get_last_generation();
+    let expected = json!({
+        "temperature": 0.5, "top_p": 0.25, "top_k": 3, "min_p": 0.125, "seed": 0, "presence_penalty": 1.5,
+        "frequency_penalty": -1.0, "logit_bias": [[9, -100.0], [10, 1.0]], "top_logprob_count": null,
+    });
+    assert_eq!((&generation.prompt[..], json!(generation.sampling)), (&[256, 7][..], expected));
+    let mut seeds = Vec::new();
+    for _ in 0..2 {
+        fetch_json(server.post(COMPLETIONS, json!({})), 200).await;
+        seeds.push(server.get_last_generation().sampling.seed);
+    }
+    assert_ne!(seeds[0], seeds[1]);
+}
+
+#[tokio::test]
+async fn output_without_a_limit_fills_the_context() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    let members = json!({"prompt": vec![7; CONTEXT_LENGTH - 3000], "ignore_eos": true});
+    let completion = fetch_json(server.post(COMPLETIONS, members), 200).await;
+    assert_eq!(
+        (&completion["usage"]["completion_tokens"], &completion["choices"][0]["finish_reason"]),
+        (&json!(3000), &json!("length"))
+    );
+}

@@ -1,0 +1,151 @@
+//! Invalid requests and limits.
+
+use std::sync::atomic::Ordering;
+
+use reqwest::{Body, Method};
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::harness::*;
+
+const BODY_LIMIT: usize = 16 << 20;
+
+async fn send_head(server: &TestServer, headers: &str) -> BufReader<TcpStream> {
+    let mut socket = BufReader::new(TcpStream::connect(server.address).await.unwrap());
+    socket
+        .write_all(format!("POST {COMPLETIONS} HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    socket
+}
+
+async fn read_status_line(socket: &mut BufReader<TcpStream>) -> String {
+    let mut line = String::new();
+    while line.trim().is_empty() {
+        assert!(socket.read_line(&mut line).await.unwrap() > 0);
+    }
+    line.trim().into()
+}
+
+#[tokio::test]
+async fn invalid_requests_name_their_parameter() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    let image = json!({"type": "image_url", "image_url": {"url": "data:,"}});
+    for (path, members, code, parameter) in [
+        (CHAT, json!({"n": 2}), "unsupported_parameter", "n"),
+        (CHAT, json!({"messages": null}), "invalid_parameter", "messages"),
+        (CHAT, json!({"messages": [{"role": "robot", "content": ""}]}), "invalid_parameter", "messages[0].role"),
+        (
+            CHAT,
+            json!({"messages": [{"role": "user", "content": [image]}]}),
+            "invalid_parameter",
+            "messages[0].content[0]",
+        ),
+        (CHAT, json!({"tools": [{"function": {"name": "f"}}]}), "invalid_parameter", "tools"),
+        (CHAT, json!({"logit_bias": {"260": 1}}), "invalid_parameter", "logit_bias"),
+        (COMPLETIONS, json!({"prompt": [260]}), "invalid_request", "prompt"),
+        (COMPLETIONS, json!({"prompt": []}), "invalid_request", "prompt"),
+    ] {
+        assert_eq!(fetch_error(server.post(path, members), 400, code).await["param"], parameter);
+    }
+    let id = server.open_stream(CHAT, json!({})).await.id;
+    for query in
+        ["starting_after=x", "starting_after=-2", "after=3", "starting_after=", "starting_after=1&starting_after=2"]
+    {
+        fetch_error(server.get(&format!("/v1/requests/{id}/stream?{query}")), 400, "invalid_parameter").await;
+    }
+    fetch_error(server.get("/v1/requests/%ff"), 404, "request_not_found").await;
+    fetch_error(server.post("/chat/completions", json!({})), 404, "unknown_path").await;
+    fetch_error(server.get(CHAT), 405, "wrong_method").await;
+}
+
+#[tokio::test]
+async fn model_without_a_template_serves_only_completions() {
+    let server = TestServer::start(Setup { template: None, ..Setup::new(&[]) }).await;
+    fetch_error(server.post(CHAT, json!({})), 400, "chat_template_error").await;
+    fetch_json(server.post(COMPLETIONS, json!({})), 200).await;
+}
+
+#[tokio::test]
+async fn long_prompt_is_refused_with_both_counts() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    let request = server.post(COMPLETIONS, json!({"prompt": "x".repeat(CONTEXT_LENGTH + 1)}));
+    let message = fetch_error(request, 400, "context_length_exceeded").await["message"].to_string();
+    assert!(message.contains(&CONTEXT_LENGTH.to_string()) && message.contains(&(CONTEXT_LENGTH + 1).to_string()));
+    let request =
+        server.post(CHAT, json!({"messages": [{"role": "user", "content": "x ".repeat(5 * CONTEXT_LENGTH)}]}));
+    assert_eq!(fetch_error(request, 400, "context_length_exceeded").await["param"], "messages");
+    assert!(server.lock_script().started.is_empty());
+}
+
+#[tokio::test]
+async fn chunked_body_with_expect_is_accepted() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    let mut socket = send_head(&server, "Transfer-Encoding: chunked\r\nExpect: 100-continue").await;
+    assert_eq!(read_status_line(&mut socket).await, "HTTP/1.1 100 Continue");
+    let body = json!({"prompt": "Hello", "metadata": {"padding": "x".repeat(3_000_000)}}).to_string();
+    for chunk in body.as_bytes().chunks(10_000).chain([&[][..]]) {
+        socket.write_all(&[format!("{:x}\r\n", chunk.len()).as_bytes(), chunk, b"\r\n"].concat()).await.unwrap();
+    }
+    assert_eq!(read_status_line(&mut socket).await, "HTTP/1.1 200 OK");
+}
+
+#[tokio::test]
+async fn oversized_body_is_refused() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    let mut socket = send_head(&server, &format!("Content-Length: {}\r\nExpect: 100-continue", BODY_LIMIT + 1)).await;
+    assert_eq!(read_status_line(&mut socket).await, "HTTP/1.1 413 Payload Too Large");
+    // This client reads nothing until it has sent everything.
+    let mut socket = send_head(&server, &format!("Content-Length: {}", 2 * BODY_LIMIT)).await;
+    socket.write_all(&vec![b' '; 2 * BODY_LIMIT]).await.unwrap();
+    assert_eq!(read_status_line(&mut socket).await, "HTTP/1.1 413 Payload Too Large");
+    let chunks = futures_util::stream::iter((0..17).map(|_| Ok::<_, std::io::Error>(vec![b' '; 1 << 20])));
+    fetch_error(server.build_request(Method::POST, CHAT).body(Body::wrap_stream(chunks)), 413, "body_too_large").await;
+}
+
+#[tokio::test]
+async fn buffered_bodies_are_bounded_and_small_requests_still_pass() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    let send_large_request =
+        async || server.post(CHAT, json!({"user": "x".repeat(100_000)})).send().await.unwrap().status();
+    let mut sockets = Vec::new();
+    for _ in 0..16 {
+        sockets.push(send_head(&server, &format!("Content-Length: {BODY_LIMIT}")).await);
+        sockets.last_mut().unwrap().write_all(&vec![b' '; BODY_LIMIT - 1]).await.unwrap();
+    }
+    // The server may not yet have read what the socket buffers hold.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    assert_eq!(send_large_request().await, 429);
+    fetch_json(server.post(CHAT, json!({})), 200).await;
+    sockets[0].write_all(b" ").await.unwrap();
+    assert_eq!(read_status_line(&mut sockets[0]).await, "HTTP/1.1 400 Bad Request");
+    assert_eq!(send_large_request().await, 200);
+}
+
+#[tokio::test]
+async fn draining_refuses_only_new_requests() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    let id = server.open_stream(CHAT, json!({})).await.id;
+    server.group.is_draining.store(true, Ordering::Relaxed);
+    fetch_error(server.post(CHAT, json!({})), 503, "group_draining").await;
+    fetch_error(server.get("/health"), 503, "group_draining").await;
+    assert_eq!(server.resume_stream(&id, -1).await.read_to_end().await.last().unwrap(), "[DONE]");
+}
+
+#[tokio::test]
+async fn every_documented_operation_exists() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    let document = fetch_json(server.get("/openapi.json"), 200).await;
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys().filter(|key| *key != "parameters") {
+            let id: Value = fetch_json(server.post(CHAT, json!({})), 200).await["id"].take();
+            let path = path.replace("{id}", id.as_str().unwrap());
+            let request = match method.as_str() {
+                "post" => server.post(&path, json!({})),
+                method => server.build_request(method.to_uppercase().parse().unwrap(), &path),
+            };
+            assert_eq!(request.send().await.unwrap().status(), 200, "{method} {path}");
+        }
+    }
+}
