@@ -58,7 +58,7 @@ FEATURE_TEMPLATE = """
     value | tojson(ensure_ascii=False) if value is not string else value }}{% endfor %}</tool_call>
 {%- endmacro %}
 {% if tools is not none %}
-    {{ tools | tojson(indent=2) }} {{ tools[0] | tojson }} {{ tools[0].function.parameters | string }}
+    {{ tools | tojson(indent=2) }} {{ tools[0] | tojson }} {{ messages[0] | string }}
 {% endif %}
 {% for message in messages if message.role != 'system' %}
     {{- bos_token + message.role | upper + ' ' ~ (loop.index0 > state.last_query) }}
