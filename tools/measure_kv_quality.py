@@ -16,6 +16,8 @@ from transformers import AttentionInterface, AutoModelForCausalLM, AutoTokenizer
 
 SPAN_TOKEN_COUNT = 256
 ACTIVATION_BLOCK_SIZE = 32
+# Bounds the sum of a span's integer weights, so that their products with 14-bit values fit in 32 bits.
+WEIGHT_SUM_LIMIT = 260_000
 
 
 @dataclass(frozen=True)
@@ -117,7 +119,7 @@ class Simulation:
             )
         else:
             head_outputs = [
-                attend_with_integer_weights(*head, options["scaling"], variant.weight)
+                attend_with_integer_weights(*head, options["scaling"], variant)
                 for head in zip(query[0], key[0], value[0], strict=True)
             ]
             output = torch.stack(head_outputs)[None]
@@ -126,13 +128,16 @@ class Simulation:
         return output.transpose(1, 2).contiguous(), None
 
 
-def attend_with_integer_weights(query: Tensor, key: Tensor, value: Tensor, scale: float, number_format: str) -> Tensor:
+def attend_with_integer_weights(query: Tensor, key: Tensor, value: Tensor, scale: float, variant: Variant) -> Tensor:
     """Causal attention of one head. Probability times V scale is rounded with one scale per span."""
     mask = torch.full((len(query), len(key)), -torch.inf).triu(1)
     probabilities = torch.addmm(mask, query, key.T, alpha=scale).softmax(-1)
     value_scales = value.abs().amax(-1).clamp_min(1e-30)
-    spans = (probabilities * value_scales).unflatten(-1, (-1, SPAN_TOKEN_COUNT))
-    return (quantize_rows(spans, number_format, False).flatten(-2) / value_scales) @ value
+    spans = (probabilities * value_scales).reshape(len(query), -1, SPAN_TOKEN_COUNT)
+    weight_scales = spans.amax(-1, keepdim=True) / get_integer_limit(variant.weight)
+    if variant.value == "i14":
+        weight_scales = weight_scales.maximum(spans.sum(-1, keepdim=True) / WEIGHT_SUM_LIMIT)
+    return (round_to_scale(spans, weight_scales).flatten(-2) / value_scales) @ value
 
 
 def compute_log_probabilities(model: Any, token_ids: Tensor) -> Tensor:
@@ -175,15 +180,17 @@ def main() -> None:
 
     # The Python language reference is English prose with some code, and is present wherever this script runs.
     text = " ".join((topics["objects"] + topics["execmodel"] + topics["types"]).split())
-    token_ids = AutoTokenizer.from_pretrained(arguments.model)(text, return_tensors="pt").input_ids
-    token_ids = token_ids[:, : arguments.span_count * SPAN_TOKEN_COUNT]
+    tokenizer: Any = AutoTokenizer.from_pretrained(arguments.model)
+    token_count = arguments.span_count * SPAN_TOKEN_COUNT
+    token_ids = tokenizer(text, return_tensors="pt", truncation=True, max_length=token_count).input_ids
     expected = compute_log_probabilities(model, token_ids)
 
     print("| Variant | Alone | With int8 activations |\n|---|---|---|")
     for name in arguments.variants:
         simulation.variant = VARIANTS[name]
         cells = []
-        for simulation.quantizes_activations in (False, True):
+        for quantizes_activations in (False, True):
+            simulation.quantizes_activations = quantizes_activations
             cells.append(format_divergence(expected, compute_log_probabilities(model, token_ids)))
         print(f"| {name} | {' | '.join(cells)} |", flush=True)
 
