@@ -1,0 +1,154 @@
+//! Measures the links and the CPU costs from which schedules are chosen.
+
+use std::hint::black_box;
+use std::slice;
+
+use caldera_system::{WaitPolicy, get_monotonic_ns};
+use crossbeam_utils::CachePadded;
+use serde::{Deserialize, Serialize};
+
+use crate::connection::{BLOCKING_LANE, Connection};
+use crate::error::CollectiveError;
+use crate::frame::{Frame, FrameId, Operation};
+use crate::packing::{BLOCK_VALUE_COUNT, PackedReader, Packer};
+use crate::schedule::LinkModel;
+use crate::topology::{RankSet, Topology};
+use crate::wait::{WaitContext, Waiter};
+
+const LARGE_BYTE_COUNT: usize = 48 << 10;
+/// Round trips per link and size. The first ones include the arrival of the peer, page faults and TCP slow start.
+const ROUND_TRIP_COUNT: usize = 4;
+
+/// One rank's measurements.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Measurements {
+    /// One model per link.
+    links: Vec<LinkModel>,
+}
+
+/// The shortest durations for one frame size, in nanoseconds.
+struct Timing {
+    one_way_ns: f64,
+    encrypt_ns: f64,
+    send_ns: f64,
+}
+
+/// Returns the neighbors of `rank` in the order of a greedy edge coloring, so that disjoint pairs measure concurrently.
+fn order_peers(topology: &Topology, rank: usize) -> Vec<usize> {
+    let mut cables = topology.get_cables();
+    cables.sort_by_key(|&(low, high)| low ^ high);
+    let mut peers = Vec::new();
+    while !cables.is_empty() {
+        let mut busy_ranks: RankSet = 0;
+        cables.retain(|&(low, high)| {
+            let pair = 1 << low | 1 << high;
+            if busy_ranks & pair != 0 {
+                return true;
+            }
+            busy_ranks |= pair;
+            peers.extend((low == rank || high == rank).then_some(low ^ high ^ rank));
+            false
+        });
+    }
+    peers
+}
+
+/// Both ends send at the same time. Two consecutive swaps last one round trip, whatever the skew between the ends.
+fn time_swaps(
+    connection: &mut CachePadded<Connection>,
+    context: WaitContext<'_>,
+    sequence: u64,
+    payload: &[u8],
+) -> Result<Timing, CollectiveError> {
+    let mut timing = Timing { one_way_ns: f64::MAX, encrypt_ns: f64::MAX, send_ns: f64::MAX };
+    let mut frame = Frame::default();
+    for round_trip in 0..ROUND_TRIP_COUNT {
+        let round_trip_start_ns = get_monotonic_ns();
+        for step in 2 * round_trip..2 * round_trip + 2 {
+            let (id, start_ns) = (FrameId::new(sequence, Operation::Calibration, step), get_monotonic_ns());
+            connection.queue_bytes(id, payload);
+            timing.encrypt_ns = timing.encrypt_ns.min((get_monotonic_ns() - start_ns) as f64);
+            connection.flush_lane(BLOCKING_LANE)?;
+            timing.send_ns = timing.send_ns.min((get_monotonic_ns() - start_ns) as f64);
+            Waiter::new(context, None).complete_round(
+                slice::from_mut(connection),
+                BLOCKING_LANE,
+                |_, connection| connection.try_receive(id, &context.lane_sequences, &mut frame),
+            )?;
+        }
+        timing.one_way_ns = timing.one_way_ns.min((get_monotonic_ns() - round_trip_start_ns) as f64 / 2.0);
+    }
+    Ok(timing)
+}
+
+/// Returns the mean of the times to pack one value and to add one packed value.
+fn time_packing() -> f64 {
+    const VALUE_COUNT: usize = 16_384;
+    let packer = Packer::detect();
+    let mut values: Vec<i64> = (0..VALUE_COUNT as i64).map(|index| index % 4096).collect();
+    let (mut widths, mut blocks) = (vec![0; VALUE_COUNT / BLOCK_VALUE_COUNT], vec![0; 4 * VALUE_COUNT]);
+    let durations_ns = (0..4).map(|_| {
+        let start_ns = get_monotonic_ns();
+        packer.pack_values(black_box(&values), &mut widths, &mut blocks);
+        packer.sum_values(black_box(&mut values), false, &mut [PackedReader::new(&widths, &blocks, 0)]);
+        get_monotonic_ns() - start_ns
+    });
+    durations_ns.min().unwrap_or(0) as f64 / (2 * VALUE_COUNT) as f64
+}
+
+pub(crate) fn measure_links(
+    topology: &Topology,
+    rank: usize,
+    thread_count: usize,
+    connections: &mut [CachePadded<Connection>],
+    context: WaitContext<'_>,
+    sequence: u64,
+) -> Result<Measurements, CollectiveError> {
+    let value_cpu_ns = time_packing();
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let shared_core_count = (context.policy == WaitPolicy::Park).then_some(core_count);
+    let payload = vec![1; LARGE_BYTE_COUNT];
+    let mut links = Vec::new();
+    for peer_rank in order_peers(topology, rank) {
+        let connection = connections.iter_mut().find(|connection| connection.peer_rank == peer_rank);
+        let connection = connection.expect("every neighbor has a connection");
+        let small = time_swaps(connection, context, sequence, &[])?;
+        let large = time_swaps(connection, context, sequence, &payload)?;
+        // Encryption and decryption are not part of the link. Noise can make the difference negative.
+        let wire_ns = (large.one_way_ns - small.one_way_ns - 2.0 * (large.encrypt_ns - small.encrypt_ns)).max(1e3);
+        let link = LinkModel {
+            latency_us: small.one_way_ns / 1e3,
+            gbps: LARGE_BYTE_COUNT as f64 * 8.0 / wire_ns,
+            message_cpu_us: small.send_ns / 1e3,
+            byte_cpu_ns: (large.send_ns - small.send_ns).max(0.0) / LARGE_BYTE_COUNT as f64,
+            value_cpu_ns,
+            thread_count,
+            shared_core_count,
+        };
+        connection.counters.measurement.get_or_init(|| (link.latency_us, link.gbps));
+        links.push(link);
+    }
+    Ok(Measurements { links })
+}
+
+/// Combines the measurements of all ranks. Medians keep one preempted rank from distorting the model.
+pub(crate) fn combine_measurements(measurements: &[Measurements]) -> LinkModel {
+    let links: Vec<_> = measurements.iter().flat_map(|rank| &rank.links).collect();
+    let Some(thread_count) = links.iter().map(|link| link.thread_count).min() else {
+        return LinkModel { latency_us: 0.0, ..LinkModel::default() };
+    };
+    let compute_median = |get_field: fn(&LinkModel) -> f64| {
+        let mut fields: Vec<_> = links.iter().map(|link| get_field(link)).collect();
+        fields.sort_by(f64::total_cmp);
+        fields[fields.len() / 2]
+    };
+    LinkModel {
+        latency_us: compute_median(|link| link.latency_us),
+        gbps: compute_median(|link| link.gbps),
+        message_cpu_us: compute_median(|link| link.message_cpu_us),
+        byte_cpu_ns: compute_median(|link| link.byte_cpu_ns),
+        value_cpu_ns: compute_median(|link| link.value_cpu_ns),
+        thread_count,
+        shared_core_count: links.iter().filter_map(|link| link.shared_core_count).min(),
+    }
+}

@@ -1,0 +1,55 @@
+//! Errors of collective operations. None contains payload bytes or keys.
+
+use std::io;
+
+/// Why an operation failed. The buffers passed to a failed operation hold no usable result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CollectiveError {
+    #[error("the communicator was aborted")]
+    Aborted,
+    #[error("link to rank {peer_rank}: {error}")]
+    Link { peer_rank: usize, error: LinkError },
+    #[error("invalid argument: {0}")]
+    InvalidArgument(String),
+}
+
+impl CollectiveError {
+    /// Returns the neighbor whose link failed. That neighbor may have closed the link because of another failure.
+    pub fn get_peer_rank(&self) -> Option<usize> {
+        match self {
+            Self::Link { peer_rank, .. } => Some(*peer_rank),
+            Self::Aborted | Self::InvalidArgument(_) => None,
+        }
+    }
+}
+
+/// A failure of one link, or a protocol violation by its peer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    #[error("the peer closed the connection ({buffered_byte_count} bytes into a frame)")]
+    Closed { buffered_byte_count: usize },
+    #[error("socket error: {0}")]
+    Io(io::ErrorKind),
+    #[error("the frame failed authentication")]
+    Authentication,
+    #[error("the frame has a payload of {byte_count} bytes, above the limit of {limit}")]
+    Oversize { byte_count: usize, limit: usize },
+    #[error("the frame has {field} {actual}, expected {expected}")]
+    Mismatch { field: &'static str, actual: u64, expected: u64 },
+    #[error("the partial sum covers ranks {actual:#06x}, expected {expected:#06x}")]
+    Coverage { actual: u16, expected: u16 },
+    #[error("malformed frame: {0}")]
+    Malformed(&'static str),
+}
+
+impl LinkError {
+    pub(crate) fn check_field(field: &'static str, actual: u64, expected: u64) -> Result<(), Self> {
+        if actual == expected { Ok(()) } else { Err(Self::Mismatch { field, actual, expected }) }
+    }
+}
+
+impl From<io::Error> for LinkError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error.kind())
+    }
+}

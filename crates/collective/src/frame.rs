@@ -1,0 +1,279 @@
+//! The frame format and its encryption, without I/O.
+//!
+//! | Bytes | Field |
+//! |---|---|
+//! | 0..4 | payload length |
+//! | 4..6 | step within the operation |
+//! | 6 | operation |
+//! | 7 | protocol version, with bit 7 set if the payload is encrypted |
+//! | 8..16 | epoch |
+//! | 16..24 | sequence number of the operation |
+//! | 24..32 | due time for link emulation; written after encryption and therefore not authenticated |
+//! | 32.. | payload, then a 16-byte AES-256-GCM tag (zeros without encryption) |
+//!
+//! Integers are little-endian. The nonce is the number of earlier frames in the same direction, so a dropped, repeated
+//! or reordered frame fails authentication.
+
+use std::fmt;
+use std::mem;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+
+use crate::error::LinkError;
+use crate::packing::SLACK_BYTE_COUNT;
+
+pub const HEADER_BYTE_COUNT: usize = 32;
+pub const TAG_BYTE_COUNT: usize = 16;
+pub const MAX_PAYLOAD_BYTE_COUNT: usize = 256 << 20;
+const AUTHENTICATED_BYTE_COUNT: usize = 24;
+const PROTOCOL_VERSION: u8 = 1;
+const ENCRYPTED_FLAG: u8 = 0x80;
+/// The size of a read while the length of the next frame is unknown. Decode-sized frames need one system call.
+const SPECULATIVE_READ_BYTE_COUNT: usize = 64 << 10;
+/// Buffers above this size are released after use instead of being reused.
+const MAX_RETAINED_BYTE_COUNT: usize = 32 << 20;
+
+/// The keys of one link. They must be used for one connection only, because nonces start at 0.
+#[derive(Clone, PartialEq, Eq)]
+pub struct LinkKeys {
+    pub send: [u8; 32],
+    pub receive: [u8; 32],
+}
+
+impl fmt::Debug for LinkKeys {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("LinkKeys").finish_non_exhaustive()
+    }
+}
+
+/// Identifies a frame within an epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FrameId {
+    pub sequence: u64,
+    pub operation: u8,
+    pub step: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Operation {
+    AllReduce = 1,
+    Broadcast,
+    Exchange,
+    Gather,
+    Calibration,
+}
+
+impl FrameId {
+    pub(crate) fn new(sequence: u64, operation: Operation, step: usize) -> Self {
+        Self { sequence, operation: operation as u8, step: step as u16 }
+    }
+}
+
+/// The state of one direction of a link.
+struct Cipher {
+    key: Option<LessSafeKey>,
+    epoch: u64,
+    frame_count: u64,
+}
+
+impl Cipher {
+    fn new(key: Option<&[u8; 32]>, epoch: u64) -> Self {
+        let create_key = |key: &[u8; 32]| UnboundKey::new(&AES_256_GCM, key).expect("AES-256 keys have 32 bytes");
+        Self { key: key.map(create_key).map(LessSafeKey::new), epoch, frame_count: 0 }
+    }
+
+    fn get_version(&self) -> u8 {
+        if self.key.is_some() { PROTOCOL_VERSION | ENCRYPTED_FLAG } else { PROTOCOL_VERSION }
+    }
+
+    fn take_nonce(&mut self) -> Nonce {
+        let mut nonce = [0; NONCE_LEN];
+        nonce[..8].copy_from_slice(&self.frame_count.to_le_bytes());
+        self.frame_count += 1;
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+pub(crate) fn read_array<const BYTE_COUNT: usize>(bytes: &[u8], offset: usize) -> [u8; BYTE_COUNT] {
+    *bytes[offset..].first_chunk().expect("the caller checked the length")
+}
+
+/// Grows `buffer` to at least `byte_count` bytes and keeps its first `kept_count`. A new zeroed allocation is committed
+/// lazily, unlike `Vec::resize`, so space for the widest encoding costs no memory until it is used.
+pub(crate) fn reserve_bytes(buffer: &mut Vec<u8>, byte_count: usize, kept_count: usize) {
+    if buffer.len() < byte_count {
+        let mut grown = vec![0; byte_count.next_power_of_two()];
+        grown[..kept_count].copy_from_slice(&buffer[..kept_count]);
+        *buffer = grown;
+    }
+}
+
+/// Builds frames in place, and queues their bytes until they are written.
+pub struct FrameWriter {
+    cipher: Cipher,
+    buffer: Vec<u8>,
+    start: usize,
+    end: usize,
+    last_frame_start: usize,
+}
+
+impl FrameWriter {
+    pub fn new(key: Option<&[u8; 32]>, epoch: u64) -> Self {
+        Self { cipher: Cipher::new(key, epoch), buffer: Vec::new(), start: 0, end: 0, last_frame_start: 0 }
+    }
+
+    /// Queues a frame and returns its size. `write_payload` gets at least `max_byte_count + SLACK_BYTE_COUNT` bytes, and
+    /// returns the payload length.
+    pub fn push_frame(
+        &mut self,
+        id: FrameId,
+        max_byte_count: usize,
+        write_payload: impl FnOnce(&mut [u8]) -> usize,
+    ) -> usize {
+        let required_count = HEADER_BYTE_COUNT + max_byte_count + SLACK_BYTE_COUNT;
+        if self.end + required_count > self.buffer.len() {
+            self.buffer.copy_within(self.start..self.end, 0);
+            (self.start, self.end) = (0, self.end - self.start);
+            reserve_bytes(&mut self.buffer, self.end + required_count, self.end);
+        }
+        let (header, body) = self.buffer[self.end..].split_at_mut(HEADER_BYTE_COUNT);
+        let payload_count = write_payload(body);
+        header[..4].copy_from_slice(&(payload_count as u32).to_le_bytes());
+        header[4..6].copy_from_slice(&id.step.to_le_bytes());
+        header[6..8].copy_from_slice(&[id.operation, self.cipher.get_version()]);
+        header[8..16].copy_from_slice(&self.cipher.epoch.to_le_bytes());
+        header[16..24].copy_from_slice(&id.sequence.to_le_bytes());
+        header[AUTHENTICATED_BYTE_COUNT..].fill(0);
+        let (payload, tag) = body[..payload_count + TAG_BYTE_COUNT].split_at_mut(payload_count);
+        let nonce = self.cipher.take_nonce();
+        match &self.cipher.key {
+            Some(key) => {
+                let result =
+                    key.seal_in_place_separate_tag(nonce, Aad::from(&header[..AUTHENTICATED_BYTE_COUNT]), payload);
+                tag.copy_from_slice(result.expect("the payload is below the length limit of AES-GCM").as_ref());
+            }
+            None => tag.fill(0),
+        }
+        self.last_frame_start = self.end;
+        self.end += HEADER_BYTE_COUNT + payload_count + TAG_BYTE_COUNT;
+        self.end - self.last_frame_start
+    }
+
+    /// Sets the due time of the frame from the last `push_frame`. No byte of that frame may have been consumed.
+    pub fn set_due_ns(&mut self, due_ns: u64) {
+        self.buffer[self.last_frame_start..][AUTHENTICATED_BYTE_COUNT..HEADER_BYTE_COUNT]
+            .copy_from_slice(&due_ns.to_le_bytes());
+    }
+
+    pub fn get_queued_bytes(&self) -> &[u8] {
+        &self.buffer[self.start..self.end]
+    }
+
+    pub fn consume_bytes(&mut self, byte_count: usize) {
+        self.start += byte_count;
+        if self.start == self.end {
+            (self.start, self.end) = (0, 0);
+            if self.buffer.len() > MAX_RETAINED_BYTE_COUNT {
+                self.buffer = Vec::new();
+            }
+        }
+    }
+}
+
+/// An authenticated frame. Its buffer is exchanged with the reader's, so a payload is never copied.
+#[derive(Default)]
+pub struct Frame {
+    buffer: Vec<u8>,
+    payload_byte_count: usize,
+    id: FrameId,
+}
+
+impl Frame {
+    pub fn get_id(&self) -> FrameId {
+        self.id
+    }
+
+    pub fn get_payload(&self) -> &[u8] {
+        &self.buffer[HEADER_BYTE_COUNT..][..self.payload_byte_count]
+    }
+
+    /// Returns the payload and `SLACK_BYTE_COUNT` arbitrary bytes after it.
+    pub fn get_padded_payload(&self) -> &[u8] {
+        &self.buffer[HEADER_BYTE_COUNT..][..self.payload_byte_count + SLACK_BYTE_COUNT]
+    }
+
+    pub(crate) fn release_large_buffer(&mut self) {
+        if self.buffer.len() > MAX_RETAINED_BYTE_COUNT {
+            *self = Self::default();
+        }
+    }
+}
+
+/// Splits a byte stream into frames. Any input yields frames or an error, never a panic.
+pub struct FrameReader {
+    cipher: Cipher,
+    buffer: Vec<u8>,
+    buffered_count: usize,
+}
+
+impl FrameReader {
+    pub fn new(key: Option<&[u8; 32]>, epoch: u64) -> Self {
+        Self { cipher: Cipher::new(key, epoch), buffer: Vec::new(), buffered_count: 0 }
+    }
+
+    pub fn get_buffered_byte_count(&self) -> usize {
+        self.buffered_count
+    }
+
+    /// Returns the size of the next frame, once its header is buffered.
+    fn parse_frame_byte_count(&self) -> Result<Option<usize>, LinkError> {
+        if self.buffered_count < HEADER_BYTE_COUNT {
+            return Ok(None);
+        }
+        LinkError::check_field("protocol version", self.buffer[7].into(), self.cipher.get_version().into())?;
+        LinkError::check_field("epoch", u64::from_le_bytes(read_array(&self.buffer, 8)), self.cipher.epoch)?;
+        let byte_count = u32::from_le_bytes(read_array(&self.buffer, 0)) as usize;
+        if byte_count > MAX_PAYLOAD_BYTE_COUNT {
+            return Err(LinkError::Oversize { byte_count, limit: MAX_PAYLOAD_BYTE_COUNT });
+        }
+        Ok(Some(HEADER_BYTE_COUNT + byte_count + TAG_BYTE_COUNT))
+    }
+
+    /// Returns the space for the next read. It is empty if a complete frame is buffered.
+    pub fn get_read_buffer(&mut self) -> Result<&mut [u8], LinkError> {
+        let end = self.parse_frame_byte_count()?.unwrap_or(SPECULATIVE_READ_BYTE_COUNT).max(self.buffered_count);
+        reserve_bytes(&mut self.buffer, end + SLACK_BYTE_COUNT, self.buffered_count);
+        Ok(&mut self.buffer[self.buffered_count..end])
+    }
+
+    /// Records that the first `byte_count` bytes of the read buffer were filled.
+    pub fn commit_bytes(&mut self, byte_count: usize) {
+        self.buffered_count += byte_count;
+    }
+
+    /// Returns the due time of the next frame if that frame is complete.
+    pub fn peek_due_ns(&self) -> Result<Option<u64>, LinkError> {
+        let is_complete = self.parse_frame_byte_count()?.is_some_and(|byte_count| byte_count <= self.buffered_count);
+        Ok(is_complete.then(|| u64::from_le_bytes(read_array(&self.buffer, AUTHENTICATED_BYTE_COUNT))))
+    }
+
+    /// Authenticates and decrypts the next frame, and moves it to `frame`. Panics unless `peek_due_ns` returned a time.
+    pub fn open_frame(&mut self, frame: &mut Frame) -> Result<(), LinkError> {
+        let byte_count = self.parse_frame_byte_count()?.filter(|&byte_count| byte_count <= self.buffered_count);
+        let byte_count = byte_count.expect("a complete frame is buffered");
+        let (header, body) = self.buffer[..byte_count].split_at_mut(HEADER_BYTE_COUNT);
+        let nonce = self.cipher.take_nonce();
+        if let Some(key) = &self.cipher.key {
+            let result = key.open_in_place(nonce, Aad::from(&header[..AUTHENTICATED_BYTE_COUNT]), body);
+            result.map_err(|_| LinkError::Authentication)?;
+        }
+        let (sequence, step) = (u64::from_le_bytes(read_array(header, 16)), u16::from_le_bytes(read_array(header, 4)));
+        frame.id = FrameId { sequence, operation: header[6], step };
+        frame.payload_byte_count = byte_count - HEADER_BYTE_COUNT - TAG_BYTE_COUNT;
+        mem::swap(&mut self.buffer, &mut frame.buffer);
+        self.buffered_count -= byte_count;
+        reserve_bytes(&mut self.buffer, SPECULATIVE_READ_BYTE_COUNT + SLACK_BYTE_COUNT, 0);
+        self.buffer[..self.buffered_count].copy_from_slice(&frame.buffer[byte_count..][..self.buffered_count]);
+        Ok(())
+    }
+}

@@ -1,0 +1,32 @@
+//! Collectives for one group of ranks over point-to-point TCP links: an exact integer all-reduce, broadcast, exchange
+//! and gather.
+//!
+//! All ranks must call the same operations in the same order. After any error the communicator stays failed and its
+//! links are shut down, so the error reaches every rank. See `docs/collectives.md`.
+
+#[allow(unsafe_code)]
+mod all_reduce;
+mod calibration;
+mod communicator;
+mod connection;
+mod error;
+pub mod frame;
+mod loopback;
+mod monitor;
+pub mod packing;
+mod routing;
+mod schedule;
+pub mod segment;
+#[allow(unsafe_code)]
+mod socket;
+mod topology;
+mod wait;
+
+pub use communicator::{Communicator, CommunicatorOptions, IdleCallback, LANE_COUNT, Link, MAX_VALUE_COUNT};
+pub use connection::LinkEmulation;
+pub use error::{CollectiveError, LinkError};
+pub use frame::{LinkKeys, MAX_PAYLOAD_BYTE_COUNT};
+pub use loopback::{connect_local_group, connect_local_links};
+pub use monitor::{LinkMonitor, LinkStatistics};
+pub use schedule::LinkModel;
+pub use topology::{MAX_RANK_COUNT, Topology, TopologyError, TopologyKind};

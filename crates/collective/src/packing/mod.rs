@@ -1,0 +1,114 @@
+//! Lossless variable-width encoding of `i64` values, and summation directly from that encoding.
+//!
+//! Values are grouped in blocks of 32, and the last block is padded with zeros. Each block has a width: the bits that
+//! its widest value needs in two's complement, which is 0 to 16, or else 32 or 64. A block is stored as 32 little-endian
+//! fields of that width, in `4 * width` bytes. Widths are stored apart from blocks, so the offset of any block is a
+//! sum of bytes and threads can share one message. Addition wraps, so it is associative for all inputs.
+
+mod portable;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod x86;
+
+pub const BLOCK_VALUE_COUNT: usize = 32;
+/// Bytes that must follow packed blocks, because kernels load and store whole vectors.
+pub const SLACK_BYTE_COUNT: usize = 64;
+pub const MAX_BLOCK_BYTE_COUNT: usize = 8 * BLOCK_VALUE_COUNT;
+const MAX_NARROW_WIDTH: usize = 16;
+
+type Block = [i64; BLOCK_VALUE_COUNT];
+
+/// Returns the size of the blocks that have `widths`.
+#[inline]
+pub fn get_packed_byte_count(widths: &[u8]) -> usize {
+    4 * widths.iter().map(|&width| u32::from(width)).sum::<u32>() as usize
+}
+
+#[inline]
+pub fn are_widths_valid(widths: &[u8]) -> bool {
+    widths.iter().fold(true, |is_valid, &width| is_valid & ((width <= 16) | (width == 32) | (width == 64)))
+}
+
+/// A position in packed values.
+#[derive(Clone, Copy, Default)]
+pub struct PackedReader<'a> {
+    widths: &'a [u8],
+    blocks: &'a [u8],
+}
+
+impl<'a> PackedReader<'a> {
+    /// Starts at block `first_block`. `widths` must be valid, and `blocks` must include `SLACK_BYTE_COUNT` more bytes.
+    #[inline]
+    pub fn new(widths: &'a [u8], blocks: &'a [u8], first_block: usize) -> Self {
+        let (skipped_widths, widths) = widths.split_at(first_block);
+        Self { widths, blocks: &blocks[get_packed_byte_count(skipped_widths)..] }
+    }
+
+    /// Returns the width of the next block, and the bytes from its start.
+    #[inline(always)]
+    fn take_block(&mut self) -> (usize, &'a [u8]) {
+        let (width, bytes) = (usize::from(self.widths[0]), self.blocks);
+        (self.widths, self.blocks) = (&self.widths[1..], &bytes[4 * width..]);
+        (width, bytes)
+    }
+}
+
+/// The kernels for one instruction set. All sets produce the same bytes and sums.
+#[derive(Clone, Copy)]
+pub struct Packer {
+    name: &'static str,
+    pack_blocks: fn(&[Block], &mut [u8], &mut [u8]) -> usize,
+    add_blocks: fn(&mut [Block], bool, &mut [PackedReader<'_>]),
+}
+
+impl Packer {
+    /// Returns the sets that this CPU supports, slowest first.
+    pub fn list_available() -> Vec<Self> {
+        let portable = Self { name: "portable", pack_blocks: portable::pack_blocks, add_blocks: portable::add_blocks };
+        #[cfg(target_arch = "x86_64")]
+        let accelerated = x86::detect_packers();
+        #[cfg(not(target_arch = "x86_64"))]
+        let accelerated = Vec::new();
+        [vec![portable], accelerated].concat()
+    }
+
+    pub fn detect() -> Self {
+        *Self::list_available().last().expect("the portable set is always available")
+    }
+
+    pub fn get_name(&self) -> &'static str {
+        self.name
+    }
+
+    /// Writes one width per block and the blocks, and returns the size of the blocks. `blocks` must have space for the
+    /// result and `SLACK_BYTE_COUNT` more bytes.
+    #[inline]
+    pub fn pack_values(&self, values: &[i64], widths: &mut [u8], blocks: &mut [u8]) -> usize {
+        let (full_blocks, tail) = values.as_chunks();
+        let (full_widths, tail_widths) = widths.split_at_mut(full_blocks.len());
+        let mut byte_count = (self.pack_blocks)(full_blocks, full_widths, blocks);
+        if !tail.is_empty() {
+            byte_count += (self.pack_blocks)(&[pad_block(tail)], &mut tail_widths[..1], &mut blocks[byte_count..]);
+        }
+        byte_count
+    }
+
+    /// Sets `values` to the sum of `sources`, plus the previous `values` if `is_added`, and advances the sources.
+    #[inline]
+    pub fn sum_values(&self, values: &mut [i64], is_added: bool, sources: &mut [PackedReader<'_>]) {
+        assert!(sources.len() <= 1 << 15, "{} narrow sources could overflow 32 bits", sources.len());
+        let (full_blocks, tail) = values.as_chunks_mut();
+        (self.add_blocks)(full_blocks, is_added, sources);
+        if !tail.is_empty() {
+            let mut padded = [pad_block(tail)];
+            (self.add_blocks)(&mut padded, is_added, sources);
+            tail.copy_from_slice(&padded[0][..tail.len()]);
+        }
+    }
+}
+
+fn pad_block(tail: &[i64]) -> Block {
+    let mut block = [0; BLOCK_VALUE_COUNT];
+    block[..tail.len()].copy_from_slice(tail);
+    block
+}

@@ -1,0 +1,101 @@
+//! Packing in plain Rust. The other kernel sets reuse its rare paths.
+
+use super::{BLOCK_VALUE_COUNT, Block, MAX_NARROW_WIDTH, PackedReader};
+use crate::frame::read_array;
+
+/// Returns the width for `transition_bits`, the bitwise OR of `value ^ (value << 1)` over a block. The highest set bit
+/// of that expression is the position of the lowest sign bit.
+#[inline(always)]
+pub(super) fn select_width(transition_bits: i64) -> usize {
+    match 64 - transition_bits.leading_zeros() as usize {
+        width @ ..=MAX_NARROW_WIDTH => width,
+        17..=32 => 32,
+        _ => 64,
+    }
+}
+
+#[inline(always)]
+pub(super) fn pack_wide_block(block: &Block, width: usize, bytes: &mut [u8]) {
+    let bytes = &mut bytes[..4 * width];
+    if width == 32 {
+        bytes.as_chunks_mut().0.iter_mut().zip(block).for_each(|(field, &value)| *field = (value as i32).to_le_bytes());
+    } else {
+        bytes.as_chunks_mut().0.iter_mut().zip(block).for_each(|(field, value)| *field = value.to_le_bytes());
+    }
+}
+
+#[inline(always)]
+pub(super) fn add_wide_block(block: &mut Block, width: usize, bytes: &[u8]) {
+    let bytes = &bytes[..4 * width];
+    if width == 32 {
+        let fields = block.iter_mut().zip(bytes.as_chunks().0);
+        fields.for_each(|(value, &field)| *value = value.wrapping_add(i32::from_le_bytes(field).into()));
+    } else {
+        let fields = block.iter_mut().zip(bytes.as_chunks().0);
+        fields.for_each(|(value, &field)| *value = value.wrapping_add(i64::from_le_bytes(field)));
+    }
+}
+
+#[inline(always)]
+pub(super) fn pack_blocks(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
+    let mut offset = 0;
+    for (block, stored_width) in blocks.iter().zip(widths) {
+        let width = select_width(block.iter().fold(0, |bits, value| bits | (value ^ (value << 1))));
+        if width <= MAX_NARROW_WIDTH {
+            let mask = (1 << width) - 1;
+            let join_fields =
+                |values: &[i64]| values.iter().rfold(0, |word, &value| word << width | value as u64 & mask);
+            // Eight fields fill exactly `width` bytes.
+            for (group, values) in block.as_chunks::<8>().0.iter().enumerate() {
+                let word = u128::from(join_fields(&values[..4])) | u128::from(join_fields(&values[4..])) << (4 * width);
+                output[offset + group * width..][..16].copy_from_slice(&word.to_le_bytes());
+            }
+        } else {
+            pack_wide_block(block, width, &mut output[offset..]);
+        }
+        *stored_width = width as u8;
+        offset += 4 * width;
+    }
+    offset
+}
+
+/// Sums narrow blocks in 32-bit lanes with `add_narrow_block(sums, width, bytes)`, and widens once per block.
+#[inline(always)]
+pub(super) fn add_blocks_with<Sums: Copy>(
+    blocks: &mut [Block],
+    is_added: bool,
+    sources: &mut [PackedReader<'_>],
+    zero: Sums,
+    add_narrow_block: impl Fn(Sums, usize, &[u8]) -> Sums,
+    extract_sums: impl Fn(Sums) -> [i32; BLOCK_VALUE_COUNT],
+) {
+    for block in blocks {
+        if !is_added {
+            block.fill(0);
+        }
+        let mut sums = zero;
+        for source in &mut *sources {
+            match source.take_block() {
+                (width @ ..=MAX_NARROW_WIDTH, bytes) => sums = add_narrow_block(sums, width, bytes),
+                (width, bytes) => add_wide_block(block, width, bytes),
+            }
+        }
+        block.iter_mut().zip(extract_sums(sums)).for_each(|(value, sum)| *value = value.wrapping_add(sum.into()));
+    }
+}
+
+pub(super) fn add_blocks(blocks: &mut [Block], is_added: bool, sources: &mut [PackedReader<'_>]) {
+    let add_narrow_block = |mut sums: [i32; BLOCK_VALUE_COUNT], width: usize, bytes: &[u8]| {
+        if width > 0 {
+            // Four fields start at bit 0 or 4 of a byte, and fit one 64-bit word.
+            for (group, sums) in sums.as_chunks_mut::<4>().0.iter_mut().enumerate() {
+                let word = i64::from_le_bytes(read_array(bytes, group * width / 2)) >> (group * width % 2 * 4);
+                for (index, sum) in sums.iter_mut().enumerate() {
+                    *sum += (word << (64 - (index + 1) * width) >> (64 - width)) as i32;
+                }
+            }
+        }
+        sums
+    };
+    add_blocks_with(blocks, is_added, sources, [0; BLOCK_VALUE_COUNT], add_narrow_block, |sums| sums);
+}

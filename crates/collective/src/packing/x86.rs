@@ -1,0 +1,159 @@
+//! Packing with AVX2 and with AVX-512 VBMI. Narrow blocks take the same instructions at every width, so varying widths
+//! cause no branch mispredictions.
+
+use std::arch::x86_64::*;
+
+use bytemuck::cast;
+
+use super::portable::{self, add_blocks_with, pack_wide_block, select_width};
+use super::{Block, MAX_NARROW_WIDTH, PackedReader, Packer};
+use crate::frame::read_array;
+
+pub(super) fn detect_packers() -> Vec<Packer> {
+    let mut packers = Vec::new();
+    let has_avx2 =
+        is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("lzcnt");
+    if has_avx2 {
+        packers.push(Packer {
+            name: "avx2",
+            // SAFETY: the target features of the function were detected.
+            pack_blocks: |blocks, widths, output| unsafe { pack_blocks_avx2(blocks, widths, output) },
+            // SAFETY: the target features of the function were detected.
+            add_blocks: |blocks, is_added, sources| unsafe { add_blocks_avx2(blocks, is_added, sources) },
+        });
+    }
+    if has_avx2 && is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vbmi") {
+        packers.push(Packer {
+            name: "avx512",
+            // SAFETY: the target features of the function were detected.
+            pack_blocks: |blocks, widths, output| unsafe { pack_blocks_avx512(blocks, widths, output) },
+            // SAFETY: the target features of the function were detected.
+            add_blocks: |blocks, is_added, sources| unsafe { add_blocks_avx512(blocks, is_added, sources) },
+        });
+    }
+    packers
+}
+
+/// The byte permutations and shifts for one width.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+struct WidthTable {
+    /// The four bytes from the first byte of each field. Bits outside the field are shifted out.
+    field_bytes: [[u8; 64]; 2],
+    /// Moves each field to the top of its 32-bit lane.
+    left_shifts: [u32; 16],
+    right_shifts: [u32; 16],
+    /// For each packed byte, its source in an even and in an odd 64-bit word of four fields.
+    word_bytes: [[u8; 64]; 2],
+    word_byte_masks: [u64; 2],
+}
+
+static WIDTH_TABLES: [WidthTable; MAX_NARROW_WIDTH + 1] = {
+    let mut tables = [build_width_table(0); MAX_NARROW_WIDTH + 1];
+    let mut width = 1;
+    while width <= MAX_NARROW_WIDTH {
+        tables[width] = build_width_table(width);
+        width += 1;
+    }
+    tables
+};
+
+const fn build_width_table(width: usize) -> WidthTable {
+    let mut table = WidthTable {
+        field_bytes: [[0; 64]; 2],
+        left_shifts: [0; 16],
+        right_shifts: [32 - width as u32; 16],
+        word_bytes: [[0; 64]; 2],
+        word_byte_masks: [0; 2],
+    };
+    let mut index = 0;
+    while index < 128 {
+        table.field_bytes[index / 64][index % 64] = (index / 4 * width / 8 + index % 4) as u8;
+        table.left_shifts[index % 16] = (32 - width - index * width % 8) as u32;
+        if index < 4 * width {
+            let (word_pair, byte) = (index / width, index % width);
+            if byte < width.div_ceil(2) {
+                table.word_bytes[0][index] = (16 * word_pair + byte) as u8;
+                table.word_byte_masks[0] |= 1 << index;
+            }
+            if byte >= width / 2 {
+                table.word_bytes[1][index] = (16 * word_pair + 8 + byte - width / 2) as u8;
+                table.word_byte_masks[1] |= 1 << index;
+            }
+        }
+        index += 1;
+    }
+    table
+}
+
+#[target_feature(enable = "avx2,bmi2,lzcnt")]
+fn pack_blocks_avx2(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
+    portable::pack_blocks(blocks, widths, output)
+}
+
+#[target_feature(enable = "avx2,bmi2,lzcnt")]
+fn add_blocks_avx2(blocks: &mut [Block], is_added: bool, sources: &mut [PackedReader<'_>]) {
+    let add_narrow_block = |mut sums: [__m256i; 4], width: usize, bytes: &[u8]| {
+        let table = &WIDTH_TABLES[width];
+        let field_bytes = cast::<_, [__m256i; 2]>(table.field_bytes[0])[0];
+        let left_shifts = cast::<_, [__m256i; 2]>(table.left_shifts)[0];
+        let right_shifts = cast::<_, [__m256i; 2]>(table.right_shifts)[0];
+        for (group, sum) in sums.iter_mut().enumerate() {
+            let packed = _mm256_broadcastsi128_si256(cast(read_array::<16>(bytes, group * width)));
+            let fields = _mm256_sllv_epi32(_mm256_shuffle_epi8(packed, field_bytes), left_shifts);
+            *sum = _mm256_add_epi32(*sum, _mm256_srav_epi32(fields, right_shifts));
+        }
+        sums
+    };
+    add_blocks_with(blocks, is_added, sources, [_mm256_setzero_si256(); 4], add_narrow_block, cast);
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi,bmi2,lzcnt")]
+fn pack_blocks_avx512(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
+    let low_halfwords: __m512i = cast(std::array::from_fn::<u16, 32, _>(|index| (index % 16 * 4) as u16));
+    let mut offset = 0;
+    for (block, stored_width) in blocks.iter().zip(widths) {
+        let vectors: [__m512i; 4] = cast(*block);
+        let mut transition_bits = _mm512_setzero_si512();
+        for vector in vectors {
+            transition_bits =
+                _mm512_or_si512(transition_bits, _mm512_xor_si512(vector, _mm512_slli_epi64::<1>(vector)));
+        }
+        let width = select_width(_mm512_reduce_or_epi64(transition_bits));
+        if width <= MAX_NARROW_WIDTH {
+            let table = &WIDTH_TABLES[width];
+            let first = _mm512_permutex2var_epi16(vectors[0], low_halfwords, vectors[1]);
+            let second = _mm512_permutex2var_epi16(vectors[2], low_halfwords, vectors[3]);
+            let fields = _mm512_mask_blend_epi64(0xf0, first, second);
+            let fields = _mm512_and_si512(fields, _mm512_set1_epi16(((1u32 << width) - 1) as i16));
+            // Join neighbors twice: 32 fields, 16 pairs, 8 words of four fields.
+            let high = _mm512_sllv_epi32(_mm512_srli_epi32::<16>(fields), _mm512_set1_epi32(width as i32));
+            let pairs = _mm512_or_si512(_mm512_and_si512(fields, _mm512_set1_epi32(0xffff)), high);
+            let high = _mm512_sllv_epi64(_mm512_srli_epi64::<32>(pairs), _mm512_set1_epi64(2 * width as i64));
+            let words = _mm512_or_si512(_mm512_and_si512(pairs, _mm512_set1_epi64(0xffff_ffff)), high);
+            // At an odd width, odd words start in the middle of a byte.
+            let words = _mm512_mask_sllv_epi64(words, 0xaa, words, _mm512_set1_epi64(width as i64 % 2 * 4));
+            let even = _mm512_maskz_permutexvar_epi8(table.word_byte_masks[0], cast(table.word_bytes[0]), words);
+            let odd = _mm512_maskz_permutexvar_epi8(table.word_byte_masks[1], cast(table.word_bytes[1]), words);
+            output[offset..][..64].copy_from_slice(&cast::<_, [u8; 64]>(_mm512_or_si512(even, odd)));
+        } else {
+            pack_wide_block(block, width, &mut output[offset..]);
+        }
+        *stored_width = width as u8;
+        offset += 4 * width;
+    }
+    offset
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi,bmi2,lzcnt")]
+fn add_blocks_avx512(blocks: &mut [Block], is_added: bool, sources: &mut [PackedReader<'_>]) {
+    let add_narrow_block = |mut sums: [__m512i; 2], width: usize, bytes: &[u8]| {
+        let (table, packed) = (&WIDTH_TABLES[width], cast(read_array::<64>(bytes, 0)));
+        for (sum, &field_bytes) in sums.iter_mut().zip(&table.field_bytes) {
+            let fields = _mm512_sllv_epi32(_mm512_permutexvar_epi8(cast(field_bytes), packed), cast(table.left_shifts));
+            *sum = _mm512_add_epi32(*sum, _mm512_srav_epi32(fields, cast(table.right_shifts)));
+        }
+        sums
+    };
+    add_blocks_with(blocks, is_added, sources, [_mm512_setzero_si512(); 2], add_narrow_block, cast);
+}

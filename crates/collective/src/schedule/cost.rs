@@ -1,0 +1,174 @@
+//! The cost model that selects a schedule for each message size.
+//!
+//! It uses only basic IEEE 754 operations, so ranks that agree on the `LinkModel` select the same schedules.
+
+use serde::{Deserialize, Serialize};
+
+use super::{RankPlan, Schedule, Sum};
+use crate::communicator::MAX_VALUE_COUNT;
+use crate::frame::MAX_PAYLOAD_BYTE_COUNT;
+use crate::packing::BLOCK_VALUE_COUNT;
+use crate::segment::SegmentHeader;
+use crate::topology::Topology;
+
+/// The typical packed size of a partial sum.
+const BYTES_PER_VALUE: f64 = 1.75;
+/// Barriers, and the skew between ranks that each round adds.
+const ROUND_OVERHEAD_US: f64 = 2.0;
+/// Receiving a small frame costs less than sending it, because the sender runs most of the TCP stack.
+const RECEIVE_TO_SEND_RATIO: f64 = 0.5;
+/// Size classes per power of two, as a number of bits.
+const SIZE_CLASS_BITS: u32 = 3;
+
+/// What `Communicator::calibrate` measured. All ranks hold the same values.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkModel {
+    /// One-way latency from the send call to the decrypted frame, as the median over links.
+    pub latency_us: f64,
+    /// Throughput of one connection, as the median over links.
+    pub gbps: f64,
+    /// CPU time to send one small frame.
+    pub message_cpu_us: f64,
+    /// CPU time to encrypt and send one more byte.
+    pub byte_cpu_ns: f64,
+    /// CPU time to pack one value, or to add one packed value.
+    pub value_cpu_ns: f64,
+    /// The smallest thread count of any rank.
+    pub thread_count: usize,
+    /// The number of cores that all ranks share, if they are oversubscribed.
+    pub shared_core_count: Option<usize>,
+}
+
+impl Default for LinkModel {
+    /// The model before calibration.
+    fn default() -> Self {
+        Self {
+            latency_us: 50.0,
+            gbps: 80.0,
+            message_cpu_us: 5.0,
+            byte_cpu_ns: 0.2,
+            value_cpu_ns: 0.1,
+            thread_count: 4,
+            shared_core_count: None,
+        }
+    }
+}
+
+/// The load of one rank in one round. Sizes are in multiples of the whole message.
+#[derive(Default)]
+struct Load {
+    sent_frame_count: f64,
+    sent_size: f64,
+    received_frame_count: f64,
+    received_size: f64,
+    largest_frame_size: f64,
+    /// The size of all operands of the sums.
+    operand_size: f64,
+}
+
+/// The loads of all ranks in each round of a schedule. The last entry is the final summation.
+pub(crate) struct ScheduleCost {
+    rounds: Vec<Vec<Load>>,
+    chunk_count: usize,
+    max_frame_segment_count: usize,
+}
+
+impl ScheduleCost {
+    pub(crate) fn new(schedule: &Schedule, topology: &Topology) -> Self {
+        let mut rounds: Vec<Vec<Load>> = (0..=schedule.rounds.len()).map(|_| Vec::new()).collect();
+        let chunk_size = 1.0 / schedule.chunk_count as f64;
+        let get_operand_size = |sums: &[Sum]| {
+            sums.iter().map(|sum| sum.segments.len() + usize::from(sum.includes_values)).sum::<usize>() as f64
+                * chunk_size
+        };
+        let mut max_frame_segment_count = 0;
+        for rank in 0..topology.get_rank_count() {
+            let plan = RankPlan::new(schedule, topology, rank);
+            for (round, loads) in plan.rounds.iter().zip(&mut rounds) {
+                let mut load = Load { operand_size: get_operand_size(&round.sums), ..Load::default() };
+                for (sent, received) in round.sends.iter().map(Vec::len).zip(round.receives.iter().map(Vec::len)) {
+                    load.sent_frame_count += sent.min(1) as f64;
+                    load.sent_size += sent as f64 * chunk_size;
+                    load.received_frame_count += received.min(1) as f64;
+                    load.received_size += received as f64 * chunk_size;
+                    load.largest_frame_size = load.largest_frame_size.max(sent.max(received) as f64 * chunk_size);
+                    max_frame_segment_count = max_frame_segment_count.max(sent);
+                }
+                loads.push(load);
+            }
+            rounds[plan.rounds.len()]
+                .push(Load { operand_size: get_operand_size(&plan.final_sums), ..Load::default() });
+        }
+        Self { rounds, chunk_count: schedule.chunk_count, max_frame_segment_count }
+    }
+
+    /// Returns true if no frame can exceed the payload limit, even with 64-bit values.
+    pub(crate) fn supports_value_count(&self, value_count: usize) -> bool {
+        let blocks = 0..value_count.div_ceil(BLOCK_VALUE_COUNT).div_ceil(self.chunk_count);
+        let segment = SegmentHeader { value_count, blocks, coverage: 0 };
+        segment.get_max_byte_count() * self.max_frame_segment_count <= MAX_PAYLOAD_BYTE_COUNT
+    }
+
+    /// Estimates the duration. If `is_split`, the caller computes while the first round is on the wire.
+    pub(crate) fn estimate_us(&self, model: &LinkModel, value_count: usize, is_split: bool) -> f64 {
+        let thread_count = model.thread_count as f64;
+        let byte_count = value_count as f64 * BYTES_PER_VALUE;
+        let (copy_us, wire_us) = (byte_count * model.byte_cpu_ns / 1e3, byte_count * 8e-3 / model.gbps);
+        let operand_us = value_count as f64 * model.value_cpu_ns / 1e3;
+        let mut total_us = 0.0;
+        for (round, loads) in self.rounds.iter().enumerate() {
+            let (mut send_us, mut transit_us, mut receive_us, mut cpu_us) = (0.0_f64, 0.0_f64, 0.0_f64, 0.0);
+            for load in loads {
+                let rank_send_us = load.sent_frame_count * model.message_cpu_us + load.sent_size * copy_us;
+                let rank_receive_us = load.received_frame_count * model.message_cpu_us * RECEIVE_TO_SEND_RATIO
+                    + load.received_size * copy_us;
+                // The busiest thread handles this fraction of the rank's frames.
+                let get_share = |frame_count: f64| (frame_count / thread_count).ceil() / frame_count.max(1.0);
+                let sum_us = load.operand_size * operand_us;
+                send_us = send_us.max(sum_us / thread_count + rank_send_us * get_share(load.sent_frame_count));
+                receive_us = receive_us.max(rank_receive_us * get_share(load.received_frame_count));
+                if load.largest_frame_size > 0.0 && !(is_split && round == 0) {
+                    // The latency includes one send call and one receive call.
+                    let fixed_us = model.latency_us - (1.0 + RECEIVE_TO_SEND_RATIO) * model.message_cpu_us;
+                    transit_us = transit_us.max(fixed_us + load.largest_frame_size * (wire_us - copy_us).max(0.0));
+                }
+                cpu_us += sum_us + rank_send_us + rank_receive_us;
+            }
+            let oversubscribed_us = model.shared_core_count.map_or(0.0, |core_count| cpu_us / core_count as f64);
+            total_us += ROUND_OVERHEAD_US + transit_us + (send_us + receive_us).max(oversubscribed_us);
+        }
+        total_us
+    }
+}
+
+/// The index of the best schedule for each size class, for blocking and for split all-reduces.
+pub(crate) struct ScheduleTable {
+    /// Each entry applies up to its value count.
+    entries: [Vec<(usize, usize)>; 2],
+}
+
+impl ScheduleTable {
+    pub(crate) fn new(costs: &[ScheduleCost], model: &LinkModel) -> Self {
+        let build_entries = |is_split| {
+            let get_next_size =
+                |&size: &usize| (size < MAX_VALUE_COUNT).then(|| size + (1 << (size.ilog2() - SIZE_CLASS_BITS)));
+            let mut entries: Vec<(usize, usize)> = Vec::new();
+            for value_count in std::iter::successors(Some(256), get_next_size) {
+                let supported = costs.iter().enumerate().filter(|(_, cost)| cost.supports_value_count(value_count));
+                let estimates = supported.map(|(index, cost)| (cost.estimate_us(model, value_count, is_split), index));
+                let (_, index) =
+                    estimates.min_by(|left, right| left.0.total_cmp(&right.0)).expect("the tree schedule fits");
+                entries.pop_if(|entry| entry.1 == index);
+                entries.push((value_count, index));
+            }
+            entries
+        };
+        Self { entries: [false, true].map(build_entries) }
+    }
+
+    /// Sizes above `MAX_VALUE_COUNT` get the schedule of that size.
+    pub(crate) fn select_schedule(&self, value_count: usize, is_split: bool) -> usize {
+        let entries = &self.entries[usize::from(is_split)];
+        entries[entries.partition_point(|entry| entry.0 < value_count).min(entries.len() - 1)].1
+    }
+}

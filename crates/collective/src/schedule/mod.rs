@@ -1,0 +1,157 @@
+//! All-reduce schedules for any connected cable graph.
+//!
+//! One construction yields every schedule. The values are split into one chunk per owner group. Each chunk is reduced
+//! along shortest paths to every rank of its group, and then broadcast from the nearest such rank. One group of all
+//! ranks needs the fewest hops (one-shot on a mesh, recursive doubling on a cube). One group per rank needs the fewest
+//! bytes (two-shot on a mesh, halving and doubling on a cube). Groups of 2, 4 or 8 lie between these.
+
+mod cost;
+mod plan;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+pub use cost::LinkModel;
+pub(crate) use cost::{ScheduleCost, ScheduleTable};
+pub(crate) use plan::{RankPlan, ReceivedSegment, RoundPlan, Sum};
+
+use crate::topology::{RankSet, Topology, TopologyKind, iterate_ranks};
+
+/// Identifies a partial sum at one rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PartialId {
+    pub(crate) chunk: usize,
+    pub(crate) coverage: RankSet,
+}
+
+/// One partial sum on one cable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Transfer {
+    pub(crate) sender: usize,
+    pub(crate) receiver: usize,
+    pub(crate) partial: PartialId,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Schedule {
+    pub(crate) name: String,
+    pub(crate) chunk_count: usize,
+    /// The transfers of each round, sorted.
+    pub(crate) rounds: Vec<Vec<Transfer>>,
+    /// For (rank, partial sum), the coverages of the received partial sums that the rank adds to its own values. A
+    /// partial sum without an entry is forwarded as received.
+    pub(crate) operands: BTreeMap<(usize, PartialId), Vec<RankSet>>,
+}
+
+/// Shortest paths to a set of roots.
+struct Forest {
+    parents: Vec<Option<usize>>,
+    subtrees: Vec<RankSet>,
+    heights: Vec<usize>,
+}
+
+impl Forest {
+    fn new(graph: &Topology, roots: RankSet) -> Self {
+        let parents = graph.compute_next_hops(roots);
+        let (mut subtrees, mut heights) = (vec![0; parents.len()], vec![0; parents.len()]);
+        for rank in 0..parents.len() {
+            for (distance, ancestor) in std::iter::successors(Some(rank), |&rank| parents[rank]).enumerate() {
+                subtrees[ancestor] |= 1 << rank;
+                heights[ancestor] = heights[ancestor].max(distance);
+            }
+        }
+        Self { parents, subtrees, heights }
+    }
+
+    /// Returns (child, parent) pairs.
+    fn iterate_edges(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.parents.iter().enumerate().filter_map(|(child, parent)| Some((child, (*parent)?)))
+    }
+
+    fn get_height(&self) -> usize {
+        self.heights.iter().copied().max().unwrap_or(0)
+    }
+}
+
+impl Schedule {
+    fn new(name: String, graph: &Topology, owner_groups: &[RankSet]) -> Self {
+        let mut transfer_rounds = BTreeMap::new();
+        let mut operands = BTreeMap::new();
+        let mut reduce_round_count = 0;
+        for (chunk, &owners) in owner_groups.iter().enumerate() {
+            for tree in iterate_ranks(owners).map(|root| Forest::new(graph, 1 << root)) {
+                reduce_round_count = reduce_round_count.max(tree.get_height());
+                for (rank, &coverage) in tree.subtrees.iter().enumerate() {
+                    // The height is the largest distance from `rank` within `coverage`, so it is equal in all trees.
+                    let partial = PartialId { chunk, coverage };
+                    let children = tree.iterate_edges().filter(|&(_, parent)| parent == rank);
+                    operands
+                        .entry((rank, partial))
+                        .or_insert(children.map(|(child, _)| tree.subtrees[child]).collect());
+                    if let Some(receiver) = tree.parents[rank] {
+                        transfer_rounds.insert(Transfer { sender: rank, receiver, partial }, tree.heights[rank]);
+                    }
+                }
+            }
+        }
+        // The broadcast mirrors a reduction in time, which merges the most chunks into each frame.
+        let forests: Vec<_> = owner_groups.iter().map(|&owners| Forest::new(graph, owners)).collect();
+        let round_count = reduce_round_count + forests.iter().map(Forest::get_height).max().unwrap_or(0);
+        for (chunk, forest) in forests.iter().enumerate() {
+            let partial = PartialId { chunk, coverage: graph.get_all_ranks() };
+            for (receiver, sender) in forest.iterate_edges() {
+                transfer_rounds
+                    .insert(Transfer { sender, receiver, partial }, round_count - 1 - forest.heights[receiver]);
+            }
+        }
+        let mut rounds = vec![Vec::new(); round_count];
+        transfer_rounds.into_iter().for_each(|(transfer, round)| rounds[round].push(transfer));
+        Self { name, chunk_count: owner_groups.len(), rounds, operands }
+    }
+}
+
+/// Merges pairs of groups along the cables that routes use last.
+fn merge_owner_groups(graph: &Topology, groups: &[RankSet]) -> Vec<RankSet> {
+    let mut cables = graph.get_cables();
+    cables.sort_by_key(|&(low, high)| std::cmp::Reverse(graph.get_cable_order(low, high)));
+    let (mut unmerged, mut merged) = (groups.to_vec(), Vec::new());
+    for (low, high) in cables {
+        let find_group = |rank: usize| unmerged.iter().copied().find(|group| group >> rank & 1 == 1);
+        if let (Some(first), Some(second)) = (find_group(low), find_group(high))
+            && first != second
+        {
+            unmerged.retain(|&group| group != first && group != second);
+            merged.push(first | second);
+        }
+    }
+    merged.extend(unmerged);
+    merged.sort_unstable();
+    merged
+}
+
+/// Returns the schedules among which the cost model chooses.
+pub(crate) fn generate_schedules(topology: &Topology) -> Vec<Schedule> {
+    let rank_count = topology.get_rank_count();
+    let mut schedules = vec![Schedule::new("direct".into(), topology, &[topology.get_all_ranks()])];
+    let mut groups: Vec<RankSet> = (0..rank_count).map(|rank| 1 << rank).collect();
+    while groups.len() > 1 {
+        schedules.push(Schedule::new(format!("scatter-{}", groups.len()), topology, &groups));
+        let merged = merge_owner_groups(topology, &groups);
+        // A star merges only one pair at a time, and those groups are too uneven to win.
+        if 3 * merged.len() > 2 * groups.len() + 1 {
+            break;
+        }
+        groups = merged;
+    }
+    // Schedules with fewer frames win when CPU time matters more than latency.
+    let center = (0..rank_count).min_by_key(|&rank| topology.compute_distances(1 << rank).into_iter().max());
+    schedules.push(Schedule::new("tree".into(), topology, &[1 << center.expect("a topology has a rank")]));
+    for kind in [TopologyKind::Cliques, TopologyKind::Cube] {
+        let subgraph = kind.build_topology(rank_count).expect("the rank count is valid");
+        if subgraph != *topology && subgraph.get_cables().iter().all(|&(low, high)| topology.has_cable(low, high)) {
+            schedules.push(Schedule::new(format!("direct-{kind}"), &subgraph, &[subgraph.get_all_ranks()]));
+        }
+    }
+    schedules
+}

@@ -1,0 +1,116 @@
+//! One rank's part of a schedule, resolved to link and buffer indexes.
+
+use std::collections::BTreeMap;
+
+use super::{PartialId, Schedule};
+use crate::topology::{RankSet, Topology};
+
+/// Where a received partial sum is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ReceivedSegment {
+    pub(crate) round: usize,
+    pub(crate) link: usize,
+    /// The position within its frame.
+    pub(crate) index: usize,
+}
+
+/// How a rank computes a partial sum.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Sum {
+    pub(crate) partial: PartialId,
+    /// Whether the caller's values are an operand.
+    pub(crate) includes_values: bool,
+    pub(crate) segments: Vec<ReceivedSegment>,
+    /// Whether the sum is complete and replaces the caller's values.
+    pub(crate) is_stored: bool,
+}
+
+impl Sum {
+    pub(crate) fn get_forwarded_segment(&self) -> Option<ReceivedSegment> {
+        (!self.includes_values).then(|| self.segments[0])
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct RoundPlan {
+    pub(crate) sums: Vec<Sum>,
+    /// For each link, the indexes in `sums` of the segments of the outgoing frame. No frame is sent if there are none.
+    pub(crate) sends: Vec<Vec<usize>>,
+    /// For each link, the segments of the incoming frame.
+    pub(crate) receives: Vec<Vec<PartialId>>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct RankPlan {
+    pub(crate) name: String,
+    pub(crate) chunk_count: usize,
+    pub(crate) rounds: Vec<RoundPlan>,
+    /// The chunks that are not yet stored after the last round.
+    pub(crate) final_sums: Vec<Sum>,
+}
+
+struct Planner<'a> {
+    schedule: &'a Schedule,
+    rank: usize,
+    all_ranks: RankSet,
+    received: BTreeMap<PartialId, ReceivedSegment>,
+    is_chunk_stored: Vec<bool>,
+}
+
+impl Planner<'_> {
+    /// Panics unless the operands were received in earlier rounds and count each rank of the coverage exactly once.
+    /// Receivers check each segment's coverage against the plan, so a completed all-reduce has full coverage.
+    fn plan_sum(&mut self, partial: PartialId) -> Sum {
+        let is_complete = partial.coverage == self.all_ranks;
+        if self.is_chunk_stored[partial.chunk] {
+            assert!(is_complete, "{partial:?} needs values that were overwritten");
+            return Sum { partial, includes_values: true, segments: Vec::new(), is_stored: false };
+        }
+        let Some(operands) = self.schedule.operands.get(&(self.rank, partial)) else {
+            return Sum { partial, includes_values: false, segments: vec![self.received[&partial]], is_stored: false };
+        };
+        let total = operands
+            .iter()
+            .try_fold(1 << self.rank, |total, coverage| (total & coverage == 0).then_some(total | coverage));
+        assert_eq!(total, Some(partial.coverage), "the operands must partition the coverage");
+        let segments = operands.iter().map(|&coverage| self.received[&PartialId { coverage, ..partial }]).collect();
+        self.is_chunk_stored[partial.chunk] = is_complete;
+        Sum { partial, includes_values: true, segments, is_stored: is_complete }
+    }
+}
+
+impl RankPlan {
+    pub(crate) fn new(schedule: &Schedule, topology: &Topology, rank: usize) -> Self {
+        let peers = topology.get_link_order(rank);
+        let find_link = |peer_rank| peers.iter().position(|&peer| peer == peer_rank).expect("transfers use cables");
+        let (all_ranks, is_chunk_stored) = (topology.get_all_ranks(), vec![false; schedule.chunk_count]);
+        let mut planner = Planner { schedule, rank, all_ranks, received: BTreeMap::new(), is_chunk_stored };
+        let mut rounds = Vec::new();
+        for (round, transfers) in schedule.rounds.iter().enumerate() {
+            let mut plan = RoundPlan {
+                sums: Vec::new(),
+                sends: vec![Vec::new(); peers.len()],
+                receives: vec![Vec::new(); peers.len()],
+            };
+            for transfer in transfers.iter().filter(|transfer| transfer.sender == rank) {
+                let sum_index = plan.sums.iter().position(|sum| sum.partial == transfer.partial).unwrap_or_else(|| {
+                    plan.sums.push(planner.plan_sum(transfer.partial));
+                    plan.sums.len() - 1
+                });
+                plan.sends[find_link(transfer.receiver)].push(sum_index);
+            }
+            for transfer in transfers.iter().filter(|transfer| transfer.receiver == rank) {
+                let link = find_link(transfer.sender);
+                planner
+                    .received
+                    .insert(transfer.partial, ReceivedSegment { round, link, index: plan.receives[link].len() });
+                plan.receives[link].push(transfer.partial);
+            }
+            rounds.push(plan);
+        }
+        let chunks: Vec<_> = (0..schedule.chunk_count).filter(|&chunk| !planner.is_chunk_stored[chunk]).collect();
+        let final_sums =
+            chunks.into_iter().map(|chunk| planner.plan_sum(PartialId { chunk, coverage: all_ranks })).collect();
+        Self { name: schedule.name.clone(), chunk_count: schedule.chunk_count, rounds, final_sums }
+    }
+}

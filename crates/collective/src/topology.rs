@@ -1,0 +1,224 @@
+//! The cable graph of a group.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+pub const MAX_RANK_COUNT: usize = 16;
+
+/// A set of ranks: bit `r` is rank `r`.
+pub(crate) type RankSet = u16;
+
+pub(crate) fn iterate_ranks(set: RankSet) -> impl Iterator<Item = usize> {
+    (0..MAX_RANK_COUNT).filter(move |rank| set >> rank & 1 == 1)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TopologyError {
+    #[error("the rank count is {0}, but must be between 1 and {MAX_RANK_COUNT}")]
+    RankCount(usize),
+    #[error("cable {0}-{1} must join two different ranks below {2}")]
+    InvalidCable(usize, usize, usize),
+    #[error("cable {0}-{1} is listed twice")]
+    DuplicateCable(usize, usize),
+    #[error("no path of cables joins rank {0} to rank 0")]
+    Disconnected(usize),
+    #[error("unknown topology {0:?}, expected mesh, cliques, cube or ring")]
+    UnknownName(String),
+}
+
+/// The cable graphs that have a name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TopologyKind {
+    #[default]
+    Mesh,
+    Cliques,
+    Cube,
+    Ring,
+}
+
+impl TopologyKind {
+    pub const ALL: [Self; 4] = [Self::Mesh, Self::Cliques, Self::Cube, Self::Ring];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Mesh => "mesh",
+            Self::Cliques => "cliques",
+            Self::Cube => "cube",
+            Self::Ring => "ring",
+        }
+    }
+
+    pub fn build_topology(self, rank_count: usize) -> Result<Topology, TopologyError> {
+        check_rank_count(rank_count)?;
+        let clique_size = rank_count.div_ceil(2);
+        let has_cable = |&(low, high): &(usize, usize)| match self {
+            Self::Mesh => true,
+            Self::Cliques => low / clique_size == high / clique_size || high - low == clique_size,
+            Self::Cube => (low ^ high).is_power_of_two(),
+            Self::Ring => high - low == 1 || high - low == rank_count - 1,
+        };
+        Topology::from_cables(rank_count, &iterate_pairs(rank_count).filter(has_cable).collect::<Vec<_>>())
+    }
+}
+
+impl fmt::Display for TopologyKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.get_name())
+    }
+}
+
+impl FromStr for TopologyKind {
+    type Err = TopologyError;
+
+    fn from_str(name: &str) -> Result<Self, TopologyError> {
+        let is_match = |kind: &Self| kind.get_name().eq_ignore_ascii_case(name.trim());
+        Self::ALL.into_iter().find(is_match).ok_or_else(|| TopologyError::UnknownName(name.to_owned()))
+    }
+}
+
+fn iterate_pairs(rank_count: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..rank_count).flat_map(move |low| (low + 1..rank_count).map(move |high| (low, high)))
+}
+
+fn check_rank_count(rank_count: usize) -> Result<(), TopologyError> {
+    if (1..=MAX_RANK_COUNT).contains(&rank_count) { Ok(()) } else { Err(TopologyError::RankCount(rank_count)) }
+}
+
+/// A connected, undirected graph of 1 to 16 ranks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Topology {
+    neighbor_sets: Vec<RankSet>,
+}
+
+impl Topology {
+    /// Every pair of ranks has a cable.
+    pub fn mesh(rank_count: usize) -> Result<Self, TopologyError> {
+        TopologyKind::Mesh.build_topology(rank_count)
+    }
+
+    /// Two full meshes of half the ranks each. Rank `i` of the first has a cable to rank `i` of the second.
+    pub fn cliques(rank_count: usize) -> Result<Self, TopologyError> {
+        TopologyKind::Cliques.build_topology(rank_count)
+    }
+
+    /// Ranks that differ in one bit have a cable. The hypercube is incomplete unless `rank_count` is a power of two.
+    pub fn cube(rank_count: usize) -> Result<Self, TopologyError> {
+        TopologyKind::Cube.build_topology(rank_count)
+    }
+
+    pub fn ring(rank_count: usize) -> Result<Self, TopologyError> {
+        TopologyKind::Ring.build_topology(rank_count)
+    }
+
+    pub fn from_cables(rank_count: usize, cables: &[(usize, usize)]) -> Result<Self, TopologyError> {
+        check_rank_count(rank_count)?;
+        let mut topology = Self { neighbor_sets: vec![0; rank_count] };
+        for &(first, second) in cables {
+            if first == second || first.max(second) >= rank_count {
+                return Err(TopologyError::InvalidCable(first, second, rank_count));
+            }
+            if topology.has_cable(first, second) {
+                return Err(TopologyError::DuplicateCable(first, second));
+            }
+            topology.neighbor_sets[first] |= 1 << second;
+            topology.neighbor_sets[second] |= 1 << first;
+        }
+        match topology.compute_distances(1).iter().position(|&distance| distance == usize::MAX) {
+            Some(rank) => Err(TopologyError::Disconnected(rank)),
+            None => Ok(topology),
+        }
+    }
+
+    pub fn get_rank_count(&self) -> usize {
+        self.neighbor_sets.len()
+    }
+
+    /// Returns each cable once as (lower rank, higher rank), in ascending order.
+    pub fn get_cables(&self) -> Vec<(usize, usize)> {
+        iterate_pairs(self.get_rank_count()).filter(|&(low, high)| self.has_cable(low, high)).collect()
+    }
+
+    /// Returns the neighbors of `rank` in ascending order.
+    pub fn get_neighbors(&self, rank: usize) -> Vec<usize> {
+        iterate_ranks(self.neighbor_sets[rank]).collect()
+    }
+
+    pub fn has_cable(&self, first: usize, second: usize) -> bool {
+        self.neighbor_sets[first] >> second & 1 == 1
+    }
+
+    /// Returns the largest number of hops between two ranks.
+    pub fn compute_diameter(&self) -> usize {
+        (0..self.get_rank_count()).flat_map(|rank| self.compute_distances(1 << rank)).max().unwrap_or(0)
+    }
+
+    pub(crate) fn get_all_ranks(&self) -> RankSet {
+        RankSet::MAX >> (MAX_RANK_COUNT - self.get_rank_count())
+    }
+
+    /// Returns the hops from each rank to the nearest rank of `roots`, or `usize::MAX` if there is no path.
+    pub(crate) fn compute_distances(&self, roots: RankSet) -> Vec<usize> {
+        let mut distances = vec![usize::MAX; self.get_rank_count()];
+        let (mut visited, mut frontier) = (roots, roots);
+        for distance in 0..self.get_rank_count() {
+            iterate_ranks(frontier).for_each(|rank| distances[rank] = distance);
+            frontier = iterate_ranks(frontier).fold(0, |set, rank| set | self.neighbor_sets[rank]) & !visited;
+            visited |= frontier;
+        }
+        distances
+    }
+
+    /// Returns the sort key of a cable: routes use cables with lower keys first. Cables inside a clique come before
+    /// cables between cliques, and the dimensions of a hypercube are in ascending order. Routes to different roots
+    /// therefore share their first hops, and the partial sums on those hops are sent once.
+    pub(crate) fn get_cable_order(&self, first: usize, second: usize) -> (u32, usize) {
+        ((self.neighbor_sets[first] & self.neighbor_sets[second]).count_zeros(), first ^ second)
+    }
+
+    /// Returns each rank's next hop on a shortest path to the nearest rank of `roots`. A root has none.
+    pub(crate) fn compute_next_hops(&self, roots: RankSet) -> Vec<Option<usize>> {
+        let distances = self.compute_distances(roots);
+        let find_next_hop = |rank: usize| {
+            let closer_neighbors =
+                iterate_ranks(self.neighbor_sets[rank]).filter(|&peer| distances[peer] < distances[rank]);
+            closer_neighbors.min_by_key(|&peer| self.get_cable_order(rank, peer))
+        };
+        (0..self.get_rank_count()).map(find_next_hop).collect()
+    }
+
+    /// Returns the neighbors of `rank` in the order in which it sends to them. The order is a rotation, so that every
+    /// rank receives some frames early and no rank receives all of its frames last.
+    pub(crate) fn get_link_order(&self, rank: usize) -> Vec<usize> {
+        let rank_count = self.get_rank_count();
+        let mut peers = self.get_neighbors(rank);
+        peers.sort_by_key(|&peer| (self.get_cable_order(rank, peer).0, (peer + rank_count - rank) % rank_count));
+        peers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn named_topologies_of_eight_ranks_have_the_documented_shape() {
+        for (name, port_count, diameter) in [("mesh", 7, 1), ("Cliques ", 4, 2), ("cube", 3, 3), ("ring", 2, 4)] {
+            let topology = name.parse::<TopologyKind>().unwrap().build_topology(8).unwrap();
+            assert!((0..8).all(|rank| topology.get_neighbors(rank).len() == port_count), "{name}");
+            assert_eq!((topology.get_cables().len(), topology.compute_diameter()), (4 * port_count, diameter));
+        }
+    }
+
+    #[test]
+    fn invalid_graphs_are_rejected() {
+        assert_eq!(Topology::mesh(0), Err(TopologyError::RankCount(0)));
+        assert_eq!(Topology::ring(17), Err(TopologyError::RankCount(17)));
+        assert_eq!(Topology::from_cables(2, &[(0, 2)]), Err(TopologyError::InvalidCable(0, 2, 2)));
+        assert_eq!(Topology::from_cables(2, &[(1, 1)]), Err(TopologyError::InvalidCable(1, 1, 2)));
+        assert_eq!(Topology::from_cables(2, &[(0, 1), (1, 0)]), Err(TopologyError::DuplicateCable(1, 0)));
+        assert_eq!(Topology::from_cables(4, &[(0, 1), (2, 3)]), Err(TopologyError::Disconnected(2)));
+    }
+}

@@ -1,0 +1,118 @@
+//! Waiting for the frames of one round.
+//!
+//! In each round a rank writes all of its frames and reads all frames addressed to it, without blocking on one socket.
+//! All ranks wait for rounds in the same order, so the ranks in the earliest round can always progress, whatever the
+//! size of the socket buffers.
+
+use std::time::Duration;
+
+use caldera_system::{Backoff, WaitPolicy, get_monotonic_ns};
+use crossbeam_utils::CachePadded;
+
+use crate::connection::{Connection, LaneSequences};
+use crate::error::CollectiveError;
+use crate::monitor::LinkMonitor;
+use crate::socket::PollSet;
+use crate::topology::MAX_RANK_COUNT;
+
+/// How long `WaitPolicy::Spin` polls before it blocks. Waking up costs about 50 us, which is small beside this.
+const SPIN_DURATION_NS: u64 = 3_000_000;
+/// Linux extends a sleep by up to this timer slack, so a shorter wait yields instead.
+const TIMER_SLACK_NS: u64 = 50_000;
+const MAX_SLEEP_NS: u64 = 1_000_000;
+
+/// What all threads of one operation share.
+#[derive(Clone, Copy)]
+pub(crate) struct WaitContext<'a> {
+    pub(crate) monitor: &'a LinkMonitor,
+    pub(crate) policy: WaitPolicy,
+    pub(crate) lane_sequences: LaneSequences,
+}
+
+/// The state of one thread between two polls.
+pub(crate) struct Waiter<'a> {
+    pub(crate) context: WaitContext<'a>,
+    /// `None` once the callback has no more work.
+    idle: Option<&'a dyn Fn() -> bool>,
+}
+
+impl<'a> Waiter<'a> {
+    pub(crate) fn new(context: WaitContext<'a>, idle: Option<&'a dyn Fn() -> bool>) -> Self {
+        // With oversubscribed cores, another rank can use the time, and it would evict the prefetched data.
+        Self { context, idle: idle.filter(|_| context.policy == WaitPolicy::Spin) }
+    }
+
+    /// Returns true if the idle callback ran.
+    fn run_idle(&mut self) -> bool {
+        let Some(idle) = self.idle else { return false };
+        if !idle() {
+            self.idle = None;
+        }
+        true
+    }
+
+    /// Writes the queued frames of `lane`, and calls `receive(index, connection)` until it has returned true for every
+    /// connection.
+    pub(crate) fn complete_round(
+        &mut self,
+        connections: &mut [CachePadded<Connection>],
+        lane: usize,
+        mut receive: impl FnMut(usize, &mut Connection) -> Result<bool, CollectiveError>,
+    ) -> Result<(), CollectiveError> {
+        let mut is_receiving = [true; MAX_RANK_COUNT];
+        let (start_ns, mut backoff) = (get_monotonic_ns(), Backoff::new(self.context.policy));
+        loop {
+            let mut is_complete = true;
+            for (index, connection) in connections.iter_mut().enumerate() {
+                is_complete &= connection.flush_lane(lane)?;
+                is_receiving[index] = is_receiving[index] && !receive(index, connection)?;
+                is_complete &= !is_receiving[index];
+            }
+            if is_complete {
+                return Ok(());
+            }
+            self.context.monitor.check_running()?;
+            if self.run_idle() {
+                continue;
+            }
+            if self.context.policy == WaitPolicy::Spin && get_monotonic_ns() - start_ns < SPIN_DURATION_NS {
+                backoff.wait();
+            } else {
+                block_until_ready(connections, &is_receiving);
+            }
+        }
+    }
+
+    /// Waits until `is_ready` returns true, for a condition that another thread of this rank sets.
+    pub(crate) fn wait_until(&mut self, may_idle: bool, is_ready: impl Fn() -> bool) -> Result<(), CollectiveError> {
+        let (mut start_ns, mut backoff) = (None, Backoff::new(self.context.policy));
+        while !is_ready() {
+            self.context.monitor.check_running()?;
+            if may_idle && self.run_idle() {
+                continue;
+            }
+            let now_ns = get_monotonic_ns();
+            match now_ns - *start_ns.get_or_insert(now_ns) {
+                ..SPIN_DURATION_NS => backoff.wait(),
+                elapsed_ns => std::thread::sleep(Duration::from_nanos((elapsed_ns / 64).min(MAX_SLEEP_NS))),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Releases the core until the earliest buffered frame is due or, if there is none, until a socket is ready.
+fn block_until_ready(connections: &[CachePadded<Connection>], is_receiving: &[bool]) {
+    let mut poll_set = PollSet::new();
+    let links = connections.iter().zip(is_receiving);
+    let due_ns =
+        links.filter_map(|(connection, &is_receiving)| connection.register_wait(is_receiving, &mut poll_set)).min();
+    // A buffered frame may precede further frames on its link. Blocking in `poll` would stop draining that link.
+    match due_ns.map(|due_ns| due_ns.saturating_sub(get_monotonic_ns())) {
+        Some(0) => {}
+        Some(1..=TIMER_SLACK_NS) => std::thread::yield_now(),
+        Some(delay_ns) => std::thread::sleep(Duration::from_nanos((delay_ns - TIMER_SLACK_NS).min(MAX_SLEEP_NS))),
+        None if poll_set.is_empty() => {}
+        None => poll_set.wait_until_ready(),
+    }
+}

@@ -1,0 +1,188 @@
+//! Every operation on real sockets, against results computed without the crate.
+
+mod common;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use caldera_collective::{LinkEmulation, Topology, TopologyKind, connect_local_group};
+use caldera_system::WaitPolicy;
+use common::{NO_IDLE, compute_sum, create_rng, generate_graph, generate_values, run_group, run_ranks};
+use rand::RngExt;
+
+fn check_every_schedule(topology: &Topology, seed: u64) {
+    let rank_count = topology.get_rank_count();
+    run_group(topology, |communicator, pool| {
+        let mut size_rng = create_rng(seed);
+        let mut delay_rng = create_rng(seed + 1 + communicator.get_rank() as u64);
+        for name in communicator.list_schedules() {
+            communicator.force_schedule(Some(&name)).unwrap();
+            for value_count in [0, 1, size_rng.random_range(2..700), size_rng.random_range(700..12_000)] {
+                // The delay shuffles the order in which frames arrive.
+                std::thread::sleep(Duration::from_micros(delay_rng.random_range(0..300)));
+                let mut values = generate_values(seed, communicator.get_rank(), value_count);
+                communicator.all_reduce(pool, &mut values, NO_IDLE).unwrap();
+                assert!(values == compute_sum(seed, rank_count, value_count), "{topology:?} {name} {value_count}");
+            }
+        }
+    });
+}
+
+#[test]
+fn every_schedule_sums_exactly_on_named_topologies() {
+    for kind in TopologyKind::ALL {
+        for rank_count in 1..=16 {
+            check_every_schedule(&kind.build_topology(rank_count).unwrap(), rank_count as u64);
+        }
+    }
+}
+
+#[test]
+fn every_schedule_sums_exactly_on_random_graphs() {
+    (0..24).for_each(|seed| check_every_schedule(&generate_graph(seed), seed));
+}
+
+fn create_message(source: usize, destination: usize, byte_count: usize) -> Vec<u8> {
+    (0..byte_count).map(|index| (index * 7 + index / 251 + source * 16 + destination) as u8).collect()
+}
+
+#[test]
+fn byte_messages_reach_their_destinations() {
+    let named = TopologyKind::ALL
+        .into_iter()
+        .flat_map(|kind| [1, 2, 7, 8, 16].map(|count| kind.build_topology(count).unwrap()));
+    for topology in named.chain((0..8).map(generate_graph)) {
+        let rank_count = topology.get_rank_count();
+        let create = |source, destination| create_message(source, destination, (source + 2 * destination) % 5 * 20_011);
+        run_group(&topology, |communicator, pool| {
+            let rank = communicator.get_rank();
+            let mut incoming = vec![vec![9]; rank_count];
+            let outgoing: Vec<_> = (0..rank_count).map(|destination| create(rank, destination)).collect();
+            communicator.exchange(pool, &outgoing, &mut incoming).unwrap();
+            assert!(incoming.iter().enumerate().all(|(source, message)| *message == create(source, rank)));
+            for byte_count in [0, 100_000, 5] {
+                let mut message = create_message(rank, 0, byte_count + rank);
+                communicator.broadcast(pool, &mut message).unwrap();
+                assert!(message == create_message(0, 0, byte_count));
+            }
+            communicator.gather(pool, &create(rank, 3), if rank == 0 { &mut incoming } else { &mut [] }).unwrap();
+            assert!(rank > 0 || incoming.iter().enumerate().all(|(source, message)| *message == create(source, 3)));
+        });
+    }
+}
+
+#[test]
+fn exchange_forwards_64_megabytes_in_both_directions() {
+    let create = |source: usize, destination: usize| {
+        vec![source as u8; if source.abs_diff(destination) == 2 { 64 << 20 } else { 0 }]
+    };
+    run_group(&Topology::from_cables(3, &[(0, 1), (1, 2)]).unwrap(), |communicator, pool| {
+        let rank = communicator.get_rank();
+        let mut incoming = vec![Vec::new(); 3];
+        communicator.exchange(pool, &[0, 1, 2].map(|destination| create(rank, destination)), &mut incoming).unwrap();
+        assert!(incoming == [0, 1, 2].map(|source| create(source, rank)));
+    });
+}
+
+/// The socket buffers hold a fraction of one frame, so every send is partial.
+#[test]
+fn lanes_interleave_with_other_operations_on_full_socket_buffers() {
+    for (seed, kind) in (0..).zip(TopologyKind::ALL) {
+        let topology = kind.build_topology(6).unwrap();
+        let links = caldera_collective::connect_local_links(&topology, true).unwrap();
+        for link in links.iter().flatten() {
+            socket2::SockRef::from(&link.stream).set_send_buffer_size(4096).unwrap();
+        }
+        let emulation = LinkEmulation { latency_us: 20.0 * (seed % 2) as f64, gbps: None };
+        run_ranks(common::create_communicators(&topology, links, emulation), |communicator, pool| {
+            let (rank, mut rng) = (communicator.get_rank(), create_rng(seed));
+            let mut lanes: [Option<(u64, Vec<i64>)>; 2] = [None, None];
+            let schedules = communicator.list_schedules();
+            for step in 0..100 {
+                communicator.force_schedule(Some(&schedules[rng.random_range(0..schedules.len())])).unwrap();
+                let (lane, value_count) = (rng.random_range(0..2), 1 << rng.random_range(0..17));
+                match (rng.random_range(0..6), &mut lanes[lane]) {
+                    (0, _) => {
+                        let mut values = generate_values(step, rank, value_count);
+                        communicator.all_reduce(pool, &mut values, NO_IDLE).unwrap();
+                        assert!(values == compute_sum(step, 6, value_count));
+                    }
+                    (1, _) => {
+                        let mut message = create_message(rank, 0, value_count);
+                        communicator.broadcast(pool, &mut message).unwrap();
+                        assert!(message == create_message(0, 0, value_count));
+                    }
+                    (_, None) => {
+                        let (_, values) = lanes[lane].insert((step, generate_values(step, rank, value_count)));
+                        communicator.start_all_reduce(pool, lane, values).unwrap();
+                    }
+                    (2 | 3, Some((_, values))) => communicator.advance_all_reduce(pool, lane, values, NO_IDLE).unwrap(),
+                    (_, Some((start_step, values))) => {
+                        communicator.finish_all_reduce(pool, lane, values, NO_IDLE).unwrap();
+                        assert!(*values == compute_sum(*start_step, 6, values.len()));
+                        lanes[lane] = None;
+                    }
+                }
+            }
+            for (lane, (_, values)) in
+                lanes.iter_mut().enumerate().filter_map(|(lane, state)| Some((lane, state.as_mut()?)))
+            {
+                communicator.finish_all_reduce(pool, lane, values, NO_IDLE).unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn calibration_gives_all_ranks_one_model_that_includes_the_emulated_latency() {
+    for topology in [Topology::cliques(8).unwrap(), generate_graph(3)] {
+        let emulation = LinkEmulation { latency_us: 300.0, gbps: Some(80.0) };
+        let models = run_ranks(connect_local_group(&topology, emulation, WaitPolicy::Park), |communicator, pool| {
+            communicator.calibrate(pool).unwrap();
+            let mut values = generate_values(1, communicator.get_rank(), 50_000);
+            communicator.all_reduce(pool, &mut values, NO_IDLE).unwrap();
+            assert!(values == compute_sum(1, topology.get_rank_count(), 50_000));
+            assert!(
+                communicator.get_monitor().get_links().iter().all(|link| link.latency_us >= 300.0 && link.gbps > 0.0)
+            );
+            communicator.get_link_model()
+        });
+        assert!(models.iter().all(|model| *model == models[0] && model.latency_us >= 300.0), "{models:?}");
+    }
+}
+
+#[test]
+fn no_frame_is_used_before_its_due_time() {
+    // 20 ms of latency, and 40 ms for two frames of 250,000 bytes that queue on one link.
+    let emulation = LinkEmulation { latency_us: 20_000.0, gbps: Some(0.1) };
+    let group = connect_local_group(&Topology::mesh(2).unwrap(), emulation, WaitPolicy::Park);
+    let start = Instant::now();
+    let durations = run_ranks(group, |communicator, pool| {
+        (0..2).for_each(|_| communicator.broadcast(pool, &mut vec![0; 250_000]).unwrap());
+        start.elapsed()
+    });
+    assert!(durations[1] >= Duration::from_millis(60), "{durations:?}");
+}
+
+#[test]
+fn idle_callback_runs_until_it_returns_false_and_counters_match() {
+    let emulation = LinkEmulation { latency_us: 200_000.0, gbps: None };
+    let links = run_ranks(
+        connect_local_group(&Topology::mesh(2).unwrap(), emulation, WaitPolicy::Spin),
+        |communicator, pool| {
+            let call_counts: Vec<_> = (0..pool.get_thread_count()).map(|_| AtomicUsize::new(0)).collect();
+            let idle = |thread_index: usize| call_counts[thread_index].fetch_add(1, Ordering::Relaxed) < 9;
+            // The rank that starts an all-reduce first waits for the whole latency.
+            communicator.all_reduce(pool, &mut [1], &idle).unwrap();
+            let call_counts: Vec<_> = call_counts.into_iter().map(AtomicUsize::into_inner).collect();
+            (call_counts, communicator.get_monitor().get_links()[0])
+        },
+    );
+    assert!(links.iter().any(|(call_counts, link)| call_counts.iter().all(|&count| count == 10) && link.wait_ns > 0));
+    let (first, second) = (links[0].1, links[1].1);
+    assert_eq!(
+        (first.sent_frame_count, first.sent_byte_count),
+        (second.received_frame_count, second.received_byte_count)
+    );
+    assert_eq!(first.sent_frame_count, 1);
+}
