@@ -14,6 +14,8 @@ mod options;
 mod record;
 mod service;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use api::*;
 pub use epoch::*;

@@ -42,7 +42,9 @@ pub(crate) struct Body {
 pub(crate) struct Suspicion {
     /// The request's token count when `stalled_epoch_count` was last 0.
     pub token_count: u32,
-    /// Consecutive epochs that ended without a new token.
+    /// The furthest that prefill got in any epoch.
+    pub prefill_token_count: u32,
+    /// Consecutive epochs that ended without exceeding either count.
     pub stalled_epoch_count: u8,
     pub failed_trial_count: u8,
     /// The trial window is the shortest one times 2 to this power.

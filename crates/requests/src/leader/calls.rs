@@ -183,8 +183,8 @@ impl Leader {
         if !skips_admission {
             self.admit_generation(id)?;
         }
-        let token_count = self.get_entry(id).tokens.len() as u32;
-        self.write_phase(id, Phase::Running(Suspicion { token_count, ..Suspicion::default() }));
+        let phase = self.get_entry(id).create_clear_phase(0);
+        self.write_phase(id, phase);
         self.update_generations();
         Ok(())
     }

@@ -9,15 +9,17 @@ use super::RankCall;
 use crate::api::{RequestError, RequestId, RequestInfo, RequestSnapshot, RequestStatus, Token};
 use crate::message::CallId;
 use crate::options::StopDetector;
-use crate::record::{Body, Phase, State, Update};
+use crate::record::{Body, Phase, State, Update, Version};
 
 /// How a running request is treated in this epoch. See `isolation`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Isolation {
     None,
     AwaitingTrial,
-    /// A suspect that started at this time and has produced no token since.
+    /// A suspect that started at this time and has made no progress since.
     Started(Duration),
+    /// A suspect whose prefill has advanced. Each advance is written at once, in case it crashes every node later.
+    Advancing,
 }
 
 pub(super) struct Entry {
@@ -30,6 +32,9 @@ pub(super) struct Entry {
     pub saved_count: usize,
     /// Tokens that were sent to the stores or as a backup.
     pub backup_count: usize,
+    /// The state that was last sent to the stores or as a backup.
+    pub backup_version: Version,
+    pub saved_version: Version,
     pub unconfirmed_write_count: usize,
     /// Calls wait while a write is unconfirmed, so that no client sees a state that could still be lost.
     pub deferred_calls: Vec<RankCall>,
@@ -47,6 +52,8 @@ impl Entry {
         Some(Self {
             id: record.id,
             body: record.body?,
+            backup_version: record.state.version,
+            saved_version: record.state.version,
             state: record.state,
             saved_count: record.tokens.len(),
             backup_count: record.tokens.len(),
@@ -60,14 +67,24 @@ impl Entry {
         })
     }
 
+    pub fn is_saved(&self) -> bool {
+        (self.saved_count, self.saved_version) == (self.tokens.len(), self.state.version)
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        (self.backup_count, self.backup_version) == (self.tokens.len(), self.state.version)
+    }
+
     /// Returns the state and the tokens that the stores do not have.
     pub fn take_unsaved_update(&mut self) -> Update {
+        self.saved_version = self.state.version;
         self.backup_count = std::mem::replace(&mut self.saved_count, self.tokens.len());
         self.take_backup_update()
     }
 
     /// Returns the state and the tokens that the other nodes do not have.
     pub fn take_backup_update(&mut self) -> Update {
+        self.backup_version = self.state.version;
         let first_index = std::mem::replace(&mut self.backup_count, self.tokens.len());
         let tokens = self.tokens[first_index..].to_vec();
         Update { first_index: first_index as u32, tokens, ..Update::from_state(self.id, self.state.clone()) }

@@ -82,10 +82,11 @@ impl Leader {
                     let counter = self.counter;
                     let state = &mut self.get_entry(id).state;
                     if state.cached_token_count.is_none() {
-                        // It reaches the stores with the next tokens.
+                        // It reaches the stores with the next backup or save.
                         state.cached_token_count = Some(cached_token_count);
                         state.increment_version(counter);
                     }
+                    self.record_prefill(id, processed_token_count);
                     self.publish_event(id, &Event::Progress { cached_token_count, processed_token_count });
                 }
                 GenerationEvent::Token { index, token_id, logprobs, finish, .. } => {
@@ -114,7 +115,7 @@ impl Leader {
         self.publish_event(id, &Event::Token { index, token });
         match finish {
             Some(reason) => self.write_phase(id, Phase::Completed(reason)),
-            None if is_suspect => self.clear_suspicion(id),
+            None if is_suspect => self.clear_suspect(id),
             None => {}
         }
     }

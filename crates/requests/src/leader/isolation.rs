@@ -1,6 +1,6 @@
 //! Finds a request that crashes the group each time it runs, without failing one that only met unrelated faults.
 //!
-//! A request is a suspect after several epochs without a new token. It is then held back for a control period, and
+//! A request is a suspect after several epochs without progress. It is then held back for a control period, and
 //! afterwards runs alone for a much shorter trial window. A trial fails if the epoch ends inside the window. Unrelated
 //! faults mostly fall into the control periods, which double with each failed trial, and each such fault resets the
 //! count. See journal/crashing-requests.md.
@@ -41,8 +41,8 @@ impl Entry {
         }
     }
 
-    fn create_clear_phase(&self) -> Phase {
-        Phase::Running(Suspicion { token_count: self.tokens.len() as u32, ..Suspicion::default() })
+    pub(super) fn create_clear_phase(&self, prefill_token_count: u32) -> Phase {
+        Phase::Running(Suspicion { token_count: self.tokens.len() as u32, prefill_token_count, ..Suspicion::default() })
     }
 }
 
@@ -53,7 +53,7 @@ impl Leader {
         let has_failed_trial =
             self.entries.values().filter_map(Entry::get_current_suspicion).any(|suspicion| suspicion.is_on_trial);
         let assess_entry = |entry: &Entry| {
-            let Some(mut suspicion) = entry.get_current_suspicion() else { return entry.create_clear_phase() };
+            let Some(mut suspicion) = entry.get_current_suspicion() else { return entry.create_clear_phase(0) };
             suspicion.stalled_epoch_count = suspicion.stalled_epoch_count.saturating_add(1);
             if std::mem::take(&mut suspicion.is_on_trial) {
                 suspicion.failed_trial_count += 1;
@@ -122,9 +122,27 @@ impl Leader {
         self.update_generations();
     }
 
+    /// Prefill beyond the furthest position of any earlier epoch counts as progress, until there is a token.
+    pub(super) fn record_prefill(&mut self, id: RequestId, processed_token_count: u32) {
+        let counter = self.counter;
+        let entry = self.get_entry(id);
+        let suspicion = entry.get_current_suspicion().filter(|_| entry.tokens.is_empty());
+        if suspicion.is_some_and(|suspicion| processed_token_count > suspicion.prefill_token_count) {
+            let phase = entry.create_clear_phase(processed_token_count);
+            if entry.isolation == Isolation::None {
+                entry.state.phase = phase;
+                entry.state.increment_version(counter);
+            } else {
+                self.write_phase(id, phase);
+                self.release_suspect(id);
+                self.get_entry(id).isolation = Isolation::Advancing;
+            }
+        }
+    }
+
     /// Called when a suspect has produced a token.
-    pub(super) fn clear_suspicion(&mut self, id: RequestId) {
-        let phase = self.get_entry(id).create_clear_phase();
+    pub(super) fn clear_suspect(&mut self, id: RequestId) {
+        let phase = self.get_entry(id).create_clear_phase(0);
         self.write_phase(id, phase);
         self.release_suspect(id);
     }

@@ -19,7 +19,7 @@ use crate::api::{Owner, RequestError, RequestId};
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
 use crate::options::Settings;
-use crate::record::{Phase, Update};
+use crate::record::{Phase, State, Update};
 use crate::store::{StoreCommand, StoreReply};
 
 /// Tokens are copied to the memory of the other nodes at this interval, which bounds the loss if the leader dies.
@@ -176,7 +176,7 @@ impl Leader {
                 self.broadcast_command(BACKGROUND_TICKET, StoreCommand::Write(updates));
             }
         }
-        let entries = self.entries.values_mut().filter(|entry| entry.backup_count < entry.tokens.len());
+        let entries = self.entries.values_mut().filter(|entry| !entry.is_backed_up());
         let backups: Vec<_> = entries.map(Entry::take_backup_update).collect();
         if !backups.is_empty() {
             self.outbox.extend((1..self.node_names.len()).map(|rank| (rank, Message::Backup(backups.clone()))));
@@ -262,7 +262,7 @@ impl Leader {
     }
 
     fn take_unsaved_updates(&mut self) -> Vec<Update> {
-        let entries = self.entries.values_mut().filter(|entry| entry.saved_count < entry.tokens.len());
+        let entries = self.entries.values_mut().filter(|entry| !entry.is_saved());
         entries.map(Entry::take_unsaved_update).collect()
     }
 
@@ -300,7 +300,7 @@ impl Leader {
         for (id, phase) in phases {
             let entry = self.get_entry(id);
             if phase == Phase::Deleted {
-                entry.state = crate::record::State::TOMBSTONE;
+                entry.state = State::TOMBSTONE;
                 (entry.tokens, entry.saved_count) = (Vec::new(), 0);
             } else {
                 entry.state.phase = phase;

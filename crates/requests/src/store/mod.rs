@@ -125,7 +125,7 @@ fn hash_summary(summary: &Summary) -> u128 {
 }
 
 /// After an error, the digests may include uncommitted writes, so the store must be opened again.
-#[derive(Clone)]
+#[cfg_attr(test, derive(Clone, Serialize))]
 pub(crate) struct Store<D> {
     pub database: D,
     metadata: Metadata,

@@ -1,1 +1,240 @@
+//! Tests of the store on SQLite files.
 
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use caldera_engine::{FinishReason, Refusal};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::tempdir;
+
+use super::files::StoreFiles;
+use super::worker::StoreWorker;
+use super::*;
+use crate::api::{Idempotency, NewRequest, RequestError};
+use crate::record::{Phase, State, Suspicion};
+use crate::tests::{create_id, create_record, create_request};
+
+const COMPLETED: Phase = Phase::Completed(FinishReason::Length);
+const CANARY_PREFIX: &[u8] = b"canary";
+
+fn get_files(directory: &Path) -> StoreFiles {
+    StoreFiles { directory: directory.to_owned(), min_free_byte_count: 0 }
+}
+
+fn open_worker(directory: &Path) -> StoreWorker {
+    StoreWorker::open(get_files(directory), Arc::default()).unwrap()
+}
+
+fn execute_command(worker: &mut StoreWorker, command: StoreCommand) -> StoreReply {
+    worker.execute_batch(&[command]).unwrap().remove(0)
+}
+
+fn read_one_record(worker: &mut StoreWorker, index: u32) -> StoreResult<Option<Update>> {
+    let range = ReadRange { id: create_id(index), includes_body: true, first_index: 0 };
+    let StoreReply::Records(mut records) = worker.execute_batch(&[StoreCommand::Read(vec![range])])?.remove(0) else {
+        panic!("expected records");
+    };
+    Ok(records.pop())
+}
+
+/// The prompt's encoding repeats `canary` and the index in 5 digits, since token IDs below 128 take one byte.
+fn create_canary_record(index: u32, repeat_count: usize) -> Update {
+    let prompt = format!("canary{index:05}").repeat(repeat_count).bytes().map(u32::from).collect();
+    create_record(create_id(index), NewRequest { prompt, ..create_request(0, 3) }, COMPLETED, 3)
+}
+
+fn create_deletion(indexes: &[u32]) -> StoreCommand {
+    StoreCommand::Write(indexes.iter().map(|&index| Update::from_state(create_id(index), State::TOMBSTONE)).collect())
+}
+
+/// Returns the index of every canary in any file.
+fn find_canaries(directory: &Path) -> BTreeSet<u32> {
+    let mut indexes = BTreeSet::new();
+    for entry in fs::read_dir(directory).unwrap() {
+        let bytes = fs::read(entry.unwrap().path()).unwrap();
+        let digits = bytes.windows(CANARY_PREFIX.len() + 5).filter_map(|window| window.strip_prefix(CANARY_PREFIX));
+        indexes.extend(digits.filter_map(|digits| str::from_utf8(digits).ok()?.parse::<u32>().ok()));
+    }
+    indexes
+}
+
+#[test]
+fn records_counter_and_digests_survive_reopening() {
+    let directory = tempdir().unwrap();
+    let mut worker = open_worker(directory.path());
+    let running = Phase::Running(Suspicion::default());
+    let create_part = |phase, token_count| create_record(create_id(1), create_request(1, 9), phase, token_count);
+    let whole = create_part(COMPLETED, 9);
+    let suffix = Update { body: None, first_index: 2, tokens: whole.tokens[2..].to_vec(), ..whole.clone() };
+    execute_command(&mut worker, StoreCommand::Create(create_part(running.clone(), 4)));
+    let StoreReply::Records(records) = execute_command(&mut worker, StoreCommand::ReadRunning) else { panic!() };
+    assert_eq!(records.len(), 1);
+    execute_command(&mut worker, StoreCommand::Write(vec![suffix, create_part(running, 6)]));
+    let digests = encode_value(&execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 5 }));
+    drop(worker);
+
+    let mut worker = open_worker(directory.path());
+    assert_eq!(worker.get_epoch_counter(), 5);
+    assert_eq!(encode_value(&execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 6 })), digests);
+    let record = Update { age_ms: 0, ..read_one_record(&mut worker, 1).unwrap().unwrap() };
+    assert!(encode_value(&record) == encode_value(&whole));
+    assert!(
+        matches!(execute_command(&mut worker, StoreCommand::ReadRunning), StoreReply::Records(records) if records.is_empty())
+    );
+}
+
+#[test]
+fn newest_request_of_an_idempotency_key_wins() {
+    let directory = tempdir().unwrap();
+    let mut worker = open_worker(directory.path());
+    let idempotency = Idempotency::new(create_request(0, 1).owner, b"key", b"");
+    for (index, epoch_counter) in [(1, 3), (2, 7), (3, 5)] {
+        let request = NewRequest { idempotency: Some(idempotency.clone()), ..create_request(0, 1) };
+        let mut record = create_record(create_id(index), request, COMPLETED, 1);
+        Arc::get_mut(record.body.as_mut().unwrap()).unwrap().order.epoch_counter = epoch_counter;
+        execute_command(&mut worker, StoreCommand::Write(vec![record]));
+    }
+    let reply = execute_command(&mut worker, StoreCommand::FindKey(idempotency.key_hash));
+    assert!(matches!(reply, StoreReply::Key(id) if id == Some(create_id(2))));
+}
+
+#[test]
+fn files_are_readable_only_by_their_owner() {
+    let parent = tempdir().unwrap();
+    let directory = parent.path().join("data");
+    let mut worker = open_worker(&directory);
+    execute_command(&mut worker, StoreCommand::Create(create_canary_record(1, 1)));
+    let paths: Vec<_> = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert_eq!(paths.len(), 3, "expected the database, the WAL and the reserve: {paths:?}");
+    for path in paths.iter().chain([&directory]) {
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
+}
+
+/// Many small records and deletions in random order make SQLite move cells between pages.
+#[test]
+fn deleted_content_is_in_no_file() {
+    let directory = tempdir().unwrap();
+    let mut worker = open_worker(directory.path());
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut stored_indexes = Vec::new();
+    for round in 0..10 {
+        let indexes = round * 500..(round + 1) * 500;
+        let mut create_random_record =
+            |index| create_canary_record(index, if index % 50 == 0 { 900 } else { random.random_range(3..20) });
+        execute_command(&mut worker, StoreCommand::Write(indexes.clone().map(&mut create_random_record).collect()));
+        stored_indexes.extend(indexes);
+        stored_indexes.shuffle(&mut random);
+        execute_command(&mut worker, create_deletion(&stored_indexes.split_off(stored_indexes.len() / 3)));
+        let (found, expected) = (find_canaries(directory.path()), BTreeSet::from_iter(stored_indexes.iter().copied()));
+        assert!(found == expected, "round {round}: {} remnants", found.difference(&expected).count());
+    }
+}
+
+#[test]
+fn newer_format_is_refused_and_kept() {
+    let directory = tempdir().unwrap();
+    drop(open_worker(directory.path()));
+    let files = get_files(directory.path());
+    rusqlite::Connection::open(files.get_database_path()).unwrap().pragma_update(None, "user_version", 2).unwrap();
+    let result = StoreWorker::open(files.clone(), Arc::default());
+    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 2, supported: 1 })));
+    assert!(files.list_corrupt_databases().unwrap().is_empty());
+}
+
+/// If this fails, a saved type has changed: increment `STORE_FORMAT_VERSION` and migrate older stores.
+#[test]
+fn saved_types_keep_their_encoding() {
+    let suspicion = Suspicion {
+        token_count: 1,
+        prefill_token_count: 2,
+        stalled_epoch_count: 3,
+        failed_trial_count: 4,
+        window_exponent: 5,
+        is_on_trial: true,
+    };
+    let phases = [
+        Phase::Running(suspicion),
+        Phase::Interrupted { last_delivered_index: 6 },
+        Phase::Completed(FinishReason::Stop),
+        Phase::Failed(RequestError::Cancelled),
+        Phase::Failed(RequestError::Diverged { index: 7 }),
+        Phase::Failed(RequestError::Refused(Refusal::NonFiniteValue)),
+        Phase::Failed(RequestError::Refused(Refusal::KvCapacityExceeded { token_count: 8, kv_token_capacity: 9 })),
+        Phase::Deleted,
+    ];
+    let records = phases.map(|phase| create_record(create_id(1), create_request(1, 2), phase, 2));
+    assert_eq!(&blake3::hash(&encode_value(&records)).to_hex()[..16], "6ef529bc3a8fe8ba");
+}
+
+#[test]
+fn flipped_byte_is_detected_and_the_other_records_are_salvaged() {
+    let directory = tempdir().unwrap();
+    let files = get_files(directory.path());
+    let records = (0..20).map(|index| create_canary_record(index, 3)).collect();
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(records));
+    let mut bytes = fs::read(files.get_database_path()).unwrap();
+    let offset = bytes.windows(11).position(|window| window == b"canary00007").unwrap();
+    bytes[offset] ^= 1;
+    fs::write(files.get_database_path(), bytes).unwrap();
+
+    let mut worker = open_worker(directory.path());
+    assert!(matches!(read_one_record(&mut worker, 7), Err(StoreError::Corrupt(_))));
+    for index in 0..20 {
+        assert_eq!(read_one_record(&mut worker, index).unwrap().is_some(), index != 7);
+    }
+    assert!(find_canaries(directory.path()).contains(&7));
+    execute_command(&mut worker, StoreCommand::FinishMerge);
+    assert_eq!(find_canaries(directory.path()), (0..20).filter(|&index| index != 7).collect());
+}
+
+#[test]
+fn random_damage_never_gives_a_wrong_record_or_a_store_that_cannot_open() {
+    let template = tempdir().unwrap();
+    let records: Vec<_> = (0..30).map(|index| create_canary_record(index, 3)).collect();
+    execute_command(&mut open_worker(template.path()), StoreCommand::Write(records.clone()));
+    let original = fs::read(get_files(template.path()).get_database_path()).unwrap();
+    for seed in 0..60 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (directory, mut bytes) = (tempdir().unwrap(), original.clone());
+        let start = random.random_range(0..[100, 8192, bytes.len() - 2048][seed as usize % 3]);
+        if seed % 10 == 9 {
+            bytes.truncate(start);
+        } else {
+            let byte_count = [1, 16, 2048][random.random_range(0..3)];
+            random.fill(&mut bytes[start..start + byte_count]);
+        }
+        fs::write(get_files(directory.path()).get_database_path(), bytes).unwrap();
+        let mut worker = open_worker(directory.path());
+        for (index, expected) in (0..).zip(&records) {
+            let result = read_one_record(&mut worker, index).or_else(|_| read_one_record(&mut worker, index));
+            if let Some(record) = result.unwrap_or_else(|error| panic!("seed {seed}: {error}")) {
+                assert!(encode_value(&Update { age_ms: 0, ..record }) == encode_value(expected), "seed {seed}");
+            }
+        }
+        // A merge writes whatever is missing.
+        let repair = [StoreCommand::Write(records.clone())];
+        worker
+            .execute_batch(&repair)
+            .or_else(|_| worker.execute_batch(&repair))
+            .unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[test]
+fn nearly_full_disk_refuses_only_new_records() {
+    let directory = tempdir().unwrap();
+    let files = StoreFiles { min_free_byte_count: u64::MAX, ..get_files(directory.path()) };
+    let mut worker = StoreWorker::open(files, Arc::default()).unwrap();
+    assert!(matches!(
+        execute_command(&mut worker, StoreCommand::Create(create_canary_record(1, 3))),
+        StoreReply::NearlyFull
+    ));
+    execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(2, 3)]));
+    assert_eq!(find_canaries(directory.path()), BTreeSet::from([2]));
+}

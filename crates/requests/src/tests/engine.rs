@@ -1,0 +1,113 @@
+//! A scripted engine behind the real scheduler interface. A token is a hash of the prompt's first token and its index.
+
+use std::sync::atomic::Ordering;
+
+use caldera_engine::{
+    FinishReason, Generation, GenerationEvent, GroupLimits, SamplingParameters, SchedulerCommand, SchedulerPort,
+    TokenLogprobs,
+};
+
+use crate::api::{NewRequest, Owner, Token};
+use crate::options::{RequestOptions, Settings, StopDetector};
+use crate::record::Fingerprint;
+
+pub const OWNER: Owner = Owner([1; 32]);
+pub const LIMITS: GroupLimits =
+    GroupLimits { context_length: 1 << 20, vocabulary_size: 1 << 20, kv_token_capacity: 1 << 20, queue_limit: 16 };
+
+/// As `output_options_json`, it stops a request at the second of two consecutive multiples of 3.
+pub const STOP_OPTIONS: &str = "stop";
+
+pub fn create_request(tag: u32, max_token_count: u32) -> NewRequest {
+    NewRequest {
+        owner: OWNER,
+        idempotency: None,
+        prompt: vec![tag],
+        sampling: SamplingParameters::default(),
+        max_token_count: Some(max_token_count),
+        stop_token_ids: Vec::new(),
+        output_options_json: String::new(),
+        is_background: false,
+        presentation: Vec::new(),
+    }
+}
+
+pub fn compute_token(prompt: &[u32], index: u32) -> Token {
+    let id = (prompt[0] ^ index << 16).wrapping_mul(0x9e37_79b9) >> 22;
+    Token { id, logprobs: Some(TokenLogprobs { logprob: -(id as f32), top_logprobs: vec![(id, -1.0)] }), finish: None }
+}
+
+pub fn compute_reference(request: &NewRequest) -> Vec<Token> {
+    let mut tokens: Vec<_> =
+        (0..request.max_token_count.unwrap()).map(|index| compute_token(&request.prompt, index)).collect();
+    tokens.last_mut().unwrap().finish = Some(FinishReason::Length);
+    let stop_index = tokens.windows(2).position(|pair| pair.iter().all(|token| token.id % 3 == 0));
+    if let Some(index) = stop_index.filter(|_| request.output_options_json == STOP_OPTIONS) {
+        tokens.truncate(index + 2);
+        tokens[index + 1].finish = Some(FinishReason::Stop);
+    }
+    tokens
+}
+
+pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> Settings {
+    let create_stop_detector = Box::new(|options: &str| {
+        let mut run_length = 0;
+        let detector: StopDetector = Box::new(move |token_id, _| {
+            run_length = if token_id % 3 == 0 { run_length + 1 } else { 0 };
+            run_length >= 2
+        });
+        (options == STOP_OPTIONS).then_some(detector)
+    });
+    Settings { options, fingerprint, create_stop_detector }
+}
+
+pub struct ScriptedEngine {
+    pub port: SchedulerPort,
+    /// Each with its number of steps.
+    pub generations: Vec<(Generation, u32)>,
+    /// The prompt's first token of each started generation.
+    pub started_tags: Vec<u32>,
+    pub purged_token_ids: Vec<Vec<u32>>,
+    /// A planted fault: it is added to every token ID.
+    pub token_offset: u32,
+}
+
+impl ScriptedEngine {
+    pub fn new(port: SchedulerPort) -> Self {
+        Self { port, generations: Vec::new(), started_tags: Vec::new(), purged_token_ids: Vec::new(), token_offset: 0 }
+    }
+
+    /// Prefill takes one step per prompt token, and starts again at 0 in each epoch.
+    pub fn run_step(&mut self) -> Vec<GenerationEvent> {
+        for command in self.port.commands.try_iter() {
+            match command {
+                SchedulerCommand::Start(generation) => {
+                    assert_eq!(LIMITS.validate_generation(&generation), Ok(()));
+                    self.port.waiting_count.fetch_sub(1, Ordering::Relaxed);
+                    self.started_tags.push(generation.prompt[0]);
+                    self.generations.push((generation, 0));
+                }
+                SchedulerCommand::Cancel(id) => self.generations.retain(|(generation, _)| generation.id != id),
+                SchedulerCommand::PurgeCache { token_ids, .. } => self.purged_token_ids.push(token_ids),
+            }
+        }
+        let mut events = Vec::new();
+        self.generations.retain_mut(|(generation, step_count)| {
+            let (id, index) = (generation.id, generation.generated.len() as u32);
+            *step_count += 1;
+            if *step_count % 40 == 1 {
+                let processed_token_count = (*step_count - 1).min(generation.prompt.len() as u32);
+                events.push(GenerationEvent::Progress { id, cached_token_count: index, processed_token_count });
+            }
+            if (*step_count as usize) < generation.prompt.len() {
+                return true;
+            }
+            let Token { id: token_id, logprobs, .. } = compute_token(&generation.prompt, index);
+            generation.generated.push(token_id + self.token_offset);
+            let finish = generation.get_finish_reason(LIMITS.context_length);
+            events.push(GenerationEvent::Token { id, index, token_id: token_id + self.token_offset, logprobs, finish });
+            finish.is_none()
+        });
+        events
+    }
+}

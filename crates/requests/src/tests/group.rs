@@ -1,0 +1,278 @@
+//! A group of production `Node`s with simulated links, disks, clock and engine. The caller chooses every step.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use caldera_engine::{GenerationEvent, create_scheduler};
+
+use super::create_id;
+use super::engine::{LIMITS, OWNER, ScriptedEngine, create_settings};
+use crate::api::{NewRequest, Owner, RequestError, RequestId, RequestSnapshot, StreamEvent};
+use crate::message::{CallId, Operation, Reply};
+use crate::node::{Node, Output};
+use crate::options::RequestOptions;
+use crate::record::{Fingerprint, encode_value};
+use crate::store::memory::{Disk, MemoryDatabase};
+use crate::store::worker::{ReplyAddress, StoreJob};
+use crate::store::{Store, StoreReply};
+
+pub const STEP_DURATION: Duration = Duration::from_millis(25);
+
+pub struct Machine {
+    pub node: Node,
+    pub store: Store<MemoryDatabase>,
+    jobs: VecDeque<StoreJob>,
+    replies: VecDeque<(ReplyAddress, StoreReply)>,
+    pub is_in_epoch: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct CallHandle {
+    pub rank: usize,
+    call_id: CallId,
+}
+
+#[derive(Default)]
+pub struct Group {
+    pub machines: Vec<Machine>,
+    pub options: RequestOptions,
+    pub fingerprint: Fingerprint,
+    pub now: Duration,
+    /// By (source rank, destination rank).
+    links: BTreeMap<(usize, usize), VecDeque<Vec<u8>>>,
+    pub engine: Option<ScriptedEngine>,
+    engine_events: VecDeque<Vec<GenerationEvent>>,
+    submission_count: u32,
+}
+
+impl Group {
+    pub fn create(rank_count: usize, options: RequestOptions) -> Self {
+        let mut group = Self { options, ..Self::default() };
+        group.machines = (0..rank_count).map(|_| group.create_machine(Disk::default())).collect();
+        group
+    }
+
+    pub fn start(rank_count: usize) -> Self {
+        let mut group = Self::create(rank_count, RequestOptions::default());
+        group.form_epoch();
+        group
+    }
+
+    pub fn create_machine(&self, disk: Disk) -> Machine {
+        Machine {
+            node: Node::new(create_settings(self.options, self.fingerprint)),
+            store: Store::open(MemoryDatabase::from_disk(disk)).unwrap(),
+            jobs: VecDeque::new(),
+            replies: VecDeque::new(),
+            is_in_epoch: false,
+        }
+    }
+
+    pub fn get_disk(&self, rank: usize) -> &Disk {
+        &self.machines[rank].store.database.synced
+    }
+
+    pub fn update_node<T>(&mut self, rank: usize, update: impl FnOnce(&mut Node) -> T) -> T {
+        let machine = &mut self.machines[rank];
+        machine.node.set_time(self.now);
+        let result = update(&mut machine.node);
+        for output in machine.node.take_outputs() {
+            match output {
+                Output::Send(peer, message) => {
+                    self.links.entry((rank, peer)).or_default().push_back(encode_value(&message))
+                }
+                Output::Store(job) => machine.jobs.push_back(job),
+            }
+        }
+        assert_eq!(machine.node.failure, None);
+        result
+    }
+
+    /// The process loses its memory and its unsynced writes. The other nodes stay in the epoch until they are told.
+    pub fn restart_node(&mut self, rank: usize, replacement_disk: Option<Disk>) {
+        self.machines[rank] = self.create_machine(replacement_disk.unwrap_or_else(|| self.get_disk(rank).clone()));
+    }
+
+    pub fn end_epoch_on(&mut self, rank: usize) {
+        self.machines[rank].is_in_epoch = false;
+        self.update_node(rank, Node::end_epoch);
+    }
+
+    pub fn end_epoch(&mut self) {
+        (0..self.machines.len()).for_each(|rank| self.end_epoch_on(rank));
+        self.links.clear();
+        self.engine_events.clear();
+        self.engine = None;
+    }
+
+    pub fn start_epoch(&mut self) {
+        self.end_epoch();
+        let counter = self.machines.iter().map(|machine| machine.store.get_epoch_counter()).max().unwrap() + 1;
+        let node_names: Vec<_> = (0..self.machines.len()).map(|rank| format!("node-{rank}")).collect();
+        let (handle, port) = create_scheduler(LIMITS, drop);
+        self.engine = Some(ScriptedEngine::new(port));
+        for rank in 0..self.machines.len() {
+            self.machines[rank].is_in_epoch = true;
+            let scheduler = (rank == 0).then(|| handle.clone());
+            self.update_node(rank, |node| node.start_epoch(counter, rank, node_names.clone(), scheduler));
+        }
+    }
+
+    pub fn form_epoch(&mut self) {
+        self.start_epoch();
+        self.deliver_all();
+        assert!(self.machines.iter().all(|machine| machine.node.clients.is_serving()));
+    }
+
+    /// This and the next two functions return whether there was work.
+    pub fn deliver_message(&mut self, source: usize, destination: usize) -> bool {
+        let Some(bytes) = self.links.get_mut(&(source, destination)).and_then(VecDeque::pop_front) else {
+            return false;
+        };
+        self.update_node(destination, |node| node.handle_message(source, postcard::from_bytes_exact(&bytes).unwrap()));
+        true
+    }
+
+    pub fn commit_jobs(&mut self, rank: usize, max_job_count: usize) -> bool {
+        let Machine { store, jobs, replies, .. } = &mut self.machines[rank];
+        let job_count = max_job_count.min(jobs.len());
+        for job in jobs.drain(..job_count) {
+            let reply = store.execute_command(&job.command).unwrap();
+            replies.extend(job.address.map(|address| (address, reply)));
+        }
+        store.commit_commands().unwrap();
+        job_count > 0
+    }
+
+    pub fn deliver_store_reply(&mut self, rank: usize) -> bool {
+        let Some((address, reply)) = self.machines[rank].replies.pop_front() else { return false };
+        self.update_node(rank, |node| node.handle_store_reply(address, reply));
+        true
+    }
+
+    pub fn deliver_all(&mut self) {
+        self.deliver_all_except(usize::MAX);
+    }
+
+    /// Delivers and commits until nothing is left but the store jobs of `stalled_rank`.
+    pub fn deliver_all_except(&mut self, stalled_rank: usize) {
+        while (0..self.machines.len()).any(|rank| {
+            self.deliver_message(0, rank)
+                || self.deliver_message(rank, 0)
+                || (rank != stalled_rank && self.commit_jobs(rank, usize::MAX))
+                || self.deliver_store_reply(rank)
+        }) {}
+    }
+
+    /// A step needs every rank.
+    pub fn run_engine_step(&mut self) {
+        if let Some(engine) = self.engine.as_mut().filter(|_| self.machines.iter().all(|machine| machine.is_in_epoch)) {
+            self.engine_events.push_back(engine.run_step());
+        }
+    }
+
+    pub fn deliver_engine_events(&mut self) {
+        if let Some(events) = self.engine_events.pop_front() {
+            self.update_node(0, |node| node.handle_generation_events(events));
+        }
+    }
+
+    pub fn advance_clock(&mut self, duration: Duration) {
+        self.now += duration;
+        self.machines.iter_mut().for_each(|machine| machine.store.advance_clock(duration.as_millis() as u64));
+        let deadline = self.machines[0].node.get_leader().and_then(|leader| leader.get_deadline());
+        if deadline.is_some_and(|deadline| deadline <= self.now) {
+            self.update_node(0, Node::handle_timeout);
+        }
+    }
+
+    /// Runs without faults or delays, one engine step per `STEP_DURATION`.
+    pub fn run_steps(&mut self, step_count: u32) {
+        for _ in 0..step_count {
+            self.deliver_all();
+            self.run_engine_step();
+            self.deliver_engine_events();
+            self.advance_clock(STEP_DURATION);
+            self.deliver_all();
+        }
+    }
+
+    pub fn start_call(
+        &mut self,
+        rank: usize,
+        id: RequestId,
+        owner: Owner,
+        operation: Operation,
+        starting_after: Option<u32>,
+    ) -> Result<CallHandle, RequestError> {
+        let call_id = self.update_node(rank, |node| node.clients.start_call(id, owner, operation, starting_after))?;
+        Ok(CallHandle { rank, call_id })
+    }
+
+    pub fn start_submission(&mut self, rank: usize, request: NewRequest) -> Result<CallHandle, RequestError> {
+        self.submission_count += 1;
+        self.start_call(
+            rank,
+            create_id(self.submission_count),
+            request.owner,
+            Operation::Submit(Arc::new(request)),
+            None,
+        )
+    }
+
+    pub fn poll_reply(&mut self, call: CallHandle) -> Option<Reply> {
+        match self.machines[call.rank].node.clients.poll_reply(call.call_id, Waker::noop()) {
+            Poll::Ready(reply) => Some(reply),
+            Poll::Pending => None,
+        }
+    }
+
+    pub fn poll_event(&mut self, call: CallHandle) -> Option<StreamEvent> {
+        match self.machines[call.rank].node.clients.poll_event(call.call_id, self.now, Waker::noop()) {
+            Poll::Ready(event) => Some(event),
+            Poll::Pending => None,
+        }
+    }
+
+    pub fn close_call(&mut self, call: CallHandle) {
+        self.update_node(call.rank, |node| node.clients.close_call(call.call_id));
+    }
+
+    pub fn wait_for_reply(&mut self, call: CallHandle) -> Reply {
+        self.deliver_all();
+        self.poll_reply(call).expect("the call has a reply")
+    }
+
+    pub fn submit_request(
+        &mut self,
+        rank: usize,
+        request: NewRequest,
+    ) -> Result<(RequestId, CallHandle), RequestError> {
+        let call = self.start_submission(rank, request)?;
+        Ok((self.wait_for_reply(call)?.unwrap().info.id, call))
+    }
+
+    pub fn open_stream(
+        &mut self,
+        rank: usize,
+        id: RequestId,
+        starting_after: Option<u32>,
+    ) -> Result<CallHandle, RequestError> {
+        let call = self.start_call(rank, id, OWNER, Operation::Open, starting_after)?;
+        self.wait_for_reply(call).map(|_| call)
+    }
+
+    /// Calls the last rank.
+    pub fn call_operation(&mut self, id: RequestId, operation: Operation) -> Reply {
+        let call = self.start_call(self.machines.len() - 1, id, OWNER, operation, None)?;
+        let reply = self.wait_for_reply(call);
+        self.close_call(call);
+        reply
+    }
+
+    pub fn get_snapshot(&mut self, id: RequestId) -> Result<RequestSnapshot, RequestError> {
+        self.call_operation(id, Operation::Get).map(Option::unwrap)
+    }
+}

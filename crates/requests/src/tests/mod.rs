@@ -1,0 +1,28 @@
+//! Tests of the logic in a simulated group, a model check of it, and tests of the service on SQLite.
+
+mod engine;
+mod group;
+mod model;
+mod random_schedules;
+mod scenarios;
+mod service;
+
+use std::sync::Arc;
+
+pub(crate) use self::engine::{compute_token, create_request};
+use crate::api::{NewRequest, RequestId};
+use crate::record::{Body, Fingerprint, Phase, State, Update, Version};
+
+/// Returns a whole record with the first `token_count` tokens of `request`.
+pub(crate) fn create_record(id: RequestId, request: NewRequest, phase: Phase, token_count: u32) -> Update {
+    let version = Version { epoch_counter: 1, sequence: 1 };
+    let tokens = (0..token_count).map(|index| compute_token(&request.prompt, index)).collect();
+    let body = Body { request: Arc::new(request), fingerprint: Fingerprint::default(), order: version };
+    let state = State { version, phase, cached_token_count: None };
+    Update { body: Some(Arc::new(body)), tokens, ..Update::from_state(id, state) }
+}
+
+/// Returns IDs that spread over the buckets.
+pub(crate) fn create_id(index: u32) -> RequestId {
+    RequestId(*blake3::hash(&index.to_le_bytes()).as_bytes().first_chunk().unwrap())
+}

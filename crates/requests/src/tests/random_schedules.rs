@@ -1,0 +1,443 @@
+//! Seeded schedules of client calls, message and disk delays, crashes, old and empty disks and changes of group size.
+//! Each client checks the promises on what it receives. Then the faults stop, and every request must reach its end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::engine::{OWNER, STOP_OPTIONS, compute_reference, create_request};
+use super::group::{CallHandle, Group};
+use crate::api::*;
+use crate::message::{Operation, Reply};
+use crate::options::RequestOptions;
+use crate::record::{Phase, encode_value};
+use crate::store::memory::Disk;
+
+type CheckResult = Result<(), String>;
+
+macro_rules! check {
+    ($condition:expr, $($message:tt)+) => {
+        let is_true: bool = $condition;
+        if !is_true {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PlantedFault {
+    None,
+    DuplicateIndex,
+    MissingIndex,
+    WrongToken,
+    UnsyncedDisk,
+    NoSurvivingDisk,
+}
+
+/// What clients did with an acknowledged request.
+#[derive(Default)]
+struct History {
+    tag: usize,
+    last_delivered_index: Option<u32>,
+    is_cancel_sent: bool,
+    is_delete_sent: bool,
+    is_deleted: bool,
+    final_status: Option<RequestStatus>,
+}
+
+struct Client {
+    call: CallHandle,
+    operation: Operation,
+    tag: usize,
+    /// `None` until a submission is acknowledged.
+    id: Option<RequestId>,
+    is_streaming: bool,
+    starting_after: Option<u32>,
+    next_index: u32,
+    was_deleted_at_start: bool,
+}
+
+struct Simulation {
+    random: ChaCha8Rng,
+    group: Group,
+    planted_fault: PlantedFault,
+    /// By tag: the request, and whether a client has closed one of its streams.
+    requests: Vec<(NewRequest, bool)>,
+    histories: BTreeMap<RequestId, History>,
+    clients: Vec<Client>,
+    old_disks: Vec<Disk>,
+    /// By rank, whether the disk has every confirmed write.
+    are_disks_current: Vec<bool>,
+    checked_token_count: usize,
+}
+
+impl Simulation {
+    fn start_submission(&mut self, rank: usize) -> CheckResult {
+        let mut tag = self.random.random_range(0..=self.requests.len());
+        if self.requests.get(tag).is_none_or(|(request, _)| request.idempotency.is_none()) {
+            tag = self.requests.len();
+            let mut request = create_request(tag as u32, self.random.random_range(1..60));
+            request.is_background = self.random.random_ratio(1, 4);
+            request.output_options_json = if self.random.random_ratio(1, 3) { STOP_OPTIONS } else { "" }.into();
+            request.idempotency =
+                self.random.random_ratio(1, 2).then(|| Idempotency::new(OWNER, &tag.to_le_bytes(), b""));
+            self.requests.push((request, false));
+        }
+        let request = self.requests[tag].0.clone();
+        let call = self.group.start_submission(rank, request.clone());
+        self.add_client(rank, call, Operation::Submit(request.into()), tag, None, None)
+    }
+
+    fn start_operation(&mut self, rank: usize, id: RequestId, operation: Operation) -> CheckResult {
+        let history = self.histories.get_mut(&id).unwrap();
+        history.is_cancel_sent |= matches!(operation, Operation::Cancel);
+        history.is_delete_sent |= matches!(operation, Operation::Delete);
+        let (tag, starting_after) = (history.tag, history.last_delivered_index);
+        let call = self.group.start_call(rank, id, OWNER, operation.clone(), starting_after);
+        self.add_client(rank, call, operation, tag, Some(id), starting_after)
+    }
+
+    fn add_client(
+        &mut self,
+        rank: usize,
+        call: Result<CallHandle, RequestError>,
+        operation: Operation,
+        tag: usize,
+        id: Option<RequestId>,
+        starting_after: Option<u32>,
+    ) -> CheckResult {
+        let Ok(call) = call else {
+            check!(call.err() == Some(RequestError::Unavailable), "promise 4: the refusal is not retryable");
+            return Ok(());
+        };
+        check!(self.group.machines[rank].is_in_epoch, "promise 4: a node outside an epoch accepted a call");
+        let was_deleted_at_start = id.is_some_and(|id| self.histories[&id].is_deleted);
+        let (is_streaming, next_index) = (false, 0);
+        self.clients.push(Client {
+            call,
+            operation,
+            tag,
+            id,
+            is_streaming,
+            starting_after,
+            next_index,
+            was_deleted_at_start,
+        });
+        Ok(())
+    }
+
+    fn check_disks(&self, id: RequestId, is_expected: impl Fn(&Phase) -> bool) -> CheckResult {
+        for rank in (0..self.are_disks_current.len()).filter(|&rank| self.are_disks_current[rank]) {
+            let phase = self.group.get_disk(rank).rows.get(&id).map(|row| &row.summary.state.phase);
+            let is_synced = phase.is_some_and(|phase| *phase == Phase::Deleted || is_expected(phase));
+            check!(is_synced, "promise 3: rank {rank} has {phase:?} for {id} after the confirmation");
+        }
+        Ok(())
+    }
+
+    fn check_error(&self, id: Option<RequestId>, error: &RequestError) -> CheckResult {
+        let history = id.map(|id| &self.histories[&id]);
+        let is_explained = match error {
+            RequestError::NotFound | RequestError::Deleted => history.is_some_and(|history| history.is_delete_sent),
+            RequestError::Cancelled => history.is_some_and(|history| history.is_cancel_sent),
+            _ => error.is_retryable(),
+        };
+        check!(is_explained, "promise 3: {id:?} got {error:?}");
+        Ok(())
+    }
+
+    fn check_final_status(&mut self, id: RequestId, status: RequestStatus) -> CheckResult {
+        self.check_disks(id, |phase| matches!(phase, Phase::Completed(_) | Phase::Failed(_)))?;
+        let first_status = self.histories.get_mut(&id).unwrap().final_status.get_or_insert(status.clone());
+        check!(*first_status == status, "promise 3: {id} changed from {first_status:?} to {status:?}");
+        Ok(())
+    }
+
+    fn check_reply(&mut self, client: &mut Client, reply: Reply) -> CheckResult {
+        let snapshot = match reply {
+            Err(error) => return self.check_error(client.id, &error),
+            Ok(Some(snapshot)) => snapshot,
+            Ok(None) => {
+                self.histories.get_mut(&client.id.unwrap()).unwrap().is_deleted = true;
+                return self.check_disks(client.id.unwrap(), |_| false);
+            }
+        };
+        let id = snapshot.info.id;
+        check!(!client.was_deleted_at_start, "{id} returned after its deletion");
+        let is_duplicate = |(other_id, other): (&RequestId, &History)| {
+            *other_id != id && other.tag == client.tag && !other.is_delete_sent
+        };
+        // An unacknowledged request on a disk that was absent during the retry can return with the same key.
+        let is_first_reply = !self.histories.contains_key(&id);
+        let has_duplicate = is_first_reply && self.old_disks.is_empty() && self.histories.iter().any(is_duplicate);
+        check!(!has_duplicate, "one idempotency key gave two requests");
+        self.histories.entry(id).or_default().tag = client.tag;
+        client.id = Some(id);
+        client.is_streaming = matches!(client.operation, Operation::Submit(_) | Operation::Open);
+        self.check_disks(id, |_| true)?;
+        let reference = compute_reference(&self.requests[client.tag].0);
+        check!(reference.starts_with(&snapshot.tokens), "promise 2: the snapshot of {id} differs from the reference");
+        match snapshot.status {
+            RequestStatus::Running | RequestStatus::Interrupted { .. }
+                if matches!(client.operation, Operation::Cancel) =>
+            {
+                Err(format!("{id} continues after its cancellation"))
+            }
+            RequestStatus::Running => Ok(()),
+            RequestStatus::Interrupted { .. } => {
+                let (request, is_closed) = &self.requests[client.tag];
+                check!(*is_closed && !request.is_background, "promise 3: a failure interrupted {id}");
+                Ok(())
+            }
+            RequestStatus::Failed(ref error) => {
+                self.check_error(Some(id), error)?;
+                self.check_final_status(id, snapshot.status)
+            }
+            RequestStatus::Completed(_) => self.check_final_status(id, snapshot.status),
+        }
+    }
+
+    fn check_event(&mut self, client: &mut Client, event: StreamEvent) -> CheckResult {
+        let (id, reference) = (client.id.unwrap(), compute_reference(&self.requests[client.tag].0));
+        let is_prefix = matches!(event, StreamEvent::Prefix { .. });
+        match event {
+            StreamEvent::Prefix { index, token } | StreamEvent::Token { index, token } => {
+                check!(index == client.next_index, "promise 1: {id} gave index {index}, not {}", client.next_index);
+                check!(is_prefix == (Some(index) <= client.starting_after), "promise 1: {id} resumed at {index}");
+                check!(reference.get(index as usize) == Some(&token), "promise 2: {id} differs at index {index}");
+                client.next_index += 1;
+                self.checked_token_count += 1;
+                let history = self.histories.get_mut(&id).unwrap();
+                history.last_delivered_index = history.last_delivered_index.max(Some(index));
+            }
+            StreamEvent::Progress { .. } => {}
+            StreamEvent::Finished { reason, token_count, .. } => {
+                client.is_streaming = false;
+                check!([token_count, client.next_index] == [reference.len() as u32; 2], "promise 1: {id} ended early");
+                check!(reference.last().unwrap().finish == Some(reason), "promise 2: {id} ended with {reason:?}");
+                self.check_final_status(id, RequestStatus::Completed(reason))?;
+            }
+            StreamEvent::Error { error, last_delivered_index } => {
+                client.is_streaming = false;
+                let expected = client.next_index.checked_sub(1).max(client.starting_after).map_or(-1, i64::from);
+                check!(
+                    last_delivered_index == expected,
+                    "promise 3: {id} names {last_delivered_index}, not {expected}"
+                );
+                self.check_error(Some(id), &error)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads what has arrived for one client.
+    fn poll_client(&mut self, index: usize) -> CheckResult {
+        let mut client = self.clients.remove(index);
+        if !client.is_streaming {
+            let Some(reply) = self.group.poll_reply(client.call) else {
+                self.clients.insert(index, client);
+                return Ok(());
+            };
+            self.check_reply(&mut client, reply)?;
+        }
+        while client.is_streaming {
+            let Some(event) = self.group.poll_event(client.call) else {
+                self.clients.insert(index, client);
+                return Ok(());
+            };
+            match self.planted_fault {
+                PlantedFault::MissingIndex if self.random.random_ratio(1, 20) => continue,
+                PlantedFault::DuplicateIndex if self.random.random_ratio(1, 20) => {
+                    self.check_event(&mut client, event.clone())?
+                }
+                _ => {}
+            }
+            self.check_event(&mut client, event)?;
+        }
+        self.group.close_call(client.call);
+        Ok(())
+    }
+
+    fn poll_clients(&mut self) -> CheckResult {
+        (0..self.clients.len()).rev().try_for_each(|index| self.poll_client(index))
+    }
+
+    /// Returns whether another disk has every confirmed write.
+    fn can_lose_disk(&self, rank: usize) -> bool {
+        let has_survivor =
+            self.are_disks_current.iter().enumerate().any(|(other, &is_current)| other != rank && is_current);
+        has_survivor || self.planted_fault == PlantedFault::NoSurvivingDisk
+    }
+
+    fn crash_node(&mut self, rank: usize) {
+        let mut disk = None;
+        if self.random.random_ratio(1, 2) && self.can_lose_disk(rank) {
+            self.old_disks.push(self.group.get_disk(rank).clone());
+            disk = Some(
+                self.old_disks.get(self.random.random_range(0..2 * self.old_disks.len())).cloned().unwrap_or_default(),
+            );
+            self.are_disks_current[rank] = false;
+        }
+        self.group.restart_node(rank, disk);
+        self.clients.retain(|client| client.call.rank != rank);
+    }
+
+    fn resize_group(&mut self) {
+        self.group.end_epoch();
+        let last_rank = self.group.machines.len() - 1;
+        if last_rank > 0 && self.random.random_ratio(1, 2) && self.can_lose_disk(last_rank) {
+            self.old_disks.push(self.group.get_disk(last_rank).clone());
+            self.clients.retain(|client| client.call.rank != last_rank);
+            self.group.machines.pop();
+            self.are_disks_current.pop();
+        } else {
+            self.group.machines.push(self.group.create_machine(self.old_disks.last().cloned().unwrap_or_default()));
+            self.are_disks_current.push(false);
+        }
+    }
+
+    fn start_epoch(&mut self) {
+        self.group.start_epoch();
+        self.group.engine.as_mut().unwrap().token_offset = (self.planted_fault == PlantedFault::WrongToken).into();
+        self.group.machines[0].store.database.skips_sync = self.planted_fault == PlantedFault::UnsyncedDisk;
+    }
+
+    fn run_step(&mut self, fault_weight: u32) -> CheckResult {
+        let rank = self.random.random_range(0..self.group.machines.len());
+        let is_epoch_whole = self.group.machines.iter().all(|machine| machine.is_in_epoch);
+        if is_epoch_whole && self.group.machines[rank].node.clients.is_serving() {
+            self.are_disks_current.fill(true);
+        }
+        let client_index = self.random.random_range(0..self.clients.len().max(1));
+        let id = self.histories.keys().nth(self.random.random_range(0..self.histories.len().max(1))).copied();
+        match (self.random.random_range(0..1000 + fault_weight), id) {
+            (0..170, _) => _ = self.group.deliver_message(0, rank),
+            (170..340, _) => _ = self.group.deliver_message(rank, 0),
+            (340..490, _) => _ = self.group.commit_jobs(rank, self.random.random_range(1..4)),
+            (490..660, _) => _ = self.group.deliver_store_reply(rank),
+            (660..670, _) => self.group.deliver_all_except(rank),
+            (670..680, _) => self.group.deliver_all(),
+            (680..730, _) => self.group.run_engine_step(),
+            (730..790, _) => self.group.deliver_engine_events(),
+            (790..820, _) => self.group.advance_clock(Duration::from_millis(self.random.random_range(0..600))),
+            (820..930, _) if client_index < self.clients.len() => self.poll_client(client_index)?,
+            (930..942, _) => self.start_submission(rank)?,
+            (942..950, Some(id)) => self.start_operation(rank, id, Operation::Open)?,
+            (950..956, Some(id)) => self.start_operation(rank, id, Operation::Get)?,
+            (956..958, Some(id)) => self.start_operation(rank, id, Operation::Cancel)?,
+            (958..960, Some(id)) => self.start_operation(rank, id, Operation::Delete)?,
+            (960..966, _) if client_index < self.clients.len() => {
+                let client = self.clients.remove(client_index);
+                self.requests[client.tag].1 = true;
+                self.group.close_call(client.call);
+            }
+            (966..968, _) => self.group.machines[rank].store.database.is_nearly_full = self.random.random_ratio(1, 3),
+            (968..985, _) if !is_epoch_whole => self.group.end_epoch_on(rank),
+            (985..1000, _) if !is_epoch_whole => self.start_epoch(),
+            (1000.., _) => match self.random.random_range(0..10) {
+                0..5 => self.crash_node(rank),
+                5..8 => self.group.end_epoch_on(rank),
+                8 => (0..self.group.machines.len()).for_each(|rank| self.crash_node(rank)),
+                _ => self.resize_group(),
+            },
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn wait_until_idle(&mut self) -> CheckResult {
+        for _ in 0..1000 {
+            self.group.run_steps(10);
+            self.poll_clients()?;
+            if self.group.machines[0].node.get_leader().unwrap().get_item_count() == 0 {
+                check!(self.clients.is_empty(), "promise 3: a client waits for a request that is not running");
+                return Ok(());
+            }
+        }
+        Err("promise 3: requests do not end after the faults stop".into())
+    }
+
+    fn check_recovery(&mut self) -> CheckResult {
+        self.start_epoch();
+        self.wait_until_idle()?;
+        self.are_disks_current.fill(true);
+        let ids: Vec<_> = self.histories.keys().copied().collect();
+        for operation in [Operation::Get, Operation::Open] {
+            for &id in &ids {
+                let rank = self.random.random_range(0..self.group.machines.len());
+                self.start_operation(rank, id, operation.clone())?;
+                self.wait_until_idle()?;
+            }
+        }
+        for (id, history) in &self.histories {
+            let has_ended = history.final_status.is_some() || history.is_delete_sent || history.is_cancel_sent;
+            check!(has_ended, "promise 3: {id} did not complete");
+        }
+        self.group.run_steps(1);
+        check!(self.group.engine.as_ref().unwrap().generations.is_empty(), "the engine runs an ended request");
+        let encode_records = |rank| {
+            let Disk { rows, bodies, tokens, .. } = self.group.get_disk(rank);
+            encode_value(&(rows.values().map(|row| &row.summary).collect::<Vec<_>>(), bodies, tokens))
+        };
+        for (rank, machine) in self.group.machines.iter().enumerate() {
+            check!(encode_records(rank) == encode_records(0), "the store of rank {rank} differs from the leader's");
+            check!(machine.node.clients.get_stream_count() == 0, "rank {rank} keeps a closed stream");
+        }
+        Ok(())
+    }
+}
+
+/// Returns the number of checked tokens.
+fn run_schedule(seed: u64, planted_fault: PlantedFault) -> Result<usize, String> {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let (rank_count, fault_weight) = (random.random_range(1..=4), [1, 3, 10, 30][random.random_range(0..4)]);
+    let grace_period = Duration::from_secs([1, 300][random.random_range(0..2)]);
+    let mut simulation = Simulation {
+        random,
+        group: Group::create(rank_count, RequestOptions { grace_period, ..RequestOptions::default() }),
+        planted_fault,
+        requests: Vec::new(),
+        histories: BTreeMap::new(),
+        clients: Vec::new(),
+        old_disks: Vec::new(),
+        are_disks_current: vec![true; rank_count],
+        checked_token_count: 0,
+    };
+    (0..3000).try_for_each(|_| simulation.run_step(fault_weight))?;
+    simulation.check_recovery()?;
+    Ok(simulation.checked_token_count)
+}
+
+/// `CALDERA_SCHEDULE_COUNT` selects a longer run.
+#[test]
+fn random_schedules_keep_the_promises() {
+    let schedule_count: u64 = std::env::var("CALDERA_SCHEDULE_COUNT").map_or(5000, |count| count.parse().unwrap());
+    let run_seeds = |first_seed: u64| -> usize {
+        let run_seed =
+            |seed| run_schedule(seed, PlantedFault::None).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        (first_seed..schedule_count).step_by(4).map(run_seed).sum()
+    };
+    let checked_token_count: usize = std::thread::scope(|scope| {
+        [0, 1, 2, 3].map(|first_seed| scope.spawn(move || run_seeds(first_seed))).map(|thread| thread.join().unwrap())
+    })
+    .iter()
+    .sum();
+    println!("{schedule_count} schedules, {checked_token_count} checked tokens");
+    assert!(checked_token_count as u64 > 100 * schedule_count, "the schedules make too little progress");
+}
+
+#[test]
+fn checker_detects_planted_faults() {
+    for (planted_fault, promise) in [
+        (PlantedFault::DuplicateIndex, "promise 1"),
+        (PlantedFault::MissingIndex, "promise 1"),
+        (PlantedFault::WrongToken, "promise 2"),
+        (PlantedFault::UnsyncedDisk, "promise 3"),
+        (PlantedFault::NoSurvivingDisk, "promise 3"),
+    ] {
+        let error = (0..100).find_map(|seed| run_schedule(seed, planted_fault).err()).expect("the fault is detected");
+        assert!(error.starts_with(promise), "expected a violation of {promise}, found: {error}");
+    }
+}

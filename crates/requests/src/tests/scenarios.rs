@@ -1,0 +1,390 @@
+//! Scripted behaviour of the simulated group.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use caldera_engine::{FinishReason, Refusal};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::engine::{LIMITS, OWNER, STOP_OPTIONS, compute_reference, create_request};
+use super::group::{CallHandle, Group};
+use crate::api::*;
+use crate::message::Operation;
+use crate::options::RequestOptions;
+use crate::store::memory::Disk;
+
+const COMPLETED: RequestStatus = RequestStatus::Completed(FinishReason::Length);
+const HOUR: Duration = Duration::from_secs(3600);
+
+type StreamEnd = Option<Result<FinishReason, (RequestError, i64)>>;
+
+/// Returns the tokens that have arrived, and the end if it has.
+fn read_stream(group: &mut Group, call: CallHandle) -> (Vec<Token>, StreamEnd) {
+    let mut tokens = Vec::new();
+    while let Some(event) = group.poll_event(call) {
+        match event {
+            StreamEvent::Token { token, .. } => tokens.push(token),
+            StreamEvent::Finished { reason, .. } => return (tokens, Some(Ok(reason))),
+            StreamEvent::Error { error, last_delivered_index } => {
+                return (tokens, Some(Err((error, last_delivered_index))));
+            }
+            StreamEvent::Prefix { .. } | StreamEvent::Progress { .. } => {}
+        }
+    }
+    (tokens, None)
+}
+
+fn get_status(group: &mut Group, id: RequestId) -> Result<RequestStatus, RequestError> {
+    group.get_snapshot(id).map(|snapshot| snapshot.status)
+}
+
+fn get_running_tags(group: &Group) -> Vec<u32> {
+    group.engine.as_ref().unwrap().generations.iter().map(|(generation, _)| generation.prompt[0]).collect()
+}
+
+fn restart_all_nodes(group: &mut Group) {
+    (0..group.machines.len()).for_each(|rank| group.restart_node(rank, None));
+    group.form_epoch();
+}
+
+fn advance_hours(group: &mut Group, hour_count: u32) {
+    for _ in 0..hour_count {
+        group.advance_clock(HOUR);
+        group.run_steps(1);
+    }
+}
+
+fn create_keyed_request(owner: Owner, client_body: &[u8]) -> NewRequest {
+    NewRequest { owner, idempotency: Some(Idempotency::new(owner, b"key", client_body)), ..create_request(1, 5) }
+}
+
+#[test]
+fn slow_disk_delays_acknowledgement_and_final_event_but_not_prefill_or_last_token() {
+    let mut group = Group::start(3);
+    let call = group.start_submission(1, create_request(1, 2)).unwrap();
+    let run_step_without_disk = |group: &mut Group| {
+        group.deliver_all_except(2);
+        group.run_engine_step();
+        group.deliver_engine_events();
+        group.deliver_all_except(2);
+    };
+    run_step_without_disk(&mut group);
+    assert_eq!(get_running_tags(&group), [1]);
+    assert!(group.poll_reply(call).is_none() && group.poll_event(call).is_none());
+    assert!(group.wait_for_reply(call).is_ok());
+    run_step_without_disk(&mut group);
+    assert!(read_stream(&mut group, call) == (compute_reference(&create_request(1, 2)), None));
+    group.deliver_all();
+    assert_eq!(read_stream(&mut group, call).1, Some(Ok(FinishReason::Length)));
+}
+
+#[test]
+fn full_queue_refuses_before_any_write() {
+    let mut group = Group::start(2);
+    let waiting_count = &group.engine.as_ref().unwrap().port.waiting_count;
+    waiting_count.store(LIMITS.queue_limit, Ordering::Relaxed);
+    let expected = RequestError::Refused(Refusal::QueueFull { queue_limit: LIMITS.queue_limit });
+    assert_eq!(group.submit_request(1, create_request(1, 5)).err(), Some(expected));
+    assert!(group.get_disk(0).rows.is_empty());
+}
+
+#[test]
+fn closed_stream_interrupts_unless_background_and_resumes_on_another_node() {
+    let mut group = Group::start(3);
+    let (id, call) = group.submit_request(1, create_request(1, 30)).unwrap();
+    let background_request = NewRequest { is_background: true, ..create_request(2, 30) };
+    let (background_id, background_call) = group.submit_request(1, background_request).unwrap();
+    group.run_steps(5);
+    read_stream(&mut group, call);
+    group.run_steps(2);
+    group.close_call(call);
+    group.close_call(background_call);
+    group.run_steps(1);
+    assert_eq!(get_running_tags(&group), [2]);
+    restart_all_nodes(&mut group);
+    group.run_steps(40);
+    assert_eq!(get_status(&mut group, id), Ok(RequestStatus::Interrupted { last_delivered_index: 4 }));
+    assert_eq!(get_status(&mut group, background_id), Ok(COMPLETED));
+    let call = group.open_stream(2, id, Some(4)).unwrap();
+    group.run_steps(40);
+    assert!(read_stream(&mut group, call).0 == compute_reference(&create_request(1, 30))[5..]);
+}
+
+#[test]
+fn shutdown_ends_streams_without_interrupting() {
+    let mut group = Group::start(3);
+    let (id, call) = group.submit_request(1, create_request(1, 30)).unwrap();
+    group.run_steps(3);
+    group.update_node(1, |node| node.clients.shut_down());
+    assert_eq!(read_stream(&mut group, call).1, Some(Err((RequestError::Unavailable, 2))));
+    group.close_call(call);
+    group.run_steps(40);
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
+}
+
+#[test]
+fn stream_ends_with_its_last_index_after_the_grace_period() {
+    let mut group = Group::start(2);
+    let (id, call) = group.submit_request(1, create_request(1, 100)).unwrap();
+    group.run_steps(42);
+    group.end_epoch();
+    assert_eq!(get_status(&mut group, RequestId([7; 16])), Err(RequestError::Unavailable));
+    group.advance_clock(group.options.grace_period - Duration::from_millis(1));
+    assert_eq!(read_stream(&mut group, call).1, None);
+    group.advance_clock(Duration::from_millis(1));
+    assert_eq!(read_stream(&mut group, call).1, Some(Err((RequestError::Unavailable, 41))));
+    group.close_call(call);
+    group.form_epoch();
+    group.run_steps(60);
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
+}
+
+#[test]
+fn regenerated_token_that_differs_ends_the_stream() {
+    let mut group = Group::start(2);
+    let (_, call) = group.submit_request(1, create_request(1, 100)).unwrap();
+    group.run_steps(5);
+    group.restart_node(0, None);
+    group.form_epoch();
+    group.engine.as_mut().unwrap().token_offset = 1;
+    group.run_steps(10);
+    assert_eq!(read_stream(&mut group, call).1, Some(Err((RequestError::Diverged { index: 1 }, 4))));
+}
+
+#[test]
+fn tokens_survive_the_leader_in_memory_and_all_nodes_on_disk() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(0, create_request(1, 2000)).unwrap();
+    group.run_steps(100);
+    assert!(group.get_disk(1).tokens.is_empty(), "tokens in progress are written before the save interval");
+    group.restart_node(0, Some(Disk::default()));
+    group.form_epoch();
+    assert!(group.get_snapshot(id).unwrap().tokens.len() >= 90);
+    group.run_steps(450);
+    restart_all_nodes(&mut group);
+    assert!(group.get_snapshot(id).unwrap().tokens.len() >= 490);
+}
+
+#[test]
+fn stop_string_is_found_across_an_epoch() {
+    let request = NewRequest { output_options_json: STOP_OPTIONS.into(), ..create_request(1, 500) };
+    let reference = compute_reference(&request);
+    let mut group = Group::start(2);
+    let (_, call) = group.submit_request(1, request).unwrap();
+    group.run_steps(reference.len() as u32 - 1);
+    group.form_epoch();
+    group.run_steps(5);
+    assert!(read_stream(&mut group, call) == (reference, Some(Ok(FinishReason::Stop))));
+    assert!(get_running_tags(&group).is_empty());
+}
+
+#[test]
+fn requests_are_restored_in_their_order_of_admission() {
+    let mut group = Group::start(3);
+    for tag in 0..12 {
+        group.submit_request(tag as usize % 3, create_request(tag, 100)).unwrap();
+        group.run_steps(1);
+        if tag % 4 == 3 {
+            group.form_epoch();
+            group.run_steps(1);
+            assert_eq!(group.engine.as_ref().unwrap().started_tags, Vec::from_iter(0..=tag));
+        }
+    }
+}
+
+#[test]
+fn idempotency_key_is_bound_to_its_owner_and_body() {
+    let mut group = Group::start(3);
+    let calls = [0, 1, 2].map(|rank| group.start_submission(rank, create_keyed_request(OWNER, b"a")).unwrap());
+    let ids = calls.map(|call| group.wait_for_reply(call).unwrap().unwrap().info.id);
+    assert_eq!(ids, [ids[0]; 3]);
+    group.run_steps(10);
+    restart_all_nodes(&mut group);
+    let mut submit_request = |owner, body| group.submit_request(1, create_keyed_request(owner, body)).map(|(id, _)| id);
+    assert_eq!(submit_request(OWNER, b"a"), Ok(ids[0]));
+    assert_eq!(submit_request(OWNER, b"b"), Err(RequestError::IdempotencyConflict));
+    assert_ne!(submit_request(Owner([2; 32]), b"a").unwrap(), ids[0]);
+    group.call_operation(ids[0], Operation::Delete).unwrap();
+    assert_ne!(group.submit_request(1, create_keyed_request(OWNER, b"b")).unwrap().0, ids[0]);
+}
+
+#[test]
+fn another_owner_gets_not_found() {
+    let mut group = Group::start(2);
+    let (id, _) = group.submit_request(0, create_request(1, 5)).unwrap();
+    for step_count in [0, 10] {
+        group.run_steps(step_count);
+        for operation in [Operation::Open, Operation::Get, Operation::Cancel, Operation::Delete] {
+            let call = group.start_call(1, id, Owner([2; 32]), operation, None).unwrap();
+            assert_eq!(group.wait_for_reply(call).err(), Some(RequestError::NotFound));
+        }
+    }
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
+}
+
+#[test]
+fn deletion_purges_the_cache_and_streams_and_wins_over_an_old_disk() {
+    let mut group = Group::start(2);
+    let (id, call) = group.submit_request(1, create_request(7, 100)).unwrap();
+    group.run_steps(3);
+    let old_disk = group.get_disk(0).clone();
+    group.call_operation(id, Operation::Delete).unwrap();
+    assert!(read_stream(&mut group, call) == (Vec::new(), Some(Err((RequestError::Deleted, -1)))));
+    // The epoch ends before the engine has read the purge.
+    group.restart_node(1, Some(old_disk));
+    group.form_epoch();
+    group.run_steps(1);
+    let reference = compute_reference(&create_request(7, 3));
+    let expected: Vec<_> = [7].into_iter().chain(reference.iter().map(|token| token.id)).collect();
+    assert_eq!(group.engine.as_ref().unwrap().purged_token_ids, [expected]);
+    assert_eq!(get_status(&mut group, id), Err(RequestError::NotFound));
+    assert!((0..2).all(|rank| group.get_disk(rank).bodies.is_empty() && group.get_disk(rank).tokens.is_empty()));
+}
+
+#[test]
+fn expiry_counts_running_time_across_restarts_and_replaced_disks() {
+    let mut foreign_group = Group::start(1);
+    advance_hours(&mut foreign_group, 100);
+    let mut group = Group::start(2);
+    let (id, _) = group.submit_request(1, create_request(1, 2)).unwrap();
+    group.run_steps(5);
+    advance_hours(&mut group, 12);
+    restart_all_nodes(&mut group);
+    // The leader's clock is now far ahead of the one that stamped the request.
+    group.restart_node(0, Some(foreign_group.get_disk(0).clone()));
+    group.form_epoch();
+    advance_hours(&mut group, 11);
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
+    advance_hours(&mut group, 2);
+    assert_eq!(get_status(&mut group, id), Err(RequestError::NotFound));
+    assert!(group.get_disk(1).bodies.is_empty());
+    assert_eq!(group.engine.as_ref().unwrap().purged_token_ids.len(), 1);
+}
+
+#[test]
+fn final_state_wins_over_a_higher_counter_from_another_history() {
+    let mut group = Group::start(2);
+    let (id, _) = group.submit_request(0, create_request(1, 1000)).unwrap();
+    let old_disk = group.get_disk(0).clone();
+    (0..9).for_each(|_| group.form_epoch());
+    let newest_disk = group.get_disk(0).clone();
+    group.restart_node(0, Some(Disk::default()));
+    group.restart_node(1, Some(old_disk));
+    group.form_epoch();
+    group.call_operation(id, Operation::Cancel).unwrap();
+    group.restart_node(0, Some(newest_disk));
+    group.form_epoch();
+    assert_eq!(get_status(&mut group, id), Ok(RequestStatus::Failed(RequestError::Cancelled)));
+}
+
+#[test]
+fn changed_model_replays_saved_tokens_and_never_continues() {
+    let mut group = Group::start(2);
+    let (finished_id, _) = group.submit_request(1, create_request(1, 3)).unwrap();
+    let (running_id, _) = group.submit_request(1, create_request(2, 100)).unwrap();
+    let (interrupted_id, call) = group.submit_request(1, create_request(3, 100)).unwrap();
+    group.run_steps(7);
+    group.close_call(call);
+    group.deliver_all();
+    group.form_epoch();
+    group.fingerprint.engine = [1; 32];
+    restart_all_nodes(&mut group);
+    for id in [running_id, interrupted_id] {
+        let call = group.open_stream(1, id, None).unwrap();
+        group.run_steps(3);
+        assert_eq!(read_stream(&mut group, call).1, Some(Err((RequestError::ModelChanged, 6))));
+    }
+    assert!(group.engine.as_ref().unwrap().started_tags.is_empty());
+    assert_eq!(get_status(&mut group, finished_id), Ok(COMPLETED));
+    group.fingerprint.tokenizer = [1; 32];
+    restart_all_nodes(&mut group);
+    assert_eq!(get_status(&mut group, finished_id), Err(RequestError::ModelChanged));
+    assert!(group.call_operation(finished_id, Operation::Delete).is_ok());
+}
+
+#[test]
+fn nearly_full_disk_refuses_by_name_while_running_requests_finish() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(1, create_request(1, 20)).unwrap();
+    group.machines[2].store.database.is_nearly_full = true;
+    for tag in 2..6 {
+        let expected = RequestError::DiskFull { node_name: "node-2".into() };
+        assert_eq!(group.submit_request(1, create_request(tag, 20)).err(), Some(expected));
+    }
+    group.run_steps(1);
+    assert_eq!(get_running_tags(&group), [1]);
+    group.run_steps(50);
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
+    assert_eq!((group.get_disk(0).rows.len(), group.get_disk(0).bodies.len()), (2, 1));
+    group.machines[2].store.database.is_nearly_full = false;
+    assert!(group.submit_request(1, create_request(6, 20)).is_ok());
+}
+
+/// Requests with tags from 100 crash every node after `crash_step_count` steps. Returns the number of crashes.
+fn run_crashing_requests(crashing_count: u32, crash_step_count: u32) -> u32 {
+    let mut group = Group::start(3);
+    let mut submit_request = |tag, prefill_step_count| {
+        let request = NewRequest { prompt: vec![tag; prefill_step_count], ..create_request(tag, 50) };
+        group.submit_request(1, request).unwrap().0
+    };
+    let crashing_ids: Vec<_> = (0..crashing_count).map(|index| submit_request(100 + index, 10_000)).collect();
+    let innocent_ids = [1, 5, 400, 4000].map(|prefill_step_count| submit_request(1, prefill_step_count));
+    let mut crash_count = 0;
+    while group.machines[0].node.get_leader().unwrap().get_running_count() > 0 {
+        assert!(group.now < 2 * HOUR, "the requests do not end");
+        group.deliver_all();
+        group.run_engine_step();
+        let generations = &group.engine.as_ref().unwrap().generations;
+        if generations
+            .iter()
+            .any(|(generation, step_count)| generation.prompt[0] >= 100 && *step_count >= crash_step_count)
+        {
+            crash_count += 1;
+            restart_all_nodes(&mut group);
+        }
+        group.deliver_engine_events();
+        group.advance_clock(super::group::STEP_DURATION);
+    }
+    for id in crashing_ids {
+        assert_eq!(
+            get_status(&mut group, id),
+            Ok(RequestStatus::Failed(RequestError::CrashedGroup { trial_count: 4 }))
+        );
+    }
+    assert!(innocent_ids.into_iter().all(|id| get_status(&mut group, id) == Ok(COMPLETED)));
+    println!("{crashing_count} crashing at step {crash_step_count}: {crash_count} crashes, {:?}", group.now);
+    crash_count
+}
+
+#[test]
+fn crashing_requests_fail_and_the_others_complete() {
+    assert_eq!(run_crashing_requests(1, 1), 7);
+    assert_eq!(run_crashing_requests(3, 1), 15);
+    // A crash in mid-prefill takes 3 epochs to become a suspect, 1 to save its furthest position, and then 7 more.
+    assert!(run_crashing_requests(1, 200) <= 12);
+    assert!(run_crashing_requests(2, 200) <= 24);
+}
+
+#[test]
+fn unrelated_faults_fail_no_request() {
+    // Exponential and constant epoch durations, around each control period and trial window.
+    for (seed, mean_step_count) in [2, 20, 85, 95, 170, 330, 650, 1500].into_iter().enumerate() {
+        for is_periodic in [false, true] {
+            let mut random = ChaCha8Rng::seed_from_u64(seed as u64);
+            let mut group = Group::create(2, RequestOptions::default());
+            group.form_epoch();
+            // The prefill outlasts every epoch, so no request ever clears itself with a token.
+            let create_slow_request = |tag| NewRequest { prompt: vec![tag; 20_000], ..create_request(tag, 1) };
+            let ids = [1, 2, 3].map(|tag| group.submit_request(1, create_slow_request(tag)).unwrap().0);
+            for _ in 0..300 {
+                let factor = if is_periodic { 1.0 } else { -random.random_range(1e-5..1.0_f64).ln() };
+                group.run_steps((f64::from(mean_step_count) * factor) as u32);
+                group.restart_node(random.random_range(0..2), None);
+                group.form_epoch();
+            }
+            group.run_steps(120_000);
+            assert!(ids.into_iter().all(|id| get_status(&mut group, id) == Ok(COMPLETED)), "mean {mean_step_count}");
+        }
+    }
+}
