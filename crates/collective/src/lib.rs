@@ -6,6 +6,7 @@
 
 #[allow(unsafe_code)]
 mod all_reduce;
+pub mod benchmark;
 mod calibration;
 mod communicator;
 mod connection;
@@ -26,7 +27,7 @@ pub use communicator::{Communicator, CommunicatorOptions, IdleCallback, LANE_COU
 pub use connection::LinkEmulation;
 pub use error::{CollectiveError, LinkError};
 pub use frame::{LinkKeys, MAX_PAYLOAD_BYTE_COUNT};
-pub use loopback::{connect_local_group, connect_local_links};
+pub use loopback::{connect_local_group, connect_local_links, connect_process_links, generate_key};
 pub use monitor::{LinkMonitor, LinkStatistics};
 pub use schedule::LinkModel;
 pub use topology::{MAX_RANK_COUNT, Topology, TopologyError, TopologyKind};

@@ -1,8 +1,9 @@
 //! Groups whose ranks all run on this machine, for tests and benchmarks.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 
+use aws_lc_rs::hmac;
 use caldera_system::WaitPolicy;
 
 use crate::communicator::{Communicator, CommunicatorOptions, Link};
@@ -10,7 +11,8 @@ use crate::connection::LinkEmulation;
 use crate::frame::LinkKeys;
 use crate::topology::Topology;
 
-pub(crate) fn generate_key() -> [u8; 32] {
+/// Returns 32 bytes from the system's random number generator.
+pub fn generate_key() -> [u8; 32] {
     let mut key = [0; 32];
     aws_lc_rs::rand::fill(&mut key).expect("the system random number generator failed");
     key
@@ -51,4 +53,38 @@ pub fn connect_local_group(
         Communicator::new(options, links).expect("cannot create a communicator")
     };
     links.into_iter().enumerate().map(create_communicator).collect()
+}
+
+/// Connects one rank process to its neighbors, which listen on the loopback `ports`. Keys are derived from `secret`,
+/// which must be fresh for each group. Without a secret, the links are not encrypted.
+pub fn connect_process_links(
+    topology: &Topology,
+    rank: usize,
+    listener: &TcpListener,
+    ports: &[u16],
+    secret: Option<[u8; 32]>,
+) -> io::Result<Vec<Link>> {
+    let connect_link = |neighbor: usize| {
+        let mut peer_rank = [neighbor as u8];
+        let stream = if neighbor < rank {
+            let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, ports[neighbor]))?;
+            stream.write_all(&[rank as u8])?;
+            stream
+        } else {
+            // Higher ranks connect in any order.
+            let mut stream = listener.accept()?.0;
+            stream.read_exact(&mut peer_rank)?;
+            stream
+        };
+        let peer_rank = usize::from(peer_rank[0]);
+        let keys = secret.map(|secret| {
+            let derive_key = |sender: usize, receiver: usize| {
+                let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &secret), &[sender as u8, receiver as u8]);
+                tag.as_ref().try_into().expect("HMAC-SHA256 has 32 bytes")
+            };
+            LinkKeys { send: derive_key(rank, peer_rank), receive: derive_key(peer_rank, rank) }
+        });
+        Ok(Link { peer_rank, stream, keys })
+    };
+    topology.get_neighbors(rank).into_iter().map(connect_link).collect()
 }

@@ -45,7 +45,7 @@ pub fn generate_graph(seed: u64) -> Topology {
     let mut rng = create_rng(seed);
     let mut ranks: Vec<usize> = (0..rng.random_range(2..=16)).collect();
     ranks.shuffle(&mut rng);
-    let density = rng.random::<f64>().powi(3);
+    let density = [0.0, 0.05, 0.2, 0.6][rng.random_range(0..4)];
     let mut cables = Vec::new();
     for index in 1..ranks.len() {
         let parent = rng.random_range(0..index);
