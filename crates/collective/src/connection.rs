@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::communicator::{CommunicatorOptions, LANE_COUNT, Link};
 use crate::error::{CollectiveError, LinkError};
-use crate::frame::{Frame, FrameId, FrameReader, FrameWriter, HEADER_BYTE_COUNT, TAG_BYTE_COUNT};
+use crate::frame::{Frame, FrameId, FrameReader, FrameWriter};
 use crate::monitor::{LinkCounters, MonitoredLink};
 use crate::socket::{PollSet, configure_socket};
 
@@ -100,7 +100,6 @@ impl Connection {
         let byte_count = self.writer.push_frame(id, max_byte_count, write_payload);
         self.lane_end_offsets[lane] = self.written_byte_count + self.writer.get_queued_bytes().len() as u64;
         self.counters.sent_frame_count.add(1);
-        self.counters.sent_byte_count.add(byte_count as u64);
         if self.emulation.is_enabled() {
             let transmission_ns = self.emulation.gbps.map_or(0.0, |gbps| byte_count as f64 * 8.0 / gbps);
             self.wire_idle_ns = self.wire_idle_ns.max(get_monotonic_ns()).saturating_add(transmission_ns.ceil() as u64);
@@ -123,6 +122,7 @@ impl Connection {
                 Ok(byte_count) => {
                     self.writer.consume_bytes(byte_count);
                     self.written_byte_count += byte_count as u64;
+                    self.counters.sent_byte_count.add(byte_count as u64);
                 }
                 Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
                 Err(error) => return Err(self.attribute_error(error.into())),
@@ -180,7 +180,10 @@ impl Connection {
             }
             match (&*self.stream).read(self.reader.get_read_buffer()?) {
                 Ok(0) => return Err(LinkError::Closed { buffered_byte_count: self.reader.get_buffered_byte_count() }),
-                Ok(byte_count) => self.reader.commit_bytes(byte_count),
+                Ok(byte_count) => {
+                    self.reader.commit_bytes(byte_count);
+                    self.counters.received_byte_count.add(byte_count as u64);
+                }
                 Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
                     return Ok(false);
                 }
@@ -196,7 +199,6 @@ impl Connection {
         }
         self.reader.open_frame(frame)?;
         self.counters.received_frame_count.add(1);
-        self.counters.received_byte_count.add((HEADER_BYTE_COUNT + frame.get_payload().len() + TAG_BYTE_COUNT) as u64);
         Ok(true)
     }
 

@@ -17,7 +17,9 @@ pub struct LinkStatistics {
     pub sent_frame_count: u64,
     /// Frames authenticated. A rank reads a link only while an operation needs a frame from it.
     pub received_frame_count: u64,
+    /// Bytes written to the socket.
     pub sent_byte_count: u64,
+    /// Bytes read from the socket. What the peer has written, and is neither here nor in the socket, is in transit.
     pub received_byte_count: u64,
     /// The total time that all-reduces waited for frames from the peer.
     pub wait_ns: u64,

@@ -415,13 +415,13 @@ impl State {
         };
         let is_behind = |link: &&LinkReport| {
             get_links(link.peer_rank)
-                .any(|peer_link| peer_link.peer_rank == rank && peer_link.sent_frame_count > link.received_frame_count)
+                .any(|peer_link| peer_link.peer_rank == rank && peer_link.sent_byte_count > link.received_byte_count)
         };
         let lost_link = get_links(rank).filter(is_behind).find(|link| !link.has_unread_bytes);
         let compute = Activity {
             is_busy: epoch_id.is_some() && (progress.compute.is_busy || lost_link.is_some()),
             progress_count: progress.compute.progress_count
-                + get_links(rank).map(|link| link.received_frame_count).sum::<u64>(),
+                + get_links(rank).map(|link| link.received_byte_count).sum::<u64>(),
         };
         let store = Activity { is_busy: epoch_id.is_some() && progress.store.is_busy, ..progress.store };
         let is_serving = self.formation.get_own_announcement().stage == Stage::Serving;

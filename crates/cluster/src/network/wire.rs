@@ -77,7 +77,7 @@ pub struct NodeReport {
     pub compute_ms_per_step: Option<f64>,
     pub wait_ms_per_step: Option<f64>,
     pub statistics: Option<RankStatistics>,
-    /// The epoch to which the frame counts in `links` belong.
+    /// The epoch to which the byte counts in `links` belong.
     pub epoch_id: Option<u64>,
     pub links: Vec<LinkReport>,
 }
@@ -89,8 +89,8 @@ pub struct LinkReport {
     pub round_trip_us: Option<f64>,
     pub latency_us: Option<f64>,
     pub bandwidth_gbps: Option<f64>,
-    pub sent_frame_count: u64,
-    pub received_frame_count: u64,
+    pub sent_byte_count: u64,
+    pub received_byte_count: u64,
     /// Whether the data socket holds bytes that the rank has not read.
     pub has_unread_bytes: bool,
 }

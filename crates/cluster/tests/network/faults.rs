@@ -68,7 +68,7 @@ async fn work_without_progress_halts_every_node() {
     let cases: [Case; 3] = [
         (|rank| rank.progress.compute = STUCK, "node-2 (rank 2) saw no progress in a step"),
         (|rank| rank.progress.store = STUCK, "node-2 (rank 2) saw no progress in a write to its request store"),
-        (|rank| rank.sent_frame_count = 1, "node-1 (rank 1) did not receive a frame that node-2 (rank 2) sent"),
+        (|rank| rank.sent_byte_count = 1, "node-1 (rank 1) did not receive a frame that node-2 (rank 2) sent"),
     ];
     let run_case = async |(inject_fault, expected_reason): Case| {
         let (config, _directory) = create_config(3);

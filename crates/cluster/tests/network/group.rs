@@ -36,7 +36,7 @@ pub fn load_credentials(config: &ClusterConfig, rank: usize) -> Credentials {
 pub struct ScriptedRank {
     pub progress: LocalProgress,
     pub epoch_id: Option<u64>,
-    pub sent_frame_count: u64,
+    pub sent_byte_count: u64,
     pub links: Vec<DataLink>,
     pub messages: Vec<(usize, Vec<u8>)>,
 }
@@ -48,7 +48,7 @@ impl LocalNode for SharedRank {
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
         let rank = self.0.lock().unwrap();
         report.epoch_id = rank.epoch_id;
-        report.links.iter_mut().for_each(|link| link.sent_frame_count = rank.sent_frame_count);
+        report.links.iter_mut().for_each(|link| link.sent_byte_count = rank.sent_byte_count);
         rank.progress
     }
 }
