@@ -3,31 +3,10 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use caldera_model::StepTimes;
 use serde::{Deserialize, Serialize};
 
 use crate::api::GenerationId;
-
-/// Cumulative time of a rank by part of the step.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StepTimes {
-    /// Residual updates and norms.
-    pub norm_ns: u64,
-    /// The Q, K, V and attention output matrices.
-    pub projection_ns: u64,
-    pub attention_ns: u64,
-    /// The MLP, or the router and the experts.
-    pub mlp_ns: u64,
-    /// The output head and the sampler.
-    pub sampling_ns: u64,
-    /// Collectives, including the wait for slower ranks.
-    pub wait_ns: u64,
-}
-
-impl StepTimes {
-    pub fn get_compute_ns(&self) -> u64 {
-        self.norm_ns + self.projection_ns + self.attention_ns + self.mlp_ns + self.sampling_ns
-    }
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionStatistics {

@@ -1,9 +1,11 @@
 //! One rank's part of a model: which slices it owns, and their weights.
 
 mod error;
+mod forward;
 mod partition;
 mod weights;
 
 pub use error::ModelError;
+pub use forward::*;
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
 pub use weights::{Embedding, HeadGroup, LayerWeights, LoadOptions, Mlp, RankWeights, Router};

@@ -54,17 +54,23 @@ impl DerefMut for HugeBuffer {
 /// Requests every cache line of `bytes` into the L2 cache of the calling core.
 #[inline]
 pub fn prefetch_bytes(bytes: &[u8]) {
-    for line in bytes.chunks(CACHE_LINE_BYTE_COUNT) {
+    prefetch_addresses(bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len());
+}
+
+/// Like `prefetch_bytes`. A prefetch never faults, so `addresses` need not be mapped.
+#[inline]
+pub fn prefetch_addresses(addresses: Range<usize>) {
+    for line in addresses.step_by(CACHE_LINE_BYTE_COUNT).map(std::ptr::without_provenance::<i8>) {
         // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no architectural effect.
         #[cfg(target_arch = "x86_64")]
         unsafe {
             use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast());
+            _mm_prefetch::<_MM_HINT_T1>(line);
         }
         // SAFETY: PRFM is part of the AArch64 baseline, and has no architectural effect.
         #[cfg(target_arch = "aarch64")]
         unsafe {
-            std::arch::asm!("prfm pldl2keep, [{0}]", in(reg) line.as_ptr(), options(nostack, readonly, preserves_flags));
+            std::arch::asm!("prfm pldl2keep, [{0}]", in(reg) line, options(nostack, readonly, preserves_flags));
         }
     }
 }

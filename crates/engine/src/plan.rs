@@ -1,0 +1,85 @@
+//! The messages of a step. The leader broadcasts a `StepPlan`, and every rank answers with a `StepReport`.
+
+use caldera_model::AttentionSplit;
+use caldera_sampling::{SampledToken, SamplingParameters};
+use serde::{Deserialize, Serialize};
+
+/// Identifies the content of a KV page: its cache scope and every token up to its end.
+pub type PageHash = [u8; 16];
+
+/// Bit `r` stands for rank `r`.
+pub type RankMask = u32;
+
+#[derive(Serialize, Deserialize)]
+pub enum LeaderMessage {
+    Step(StepPlan),
+    /// The ranks' hidden states differed: the epoch ends and all cached KV is discarded.
+    Diverged,
+}
+
+/// Executed in the order of its fields. Page numbers are the same on every rank.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StepPlan {
+    pub page_operations: Vec<PageOperation>,
+    pub transfers: Vec<PageTransfer>,
+    pub segments: Vec<PlannedSegment>,
+    /// Rows from this index form a second lane, which computes while the first is on the wire.
+    pub second_lane_row: Option<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum PageOperation {
+    /// A completed step filled `page`.
+    Seal {
+        page: u32,
+        hash: PageHash,
+    },
+    Copy {
+        source: u32,
+        target: u32,
+    },
+    Erase {
+        page: u32,
+    },
+}
+
+/// Restores a sealed page on the ranks that lack it from the replicas of their KV heads.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PageTransfer {
+    pub page: u32,
+    pub hash: PageHash,
+    pub missing_ranks: RankMask,
+}
+
+/// Consecutive positions of one request.
+#[derive(Serialize, Deserialize)]
+pub struct PlannedSegment {
+    pub token_ids: Vec<u32>,
+    pub first_position: usize,
+    pub pages: Vec<u32>,
+    pub attention_split: AttentionSplit,
+    pub sampling: Option<PlannedSampling>,
+}
+
+/// Samples one token after each of the last `row_count` rows of a segment.
+#[derive(Serialize, Deserialize)]
+pub struct PlannedSampling {
+    pub row_count: usize,
+    pub first_token_index: u32,
+    pub parameters: SamplingParameters,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StepReport {
+    pub hidden_state_checksum: u64,
+    /// For the output rows that this rank sampled. `None` if a logit is not finite.
+    pub tokens: Vec<Option<SampledToken>>,
+}
+
+/// What the leader learns about one segment.
+pub struct SegmentOutcome {
+    /// Whether a row that samples no token had a non-finite or out-of-range value.
+    pub has_failed: bool,
+    /// One for each sampled row. `None` if that row failed.
+    pub tokens: Vec<Option<SampledToken>>,
+}

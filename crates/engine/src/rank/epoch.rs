@@ -1,0 +1,175 @@
+//! A rank's life in one epoch: the exchange of page reports, then the step loop of the leader or of a follower.
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
+
+use caldera_collective::Communicator;
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::get_monotonic_ns;
+use serde::{Deserialize, Serialize};
+
+use super::page_table::{SealedPage, merge_reports};
+use super::{EpochError, Rank, decode_message, encode_message};
+use crate::api::{GroupLimits, SchedulerPort};
+use crate::plan::{LeaderMessage, PageTransfer};
+use crate::scheduler::{CostModel, GroupShape, Replication, Scheduler};
+
+/// How often an idle leader checks whether the epoch has ended.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The KV that one step copies to a replaced rank. It bounds the gap of the streams that have already resumed.
+const STEP_TRANSFER_BYTE_COUNT: usize = 96 << 20;
+/// The ratio of KV bytes saved to weight bytes added from which one replica computes a sequence's whole attention.
+const MIN_REPLICA_SAVING_RATIO: usize = 2;
+
+#[derive(Serialize, Deserialize)]
+struct RankReport {
+    page_count: usize,
+    sealed_pages: Vec<SealedPage>,
+    has_diverged: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EpochStart {
+    limits: GroupLimits,
+    has_diverged: bool,
+}
+
+/// What `join_epoch` hands to `run_epoch` on the leader.
+pub(super) struct LeaderStart {
+    group: GroupShape,
+    recovered_pages: Vec<PageTransfer>,
+}
+
+impl Rank {
+    /// Measures the links and tells the leader which KV pages survive. All ranks call it at the start of an epoch.
+    pub fn join_epoch(&mut self, communicator: &mut Communicator) -> Result<GroupLimits, EpochError> {
+        self.pool.pin_driver_thread();
+        communicator.calibrate(&self.pool)?;
+        let report = RankReport {
+            page_count: self.page_table.get_page_count(),
+            sealed_pages: self.page_table.list_sealed_pages(),
+            has_diverged: self.has_diverged,
+        };
+        communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
+        let mut message = if self.options.rank == 0 { encode_message(&self.plan_epoch()?) } else { Vec::new() };
+        communicator.broadcast(&self.pool, &mut message)?;
+        let start: EpochStart = decode_message(&message, 0)?;
+        if start.has_diverged {
+            self.page_table.clear_hashes();
+        }
+        self.has_diverged = false;
+        Ok(start.limits)
+    }
+
+    fn plan_epoch(&mut self) -> Result<EpochStart, EpochError> {
+        let reports = self.incoming.iter().enumerate().map(|(rank, message)| decode_message(message, rank));
+        let reports = reports.collect::<Result<Vec<RankReport>, _>>()?;
+        let config = &self.shard.config;
+        let page_count = reports.iter().map(|report| report.page_count).min().expect("a group has a rank");
+        let has_diverged = reports.iter().any(|report| report.has_diverged);
+        let limits = GroupLimits {
+            context_length: config.context_length,
+            vocabulary_size: config.vocabulary_size,
+            kv_token_capacity: page_count * PAGE_TOKEN_COUNT,
+            queue_limit: self.options.scheduler.queue_limit,
+        };
+        let kv_replicas: Vec<_> = (0..config.kv_head_count).map(|head| self.partition.get_kv_replicas(head)).collect();
+        let sealed_pages: Vec<_> = reports.iter().map(|report| &report.sealed_pages[..]).collect();
+        let recovered_pages = if has_diverged { Vec::new() } else { merge_reports(&sealed_pages, &kv_replicas) };
+
+        let head_page_byte_count = self.shard.get_kv_shape().get_head_page_byte_count();
+        // Q and the attention output of one query group, at about half a byte per weight.
+        let group_weight_byte_count =
+            config.layer_count * config.hidden_size * config.head_size * config.head_count / config.kv_head_count;
+        let replication = Replication {
+            replica_count: self.partition.get_replica_count().unwrap_or(1),
+            min_kv_token_count: MIN_REPLICA_SAVING_RATIO * group_weight_byte_count * PAGE_TOKEN_COUNT
+                / head_page_byte_count,
+        };
+        let max_transfer_count = (STEP_TRANSFER_BYTE_COUNT / head_page_byte_count).max(1);
+        let group = GroupShape { limits, rank_count: reports.len(), page_count, replication, max_transfer_count };
+        self.leader_start = Some(LeaderStart { group, recovered_pages });
+        Ok(EpochStart { limits, has_diverged })
+    }
+
+    /// Executes steps until the epoch ends, and returns the cause. `port` is `Some` on rank 0 only.
+    pub fn run_epoch(&mut self, communicator: &mut Communicator, port: Option<SchedulerPort>) -> EpochError {
+        let Err(error) = match port {
+            Some(port) => {
+                let core_count = self.options.rank_count * self.pool.get_thread_count();
+                let mut cost_model =
+                    self.cost_model.take().unwrap_or_else(|| CostModel::new(&self.shard.config, core_count));
+                let result = self.run_leader(communicator, port, &mut cost_model);
+                self.cost_model = Some(cost_model);
+                result
+            }
+            None => self.run_follower(communicator),
+        };
+        self.monitor.set_in_step(false);
+        if let Some(statistics) = &mut self.monitor.lock_statistics().scheduler {
+            statistics.sessions.clear();
+        }
+        if matches!(error, EpochError::Diverged { .. }) {
+            self.has_diverged = true;
+            if self.options.rank == 0 {
+                // If this fails, the leader's own report discards the KV at the next formation.
+                let _ = communicator.broadcast(&self.pool, &mut encode_message(&LeaderMessage::Diverged));
+            }
+        }
+        error
+    }
+
+    fn run_follower(&mut self, communicator: &mut Communicator) -> Result<Infallible, EpochError> {
+        let mut message = Vec::new();
+        loop {
+            communicator.broadcast(&self.pool, &mut message)?;
+            match decode_message(&message, 0)? {
+                LeaderMessage::Step(plan) => self.execute_plan(communicator, &plan)?,
+                LeaderMessage::Diverged => return Err(EpochError::Diverged { rank: 0 }),
+            };
+        }
+    }
+
+    fn run_leader(
+        &mut self,
+        communicator: &mut Communicator,
+        mut port: SchedulerPort,
+        cost_model: &mut CostModel,
+    ) -> Result<Infallible, EpochError> {
+        let LeaderStart { group, recovered_pages } = self.leader_start.take().expect("join_epoch precedes run_epoch");
+        let totals = self.monitor.get_statistics().scheduler.unwrap_or_default();
+        let mut scheduler = Scheduler::new(self.options.scheduler.clone(), group, &recovered_pages, cost_model, totals);
+        let link_monitor = communicator.get_monitor();
+        loop {
+            port.commands.try_iter().for_each(|command| scheduler.handle_command(command));
+            let start_ns = get_monotonic_ns();
+            let Some(plan) = scheduler.plan_step(start_ns) else {
+                self.publish_state(&mut scheduler, &mut port);
+                match port.commands.recv_timeout(IDLE_POLL_INTERVAL) {
+                    Ok(command) => scheduler.handle_command(command),
+                    Err(RecvTimeoutError::Timeout) if !link_monitor.is_aborted() => {}
+                    Err(_) => return Err(EpochError::Ended),
+                }
+                continue;
+            };
+            let message = LeaderMessage::Step(plan);
+            communicator.broadcast(&self.pool, &mut encode_message(&message))?;
+            // The events of the previous step leave here, while the plan is on the wire and this rank has time to spare.
+            self.publish_state(&mut scheduler, &mut port);
+            let LeaderMessage::Step(plan) = message else { unreachable!("the message was built from a plan") };
+            let outcomes = self.execute_plan(communicator, &plan)?;
+            scheduler.complete_step(outcomes, start_ns, get_monotonic_ns());
+        }
+    }
+
+    fn publish_state(&self, scheduler: &mut Scheduler, port: &mut SchedulerPort) {
+        port.waiting_count.fetch_sub(scheduler.take_dequeued_count(), Ordering::Relaxed);
+        self.monitor.lock_statistics().scheduler = Some(scheduler.get_statistics());
+        let events = scheduler.take_events();
+        if !events.is_empty() {
+            (port.on_events)(events);
+        }
+    }
+}

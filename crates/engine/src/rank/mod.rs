@@ -1,0 +1,160 @@
+//! One rank: its slices of the model, its KV cache and its compute threads. It outlives epochs.
+
+mod epoch;
+mod page_table;
+mod step;
+mod transfer;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use caldera_checkpoint::Checkpoint;
+use caldera_collective::CollectiveError;
+use caldera_kernels::{Kernels, KvCache, KvType};
+use caldera_model::{ForwardPass, LoadOptions, ModelShard, Partition, RankWeights, StepTimer};
+use caldera_sampling::Sampler;
+use caldera_system::{PoolOptions, ThreadPool};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::epoch::LeaderStart;
+use self::page_table::PageTable;
+pub use self::step::GroupReducer;
+use self::step::SamplingWorker;
+use crate::monitor::RankMonitor;
+use crate::scheduler::{CostModel, MAX_STEP_ROW_COUNT, SchedulerOptions};
+
+#[derive(Clone, Debug)]
+pub struct RankOptions {
+    pub rank: usize,
+    pub rank_count: usize,
+    pub kernels: Kernels,
+    pub pool: PoolOptions,
+    pub kv_type: KvType,
+    /// The KV cache never exceeds it.
+    pub kv_memory_byte_count: usize,
+    /// Where the packed weights are kept between runs.
+    pub cache_directory: Option<PathBuf>,
+    /// Used on rank 0.
+    pub scheduler: SchedulerOptions,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error(transparent)]
+    Model(#[from] caldera_model::ModelError),
+    #[error("the KV memory of {byte_count} bytes is less than one page of {page_byte_count} bytes; raise --kv-memory")]
+    KvMemoryTooSmall { byte_count: usize, page_byte_count: usize },
+    #[error("cannot allocate {byte_count} bytes of KV memory: {cause}")]
+    KvAllocation { byte_count: usize, cause: std::io::Error },
+}
+
+/// Why an epoch ended on this rank.
+#[derive(Debug, thiserror::Error)]
+pub enum EpochError {
+    #[error(transparent)]
+    Collective(#[from] CollectiveError),
+    #[error("the hidden state of rank {rank} differs from that of another rank; cached KV is discarded")]
+    Diverged { rank: usize },
+    #[error("rank {rank} sent a malformed or corrupt message")]
+    InvalidMessage { rank: usize },
+    #[error("the epoch was ended")]
+    Ended,
+}
+
+pub struct Rank {
+    options: RankOptions,
+    partition: Partition,
+    shard: ModelShard,
+    pool: ThreadPool,
+    kv_cache: KvCache,
+    page_table: PageTable,
+    forward_pass: ForwardPass,
+    sampling_workers: Vec<SamplingWorker>,
+    /// Message buffers, by rank.
+    outgoing: Vec<Vec<u8>>,
+    incoming: Vec<Vec<u8>>,
+    timer: StepTimer,
+    monitor: Arc<RankMonitor>,
+    has_diverged: bool,
+    leader_start: Option<LeaderStart>,
+    cost_model: Option<CostModel>,
+}
+
+/// Loads the slices that `rank` owns in `partition`.
+pub(crate) fn load_shard(
+    checkpoint: &Checkpoint,
+    partition: &Partition,
+    rank: usize,
+    (kernels, kv_type): (Kernels, KvType),
+    options: LoadOptions,
+) -> Result<ModelShard, LoadError> {
+    let share = partition.get_share(rank).clone();
+    let weights = RankWeights::load(checkpoint, &share, options)?;
+    Ok(ModelShard { config: checkpoint.get_config().clone(), share, weights, kernels, kv_type })
+}
+
+impl Rank {
+    /// `progress` receives the loaded and the total byte count.
+    pub fn load(
+        checkpoint: &Checkpoint,
+        options: RankOptions,
+        progress: &(dyn Fn(u64, u64) + Sync),
+    ) -> Result<Self, LoadError> {
+        let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
+        let partition = Partition::new(checkpoint.get_config(), options.rank_count)?;
+        let load_options = LoadOptions { cache_directory: options.cache_directory.clone(), thread_count, progress };
+        let shard = load_shard(checkpoint, &partition, options.rank, (options.kernels, options.kv_type), load_options)?;
+
+        let kv_shape = shard.get_kv_shape();
+        // A rank without heads stores no KV. It reports the page count of a rank with one head, which is no limit.
+        let page_byte_count = kv_shape.get_page_byte_count().max(kv_shape.get_head_page_byte_count());
+        let page_count = byte_count / page_byte_count;
+        if page_count == 0 {
+            return Err(LoadError::KvMemoryTooSmall { byte_count, page_byte_count });
+        }
+        let kv_cache =
+            KvCache::new(kv_shape, page_count).map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
+
+        let monitor = Arc::new(RankMonitor::default());
+        {
+            let mut statistics = monitor.lock_statistics();
+            statistics.weight_byte_count = shard.weights.get_byte_count();
+            statistics.kv_page_byte_count = kv_shape.get_page_byte_count();
+            statistics.kv_page_count = page_count;
+        }
+        let create_worker = |_| SamplingWorker {
+            sampler: Sampler::new(options.kernels),
+            logits: vec![0.0; shard.config.vocabulary_size],
+        };
+        Ok(Self {
+            pool: ThreadPool::new(&options.pool),
+            kv_cache,
+            page_table: PageTable::new(page_count),
+            forward_pass: ForwardPass::new(&shard, MAX_STEP_ROW_COUNT, thread_count),
+            sampling_workers: (0..thread_count).map(create_worker).collect(),
+            outgoing: vec![Vec::new(); options.rank_count],
+            incoming: vec![Vec::new(); options.rank_count],
+            timer: StepTimer::default(),
+            monitor,
+            has_diverged: false,
+            leader_start: None,
+            cost_model: None,
+            options,
+            partition,
+            shard,
+        })
+    }
+
+    pub fn get_monitor(&self) -> Arc<RankMonitor> {
+        Arc::clone(&self.monitor)
+    }
+}
+
+fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(message).expect("engine messages are serializable")
+}
+
+fn decode_message<T: DeserializeOwned>(bytes: &[u8], rank: usize) -> Result<T, EpochError> {
+    postcard::from_bytes_exact(bytes).map_err(|_| EpochError::InvalidMessage { rank })
+}

@@ -1,0 +1,89 @@
+//! What each page of a rank holds, and how the ranks' reports become the prefix cache of a new epoch.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::plan::{PageHash, PageTransfer, RankMask};
+
+#[derive(Clone, Copy, Default)]
+struct PageState {
+    /// Cleared before any write to the page, so it is true whenever an epoch ends.
+    hash: Option<PageHash>,
+    last_use_step: u64,
+    is_used: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SealedPage {
+    page: u32,
+    hash: PageHash,
+    idle_step_count: u64,
+}
+
+pub struct PageTable {
+    pages: Vec<PageState>,
+    step_index: u64,
+    used_count: usize,
+}
+
+impl PageTable {
+    pub fn new(page_count: usize) -> Self {
+        Self { pages: vec![PageState::default(); page_count], step_index: 0, used_count: 0 }
+    }
+
+    pub fn get_page_count(&self) -> usize {
+        self.pages.len()
+    }
+
+    /// Returns the number of pages that were ever written.
+    pub fn get_used_count(&self) -> usize {
+        self.used_count
+    }
+
+    pub fn set_hash(&mut self, page: u32, hash: Option<PageHash>) {
+        let state = &mut self.pages[page as usize];
+        self.used_count += usize::from(!state.is_used);
+        *state = PageState { hash, last_use_step: self.step_index, is_used: true };
+    }
+
+    pub fn clear_hashes(&mut self) {
+        self.pages.iter_mut().for_each(|state| state.hash = None);
+    }
+
+    /// Records one step that reads `pages`.
+    pub fn record_step(&mut self, pages: impl Iterator<Item = u32>) {
+        self.step_index += 1;
+        pages.for_each(|page| self.pages[page as usize].last_use_step = self.step_index);
+    }
+
+    pub fn list_sealed_pages(&self) -> Vec<SealedPage> {
+        let describe_page = |(page, state): (u32, &PageState)| {
+            state.hash.map(|hash| SealedPage { page, hash, idle_step_count: self.step_index - state.last_use_step })
+        };
+        (0..).zip(&self.pages).filter_map(describe_page).collect()
+    }
+}
+
+/// Returns the pages of which every KV head has a copy, least recently used first.
+/// `reports` is indexed by rank, and `kv_replicas` gives the ranks of each KV head.
+pub fn merge_reports(reports: &[&[SealedPage]], kv_replicas: &[Range<usize>]) -> Vec<PageTransfer> {
+    let replica_masks: Vec<RankMask> =
+        kv_replicas.iter().map(|ranks| ranks.clone().map(|rank| 1 << rank).sum()).collect();
+    let kv_ranks = replica_masks.iter().fold(0, |ranks, mask| ranks | mask);
+    let mut holders = HashMap::<(u32, PageHash), (RankMask, u64)>::new();
+    for (rank, report) in reports.iter().enumerate() {
+        for &SealedPage { page, hash, idle_step_count } in *report {
+            let (ranks, min_idle_step_count) = holders.entry((page, hash)).or_insert((0, u64::MAX));
+            *ranks |= 1 << rank;
+            *min_idle_step_count = idle_step_count.min(*min_idle_step_count);
+        }
+    }
+    let mut pages: Vec<_> =
+        holders.into_iter().filter(|(_, (ranks, _))| replica_masks.iter().all(|mask| mask & ranks != 0)).collect();
+    pages.sort_unstable_by_key(|&(identity, (_, idle_step_count))| std::cmp::Reverse((idle_step_count, identity)));
+    let to_transfer =
+        |((page, hash), (ranks, _)): (_, (RankMask, _))| PageTransfer { page, hash, missing_ranks: kv_ranks & !ranks };
+    pages.into_iter().map(to_transfer).collect()
+}

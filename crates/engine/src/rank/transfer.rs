@@ -1,0 +1,76 @@
+//! Copies sealed KV pages from a surviving replica to the ranks that lack them.
+
+use caldera_collective::Communicator;
+
+use super::{EpochError, Rank};
+use crate::plan::PageTransfer;
+
+/// The most bytes that one exchange sends to one rank, unless a single page is larger.
+const EXCHANGE_BYTE_COUNT: usize = 4 << 20;
+
+struct HeadCopy {
+    page: u32,
+    kv_head: usize,
+    source_rank: usize,
+    target_rank: usize,
+}
+
+impl Rank {
+    fn list_head_copies(&self, transfers: &[PageTransfer]) -> Vec<HeadCopy> {
+        let mut copies = Vec::new();
+        for &PageTransfer { page, missing_ranks, .. } in transfers {
+            for kv_head in 0..self.shard.config.kv_head_count {
+                let replicas = self.partition.get_kv_replicas(kv_head);
+                let is_missing = |rank: &usize| missing_ranks >> rank & 1 == 1;
+                let source_rank = replicas.clone().find(|rank| !is_missing(rank)).expect("a recovered page has a copy");
+                let target_ranks = replicas.filter(is_missing);
+                copies.extend(target_ranks.map(|target_rank| HeadCopy { page, kv_head, source_rank, target_rank }));
+            }
+        }
+        copies
+    }
+
+    /// Each message is a sequence of head pages, followed by its BLAKE3 hash.
+    pub(super) fn transfer_pages(
+        &mut self,
+        communicator: &mut Communicator,
+        transfers: &[PageTransfer],
+    ) -> Result<(), EpochError> {
+        let head_page_byte_count = self.shard.get_kv_shape().get_head_page_byte_count();
+        let batch_length = (EXCHANGE_BYTE_COUNT / head_page_byte_count / self.shard.config.kv_head_count).max(1);
+        let (own_rank, first_kv_head) = (self.options.rank, self.shard.share.kv_heads.start);
+        for batch in transfers.chunks(batch_length) {
+            let copies = self.list_head_copies(batch);
+            self.outgoing.iter_mut().for_each(Vec::clear);
+            for copy in copies.iter().filter(|copy| copy.source_rank == own_rank) {
+                let message = &mut self.outgoing[copy.target_rank];
+                self.kv_cache.export_head_page(copy.page, copy.kv_head - first_kv_head, message);
+            }
+            for message in self.outgoing.iter_mut().filter(|message| !message.is_empty()) {
+                let hash = blake3::hash(message);
+                message.extend_from_slice(hash.as_bytes());
+            }
+            communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?;
+            for (source_rank, message) in self.incoming.iter().enumerate() {
+                let is_received = |copy: &&HeadCopy| (copy.source_rank, copy.target_rank) == (source_rank, own_rank);
+                let received_copies: Vec<_> = copies.iter().filter(is_received).collect();
+                if received_copies.is_empty() {
+                    continue;
+                }
+                let (head_pages, _) = message
+                    .split_at_checked(received_copies.len() * head_page_byte_count)
+                    .filter(|(head_pages, hash)| blake3::hash(head_pages) == **hash)
+                    .ok_or(EpochError::InvalidMessage { rank: source_rank })?;
+                for (copy, head_page) in received_copies.iter().zip(head_pages.chunks(head_page_byte_count)) {
+                    self.page_table.set_hash(copy.page, None);
+                    self.kv_cache
+                        .import_head_page(copy.page, copy.kv_head - first_kv_head, head_page)
+                        .map_err(|_| EpochError::InvalidMessage { rank: source_rank })?;
+                }
+            }
+            batch.iter().for_each(|transfer| self.page_table.set_hash(transfer.page, Some(transfer.hash)));
+            self.monitor.record_progress();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! The single-machine reference: one request at a time, without sockets, batching, cache reuse or speculation.
+
+use caldera_checkpoint::Checkpoint;
+use caldera_kernels::{Kernels, KvCache, KvType, PAGE_TOKEN_COUNT};
+use caldera_model::{
+    AttentionSplit, ForwardPass, LoadOptions, ModelShard, Partition, Segment, SingleRank, StepContext, StepTimer,
+};
+use caldera_sampling::{Sampler, TokenCounts};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+
+use crate::api::{Generation, GroupLimits, Refusal};
+use crate::rank::{LoadError, load_shard};
+
+const CHUNK_ROW_COUNT: usize = 256;
+
+/// Holds the whole model. Several threads may run one request each.
+pub struct Reference {
+    shard: ModelShard,
+}
+
+/// The state of one request.
+struct Session<'a> {
+    shard: &'a ModelShard,
+    pool: ThreadPool,
+    kv_cache: KvCache,
+    pages: Vec<u32>,
+    forward_pass: ForwardPass,
+    position: usize,
+}
+
+impl<'a> Session<'a> {
+    fn new(shard: &'a ModelShard, token_count: usize, thread_count: usize) -> Result<Self, Refusal> {
+        let page_count = token_count.div_ceil(PAGE_TOKEN_COUNT);
+        let kv_cache = KvCache::new(shard.get_kv_shape(), page_count)
+            .map_err(|_| Refusal::KvCapacityExceeded { token_count, kv_token_capacity: 0 })?;
+        Ok(Self {
+            shard,
+            pool: ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores: Vec::new() }),
+            kv_cache,
+            pages: (0..page_count as u32).collect(),
+            forward_pass: ForwardPass::new(shard, CHUNK_ROW_COUNT, thread_count),
+            position: 0,
+        })
+    }
+
+    /// Appends `token_ids` to the context, and returns the logits after each of the last `output_count`.
+    fn append_tokens(&mut self, token_ids: &[u32], output_count: usize) -> Result<Vec<f32>, Refusal> {
+        let (mut logits, first_output_position) = (Vec::new(), self.position + token_ids.len() - output_count);
+        for chunk in token_ids.chunks(CHUNK_ROW_COUNT) {
+            let end_position = self.position + chunk.len();
+            let segment = Segment {
+                token_ids: chunk,
+                first_position: std::mem::replace(&mut self.position, end_position),
+                pages: &self.pages[..end_position.div_ceil(PAGE_TOKEN_COUNT)],
+                attention_split: AttentionSplit::Heads,
+                output_row_count: end_position.saturating_sub(first_output_position).min(chunk.len()),
+            };
+            let timer = &mut StepTimer::default();
+            let mut context = StepContext { shard: self.shard, pool: &self.pool, kv_cache: &mut self.kv_cache, timer };
+            let Ok(()) = self.forward_pass.run_step(&mut context, &mut SingleRank, &[segment], None);
+            if self.forward_pass.list_row_failures().any(|has_failed| has_failed) {
+                return Err(Refusal::NonFiniteValue);
+            }
+            self.forward_pass.list_logits().for_each(|row| logits.extend_from_slice(row));
+        }
+        Ok(logits)
+    }
+}
+
+impl Reference {
+    pub fn load(
+        checkpoint: &Checkpoint,
+        kernels: Kernels,
+        kv_type: KvType,
+        thread_count: usize,
+    ) -> Result<Self, LoadError> {
+        let partition = Partition::new(checkpoint.get_config(), 1)?;
+        let options = LoadOptions { cache_directory: None, thread_count, progress: &|_, _| {} };
+        Ok(Self { shard: load_shard(checkpoint, &partition, 0, (kernels, kv_type), options)? })
+    }
+
+    /// Returns the tokens that follow `generation.generated`.
+    pub fn generate(&self, generation: &Generation, thread_count: usize) -> Result<Vec<u32>, Refusal> {
+        let (context_length, vocabulary_size) = (self.shard.config.context_length, self.shard.config.vocabulary_size);
+        let limits = GroupLimits { context_length, vocabulary_size, kv_token_capacity: context_length, queue_limit: 0 };
+        limits.validate_generation(generation)?;
+        let mut session = Session::new(&self.shard, generation.get_length_limit(context_length), thread_count)?;
+        let (mut sampler, mut token_counts) = (Sampler::new(self.shard.kernels), TokenCounts::default());
+        let mut current = generation.clone();
+        let mut input = [&generation.prompt[..], &generation.generated].concat();
+        while current.get_finish_reason(context_length).is_none() {
+            let logits = session.append_tokens(&input, 1)?;
+            let parameters = token_counts.resolve_penalties(&current.sampling, &current.generated);
+            let token = sampler.sample_token(&logits, &parameters, current.generated.len() as u32);
+            input = vec![token.ok_or(Refusal::NonFiniteValue)?.token_id];
+            current.generated.extend(&input);
+        }
+        Ok(current.generated.split_off(generation.generated.len()))
+    }
+
+    /// Returns one row of logits for each position of `token_ids` from `first_output_position` on.
+    pub fn compute_logits(
+        &self,
+        token_ids: &[u32],
+        first_output_position: usize,
+        thread_count: usize,
+    ) -> Result<Vec<f32>, Refusal> {
+        let vocabulary_size = self.shard.config.vocabulary_size;
+        if token_ids.iter().any(|&token_id| token_id as usize >= vocabulary_size) {
+            return Err(Refusal::InvalidTokenId { vocabulary_size });
+        }
+        let output_count = token_ids.len().saturating_sub(first_output_position);
+        Session::new(&self.shard, token_ids.len(), thread_count)?.append_tokens(token_ids, output_count)
+    }
+}

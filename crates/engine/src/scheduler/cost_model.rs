@@ -1,0 +1,141 @@
+//! Predicts the duration of a step from its load, with coefficients fitted to the measured steps.
+
+use caldera_checkpoint::ModelConfig;
+
+const FEATURE_COUNT: usize = 6;
+/// The weight that the fit keeps per step, which gives it a memory of about 1,000 steps.
+const FIT_DECAY: f64 = 0.999;
+const FIT_SWEEP_COUNT: usize = 8;
+const CORRECTION_SMOOTHING: f64 = 0.2;
+/// A step that takes longer than this multiple of its prediction, such as one with a paused rank, is clamped.
+const MAX_SURPRISE: f64 = 2.0;
+/// No core is faster than these rates, so they bound the coefficients from below.
+const PEAK_MULTIPLICATIONS_PER_NS: f64 = 400.0;
+const PEAK_BYTES_PER_NS: f64 = 60.0;
+/// The initial coefficients, as a multiple of their lower bounds.
+const INITIAL_SLOWDOWN: f64 = 6.0;
+
+#[derive(Clone, Copy, Default)]
+pub struct StepLoad {
+    pub row_count: usize,
+    pub sampled_row_count: usize,
+    /// Context tokens whose KV is read from memory.
+    pub kv_token_count: usize,
+    /// The sum of the context lengths of all rows.
+    pub score_count: usize,
+    pub has_prefill: bool,
+}
+
+impl StepLoad {
+    /// Returns the load with `row_count` more rows that follow `context_length` tokens of one sequence.
+    pub fn add_rows(mut self, context_length: usize, row_count: usize) -> Self {
+        self.row_count += row_count;
+        self.score_count += row_count * (context_length + row_count.div_ceil(2));
+        self
+    }
+
+    pub fn add_sampled_row(mut self, context_length: usize) -> Self {
+        self.sampled_row_count += 1;
+        self.add_rows(context_length, 1)
+    }
+
+    pub fn add_kv_read(mut self, token_count: usize) -> Self {
+        self.kv_token_count += token_count;
+        self
+    }
+
+    pub fn add_prefill(mut self, context_length: usize, row_count: usize) -> Self {
+        self.has_prefill = true;
+        self.add_kv_read(context_length).add_rows(context_length, row_count)
+    }
+}
+
+/// A non-negative least-squares fit of relative error, times a short-term correction for what a linear model misses.
+pub struct CostModel {
+    coefficients: [f64; FEATURE_COUNT],
+    lower_bounds: [f64; FEATURE_COUNT],
+    normal_matrix: [[f64; FEATURE_COUNT]; FEATURE_COUNT],
+    normal_vector: [f64; FEATURE_COUNT],
+    /// For steps without and with prefill.
+    corrections: [f64; 2],
+    /// The share of the experts that one row activates, or 0 for a dense model.
+    active_expert_share: f64,
+}
+
+impl CostModel {
+    /// `core_count` is the number of compute threads in the group.
+    pub fn new(config: &ModelConfig, core_count: usize) -> Self {
+        let (layer_count, hidden_size) = (config.layer_count as f64, config.hidden_size as f64);
+        let query_size = (config.head_count * config.head_size) as f64;
+        let kv_size = (config.kv_head_count * config.head_size) as f64;
+        let (active_channel_count, expert_channel_count) = match &config.experts {
+            Some(experts) => (experts.active_count * experts.ffn_size, experts.expert_count * experts.ffn_size),
+            None => (config.ffn_size, 0),
+        };
+        let row_weight_count = hidden_size * (2.0 * (query_size + kv_size) + 3.0 * active_channel_count as f64);
+        let lower_bounds = [
+            layer_count * row_weight_count / 2.0 / PEAK_BYTES_PER_NS,
+            layer_count * row_weight_count / PEAK_MULTIPLICATIONS_PER_NS,
+            hidden_size * config.vocabulary_size as f64 / PEAK_MULTIPLICATIONS_PER_NS,
+            layer_count * 2.0 * kv_size / PEAK_BYTES_PER_NS,
+            layer_count * 2.0 * query_size / PEAK_MULTIPLICATIONS_PER_NS,
+            layer_count * 1.5 * hidden_size * expert_channel_count as f64 / PEAK_BYTES_PER_NS,
+        ]
+        .map(|single_core_ns| single_core_ns / core_count as f64);
+        let mut coefficients = lower_bounds.map(|bound| INITIAL_SLOWDOWN * bound);
+        // Two collectives per layer, of about 50 us each.
+        coefficients[0] += layer_count * 100e3;
+        Self {
+            coefficients,
+            lower_bounds,
+            normal_matrix: Default::default(),
+            normal_vector: Default::default(),
+            corrections: [1.0; 2],
+            active_expert_share: config
+                .experts
+                .as_ref()
+                .map_or(0.0, |experts| experts.active_count as f64 / experts.expert_count as f64),
+        }
+    }
+
+    fn compute_features(&self, load: &StepLoad) -> [f64; FEATURE_COUNT] {
+        let touched_expert_share = 1.0 - libm::pow(1.0 - self.active_expert_share, load.row_count as f64);
+        let StepLoad { row_count, sampled_row_count, kv_token_count, score_count, .. } = *load;
+        [
+            1.0,
+            row_count as f64,
+            sampled_row_count as f64,
+            kv_token_count as f64,
+            score_count as f64,
+            touched_expert_share,
+        ]
+    }
+
+    pub fn predict_ns(&self, load: &StepLoad) -> f64 {
+        self.corrections[usize::from(load.has_prefill)] * compute_dot(&self.coefficients, &self.compute_features(load))
+    }
+
+    pub fn record_step(&mut self, load: &StepLoad, measured_ns: f64) {
+        let measured_ns = measured_ns.clamp(1.0, MAX_SURPRISE * self.predict_ns(load));
+        let features = self.compute_features(load).map(|feature| feature / measured_ns);
+        for (row, feature) in features.iter().enumerate() {
+            self.normal_vector[row] = FIT_DECAY * self.normal_vector[row] + feature;
+            for (entry, other_feature) in self.normal_matrix[row].iter_mut().zip(features) {
+                *entry = FIT_DECAY * *entry + feature * other_feature;
+            }
+        }
+        for index in (0..FIT_SWEEP_COUNT).flat_map(|_| 0..FEATURE_COUNT) {
+            let row = &self.normal_matrix[index];
+            if row[index] > f64::MIN_POSITIVE {
+                let change = (self.normal_vector[index] - compute_dot(row, &self.coefficients)) / row[index];
+                self.coefficients[index] = (self.coefficients[index] + change).max(self.lower_bounds[index]);
+            }
+        }
+        let correction = &mut self.corrections[usize::from(load.has_prefill)];
+        *correction += CORRECTION_SMOOTHING * (1.0 / compute_dot(&self.coefficients, &features) - *correction);
+    }
+}
+
+fn compute_dot(left: &[f64; FEATURE_COUNT], right: &[f64; FEATURE_COUNT]) -> f64 {
+    left.iter().zip(right).map(|(left, right)| left * right).sum()
+}

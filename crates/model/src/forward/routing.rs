@@ -1,0 +1,92 @@
+//! Expert selection. Every rank computes the same routes from the same router logits.
+
+use caldera_checkpoint::{ExpertConfig, Scoring};
+use caldera_kernels::Kernels;
+
+#[derive(Clone, Copy, Default)]
+pub struct Route {
+    pub expert_index: u32,
+    pub weight: f32,
+}
+
+/// Fills `routes` with the highest-scoring experts of one row, best first. Ties go to the lowest expert index.
+/// `logits` is overwritten with the unnormalized scores.
+pub fn select_experts(
+    kernels: Kernels,
+    config: &ExpertConfig,
+    selection_bias: Option<&[f32]>,
+    logits: &mut [f32],
+    routes: &mut [Route],
+) {
+    let score_total = match config.scoring {
+        Scoring::Softmax => {
+            let max_logit = kernels.find_max(logits);
+            logits.iter_mut().for_each(|logit| *logit -= max_logit);
+            kernels.exp_in_place(logits);
+            kernels.sum(logits)
+        }
+        Scoring::Sigmoid => {
+            logits.iter_mut().for_each(|logit| *logit = -*logit);
+            kernels.exp_in_place(logits);
+            logits.iter_mut().for_each(|exponential| *exponential = 1.0 / (1.0 + *exponential));
+            1.0
+        }
+    };
+    // An insertion sort that holds the selection key in `weight`. A row of NaN keeps these initial experts.
+    for (expert_index, route) in (0..).zip(routes.iter_mut()) {
+        *route = Route { expert_index, weight: f32::NEG_INFINITY };
+    }
+    let has_finite_scores = logits.iter().fold(true, |is_finite, score| is_finite & score.is_finite());
+    for (expert_index, &score) in logits.iter().enumerate().filter(|_| has_finite_scores) {
+        let key = score + selection_bias.map_or(0.0, |bias| bias[expert_index]);
+        if key > routes[routes.len() - 1].weight {
+            let position = routes.partition_point(|route| route.weight >= key);
+            routes.copy_within(position..routes.len() - 1, position + 1);
+            routes[position] = Route { expert_index: expert_index as u32, weight: key };
+        }
+    }
+    routes.iter_mut().for_each(|route| route.weight = logits[route.expert_index as usize]);
+    let divisor = match (has_finite_scores, config.normalize_weights) {
+        (false, _) => f32::NAN,
+        (true, true) => routes.iter().map(|route| route.weight).sum::<f32>().max(f32::MIN_POSITIVE),
+        (true, false) => score_total,
+    };
+    routes.iter_mut().for_each(|route| route.weight = route.weight / divisor * config.weight_scale);
+}
+
+/// The (row, expert) pairs of a step, grouped by expert so that each expert's weights are read once.
+#[derive(Default)]
+pub struct ExpertBatches {
+    /// (expert index, its range of pairs), for the experts that have any.
+    pub batches: Vec<(usize, std::ops::Range<usize>)>,
+    pub rows: Vec<u32>,
+    pub multipliers: Vec<f32>,
+    next_pair_indexes: Vec<usize>,
+}
+
+impl ExpertBatches {
+    /// `routes` has `config.active_count` entries for each entry of `row_multipliers`.
+    pub fn group_routes(&mut self, config: &ExpertConfig, routes: &[Route], row_multipliers: &[f32]) {
+        self.next_pair_indexes.clear();
+        self.next_pair_indexes.resize(config.expert_count, 0);
+        routes.iter().for_each(|route| self.next_pair_indexes[route.expert_index as usize] += 1);
+        self.batches.clear();
+        let mut first_pair_index = 0;
+        for (expert_index, entry) in self.next_pair_indexes.iter_mut().enumerate() {
+            let pair_count = std::mem::replace(entry, first_pair_index);
+            self.batches
+                .extend((pair_count > 0).then_some((expert_index, first_pair_index..first_pair_index + pair_count)));
+            first_pair_index += pair_count;
+        }
+        self.rows.resize(routes.len(), 0);
+        self.multipliers.resize(routes.len(), 0.0);
+        for (row, (row_routes, row_multiplier)) in (0..).zip(routes.chunks(config.active_count).zip(row_multipliers)) {
+            for route in row_routes {
+                let pair_index = &mut self.next_pair_indexes[route.expert_index as usize];
+                self.rows[*pair_index] = row;
+                self.multipliers[*pair_index] = route.weight * row_multiplier;
+                *pair_index += 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Token selection from one row of logits. docs/numerics-sampling.md specifies the arithmetic.
+
+use caldera_kernels::Kernels;
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use crate::parameters::{SamplingParameters, TokenLogprobs};
+
+/// Weights are summed in f32 within a block of this many token IDs, and in f64 across blocks.
+const SUM_BLOCK_LENGTH: usize = 256;
+/// A scan tests this many values at once, which the compiler vectorizes.
+const SCAN_BLOCK_LENGTH: usize = 32;
+const FIRST_SORT_LENGTH: usize = 64;
+/// Lower temperatures are greedy, which keeps `1 / temperature` finite.
+const MIN_TEMPERATURE: f32 = 1e-6;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct SampledToken {
+    pub token_id: u32,
+    pub logprobs: Option<TokenLogprobs>,
+}
+
+/// Sorts by descending value, then by ascending token ID.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate(u64);
+
+impl Candidate {
+    fn new(value: f32, token_id: usize) -> Self {
+        // Adding 0.0 maps -0.0 to 0.0, so equal values have equal bits.
+        Self(u64::from(Self::flip_order((value + 0.0).to_bits())) << 32 | token_id as u64)
+    }
+
+    /// An involution between the bits of an f32 and an integer that descends as the f32 ascends.
+    fn flip_order(bits: u32) -> u32 {
+        if bits >> 31 == 0 { bits ^ 0x7fff_ffff } else { bits }
+    }
+
+    fn get_value(self) -> f32 {
+        f32::from_bits(Self::flip_order((self.0 >> 32) as u32))
+    }
+
+    fn get_token_id(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+/// Holds scratch buffers only: no result depends on an earlier call.
+pub struct Sampler {
+    kernels: Kernels,
+    weights: Vec<f32>,
+    candidates: Vec<Candidate>,
+}
+
+impl Sampler {
+    pub fn new(kernels: Kernels) -> Self {
+        Self { kernels, weights: Vec::new(), candidates: Vec::new() }
+    }
+
+    /// Returns token `token_index` of a request, or `None` if a logit is not finite.
+    /// Penalties must already be resolved with `TokenCounts::resolve_penalties`.
+    pub fn sample_token(
+        &mut self,
+        logits: &[f32],
+        parameters: &SamplingParameters,
+        token_index: u32,
+    ) -> Option<SampledToken> {
+        self.weights.clear();
+        self.weights.extend_from_slice(logits);
+        for &(token_id, bias) in &parameters.logit_bias {
+            self.weights[token_id as usize] += bias;
+        }
+        if !self.weights.iter().fold(true, |is_finite, logit| is_finite & logit.is_finite()) {
+            return None;
+        }
+        let max_logit = self.kernels.find_max(&self.weights);
+        let token_id = if parameters.temperature < MIN_TEMPERATURE {
+            collect_candidates(&self.weights, max_logit, &mut self.candidates);
+            self.candidates[0].get_token_id()
+        } else {
+            self.convert_to_weights(max_logit, 1.0 / parameters.temperature);
+            self.draw_token(parameters, draw_uniform(parameters.seed, token_index))
+        };
+        let logprobs = parameters.top_logprob_count.map(|count| self.compute_logprobs(logits, token_id, count.into()));
+        Some(SampledToken { token_id, logprobs })
+    }
+
+    fn convert_to_weights(&mut self, max_logit: f32, inverse_temperature: f32) {
+        self.weights.iter_mut().for_each(|logit| *logit = (*logit - max_logit) * inverse_temperature);
+        self.kernels.exp_in_place(&mut self.weights);
+    }
+
+    fn sum_weights(&self) -> f64 {
+        self.weights.chunks(SUM_BLOCK_LENGTH).map(|block| f64::from(self.kernels.sum(block))).sum()
+    }
+
+    fn draw_token(&mut self, parameters: &SamplingParameters, uniform: f64) -> u32 {
+        let top_k = parameters.top_k as usize;
+        let has_top_k = top_k != 0 && top_k < self.weights.len();
+        if !has_top_k && parameters.top_p >= 1.0 && parameters.min_p <= 0.0 {
+            return self.draw_in_token_order(uniform);
+        }
+        let max_weight = self.kernels.find_max(&self.weights);
+        let min_weight = (parameters.min_p * max_weight).clamp(f32::MIN_POSITIVE, max_weight);
+        let top_p = f64::from(parameters.top_p);
+        let total_weight = if has_top_k {
+            collect_top_candidates(self.kernels, &self.weights, top_k, &mut self.candidates);
+            self.candidates.iter().map(|candidate| f64::from(candidate.get_value())).sum()
+        } else {
+            // Tokens below this bound hold less than half of `1 - top_p` together, so none is in the nucleus.
+            let total_weight = self.sum_weights();
+            let bound = 0.5 * (1.0 - top_p) * total_weight / self.weights.len() as f64;
+            collect_candidates(&self.weights, min_weight.max(bound as f32), &mut self.candidates);
+            total_weight
+        };
+        let (mut kept_count, mut sorted_count, mut kept_weight) = (0, 0, 0.0);
+        while kept_count < self.candidates.len() && (kept_count == 0 || kept_weight < top_p * total_weight) {
+            if kept_count == sorted_count {
+                sorted_count += sort_prefix(&mut self.candidates[sorted_count..], FIRST_SORT_LENGTH + 3 * sorted_count);
+            }
+            let weight = self.candidates[kept_count].get_value();
+            if weight < min_weight {
+                break;
+            }
+            kept_weight += f64::from(weight);
+            kept_count += 1;
+        }
+        let kept_weights = self.candidates[..kept_count].iter().map(|candidate| candidate.get_value());
+        self.candidates[find_interval(kept_weights, uniform * kept_weight).0].get_token_id()
+    }
+
+    fn draw_in_token_order(&self, uniform: f64) -> u32 {
+        let block_sums = self.weights.chunks(SUM_BLOCK_LENGTH).map(|block| self.kernels.sum(block));
+        let (block_index, remainder) = find_interval(block_sums, uniform * self.sum_weights());
+        let first_token_id = block_index * SUM_BLOCK_LENGTH;
+        let block = self.weights[first_token_id..].iter().take(SUM_BLOCK_LENGTH).copied();
+        (first_token_id + find_interval(block, remainder).0) as u32
+    }
+
+    fn compute_logprobs(&mut self, logits: &[f32], token_id: u32, top_count: usize) -> TokenLogprobs {
+        let max_logit = self.kernels.find_max(logits);
+        self.weights.copy_from_slice(logits);
+        self.convert_to_weights(max_logit, 1.0);
+        let log_total = libm::log(self.sum_weights());
+        let get_logprob = |token_id: u32| (f64::from(logits[token_id as usize] - max_logit) - log_total) as f32;
+        collect_top_candidates(self.kernels, logits, top_count, &mut self.candidates);
+        let top_token_ids = self.candidates.iter().map(|candidate| candidate.get_token_id());
+        TokenLogprobs {
+            logprob: get_logprob(token_id),
+            top_logprobs: top_token_ids.map(|token_id| (token_id, get_logprob(token_id))).collect(),
+        }
+    }
+}
+
+/// Returns a value in `[0, 1)` that depends only on `seed` and `token_index`.
+fn draw_uniform(seed: u64, token_index: u32) -> f64 {
+    let mut key = [0; 32];
+    key[..8].copy_from_slice(&seed.to_le_bytes());
+    let mut generator = ChaCha8Rng::from_seed(key);
+    generator.set_stream(token_index.into());
+    (generator.next_u64() >> 11) as f64 / (1u64 << 53) as f64
+}
+
+/// Returns the first index at which the running sum of `weights` exceeds `target`, and `target` minus the sum before
+/// it. If rounding leaves `target` beyond the total, the last positive weight is selected.
+fn find_interval(weights: impl Iterator<Item = f32>, target: f64) -> (usize, f64) {
+    let (mut selected, mut running_sum) = ((0, 0.0), 0.0);
+    for (index, weight) in weights.enumerate().filter(|&(_, weight)| weight > 0.0) {
+        selected = (index, target - running_sum);
+        running_sum += f64::from(weight);
+        if running_sum > target {
+            break;
+        }
+    }
+    selected
+}
+
+/// Replaces `candidates` with the values of at least `min_value`, in token order.
+fn collect_candidates(values: &[f32], min_value: f32, candidates: &mut Vec<Candidate>) {
+    candidates.clear();
+    for (block_index, block) in values.chunks(SCAN_BLOCK_LENGTH).enumerate() {
+        if block.iter().fold(false, |has_match, &value| has_match | (value >= min_value)) {
+            let matches = block.iter().zip(block_index * SCAN_BLOCK_LENGTH..).filter(|(value, _)| **value >= min_value);
+            candidates.extend(matches.map(|(&value, token_id)| Candidate::new(value, token_id)));
+        }
+    }
+}
+
+/// Replaces `candidates` with the `count` highest values, sorted.
+fn collect_top_candidates(kernels: Kernels, values: &[f32], count: usize, candidates: &mut Vec<Candidate>) {
+    // At least `count` values reach the lowest maximum of `count` or more disjoint blocks.
+    let block_maxima = values.chunks((values.len() / count.max(1)).max(1)).map(|block| kernels.find_max(block));
+    collect_candidates(values, block_maxima.fold(f32::INFINITY, f32::min), candidates);
+    let sorted_count = sort_prefix(candidates, count);
+    candidates.truncate(sorted_count);
+}
+
+/// Moves the first `count` candidates of the sort order to the front, sorted, and returns how many there are.
+fn sort_prefix(candidates: &mut [Candidate], count: usize) -> usize {
+    let count = count.min(candidates.len());
+    if count < candidates.len() {
+        candidates.select_nth_unstable(count);
+    }
+    candidates[..count].sort_unstable();
+    count
+}
