@@ -9,6 +9,7 @@ mod error;
 mod limits;
 mod listener;
 mod metrics;
+mod node;
 mod options;
 mod pages;
 mod parse;

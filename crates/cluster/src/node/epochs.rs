@@ -1,0 +1,154 @@
+//! Runs the rank and the request service in each epoch that membership forms.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, LinkKeys, Topology};
+use caldera_requests::{Epoch, LeaderScheduler, RequestService};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::observer::Observer;
+use super::plan::NodePlan;
+use super::rank_thread::RankThread;
+use crate::config::ClusterConfig;
+use crate::formation::EndCause;
+use crate::network::{DataLink, EpochSession, Membership};
+
+/// A compute thread that has not returned this long after its epoch ended is hung, and only a restart frees it.
+const RANK_STOP_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const STORE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// An epoch shorter than this adds `RETRY_DELAY_STEP` to the delay before the next, so a lasting fault costs little CPU.
+const SHORT_EPOCH_DURATION: Duration = Duration::from_millis(200);
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub struct EpochRunner {
+    pub config: ClusterConfig,
+    pub plan: Arc<NodePlan>,
+    pub membership: Arc<Membership>,
+    pub requests: RequestService,
+    pub observer: Arc<Observer>,
+}
+
+impl EpochRunner {
+    /// Returns `Ok` after a shutdown, and an error if this process cannot continue.
+    pub async fn run_epochs(
+        &self,
+        mut rank_thread: RankThread,
+        mut sessions: mpsc::UnboundedReceiver<EpochSession>,
+    ) -> Result<()> {
+        let stopped = self.membership.get_stop_token();
+        stopped.run_until_cancelled(rank_thread.wait_until_loaded()).await.transpose()?;
+        let mut retry_delay = Duration::ZERO;
+        loop {
+            self.membership.report_prepared(self.requests.get_last_epoch_counter());
+            let Some(Some(session)) = stopped.run_until_cancelled(sessions.recv()).await else { return Ok(()) };
+            let start = Instant::now();
+            self.run_epoch(&rank_thread, session).await?;
+            self.wait_for_store().await;
+            retry_delay = match start.elapsed() < SHORT_EPOCH_DURATION {
+                true => (retry_delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY),
+                false => Duration::ZERO,
+            };
+            sleep(retry_delay).await;
+        }
+    }
+
+    /// Returns when the epoch has ended and the rank and the request service have both left it.
+    async fn run_epoch(&self, rank_thread: &RankThread, session: EpochSession) -> Result<()> {
+        let (epoch_id, ended) = (session.id, session.ended.clone());
+        let end_epoch = |message: String| self.membership.end_epoch(epoch_id, EndCause::Failed(message));
+        let communicator = match ended.run_until_cancelled(self.create_communicator(epoch_id)).await {
+            Some(Ok(communicator)) => communicator,
+            Some(Err(error)) => {
+                end_epoch(format!("{error:#}"));
+                return Ok(());
+            }
+            None => return Ok(()),
+        };
+        let link_monitor = communicator.get_monitor();
+        let (joined, rank_ended) = rank_thread.start_epoch(communicator);
+        let run_requests = async {
+            if let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await {
+                self.observer.set_rank_joined();
+                end_epoch(self.run_requests(session, scheduler).await);
+            }
+        };
+        let supervise_rank = async {
+            let mut rank_ended = std::pin::pin!(rank_ended);
+            if let Some(error) = ended.run_until_cancelled(&mut rank_ended).await {
+                end_epoch(error?.to_string());
+                return Ok(());
+            }
+            link_monitor.abort();
+            let result = timeout(RANK_STOP_TIMEOUT, rank_ended).await.map(drop);
+            result.with_context(|| {
+                format!("the compute thread did not stop within {RANK_STOP_TIMEOUT:?} of the end of its epoch")
+            })
+        };
+        let ((), rank_result) = tokio::join!(run_requests, supervise_rank);
+        self.observer.clear_epoch();
+        rank_result
+    }
+
+    async fn create_communicator(&self, epoch_id: u64) -> Result<Communicator> {
+        let data_links = self.membership.connect_links(epoch_id).await?;
+        let sockets =
+            data_links.iter().map(|link| Ok((link.peer_rank, link.stream.try_clone()?))).collect::<Result<_>>()?;
+        let create_link = |DataLink { peer_rank, stream, send_key, receive_key }| Link {
+            peer_rank,
+            stream,
+            keys: Some(LinkKeys { send: send_key, receive: receive_key }),
+        };
+        let NodePlan { settings, rank_options, .. } = &*self.plan;
+        let options = CommunicatorOptions {
+            rank: rank_options.rank,
+            topology: Topology::from_cables(rank_options.rank_count, &self.config.list_cable_ranks())?,
+            epoch: epoch_id,
+            emulation: LinkEmulation { latency_us: settings.link_latency_us.unwrap_or(0.0), gbps: settings.link_gbps },
+            wait_policy: rank_options.pool.wait_policy,
+        };
+        let communicator = Communicator::new(options, data_links.into_iter().map(create_link).collect())?;
+        self.observer.set_epoch(epoch_id, communicator.get_monitor(), sockets);
+        Ok(communicator)
+    }
+
+    /// Returns why the request service left the epoch.
+    async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> String {
+        let EpochSession { id, counter, receiver, ended } = session;
+        let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
+        let epoch = Epoch {
+            counter,
+            rank: self.plan.rank_options.rank,
+            node_names: self.config.nodes.iter().map(|node| node.name.clone()).collect(),
+            send: Box::new(move |peer_rank, message| send_membership.send_message(id, peer_rank, message)),
+            receiver,
+            lease: Box::new(move || lease_membership.has_lease(id)),
+            ended,
+        };
+        let report_joined = async {
+            while !self.requests.is_serving() {
+                sleep(POLL_INTERVAL).await;
+            }
+            self.membership.report_joined(id);
+            std::future::pending().await
+        };
+        tokio::select! {
+            end = self.requests.run_epoch(epoch, scheduler) => end.to_string(),
+            never = report_joined => never,
+        }
+    }
+
+    /// Keeps a node with a stuck disk out of the next epoch, so that the status names it.
+    async fn wait_for_store(&self) {
+        let first_progress = self.requests.get_store_progress();
+        let mut interval = POLL_INTERVAL;
+        while first_progress.is_busy && self.requests.get_store_progress() == first_progress {
+            sleep(interval).await;
+            interval = (2 * interval).min(STORE_POLL_INTERVAL);
+        }
+    }
+}

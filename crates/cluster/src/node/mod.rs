@@ -1,0 +1,194 @@
+//! One node: its rank, its request service and its membership, joined for one epoch after another.
+
+mod epochs;
+mod observer;
+mod plan;
+mod rank_thread;
+
+use std::fs::File;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use caldera_engine::{NUMERICS_VERSION, compute_fingerprint};
+use caldera_requests::{RequestOptions, RequestService};
+use caldera_text::{TextModel, TextOptions};
+use tokio::sync::{broadcast, watch};
+use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::epochs::EpochRunner;
+use self::observer::Observer;
+pub use self::plan::NodePlan;
+use self::rank_thread::RankThread;
+use crate::config::ClusterConfig;
+use crate::network::{Credentials, Membership};
+use crate::panic_guard::exit_on_panic;
+use crate::resources::lock_directory;
+use crate::status::ClusterStatus;
+
+/// How long `shutdown` waits for the compute thread and the store. Nothing acknowledged depends on them.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub config: ClusterConfig,
+    pub name: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct ModelInfo {
+    pub name: String,
+    pub context_length: usize,
+    pub vocabulary_size: usize,
+}
+
+/// Its tasks run on the caller's tokio runtime, so blocking that runtime for a second ends the epoch.
+#[derive(Clone)]
+pub struct Node(Arc<NodeParts>);
+
+struct NodeParts {
+    membership: Arc<Membership>,
+    requests: RequestService,
+    text_model: Arc<TextModel>,
+    model_info: ModelInfo,
+    failure: watch::Receiver<Option<String>>,
+    /// Taken by `shutdown`: the epoch loop, and the lock of the data directory.
+    running: Mutex<Option<(AbortOnDropHandle<()>, File)>>,
+}
+
+impl Node {
+    /// Returns once the tokenizer and the request store are open. The weights load in the background.
+    pub async fn start(NodeOptions { config, name }: NodeOptions) -> Result<Self> {
+        let rank = config.get_rank(&name)?;
+        let lock = lock_directory(&config.get_data_directory(rank))?;
+        let credentials = Credentials::load(&config.get_certificate_directory(rank), &config.nodes[rank].name)?;
+        let plan_config = config.clone();
+        let plan = Arc::new(spawn_blocking(move || NodePlan::new(&plan_config, rank)).await??);
+        tracing::info!("{}", plan.describe());
+        let model_config = plan.checkpoint.get_config();
+        let model_info = ModelInfo {
+            name: plan.checkpoint.get_name().to_owned(),
+            context_length: model_config.context_length,
+            vocabulary_size: model_config.vocabulary_size,
+        };
+
+        // Peers show this node as loading from here on, also while a new model is hashed.
+        let observer = Arc::new(Observer::new(&plan.rank_options));
+        let (membership, sessions) =
+            Membership::start(config.clone(), rank, credentials, model_info.name.clone(), observer.clone()).await?;
+        let rank_thread = RankThread::spawn(Arc::clone(&plan), Arc::clone(&observer))?;
+        let (text_model, requests) = match open_services(&config, Arc::clone(&plan), &membership).await {
+            Ok(services) => services,
+            Err(error) => {
+                membership.shutdown().await;
+                return Err(error);
+            }
+        };
+        observer.set_requests(requests.clone());
+
+        let (failure_sender, failure) = watch::channel(None);
+        let runner =
+            EpochRunner { config, plan, membership: Arc::clone(&membership), requests: requests.clone(), observer };
+        let epoch_loop = tokio::spawn(exit_on_panic(async move {
+            if let Err(error) = runner.run_epochs(rank_thread, sessions).await {
+                failure_sender.send_replace(Some(format!("{error:#}")));
+                runner.membership.shutdown().await;
+            }
+        }));
+        let running = Mutex::new(Some((AbortOnDropHandle::new(epoch_loop), lock)));
+        Ok(Self(Arc::new(NodeParts { membership, requests, text_model, model_info, failure, running })))
+    }
+
+    pub fn get_requests(&self) -> RequestService {
+        self.0.requests.clone()
+    }
+
+    pub fn get_text_model(&self) -> Arc<TextModel> {
+        Arc::clone(&self.0.text_model)
+    }
+
+    pub fn get_model_info(&self) -> ModelInfo {
+        self.0.model_info.clone()
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        self.0.membership.get_status()
+    }
+
+    /// Returns whether this node is in a serving group, draining or not.
+    pub fn is_serving(&self) -> bool {
+        self.0.membership.is_serving() && self.0.requests.is_serving()
+    }
+
+    /// Returns whether the operator has asked this node to refuse new requests.
+    pub fn is_draining(&self) -> bool {
+        self.0.membership.is_draining()
+    }
+
+    pub fn publish_api_keys(&self, api_keys: Vec<u8>) {
+        self.0.membership.publish_api_keys(api_keys);
+    }
+
+    /// The first call also receives what peers have published since this node started.
+    pub fn subscribe_api_keys(&self) -> broadcast::Receiver<Vec<u8>> {
+        self.0.membership.subscribe_api_keys()
+    }
+
+    /// Returns if this process can no longer serve: its weights did not load, or its compute thread hangs.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        let failure = self.0.failure.clone().wait_for(Option::is_some).await.map(|failure| failure.clone());
+        match failure {
+            Ok(Some(message)) => anyhow!(message),
+            _ => std::future::pending().await,
+        }
+    }
+
+    /// Leaves the group, ends open streams with a retryable error, and releases the addresses and the data directory.
+    /// Saved requests continue in the next epoch.
+    pub async fn shutdown(&self) {
+        self.0.requests.shutdown();
+        self.0.membership.shutdown().await;
+        let running = self.0.running.lock().unwrap_or_else(PoisonError::into_inner).take();
+        if let Some((epoch_loop, _lock)) = running {
+            let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, epoch_loop).await;
+        }
+    }
+}
+
+/// Hashes the model, loads the tokenizer, reports this node's identity and opens the request store.
+async fn open_services(
+    config: &ClusterConfig,
+    plan: Arc<NodePlan>,
+    membership: &Membership,
+) -> Result<(Arc<TextModel>, RequestService)> {
+    let (hash_plan, text_plan) = (Arc::clone(&plan), Arc::clone(&plan));
+    let hash_task =
+        spawn_blocking(move || hash_plan.checkpoint.get_content_hash(hash_plan.settings.cache_directory.as_deref()));
+    let text_task = spawn_blocking(move || {
+        TextModel::load(
+            &text_plan.checkpoint,
+            TextOptions { chat_template_override: text_plan.settings.chat_template.clone() },
+        )
+    });
+    let text_model = Arc::new(text_task.await??);
+    let (content_hash, kv_type) = (hash_task.await??, plan.rank_options.kv_type);
+    let format_hash = |hash: [u8; 32]| blake3::Hash::from_bytes(hash).to_hex()[..32].to_owned();
+    let identity = [
+        ("numerics version", NUMERICS_VERSION.to_string()),
+        ("KV type", kv_type.to_string()),
+        ("model hash", format_hash(content_hash)),
+        ("tokenizer hash", format_hash(text_model.get_fingerprint())),
+    ];
+    membership.report_identity(identity.map(|(name, value)| (name.to_owned(), value)).into());
+
+    let mut options = RequestOptions::default();
+    options.retention = plan.settings.request_retention_s.map_or(options.retention, Duration::from_secs);
+    options.grace_period = plan.settings.outage_grace_s.map_or(options.grace_period, Duration::from_secs);
+    let (data_directory, store_text_model) =
+        (config.get_data_directory(plan.rank_options.rank), Arc::clone(&text_model));
+    let fingerprint = compute_fingerprint(&content_hash, kv_type);
+    let requests =
+        spawn_blocking(move || RequestService::open(&data_directory, store_text_model, fingerprint, options));
+    Ok((text_model, requests.await??))
+}

@@ -1,0 +1,142 @@
+//! Reads the counters of the rank, its links and the request store for each heartbeat.
+
+use std::net::TcpStream;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use caldera_collective::LinkMonitor;
+use caldera_engine::{RankMonitor, RankOptions, RankStatistics};
+use caldera_requests::RequestService;
+
+use crate::formation::Activity;
+use crate::network::{LocalNode, LocalProgress, NodeReport};
+
+/// The weight that the step averages keep at each heartbeat with new steps: a time constant of about one second.
+const AVERAGE_DECAY: f64 = 0.8;
+
+struct EpochLinks {
+    epoch_id: u64,
+    monitor: Arc<LinkMonitor>,
+    /// (peer rank, duplicate of the data socket).
+    sockets: Vec<(usize, TcpStream)>,
+    is_rank_joining: bool,
+}
+
+/// Decayed sums over recent steps.
+#[derive(Default)]
+struct StepAverages {
+    step_count: f64,
+    compute_ns: f64,
+    wait_ns: f64,
+}
+
+#[derive(Default)]
+struct Sources {
+    load_progress: f64,
+    rank_monitor: Option<Arc<RankMonitor>>,
+    requests: Option<RequestService>,
+    links: Option<EpochLinks>,
+    averages: StepAverages,
+}
+
+pub struct Observer {
+    kernel_name: &'static str,
+    thread_count: usize,
+    sources: Mutex<Sources>,
+}
+
+impl Observer {
+    pub fn new(options: &RankOptions) -> Self {
+        Self {
+            kernel_name: options.kernels.get_name(),
+            thread_count: options.pool.thread_count,
+            sources: Mutex::default(),
+        }
+    }
+
+    pub fn set_load_progress(&self, loaded_byte_count: u64, total_byte_count: u64) {
+        self.lock_sources().load_progress = loaded_byte_count as f64 / total_byte_count.max(1) as f64;
+    }
+
+    pub fn set_rank_monitor(&self, monitor: Arc<RankMonitor>) {
+        self.lock_sources().rank_monitor = Some(monitor);
+    }
+
+    pub fn set_requests(&self, requests: RequestService) {
+        self.lock_sources().requests = Some(requests);
+    }
+
+    pub fn set_epoch(&self, epoch_id: u64, monitor: Arc<LinkMonitor>, sockets: Vec<(usize, TcpStream)>) {
+        self.lock_sources().links = Some(EpochLinks { epoch_id, monitor, sockets, is_rank_joining: true });
+    }
+
+    pub fn set_rank_joined(&self) {
+        self.lock_sources().links.iter_mut().for_each(|links| links.is_rank_joining = false);
+    }
+
+    pub fn clear_epoch(&self) {
+        self.lock_sources().links = None;
+    }
+
+    fn lock_sources(&self) -> MutexGuard<'_, Sources> {
+        self.sources.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl LocalNode for Observer {
+    fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
+        let Sources { load_progress, rank_monitor, requests, links, averages } = &mut *self.lock_sources();
+        self.kernel_name.clone_into(&mut report.kernels);
+        (report.thread_count, report.load_progress) = (self.thread_count, *load_progress);
+        report.epoch_id = links.as_ref().map(|links| links.epoch_id);
+        let mut progress = LocalProgress::default();
+        if let Some(links) = links {
+            links.update_report(report);
+            progress.compute.is_busy = links.is_rank_joining;
+        }
+        if let Some(monitor) = rank_monitor {
+            progress.compute.is_busy |= monitor.is_in_step();
+            progress.compute.progress_count = monitor.get_progress_count();
+            let statistics = monitor.get_statistics();
+            averages.add_steps(&report.statistics.take().unwrap_or_default(), &statistics);
+            let get_ms_per_step =
+                |total_ns: f64| (averages.step_count > 0.0).then(|| total_ns / averages.step_count / 1e6);
+            (report.compute_ms_per_step, report.wait_ms_per_step) =
+                (get_ms_per_step(averages.compute_ns), get_ms_per_step(averages.wait_ns));
+            report.statistics = Some(statistics);
+        }
+        if let Some(store) = requests.as_ref().map(RequestService::get_store_progress) {
+            progress.store = Activity { is_busy: store.is_busy, progress_count: store.progress_count };
+        }
+        progress
+    }
+}
+
+impl EpochLinks {
+    fn update_report(&self, report: &mut NodeReport) {
+        for statistics in self.monitor.get_links() {
+            let Some(link) = report.links.iter_mut().find(|link| link.peer_rank == statistics.peer_rank) else {
+                continue;
+            };
+            (link.sent_byte_count, link.received_byte_count) =
+                (statistics.sent_byte_count, statistics.received_byte_count);
+            (link.latency_us, link.bandwidth_gbps) =
+                (statistics.gbps > 0.0).then_some((statistics.latency_us, statistics.gbps)).unzip();
+            let socket = self.sockets.iter().find(|(peer_rank, _)| *peer_rank == link.peer_rank);
+            link.has_unread_bytes =
+                socket.is_some_and(|(_, socket)| rustix::io::ioctl_fionread(socket).is_ok_and(|count| count > 0));
+        }
+    }
+}
+
+impl StepAverages {
+    fn add_steps(&mut self, previous: &RankStatistics, current: &RankStatistics) {
+        if current.step_count > previous.step_count {
+            let add_difference = |sum: &mut f64, select: fn(&RankStatistics) -> u64| {
+                *sum = *sum * AVERAGE_DECAY + select(current).saturating_sub(select(previous)) as f64;
+            };
+            add_difference(&mut self.step_count, |statistics| statistics.step_count);
+            add_difference(&mut self.compute_ns, |statistics| statistics.times.get_compute_ns());
+            add_difference(&mut self.wait_ns, |statistics| statistics.times.wait_ns);
+        }
+    }
+}

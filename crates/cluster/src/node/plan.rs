@@ -1,0 +1,81 @@
+//! Resolves a node's settings against its model and its machine, before any weight is read.
+
+use anyhow::{Context, Result, anyhow, bail};
+use bytesize::ByteSize;
+use caldera_checkpoint::{Checkpoint, OpenOptions};
+use caldera_engine::{RankOptions, SchedulerOptions};
+use caldera_kernels::{Kernels, KvType, WeightType};
+use caldera_model::{Partition, RankWeights};
+use caldera_system::{PoolOptions, WaitPolicy};
+
+use crate::config::ClusterConfig;
+use crate::resources::{get_available_memory, get_core_count, get_default_thread_count, plan_kv_memory};
+use crate::settings::{Settings, WaitMode};
+
+pub struct NodePlan {
+    pub settings: Settings,
+    pub checkpoint: Checkpoint,
+    pub rank_options: RankOptions,
+    pub weight_byte_count: usize,
+}
+
+impl NodePlan {
+    /// Reads only the model's headers. Returns an error if the model cannot be split or does not fit in memory.
+    pub fn new(config: &ClusterConfig, rank: usize) -> Result<Self> {
+        let (settings, rank_count) = (config.get_settings(rank), config.nodes.len());
+        let quantize = settings.quantize.as_deref().map(parse_quantized_type).transpose()?;
+        let checkpoint =
+            Checkpoint::open(settings.model.as_ref().context("no model is set")?, OpenOptions { quantize })?;
+        let partition = Partition::new(checkpoint.get_config(), rank_count)?;
+        let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
+        let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
+        let kv_memory = plan_kv_memory(ByteSize(weight_byte_count as u64), settings.kv_memory, available_memory)?;
+
+        let (core_count, cores) = (get_core_count(), settings.cores.clone().unwrap_or_default());
+        let default_thread_count = if cores.is_empty() { get_default_thread_count(core_count, 1) } else { cores.len() };
+        let thread_count = settings.threads.unwrap_or(default_thread_count);
+        let wait_policy = match settings.wait {
+            Some(WaitMode::Spin) => WaitPolicy::Spin,
+            None if thread_count < core_count => WaitPolicy::Spin,
+            Some(WaitMode::Park) | None => WaitPolicy::Park,
+        };
+        let defaults = SchedulerOptions::default();
+        let kv_type = settings.kv_type.as_deref().map(str::parse::<KvType>).transpose();
+        let rank_options = RankOptions {
+            rank,
+            rank_count,
+            kernels: settings.kernels.as_deref().map(Kernels::from_name).transpose()?.unwrap_or_else(Kernels::detect),
+            pool: PoolOptions { thread_count, wait_policy, cores },
+            kv_type: kv_type.map_err(|error| anyhow!("kv_type: {error}"))?.unwrap_or_default(),
+            kv_memory_byte_count: kv_memory.0.try_into()?,
+            cache_directory: settings.cache_directory.clone(),
+            scheduler: SchedulerOptions {
+                peak_session_count: settings.peak_sessions.unwrap_or(defaults.peak_session_count),
+                min_tokens_per_s: settings.min_tokens_per_s.unwrap_or(defaults.min_tokens_per_s),
+                queue_limit: settings.queue_limit.unwrap_or(defaults.queue_limit),
+                max_prefill_row_count: settings.max_prefill_tokens.unwrap_or(defaults.max_prefill_row_count),
+                is_speculation_enabled: settings.speculation.unwrap_or(defaults.is_speculation_enabled),
+            },
+        };
+        Ok(Self { settings, checkpoint, rank_options, weight_byte_count })
+    }
+
+    pub fn describe(&self) -> String {
+        let RankOptions { rank, rank_count, kernels, pool, kv_memory_byte_count, .. } = &self.rank_options;
+        format!(
+            "rank {rank} of {rank_count}: {} of weights, up to {} of KV, {} threads, {} kernels",
+            ByteSize(self.weight_byte_count as u64),
+            ByteSize(*kv_memory_byte_count as u64),
+            pool.thread_count,
+            kernels.get_name()
+        )
+    }
+}
+
+fn parse_quantized_type(name: &str) -> Result<WeightType> {
+    match name.trim().to_ascii_lowercase().as_str() {
+        "q4_0" => Ok(WeightType::Q4_0),
+        "q8_0" => Ok(WeightType::Q8_0),
+        _ => bail!("quantize is {name:?}; use q4_0 or q8_0"),
+    }
+}

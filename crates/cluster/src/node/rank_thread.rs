@@ -1,0 +1,76 @@
+//! The thread that loads the rank and then drives its compute threads, one epoch at a time.
+
+use std::sync::{Arc, mpsc};
+
+use anyhow::{Context, Result};
+use caldera_collective::Communicator;
+use caldera_engine::{EpochError, LoadError, Rank};
+use caldera_requests::LeaderScheduler;
+use tokio::sync::oneshot;
+
+use super::observer::Observer;
+use super::plan::NodePlan;
+use crate::formation::LEADER_RANK;
+use crate::panic_guard::PanicGuard;
+
+struct EpochJob {
+    communicator: Communicator,
+    joined: oneshot::Sender<Option<LeaderScheduler>>,
+    ended: oneshot::Sender<EpochError>,
+}
+
+/// The thread ends when this is dropped and its epoch has ended.
+pub struct RankThread {
+    jobs: mpsc::Sender<EpochJob>,
+    loaded: oneshot::Receiver<Result<(), LoadError>>,
+}
+
+impl RankThread {
+    pub fn spawn(plan: Arc<NodePlan>, observer: Arc<Observer>) -> Result<Self> {
+        let ((jobs, job_receiver), (loaded_sender, loaded)) = (mpsc::channel(), oneshot::channel());
+        let run = move || {
+            let _guard = PanicGuard;
+            let record_progress = |loaded_count, total_count| observer.set_load_progress(loaded_count, total_count);
+            match Rank::load(&plan.checkpoint, plan.rank_options.clone(), &record_progress) {
+                Ok(mut rank) => {
+                    observer.set_rank_monitor(rank.get_monitor());
+                    let _ = loaded_sender.send(Ok(()));
+                    let is_leader = plan.rank_options.rank == LEADER_RANK;
+                    job_receiver.into_iter().for_each(|job| run_job(&mut rank, job, is_leader));
+                }
+                Err(error) => drop(loaded_sender.send(Err(error))),
+            }
+        };
+        std::thread::Builder::new().name("rank".to_owned()).spawn(run).context("cannot spawn the rank thread")?;
+        Ok(Self { jobs, loaded })
+    }
+
+    pub async fn wait_until_loaded(&mut self) -> Result<()> {
+        Ok((&mut self.loaded).await??)
+    }
+
+    /// Returns two receivers: of the leader's scheduler (`None` on followers) once the ranks have joined, and of the
+    /// error that ends the epoch.
+    pub fn start_epoch(
+        &self,
+        communicator: Communicator,
+    ) -> (oneshot::Receiver<Option<LeaderScheduler>>, oneshot::Receiver<EpochError>) {
+        let ((joined, joined_receiver), (ended, ended_receiver)) = (oneshot::channel(), oneshot::channel());
+        // The thread outlives `self.jobs`.
+        let _ = self.jobs.send(EpochJob { communicator, joined, ended });
+        (joined_receiver, ended_receiver)
+    }
+}
+
+/// The receivers are closed only during shutdown, which also aborts `communicator`.
+fn run_job(rank: &mut Rank, EpochJob { mut communicator, joined, ended }: EpochJob, is_leader: bool) {
+    let error = match rank.join_epoch(&mut communicator) {
+        Ok(limits) => {
+            let (scheduler, port) = is_leader.then(|| LeaderScheduler::create(limits)).unzip();
+            let _ = joined.send(scheduler);
+            rank.run_epoch(&mut communicator, port)
+        }
+        Err(error) => error,
+    };
+    let _ = ended.send(error);
+}
