@@ -2,7 +2,7 @@
 //!
 //! Usage: `matmul_roofline narrow|moe|types [RANKS [THREADS [KERNELS]]]`
 
-use std::sync::{Arc, Barrier};
+use std::sync::{Arc, Barrier, Mutex};
 
 use caldera_kernels::{
     ActivationForms, Activations, GatedProjection, Kernels, Matrix, MatrixLayout, MatrixSource, Projection,
@@ -13,13 +13,16 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 /// Each measurement repeats for this long. Ranks start together and stop within one repetition of each other.
-const DURATION_NS: u64 = 60_000_000;
+const DURATION_NS: u64 = 80_000_000;
+const MAX_OPERATION_COUNT: usize = 5;
 
 struct Rank<'a> {
     index: usize,
     kernels: Kernels,
     pool: ThreadPool,
     barrier: &'a Barrier,
+    /// The durations of all ranks, by operation.
+    durations: &'a Mutex<[Vec<u64>; MAX_OPERATION_COUNT]>,
 }
 
 /// Returns `count` copies of a matrix in one buffer. Every scale and float weight is a small normal number.
@@ -71,6 +74,11 @@ impl Batch {
         }
     }
 
+    /// Moves the sums to the driver's cache, as a collective does.
+    fn rewrite_sums(&mut self) {
+        self.sums.iter_mut().for_each(|sum| *sum = -*sum);
+    }
+
     fn advance_residual(&mut self, rank: &Rank<'_>) {
         let update = ResidualUpdate {
             row_count: self.rows.len(),
@@ -88,15 +96,23 @@ impl Batch {
 }
 
 impl Rank<'_> {
-    /// Returns the median duration of each operation of `repeat`, in microseconds.
+    /// On rank 0, returns the median duration over all ranks of each operation of `repeat`, in microseconds.
     fn measure<const N: usize>(&self, mut repeat: impl FnMut(usize, &mut Stopwatch<N>)) -> [f64; N] {
         let mut stopwatch = Stopwatch(std::array::from_fn(|_| Vec::with_capacity(1 << 16)));
+        repeat(0, &mut stopwatch);
+        stopwatch.0.iter_mut().for_each(Vec::clear);
         self.barrier.wait();
         let end_ns = get_monotonic_ns() + DURATION_NS;
-        for repetition in (0..).take_while(|&repetition| repetition < 3 || get_monotonic_ns() < end_ns) {
+        for repetition in (1..).take_while(|&repetition| repetition <= 3 || get_monotonic_ns() < end_ns) {
             repeat(repetition, &mut stopwatch);
         }
-        stopwatch.0.map(|mut durations| {
+        self.durations.lock().unwrap().iter_mut().zip(stopwatch.0).for_each(|(all, own)| all.extend(own));
+        self.barrier.wait();
+        std::array::from_fn(|operation| {
+            if self.index > 0 {
+                return f64::NAN;
+            }
+            let mut durations = std::mem::take(&mut self.durations.lock().unwrap()[operation]);
             durations.sort_unstable();
             durations[durations.len() / 2] as f64 / 1e3
         })
@@ -119,7 +135,7 @@ impl Rank<'_> {
         let (forms, thread_count) = (WeightType::Q4_0.get_activation_forms(), pool.get_thread_count());
         self.print_line("us: rows prefetch | residual      qkv  attn_out    gated     down |    layer");
         for (row_count, has_prefetch) in
-            [(1, false), (1, true), (4, true), (16, false), (16, true), (48, true), (256, false)]
+            [(1, false), (1, true), (4, true), (8, true), (16, false), (16, true), (48, true), (256, false)]
         {
             let mut batch = Batch::new(row_count, 512, forms);
             let (mut hidden, mut output) = (Activations::new(row_count, 192, forms), vec![0.0; row_count * 192]);
@@ -148,6 +164,7 @@ impl Rank<'_> {
                         }
                     });
                 }
+                batch.rewrite_sums();
                 stopwatch.time_operation(0, || batch.advance_residual(self));
                 stopwatch.time_operation(1, || kernels.project(pool, &batch.normalized, 3, get_qkv, &mut output, 192));
                 stopwatch.time_operation(2, || {
@@ -160,6 +177,7 @@ impl Rank<'_> {
                         &mut batch.failures,
                     )
                 });
+                batch.rewrite_sums();
                 stopwatch.time_operation(0, || batch.advance_residual(self));
                 stopwatch
                     .time_operation(3, || kernels.project_gated(pool, &batch.normalized, 1, |_| gated, &mut hidden));
@@ -280,7 +298,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let rank_count = arguments.get(1).map_or(Ok(8), |text| text.parse())?;
     let thread_count = arguments.get(2).map_or(Ok(4), |text| text.parse())?;
     let kernels = arguments.get(3).map_or(Ok(Kernels::detect()), |name| Kernels::from_name(name))?;
-    let barrier = &Barrier::new(rank_count);
+    let (barrier, durations) = (&Barrier::new(rank_count), &Mutex::default());
     let cores_per_rank = (std::thread::available_parallelism()?.get() / rank_count.max(1)).max(thread_count);
     std::thread::scope(|scope| {
         for index in 0..rank_count {
@@ -288,7 +306,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 let cores = (index * cores_per_rank..).take(thread_count).collect();
                 let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores });
                 pool.pin_driver_thread();
-                let rank = Rank { index, kernels, pool, barrier };
+                let rank = Rank { index, kernels, pool, barrier, durations };
                 match workload {
                     "narrow" => rank.run_narrow(),
                     "moe" => rank.run_moe(rank_count),

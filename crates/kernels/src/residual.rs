@@ -6,13 +6,14 @@ use caldera_system::{SharedSlice, ThreadPool, split_evenly};
 
 use crate::activations::{ActivationWriter, Activations, BLOCK_WIDTH};
 use crate::kernel_set::{Kernels, dispatch};
+use crate::matmul::MIN_ROW_SPLIT_ROW_COUNT;
 use crate::simd::{LANE_COUNT, Simd};
 
 /// A smaller root mean square, such as that of a zero row, gets the quantum of 2 to this power.
 const MIN_RMS_EXPONENT: i32 = -16;
 const MAX_FRACTION_BITS: u32 = 30;
-/// Fewer values than this are processed on the calling thread.
-const MIN_PARALLEL_VALUE_COUNT: usize = 4096;
+/// A few rows with fewer values than this in total are processed on the calling thread.
+const MIN_PARALLEL_VALUE_COUNT: usize = 8192;
 
 /// Rows have `norm_weight.len()` values. Slices may be longer than `row_count` rows.
 pub struct ResidualUpdate<'a> {
@@ -70,7 +71,7 @@ impl Kernels {
         };
         // SAFETY: each call below gets different rows.
         let advance_rows = move |rows: Range<usize>| dispatch!(self, |simd| unsafe { update.advance_rows(simd, rows) });
-        if row_count == 1 || row_count * width < MIN_PARALLEL_VALUE_COUNT {
+        if row_count == 1 || row_count < MIN_ROW_SPLIT_ROW_COUNT && row_count * width < MIN_PARALLEL_VALUE_COUNT {
             advance_rows(0..row_count);
         } else {
             let thread_count = pool.get_thread_count();

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
-use super::schedule::{BATCH_JOB_COUNT, estimate_panel_cost, get_chunk_row_count, get_thread_share};
+use super::schedule::{BATCH_JOB_COUNT, Piece, Workload, estimate_panel_cost, get_chunk_row_count};
 use crate::matrix::{Matrix, PANEL_WIDTH, Panels};
 
 /// `N` matrices of equal shape that multiply the same rows.
@@ -17,6 +17,8 @@ pub(super) struct ColumnJob<'a, const N: usize> {
     pub(super) output_count: usize,
     /// The first output column or row.
     pub(super) output_offset: usize,
+    /// The index of `rows[0]` in the rows of the caller's job.
+    pub(super) first_row_index: usize,
     unit_row_count: u32,
     unit_count: u32,
     chunk_unit_count: u32,
@@ -49,7 +51,7 @@ impl<'a, const N: usize> Task<'_, 'a, N> {
 #[derive(Default)]
 pub(super) struct ColumnPlan<'a, const N: usize> {
     pub(super) jobs: ArrayVec<ColumnJob<'a, N>, BATCH_JOB_COUNT>,
-    pub(super) cost: usize,
+    pub(super) workload: Workload,
 }
 
 impl<'a, const N: usize> ColumnPlan<'a, N> {
@@ -60,10 +62,35 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
             matrices.iter().all(|matrix| get_shape(matrix) == (output_count, input_count)),
             "shapes differ: {matrices:?}"
         );
-        if rows.is_empty() || output_count == 0 {
-            return;
+        if !rows.is_empty() && output_count > 0 {
+            self.push_job(matrices.map(Matrix::get_panels), rows, 0, output_count, output_offset);
         }
-        let matrices = matrices.map(Matrix::get_panels);
+    }
+
+    /// Adds the rows of `jobs` that belong to `piece`.
+    pub(super) fn add_selected_rows(&mut self, jobs: &[ColumnJob<'a, N>], piece: &Piece) {
+        for job in jobs {
+            let indexes = piece.select_rows(job.rows);
+            if !indexes.is_empty() {
+                self.push_job(
+                    job.matrices,
+                    &job.rows[indexes.clone()],
+                    indexes.start,
+                    job.output_count,
+                    job.output_offset,
+                );
+            }
+        }
+    }
+
+    fn push_job(
+        &mut self,
+        matrices: [Panels<'a>; N],
+        rows: &'a [u32],
+        first_row_index: usize,
+        output_count: usize,
+        output_offset: usize,
+    ) {
         let unit_row_count = if matrices[0].weight_type.is_quantized() { 4 } else { 8 };
         let unit_count = rows.len().div_ceil(unit_row_count);
         let panel_cost: usize = matrices.iter().map(|&panels| estimate_panel_cost(panels, rows.len())).sum();
@@ -72,20 +99,38 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
             rows,
             output_count,
             output_offset,
+            first_row_index,
             unit_row_count: unit_row_count as u32,
             unit_count: unit_count as u32,
             chunk_unit_count: (get_chunk_row_count(matrices[0], rows.len()) / unit_row_count) as u32,
             unit_cost: panel_cost / unit_count + 1,
-            start_cost: self.cost,
+            start_cost: self.workload.cost,
         };
-        self.cost += job.unit_cost * unit_count * job.get_panel_count();
+        let panel_count = job.get_panel_count();
+        self.workload.add_job(&matrices, rows, 2 * panel_count, job.unit_cost * unit_count * panel_count);
         self.jobs.push(job);
     }
 
+    /// Visits the weights of the share of thread `thread_index`, in the order in which it reads them.
+    pub(super) fn visit_bytes(&self, thread_index: usize, thread_count: usize, visit: &mut dyn FnMut(&'a [u8])) {
+        let share = self.workload.get_share(self.workload.cost, thread_index, thread_count);
+        TaskList(&self.jobs).visit_tasks(share.items.clone(), share.share_end, |task, _| {
+            if !share.select_rows(&task.job.rows[task.rows.clone()]).is_empty() {
+                (0..N).for_each(|matrix_index| visit(task.get_panel(matrix_index).get_bytes()));
+            }
+        });
+    }
+}
+
+/// The jobs of a `ColumnPlan`.
+#[derive(Clone, Copy)]
+pub(super) struct TaskList<'p, 'a, const N: usize>(pub(super) &'p [ColumnJob<'a, N>]);
+
+impl<'a, const N: usize> TaskList<'_, 'a, N> {
     /// Returns the units that start in `costs`, as far as they belong to the same task as the first of them.
     fn find_task(&self, first_job_index: &mut usize, costs: Range<usize>) -> Option<Task<'_, 'a, N>> {
         loop {
-            let job = self.jobs.get(*first_job_index)?;
+            let job = self.0.get(*first_job_index)?;
             let (unit_count, chunk_unit_count) = (job.unit_count as usize, job.chunk_unit_count as usize);
             let get_position = |cost: usize| cost.saturating_sub(job.start_cost).div_ceil(job.unit_cost);
             let (position, end_position) = (get_position(costs.start), get_position(costs.end));
@@ -120,7 +165,7 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
         share_end: usize,
         mut visit: impl FnMut(&Task<'_, 'a, N>, Option<&Task<'_, 'a, N>>),
     ) {
-        let mut job_index = self.jobs.partition_point(|job| job.start_cost <= costs.start).saturating_sub(1);
+        let mut job_index = self.0.partition_point(|job| job.start_cost <= costs.start).saturating_sub(1);
         let mut current = self.find_task(&mut job_index, costs.clone());
         while let Some(task) = current {
             let is_last = task.end_cost >= costs.end;
@@ -128,13 +173,5 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
             visit(&task, next.as_ref());
             current = next.filter(|_| !is_last);
         }
-    }
-
-    /// Visits the weights of the share of thread `thread_index`, in the order in which it reads them.
-    pub(super) fn visit_bytes(&self, thread_index: usize, thread_count: usize, visit: &mut dyn FnMut(&'a [u8])) {
-        let share = get_thread_share(self.cost, self.cost, thread_index, thread_count);
-        self.visit_tasks(share.clone(), share.end, |task, _| {
-            (0..N).for_each(|matrix_index| visit(task.get_panel(matrix_index).get_bytes()));
-        });
     }
 }

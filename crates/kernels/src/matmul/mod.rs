@@ -6,11 +6,13 @@ mod column_plan;
 mod prefetch;
 mod project;
 mod reduce;
+mod reduce_tile;
 mod schedule;
 mod tile;
 
 pub use project::{GatedProjection, Projection};
 pub use reduce::ReducedProjection;
+pub(crate) use schedule::MIN_ROW_SPLIT_ROW_COUNT;
 
 use crate::activations::{Activations, BLOCK_WIDTH};
 use crate::matrix::Panels;

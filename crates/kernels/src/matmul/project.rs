@@ -6,9 +6,9 @@ use std::ops::Range;
 use caldera_system::{SharedSlice, ThreadPool};
 
 use super::assert_readable;
-use super::column_plan::{ColumnJob, ColumnPlan, Task};
+use super::column_plan::{ColumnJob, ColumnPlan, Task, TaskList};
 use super::prefetch::Prefetcher;
-use super::schedule::{run_pieces, split_into_batches};
+use super::schedule::{Piece, split_into_batches};
 use super::tile::{MAX_TILE_HEIGHT, PanelProduct, PanelRow, get_tile_height, split_into_tiles};
 use crate::activations::Activations;
 use crate::kernel_set::{Kernels, dispatch};
@@ -142,13 +142,13 @@ fn run_projections(
         }
     }
     let output = SharedSlice::new(output);
-    run_pieces(pool, plan.cost, plan.cost, move |costs, share_end| {
+    let jobs = plan.jobs.as_slice();
+    plan.workload.run_pieces(pool, plan.workload.cost, move |piece| {
         dispatch!(kernels, |simd| multiply_tasks(
             simd,
             input,
-            plan,
-            costs,
-            share_end,
+            jobs,
+            piece,
             #[inline(always)]
             |task, index, [values]| {
                 let first_column = task.panel_index * PANEL_WIDTH;
@@ -188,19 +188,20 @@ fn run_gated_projections(
         assert_distinct_rows(output.get_row_capacity(), plan.jobs.iter().flat_map(get_rows), std::iter::empty());
     }
     let writer = output.get_writer();
-    run_pieces(pool, plan.cost, plan.cost, move |costs, share_end| {
+    let jobs = plan.jobs.as_slice();
+    plan.workload.run_pieces(pool, plan.workload.cost, move |piece| {
         dispatch!(kernels, |simd| multiply_tasks(
             simd,
             input,
-            plan,
-            costs,
-            share_end,
+            jobs,
+            piece,
             #[inline(always)]
             |task, index, [gate, up]| {
                 let (gate, up) = (gate.load(simd), up.load(simd));
                 let values = [apply_gate(simd, gate[0], up[0]), apply_gate(simd, gate[1], up[1])];
+                let row = task.job.output_offset + task.job.first_row_index + index;
                 // SAFETY: the jobs' output rows are disjoint, and each panel of each row is in exactly one task.
-                unsafe { writer.write_block(simd, task.job.output_offset + index, task.panel_index, values) };
+                unsafe { writer.write_block(simd, row, task.panel_index, values) };
             }
         ));
     });
@@ -230,23 +231,29 @@ fn assert_distinct_rows(
     });
 }
 
-/// Computes the tasks in `costs`, and calls `store(task, index in job.rows, products)` for each of their rows.
+/// Computes the tasks of `piece`, and calls `store(task, index in job.rows, products)` for each of their rows.
 #[inline(always)]
 fn multiply_tasks<'a, S: Simd, const N: usize>(
     simd: S,
     input: &Activations,
-    plan: &ColumnPlan<'a, N>,
-    costs: Range<usize>,
-    share_end: usize,
+    jobs: &[ColumnJob<'a, N>],
+    piece: Piece,
     store: impl Fn(&Task<'_, 'a, N>, usize, [&PanelRow; N]),
 ) {
     let mut products = [[PanelRow::default(); MAX_TILE_HEIGHT]; N];
-    plan.visit_tasks(
+    let mut row_plan = ColumnPlan::default();
+    let (jobs, costs, share_end) = if piece.rows.is_some() {
+        row_plan.add_selected_rows(jobs, &piece);
+        (row_plan.jobs.as_slice(), 0..row_plan.workload.cost, row_plan.workload.cost)
+    } else {
+        (jobs, piece.items.clone(), piece.share_end)
+    };
+    TaskList(jobs).visit_tasks(
         costs,
         share_end,
         #[inline(always)]
         |task, next| {
-            let rows = &task.job.rows[task.rows.clone()];
+            let (rows, next) = (&task.job.rows[task.rows.clone()], next.filter(|_| piece.is_prefetching));
             let height = task
                 .job
                 .matrices

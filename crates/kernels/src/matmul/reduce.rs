@@ -1,35 +1,29 @@
 //! Products that are split by input row: each slice's contribution is rounded to an integer and added to the sums.
 //!
-//! Threads own ranges of output columns and each runs all jobs, so no two threads write the same sum.
+//! Each thread runs all jobs, for its own output columns or output rows, so no two threads write the same sum.
 
+use std::cell::RefCell;
 use std::ops::Range;
-use std::sync::atomic::{AtomicI64, Ordering};
 
 use arrayvec::ArrayVec;
 use caldera_system::{SharedSlice, ThreadPool};
 
 use super::assert_readable;
-use super::block::Format;
-use super::prefetch::Prefetcher;
-use super::schedule::{
-    BATCH_JOB_COUNT, estimate_panel_cost, get_chunk_row_count, get_thread_share, run_pieces, split_into_batches,
-};
-use super::tile::{
-    MAX_TILE_HEIGHT, PanelProduct, PanelRow, TileInputs, TileKernel, get_tile_height, run_tile, split_into_tiles,
-};
+use super::prefetch::{Prefetcher, prefetch_line};
+use super::reduce_tile::{MAX_NARROW_SLICE_COUNT, NarrowSums, Output, ReducedJob, ReducedTile};
+use super::schedule::{BATCH_JOB_COUNT, Piece, Workload, estimate_panel_cost, get_chunk_row_count, split_into_batches};
+use super::tile::{get_tile_height, run_tile, split_into_tiles};
 use crate::activations::{Activations, BLOCK_WIDTH};
 use crate::kernel_set::{Kernels, dispatch};
-use crate::matrix::{Matrix, PANEL_WIDTH, Panels};
+use crate::matrix::{Matrix, PANEL_WIDTH};
 use crate::simd::{LANE_COUNT, Simd};
-use crate::vector_math::ROUNDING_BIAS;
 
-/// A contribution of this magnitude or more is a failure, so the sum of 2^16 contributions cannot overflow.
-const CONTRIBUTION_LIMIT: f64 = (1u64 << 47) as f64;
-/// 1.5 * 2^52, the `f64` counterpart of `ROUNDING_BIAS`.
-const WIDE_ROUNDING_BIAS: f64 = (3u64 << 51) as f64;
-/// The fast path handles contributions in `[-2^22, 2^22)`, and the sum of this many fits in `i32`.
-const MAX_NARROW_SLICE_COUNT: usize = 512;
-const SIGN_AND_EXPONENT_MASK: i32 = !0 << 23;
+/// The size of a thread's buffer of 32-bit sums, which stays in the L2 cache.
+const NARROW_BUFFER_BYTE_COUNT: usize = 256 << 10;
+/// That buffer is used if a row occurs in at least this many jobs on average.
+const MIN_BUFFERED_JOBS_PER_ROW: usize = 3;
+/// How many rows ahead the 64-bit sums are prefetched when the buffer is added to them.
+const FLUSH_PREFETCH_ROW_COUNT: usize = 4;
 /// The weights that stay in the L1 cache while the tiles of rows pass over them, in lines.
 const GROUP_LINE_COUNT: usize = 256;
 
@@ -48,29 +42,11 @@ pub struct ReducedProjection<'a> {
     pub multipliers: &'a [f32],
 }
 
-#[derive(Clone, Copy)]
-struct ReducedJob<'a> {
-    panels: Panels<'a>,
-    slice_block_count: usize,
-    first_input_block: usize,
-    input_rows: &'a [u32],
-    output_rows: &'a [u32],
-    multipliers: &'a [f32],
-}
-
-impl ReducedJob<'_> {
-    #[inline(always)]
-    fn select_rows(self, rows: Range<usize>) -> Self {
-        let (input_rows, output_rows) = (&self.input_rows[rows.clone()], &self.output_rows[rows.clone()]);
-        Self { input_rows, output_rows, multipliers: &self.multipliers[rows], ..self }
-    }
-}
-
 #[derive(Default)]
 struct ReducedPlan<'a> {
     jobs: ArrayVec<ReducedJob<'a>, BATCH_JOB_COUNT>,
     panel_count: usize,
-    cost: usize,
+    workload: Workload,
 }
 
 impl<'a> ReducedPlan<'a> {
@@ -79,10 +55,7 @@ impl<'a> ReducedPlan<'a> {
             jobs.map(get_job)
         {
             let layout = matrix.get_layout();
-            assert!(
-                input_rows.len() == output_rows.len() && input_rows.len() == multipliers.len(),
-                "input_rows, output_rows and multipliers differ in length"
-            );
+            assert_eq!(input_rows.len(), output_rows.len(), "input_rows and output_rows differ in length");
             if input_rows.is_empty() || layout.input_count == 0 {
                 continue;
             }
@@ -100,7 +73,8 @@ impl<'a> ReducedPlan<'a> {
             );
             self.panel_count = layout.get_panel_count();
             let panels = matrix.get_panels();
-            self.cost += self.panel_count * estimate_panel_cost(panels, input_rows.len());
+            let cost = self.panel_count * estimate_panel_cost(panels, input_rows.len());
+            self.workload.add_job(&[panels], output_rows, 4 * self.panel_count, cost);
             let (slice_block_count, first_input_block) = (slice_width / BLOCK_WIDTH, input_column / BLOCK_WIDTH);
             self.jobs.push(ReducedJob {
                 panels,
@@ -114,10 +88,30 @@ impl<'a> ReducedPlan<'a> {
     }
 
     fn visit_bytes(&self, thread_index: usize, thread_count: usize, visit: &mut dyn FnMut(&'a [u8])) {
-        let share = get_thread_share(self.panel_count, self.cost, thread_index, thread_count);
-        if !share.is_empty() {
-            self.jobs.iter().for_each(|job| visit(job.panels.select(share.clone()).get_bytes()));
+        let share = self.workload.get_share(self.panel_count, thread_index, thread_count);
+        for job in
+            self.jobs.iter().filter(|job| !share.items.is_empty() && !share.select_rows(job.output_rows).is_empty())
+        {
+            visit(job.panels.select(share.items.clone()).get_bytes());
         }
+    }
+
+    /// Returns whether the jobs should add to a compact buffer of 32-bit sums, and provably cannot overflow it.
+    ///
+    /// With experts, each row occurs in several jobs, and the rows of 64-bit sums compete for the same cache sets.
+    fn is_buffered(&self) -> bool {
+        thread_local!(static SLICE_COUNTS: RefCell<Vec<usize>> = const { RefCell::new(Vec::new()) });
+        let total_row_count: usize = self.jobs.iter().map(|job| job.output_rows.len()).sum();
+        total_row_count >= MIN_BUFFERED_JOBS_PER_ROW * self.workload.row_count
+            && SLICE_COUNTS.with_borrow_mut(|slice_counts| {
+                slice_counts.clear();
+                slice_counts.resize(self.workload.row_count, 0);
+                for job in &self.jobs {
+                    let slice_count = (job.panels.block_count as usize).div_ceil(job.slice_block_count);
+                    job.output_rows.iter().for_each(|&row| slice_counts[row as usize] += slice_count);
+                }
+                slice_counts.iter().all(|&count| count <= MAX_NARROW_SLICE_COUNT)
+            })
     }
 }
 
@@ -143,6 +137,7 @@ impl Kernels {
     }
 
     /// Visits the weights that thread `thread_index` reads in `project_reduced` with the same jobs, job by job.
+    /// The jobs' multipliers are ignored.
     pub fn visit_reduced_bytes<'a>(
         self,
         job_count: usize,
@@ -167,182 +162,126 @@ fn run_reduced_projections(
     sums: &mut [i64],
     failures: &mut [i64],
 ) {
-    let row_length = plan.panel_count * PANEL_WIDTH;
+    let (row_count, row_length) = (plan.workload.row_count, plan.panel_count * PANEL_WIDTH);
+    if plan.jobs.is_empty() {
+        return;
+    }
     for job in &plan.jobs {
         assert_readable(input, job.panels, job.input_rows, job.first_input_block);
-        let row_count = job.output_rows.iter().fold(0, |last_row, &row| last_row.max(row)) as usize + 1;
-        assert!(
-            row_count * row_length <= sums.len() && row_count <= failures.len(),
-            "{row_count} rows of {row_length} values exceed {} sums or {} failures",
-            sums.len(),
-            failures.len()
-        );
+        assert_eq!(job.input_rows.len(), job.multipliers.len(), "input_rows and multipliers differ in length");
     }
+    assert!(
+        row_count * row_length <= sums.len() && row_count <= failures.len(),
+        "{row_count} rows of {row_length} values exceed {} sums or {} failures",
+        sums.len(),
+        failures.len()
+    );
     let output = Output { sums: SharedSlice::new(sums), failures: SharedSlice::new(failures), row_length };
-    let jobs = plan.jobs.as_slice();
-    run_pieces(pool, plan.panel_count, plan.cost, move |panels, _| {
-        dispatch!(kernels, |simd| reduce_panels(simd, input, jobs, panels, &output));
+    let (jobs, is_buffered) = (plan.jobs.as_slice(), plan.is_buffered());
+    plan.workload.run_pieces(pool, plan.panel_count, move |piece| {
+        let reducer = Reducer { input, jobs, output: &output, piece };
+        if is_buffered {
+            reducer.run_buffered(kernels, row_count);
+        } else {
+            reducer.run_jobs(kernels, reducer.piece.items.clone(), &mut [], 0);
+        }
     });
 }
 
-struct Output<'a> {
-    sums: SharedSlice<'a, i64>,
-    failures: SharedSlice<'a, i64>,
-    row_length: usize,
+/// The work on one piece, whose sums the calling thread owns.
+struct Reducer<'a> {
+    input: &'a Activations,
+    jobs: &'a [ReducedJob<'a>],
+    output: &'a Output<'a>,
+    piece: Piece,
 }
 
-impl Output<'_> {
-    /// # Safety
-    /// The calling thread must own `panel_index`, and hold no other reference to its sums.
+impl Reducer<'_> {
+    fn run_buffered(&self, kernels: Kernels, row_count: usize) {
+        // All elements are zero between calls.
+        thread_local!(static NARROW_SUMS: RefCell<Vec<NarrowSums>> = const { RefCell::new(Vec::new()) });
+        let stride = row_count | 1;
+        let max_panel_count = (NARROW_BUFFER_BYTE_COUNT / size_of::<NarrowSums>() / row_count).max(1);
+        NARROW_SUMS.with_borrow_mut(|narrow_sums| {
+            for first_panel in self.piece.items.clone().step_by(max_panel_count) {
+                let panels = first_panel..self.piece.items.end.min(first_panel + max_panel_count);
+                narrow_sums.resize(narrow_sums.len().max(panels.len() * stride), NarrowSums::default());
+                self.run_jobs(kernels, panels.clone(), narrow_sums, stride);
+                let rows = self.piece.rows.clone().unwrap_or(0..row_count);
+                dispatch!(kernels, |simd| self.flush_sums(simd, rows, panels, narrow_sums, stride));
+            }
+        });
+    }
+
+    /// Moves `narrow_sums` to the 64-bit sums.
     #[inline(always)]
-    #[expect(clippy::mut_from_ref, reason = "the caller guarantees exclusive access")]
-    unsafe fn get_sums(&self, row: u32, panel_index: usize) -> &mut [i64] {
-        let start = row as usize * self.row_length + panel_index * PANEL_WIDTH;
-        // SAFETY: the caller guarantees exclusive access.
-        unsafe { self.sums.get_mut(start..start + PANEL_WIDTH) }
+    fn flush_sums<S: Simd>(
+        &self,
+        simd: S,
+        rows: Range<usize>,
+        panels: Range<usize>,
+        narrow_sums: &mut [NarrowSums],
+        stride: usize,
+    ) {
+        let prefetch_distance = FLUSH_PREFETCH_ROW_COUNT * self.output.row_length * size_of::<i64>();
+        for row in rows.clone() {
+            for (panel_offset, panel_index) in panels.clone().enumerate() {
+                // SAFETY: this thread owns the piece, and the reference ends with this iteration.
+                let sums = unsafe { self.output.get_sums(row as u32, panel_index) };
+                if row + FLUSH_PREFETCH_ROW_COUNT < rows.end {
+                    sums.chunks(8).for_each(|line| prefetch_line(line.as_ptr().addr() + prefetch_distance));
+                }
+                let totals = std::mem::take(&mut narrow_sums[panel_offset * stride + row]);
+                for (sums, total) in sums.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(&totals.0) {
+                    simd.add_to_i64(simd.load_bytes(bytemuck::cast_slice(total)), sums);
+                }
+            }
+        }
     }
 
-    fn mark_failed(&self, row: u32) {
-        assert!((row as usize) < self.failures.len());
-        // SAFETY: the element is in bounds and aligned, and every access to `failures` during this call is atomic.
-        unsafe { AtomicI64::from_ptr(self.failures.as_mut_ptr().add(row as usize)) }.fetch_max(1, Ordering::Relaxed);
+    /// Runs all jobs for `panels`. If `narrow_sums` is not empty, it has `narrow_stride` rows for each of them.
+    fn run_jobs(&self, kernels: Kernels, panels: Range<usize>, narrow_sums: &mut [NarrowSums], narrow_stride: usize) {
+        dispatch!(kernels, |simd| {
+            for job_index in 0..self.jobs.len() {
+                self.run_job(simd, job_index, panels.clone(), narrow_sums, narrow_stride);
+            }
+        });
     }
-}
 
-/// Runs all jobs for `panels`, which the calling thread owns.
-#[inline(always)]
-fn reduce_panels<S: Simd>(
-    simd: S,
-    input: &Activations,
-    jobs: &[ReducedJob<'_>],
-    panels: Range<usize>,
-    output: &Output<'_>,
-) {
-    for (job_index, job) in jobs.iter().enumerate() {
-        let (row_count, height) = (job.input_rows.len(), get_tile_height::<S>(job.panels));
+    #[inline(always)]
+    fn run_job<S: Simd>(
+        &self,
+        simd: S,
+        job_index: usize,
+        panels: Range<usize>,
+        narrow_sums: &mut [NarrowSums],
+        narrow_stride: usize,
+    ) {
+        let Self { input, jobs, output, .. } = *self;
+        let job = &jobs[job_index];
+        let (rows, height) = (self.piece.select_rows(job.output_rows), get_tile_height::<S>(job.panels));
         let group_length = (GROUP_LINE_COUNT / job.panels.panel_line_count as usize).max(1);
-        let chunk_row_count = get_chunk_row_count(job.panels, row_count);
-        for chunk_start in (0..row_count).step_by(chunk_row_count) {
-            let chunk = job.select_rows(chunk_start..row_count.min(chunk_start + chunk_row_count));
+        let chunk_row_count = get_chunk_row_count(job.panels, rows.len()).max(1);
+        for chunk_start in rows.clone().step_by(chunk_row_count) {
+            let chunk = job.select_rows(chunk_start..rows.end.min(chunk_start + chunk_row_count));
             let tile_count = chunk.input_rows.len().div_ceil(height);
             for first_panel in panels.clone().step_by(group_length) {
                 let end_panel = panels.end.min(first_panel + group_length);
                 let group = job.panels.select(first_panel..end_panel);
                 let next = if end_panel < panels.end {
                     Some(job.panels.select(end_panel..panels.end))
-                } else if chunk_start + chunk_row_count < row_count {
+                } else if chunk_start + chunk_row_count < rows.end {
                     Some(job.panels.select(panels.clone()))
                 } else {
                     jobs.get(job_index + 1).map(|next| next.panels.select(panels.clone()))
                 };
-                let mut prefetcher = Prefetcher::new(group, tile_count, next);
+                let prefetcher = &mut Prefetcher::new(group, tile_count, next.filter(|_| self.piece.is_prefetching));
+                let narrow_sums = &mut narrow_sums[(first_panel - panels.start) * narrow_stride..];
                 for tile in split_into_tiles(chunk.input_rows.len(), height) {
                     let job = ReducedJob { panels: group, ..chunk.select_rows(tile.clone()) };
-                    let mut kernel = ReducedTile { job, first_panel, input, output, prefetcher: &mut prefetcher };
+                    let mut kernel =
+                        ReducedTile { job, first_panel, input, output, prefetcher, narrow_sums, narrow_stride };
                     run_tile(simd, group.weight_type, tile.len(), &mut kernel);
-                }
-            }
-        }
-    }
-}
-
-/// One tile of rows and one group of panels, which the calling thread owns.
-struct ReducedTile<'a> {
-    job: ReducedJob<'a>,
-    first_panel: usize,
-    input: &'a Activations,
-    output: &'a Output<'a>,
-    prefetcher: &'a mut Prefetcher,
-}
-
-/// Splits `blocks` into parts of `length` blocks. The last part may be shorter.
-#[inline(always)]
-fn split_blocks(blocks: Range<usize>, length: usize) -> impl Iterator<Item = Range<usize>> {
-    let mut end = blocks.start;
-    std::iter::from_fn(move || {
-        let start = end;
-        end = blocks.end.min(start.saturating_add(length));
-        (start < end).then_some(start..end)
-    })
-}
-
-impl TileKernel for ReducedTile<'_> {
-    /// Adding `ROUNDING_BIAS` in the FMA rounds the exact product, and leaves the integer in the low bits. The sign and
-    /// exponent of the result differ from those of the bias exactly if the contribution is not in `[-2^22, 2^22)`.
-    #[inline(always)]
-    fn run<S: Simd, F: Format, const R: usize>(&mut self, simd: S) {
-        let ReducedJob { panels, slice_block_count, first_input_block, .. } = self.job;
-        let (multipliers, output_rows) = (&self.job.multipliers[..R], &self.job.output_rows[..R]);
-        let block_count = panels.block_count as usize;
-        let inputs = TileInputs::<F, R>::new(self.input, self.job.input_rows, first_input_block, block_count);
-        let bias = simd.splat_f32(ROUNDING_BIAS);
-        let mut prefetcher = *self.prefetcher;
-        for (panel_offset, panel) in panels.lines.chunks(panels.panel_line_count as usize).enumerate() {
-            for blocks in split_blocks(0..block_count, slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT)) {
-                let mut totals = [[simd.splat_i32(0); 2]; R];
-                let (mut changed_bits, mut total_bias) = (simd.splat_i32(0), 0i32);
-                for slice in split_blocks(blocks.clone(), slice_block_count) {
-                    let dots = inputs.multiply(simd, panels, panel, slice, &mut prefetcher);
-                    for row in 0..R {
-                        for (total, dot) in totals[row].iter_mut().zip(dots[row]) {
-                            let biased = simd.to_bits(simd.fma_f32(dot, simd.splat_f32(multipliers[row]), bias));
-                            changed_bits = simd.or_i32(changed_bits, simd.xor_i32(biased, simd.to_bits(bias)));
-                            *total = simd.add_i32(*total, biased);
-                        }
-                    }
-                    total_bias = total_bias.wrapping_add(ROUNDING_BIAS.to_bits() as i32);
-                }
-                if !simd.is_zero(simd.and_i32(changed_bits, simd.splat_i32(SIGN_AND_EXPONENT_MASK))) {
-                    self.run_wide(simd, panel_offset, blocks);
-                    continue;
-                }
-                for row in 0..R {
-                    // SAFETY: this thread owns the panel, and the reference ends with this iteration.
-                    let sums = unsafe { self.output.get_sums(output_rows[row], self.first_panel + panel_offset) };
-                    for (sums, total) in sums.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(totals[row]) {
-                        simd.add_to_i64(simd.sub_i32(total, simd.splat_i32(total_bias)), sums);
-                    }
-                }
-            }
-        }
-        *self.prefetcher = prefetcher;
-    }
-}
-
-impl ReducedTile<'_> {
-    #[cold]
-    #[inline(never)]
-    fn run_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
-        simd.vectorize(
-            #[inline(always)]
-            || self.reduce_wide(simd, panel_offset, blocks),
-        );
-    }
-
-    /// The general path, which defines the result. The product of two `f32` is exact in `f64`.
-    #[inline(always)]
-    fn reduce_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
-        let ReducedJob { panels, slice_block_count, first_input_block, input_rows: rows, output_rows, multipliers } =
-            self.job;
-        let panel = panels.select(panel_offset..panel_offset + 1);
-        let (outputs, prefetcher) = (&mut [PanelRow::default(); MAX_TILE_HEIGHT], &mut Prefetcher::default());
-        for blocks in split_blocks(blocks, slice_block_count) {
-            PanelProduct { panel, blocks, activations: self.input, rows, first_input_block, prefetcher, outputs }
-                .compute(simd);
-            for ((dots, &output_row), &multiplier) in outputs.iter().zip(output_rows).zip(multipliers) {
-                // SAFETY: this thread owns the panel, and the reference ends with this iteration.
-                let sums = unsafe { self.output.get_sums(output_row, self.first_panel + panel_offset) };
-                let mut is_row_valid = true;
-                for (sum, dot) in sums.iter_mut().zip(dots.0) {
-                    let contribution = f64::from(dot) * f64::from(multiplier);
-                    let is_valid = contribution.abs() < CONTRIBUTION_LIMIT;
-                    let rounded =
-                        (contribution + WIDE_ROUNDING_BIAS).to_bits().wrapping_sub(WIDE_ROUNDING_BIAS.to_bits());
-                    *sum = sum.wrapping_add(if is_valid { rounded as i64 } else { 0 });
-                    is_row_valid &= is_valid;
-                }
-                if !is_row_valid {
-                    self.output.mark_failed(output_row);
                 }
             }
         }

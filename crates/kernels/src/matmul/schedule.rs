@@ -11,10 +11,18 @@ use crate::matrix::Panels;
 
 /// Jobs are copied to the driver's stack and run in batches of at most this many.
 pub(super) const BATCH_JOB_COUNT: usize = 256;
-/// Costs are in units of about 0.25 ns: one row times one cache line of 8-bit weights.
-const MIN_PARALLEL_COST: usize = 4_000;
+/// Costs are in units of about 0.15 ns. Below this cost, a fork-join and its cache misses take longer than they save.
+const MIN_COLUMN_SPLIT_COST: usize = 32_000;
+/// From this row count on, the residual step is split by row, so each row is already in the cache of one thread.
+pub(crate) const MIN_ROW_SPLIT_ROW_COUNT: usize = 8;
+/// In a split by row every thread reads all weights, so they must fit in its L2 cache.
+const MAX_ROW_SPLIT_LINE_COUNT: usize = 8192;
+/// A line of activations from another core costs about as much as this many lines of weights.
+const TRANSFER_LINE_WEIGHT: usize = 6;
 /// The least cost of a piece that another thread may steal.
-const MIN_PIECE_COST: usize = 100_000;
+const MIN_PIECE_COST: usize = 200_000;
+/// The least row count of such a piece in a split by row.
+const PIECE_ROW_COUNT: usize = 16;
 const MAX_PIECES_PER_THREAD: usize = 16;
 /// The cost of loading one line of weights.
 const LINE_COST: usize = 8;
@@ -36,46 +44,124 @@ pub(super) fn get_chunk_row_count(panels: Panels<'_>, row_count: usize) -> usize
     row_count.div_ceil(row_count.div_ceil((CHUNK_BYTE_COUNT / row_byte_count).max(32))).next_multiple_of(8)
 }
 
-/// Returns the part of `0..count` with which thread `thread_index` starts, for work of the given total `cost`.
-pub(super) fn get_thread_share(count: usize, cost: usize, thread_index: usize, thread_count: usize) -> Range<usize> {
-    match (cost < MIN_PARALLEL_COST, thread_index) {
-        (true, 0) => 0..count,
-        (true, _) => 0..0,
-        (false, _) => split_evenly(count, thread_count, thread_index),
+/// The size of a batch of jobs, which decides how it is split over threads.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Workload {
+    pub(super) cost: usize,
+    /// The greatest row plus 1.
+    pub(super) row_count: usize,
+    weight_line_count: usize,
+    activation_line_count: usize,
+    has_unsorted_rows: bool,
+}
+
+/// The part of a batch of jobs that one thread processes in one go.
+pub(super) struct Piece {
+    /// A range of the *items* that a split by column distributes.
+    pub(super) items: Range<usize>,
+    /// The end of the thread share that contains `items`.
+    pub(super) share_end: usize,
+    /// `None` selects all rows.
+    pub(super) rows: Option<Range<usize>>,
+    /// False for work so small that its weights are expected in the L2 cache, prefetched during a collective.
+    pub(super) is_prefetching: bool,
+}
+
+impl Piece {
+    /// Splits the rows, at multiples of the tile height, or else the items.
+    fn select_part(&self, part_count: usize, part_index: usize) -> Self {
+        let split_range = |range: &Range<usize>, step: usize| {
+            let part = split_evenly(range.len().div_ceil(step), part_count, part_index);
+            range.start + part.start * step..range.end.min(range.start + part.end * step)
+        };
+        match &self.rows {
+            Some(rows) => Self { items: self.items.clone(), rows: Some(split_range(rows, 4)), ..*self },
+            None => Self { items: split_range(&self.items, 1), rows: None, ..*self },
+        }
+    }
+
+    /// Returns the indexes of the elements of `rows` that belong to this piece.
+    #[inline(always)]
+    pub(super) fn select_rows(&self, rows: &[u32]) -> Range<usize> {
+        let find_index = |bound: usize| rows.partition_point(|&row| (row as usize) < bound);
+        self.rows.as_ref().map_or(0..rows.len(), |range| find_index(range.start)..find_index(range.end))
     }
 }
 
-/// Calls `task(piece, share_end)` for disjoint pieces that cover `0..count`, where `share_end` is the end of the
-/// thread share that contains the piece.
-///
-/// Each thread processes its share in order, so its weights are one stream. If the shares are large, a thread that
-/// has finished steals pieces from the others.
-#[inline]
-pub(super) fn run_pieces(pool: &ThreadPool, count: usize, cost: usize, task: impl Fn(Range<usize>, usize) + Sync) {
-    let thread_count = pool.get_thread_count();
-    if cost < MIN_PARALLEL_COST || thread_count == 1 {
-        return task(0..count, count);
+enum Split {
+    /// The calling thread does all the work.
+    None,
+    /// Each thread keeps the same rows through consecutive operations, so activations stay in its cache.
+    Rows,
+    /// Each thread reads only its part of the weights.
+    Columns,
+}
+
+impl Workload {
+    /// Adds a job in which each of `rows` produces `output_line_count` lines from the product with `matrices`.
+    pub(super) fn add_job(&mut self, matrices: &[Panels<'_>], rows: &[u32], output_line_count: usize, cost: usize) {
+        self.cost += cost;
+        self.row_count = self.row_count.max(rows.iter().fold(0, |last_row, &row| last_row.max(row)) as usize + 1);
+        self.weight_line_count += matrices.iter().map(|panels| panels.lines.len()).sum::<usize>();
+        self.activation_line_count += rows.len() * (matrices[0].block_count as usize + output_line_count);
+        self.has_unsorted_rows |= !rows.is_sorted();
     }
-    let piece_count = (cost / thread_count / MIN_PIECE_COST).min(MAX_PIECES_PER_THREAD).min(count / thread_count);
-    if piece_count < 2 {
-        return pool.run(move |thread_index| {
-            let share = get_thread_share(count, cost, thread_index, thread_count);
-            task(share.clone(), share.end);
+
+    fn choose_split(&self, thread_count: usize) -> Split {
+        let is_row_split_faster = self.row_count >= MIN_ROW_SPLIT_ROW_COUNT.max(thread_count)
+            && self.weight_line_count
+                <= MAX_ROW_SPLIT_LINE_COUNT.min(TRANSFER_LINE_WEIGHT * self.activation_line_count);
+        if thread_count == 1 {
+            Split::None
+        } else if is_row_split_faster && !self.has_unsorted_rows {
+            Split::Rows
+        } else if self.cost >= MIN_COLUMN_SPLIT_COST {
+            Split::Columns
+        } else {
+            Split::None
+        }
+    }
+
+    /// Returns the share with which thread `thread_index` starts.
+    pub(super) fn get_share(&self, item_count: usize, thread_index: usize, thread_count: usize) -> Piece {
+        let (items, rows) = match self.choose_split(thread_count) {
+            Split::None => (0..if thread_index == 0 { item_count } else { 0 }, None),
+            Split::Rows => (0..item_count, Some(split_evenly(self.row_count, thread_count, thread_index))),
+            Split::Columns => (split_evenly(item_count, thread_count, thread_index), None),
+        };
+        let is_prefetching = rows.is_some() || self.cost >= MIN_COLUMN_SPLIT_COST;
+        Piece { share_end: items.end, items, rows, is_prefetching }
+    }
+
+    /// Calls `task` for disjoint pieces that cover all rows of the items `0..item_count`.
+    ///
+    /// Each thread processes its share in order, so its weights are one stream. If the shares are large, a thread that
+    /// has finished steals pieces from the others.
+    #[inline]
+    pub(super) fn run_pieces(self, pool: &ThreadPool, item_count: usize, task: impl Fn(Piece) + Sync) {
+        let thread_count = pool.get_thread_count();
+        let piece_count = match self.choose_split(thread_count) {
+            Split::None => return task(self.get_share(item_count, 0, thread_count)),
+            Split::Rows => self.row_count / thread_count / PIECE_ROW_COUNT,
+            Split::Columns => (self.cost / MIN_PIECE_COST).min(item_count) / thread_count,
+        };
+        let piece_count = piece_count.min(MAX_PIECES_PER_THREAD);
+        if piece_count < 2 {
+            return pool.run(move |thread_index| task(self.get_share(item_count, thread_index, thread_count)));
+        }
+        let mut cursors = ArrayVec::<CachePadded<AtomicUsize>, MAX_THREAD_COUNT>::new();
+        cursors.extend((0..thread_count).map(|_| CachePadded::default()));
+        pool.run(|thread_index| {
+            for owner in (thread_index..thread_count).chain(0..thread_index) {
+                let share = self.get_share(item_count, owner, thread_count);
+                let claim_piece =
+                    || Some(cursors[owner].fetch_add(1, Ordering::Relaxed)).filter(|&index| index < piece_count);
+                while let Some(piece_index) = claim_piece() {
+                    task(share.select_part(piece_count, piece_index));
+                }
+            }
         });
     }
-    let mut cursors = ArrayVec::<CachePadded<AtomicUsize>, MAX_THREAD_COUNT>::new();
-    cursors.extend((0..thread_count).map(|_| CachePadded::default()));
-    pool.run(|thread_index| {
-        for owner in (thread_index..thread_count).chain(0..thread_index) {
-            let share = get_thread_share(count, cost, owner, thread_count);
-            let claim_piece =
-                || Some(cursors[owner].fetch_add(1, Ordering::Relaxed)).filter(|&index| index < piece_count);
-            while let Some(piece_index) = claim_piece() {
-                let piece = split_evenly(share.len(), piece_count, piece_index);
-                task(share.start + piece.start..share.start + piece.end, share.end);
-            }
-        }
-    });
 }
 
 /// Splits `0..job_count` into batches.

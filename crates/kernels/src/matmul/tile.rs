@@ -26,7 +26,7 @@ impl PanelRow {
 /// Returns the greatest row count whose accumulators fit in registers. Quantized types need two sets of them.
 const fn get_max_tile_height<S: Simd>(weight_type: WeightType) -> usize {
     match (S::REGISTER_COUNT, weight_type.is_quantized()) {
-        (32.., true) => 4,
+        (32.., true) => 6,
         (32.., false) => MAX_TILE_HEIGHT,
         (8.., _) => 2,
         _ => 1,
@@ -39,7 +39,12 @@ pub(super) fn split_into_tiles(row_count: usize, max_height: usize) -> impl Iter
     let mut start = 0;
     std::iter::from_fn(move || {
         let remaining_count = row_count - start;
-        let height = if remaining_count >= max_height { max_height } else { remaining_count.min(4) };
+        let height = match remaining_count {
+            // Two equal tiles instead of a full one and a very short one.
+            5 | 7 | 8 if max_height == 6 => remaining_count.div_ceil(2),
+            5 | 7 => remaining_count.div_ceil(2).min(max_height),
+            _ => remaining_count.min(max_height),
+        };
         start += height;
         (height > 0).then(|| start - height..start)
     })
@@ -84,7 +89,7 @@ fn run_format<S: Simd, F: Format>(simd: S, height: usize, kernel: &mut impl Tile
             }
         )*};
     }
-    run_heights!(1, 2, 3, 4, 8);
+    run_heights!(1, 2, 3, 4, 6, 8);
     unreachable!("no tile has {height} rows");
 }
 
@@ -104,27 +109,34 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
     }
 
     /// Returns the product of these rows and blocks `blocks` of `panel`, which is one of `panels`.
+    ///
+    /// # Safety
+    /// `panels` must be of type `F::TYPE`, `panel` must be a whole panel, and `blocks` must be within it and the rows.
     #[inline(always)]
-    pub(super) fn multiply<S: Simd>(
+    pub(super) unsafe fn multiply<S: Simd>(
         &self,
         simd: S,
         panels: Panels<'_>,
         panel: &[Line],
-        blocks: Range<usize>,
+        blocks: impl IntoIterator<Item = usize>,
         prefetcher: &mut Prefetcher,
     ) -> Tile<S::F32, R> {
         let (block_line_count, header_line_count) = (F::TYPE.get_block_line_count(), F::TYPE.get_header_line_count());
-        let (headers, block_lines) = panel.split_at(panels.header_line_count as usize);
         let mut sums = [[simd.splat_f32(0.0); 2]; R];
         for block_index in blocks {
             prefetcher.advance();
-            let super_block_index = (usize::from(panels.phase) + block_index) / SUPER_BLOCK_LENGTH;
-            let header = &headers[super_block_index * header_line_count..][..header_line_count];
-            let block = &block_lines[block_index * block_line_count..][..block_line_count];
-            let mut inputs = [&self.0[0][block_index]; R];
-            for (input, row) in inputs.iter_mut().zip(self.0) {
-                *input = &row[block_index];
-            }
+            let header_start = (usize::from(panels.phase) + block_index) / SUPER_BLOCK_LENGTH * header_line_count;
+            let block_start = panels.header_line_count as usize + block_index * block_line_count;
+            // SAFETY: the caller guarantees that the block exists in the rows and in the panel, which has a header for
+            // each of its blocks at any phase.
+            let (header, block, inputs) = unsafe {
+                let mut inputs = [self.0[0].get_unchecked(block_index); R];
+                for (input, row) in inputs.iter_mut().zip(self.0) {
+                    *input = row.get_unchecked(block_index);
+                }
+                let header = panel.get_unchecked(header_start..header_start + header_line_count);
+                (header, panel.get_unchecked(block_start..block_start + block_line_count), inputs)
+            };
             F::accumulate_block(simd, header, block, inputs, &mut sums);
         }
         sums
@@ -155,7 +167,10 @@ impl TileKernel for PanelProduct<'_> {
     fn run<S: Simd, F: Format, const R: usize>(&mut self, simd: S) {
         let inputs = TileInputs::<F, R>::new(self.activations, self.rows, self.first_input_block, self.blocks.end);
         let mut prefetcher = *self.prefetcher;
-        let sums = inputs.multiply(simd, self.panel, self.panel.lines, self.blocks.clone(), &mut prefetcher);
+        let lines = &self.panel.lines[..self.panel.panel_line_count as usize];
+        assert!(self.panel.weight_type == F::TYPE && self.blocks.end <= self.panel.block_count as usize);
+        // SAFETY: the lines above check every condition.
+        let sums = unsafe { inputs.multiply(simd, self.panel, lines, self.blocks.clone(), &mut prefetcher) };
         *self.prefetcher = prefetcher;
         for (output, [low, high]) in self.outputs.iter_mut().zip(sums) {
             simd.store_f32(low, &mut output.0);

@@ -7,13 +7,25 @@ const UNWRITTEN: f32 = -7.0;
 #[test]
 fn projections_are_near_the_f64_product_and_write_only_their_outputs() {
     let (configurations, mut random) = (Configurations::new(), Random::new(3));
-    // The last shape has several chunks of rows, and is large enough for work stealing.
-    for (output_count, width, row_count) in [(1, 32, 1), (31, 96, 2), (64, 288, 7), (97, 512, 13), (70, 4096, 140)] {
+    // Sorted rows allow a split by row. The last two shapes have work stealing, and the last has several chunks of rows.
+    let shapes = [
+        (1, 32, 1, true),
+        (31, 96, 2, false),
+        (64, 288, 7, true),
+        (97, 512, 13, false),
+        (40, 64, 17, true),
+        (40, 96, 230, true),
+        (70, 4096, 140, false),
+    ];
+    for (output_count, width, row_count, is_sorted) in shapes {
         for weight_type in WeightType::ALL {
             let (capacity, stride, first_input) = (row_count + 2, output_count + 5, 32 * random.draw_index(8));
             let inputs = first_input..first_input + width;
             let tensor = Tensor::generate(&mut random, weight_type, output_count, inputs.end);
-            let (matrix, rows) = (tensor.pack(inputs.clone()), random.draw_rows(row_count, capacity));
+            let (matrix, mut rows) = (tensor.pack(inputs.clone()), random.draw_rows(row_count, capacity));
+            if is_sorted {
+                rows.sort_unstable();
+            }
             let values = random.draw_values(capacity * width);
             let label = format!("{:?}, {row_count} rows", matrix.get_layout());
             let output = configurations.compute_everywhere(&label, |kernels, pool| {
@@ -106,6 +118,28 @@ fn gated_projections_are_near_the_f64_formula_and_confine_nan_to_its_row() {
                 );
             }
         }
+    }
+}
+
+#[test]
+fn gated_rows_do_not_depend_on_the_batch() {
+    let (configurations, mut random) = (Configurations::new(), Random::new(10));
+    let [gate, up] = [(); 2].map(|()| Tensor::generate(&mut random, WeightType::Q4_0, 96, 256).pack(0..256));
+    for row_count in [9, 16, 120] {
+        let (values, rows) =
+            (random.draw_values(2 * row_count * 256), Vec::from_iter((0..row_count as u32).map(|index| index * 3 / 2)));
+        let project_in_batches = |kernels: Kernels, pool: &_, batch_row_count: usize| {
+            let (input, mut output) =
+                (create_activations(kernels, &values, 256), Activations::new(row_count, 96, ActivationForms::ALL));
+            for (index, rows) in rows.chunks(batch_row_count).enumerate() {
+                let job = GatedProjection { gate: &gate, up: &up, rows, first_output_row: index * batch_row_count };
+                kernels.project_gated(pool, &input, 1, |_| job, &mut output);
+            }
+            to_bits(&read_activations(&output))
+        };
+        let actual =
+            configurations.compute_everywhere("gated", |kernels, pool| project_in_batches(kernels, pool, row_count));
+        assert!(actual == project_in_batches(Kernels::detect(), &create_pool(1), 1), "{row_count} rows");
     }
 }
 

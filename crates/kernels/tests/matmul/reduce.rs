@@ -36,18 +36,30 @@ fn add_expected_contributions(
 #[test]
 fn sums_equal_the_specification_for_any_grouping_of_slices() {
     let (configurations, mut random) = (Configurations::new(), Random::new(6));
-    // The last two shapes have work stealing, several chunks of rows, and many contributions to each output row.
-    let shapes = [(32, 32, 32, 1), (64, 192, 32, 7), (96, 352, 96, 13), (256, 4096, 1024, 140), (1024, 64, 32, 700)];
-    for (shape_index, (output_count, width, slice_width, row_count)) in shapes.into_iter().enumerate() {
-        let types: &[_] =
-            if shape_index < 3 { &WeightType::ALL } else { &[WeightType::Q4_0, WeightType::BF16][..5 - shape_index] };
+    let (all_types, two_types) = (&WeightType::ALL[..], &[WeightType::Q4_0, WeightType::BF16][..]);
+    // Output count, input count, slice width, row count and whether the output rows are sorted, which allows a split by
+    // row. The large shapes have work stealing, several chunks of rows, and the buffer of 32-bit sums.
+    let shapes = [
+        (all_types, (32, 32, 32, 1, true)),
+        (all_types, (64, 192, 32, 7, false)),
+        (all_types, (96, 352, 96, 13, false)),
+        (all_types, (96, 96, 32, 41, true)),
+        (two_types, (64, 64, 32, 950, true)),
+        (two_types, (256, 4096, 1024, 140, false)),
+        (two_types, (1024, 64, 32, 700, false)),
+    ];
+    for (types, (output_count, width, slice_width, row_count, is_sorted)) in shapes {
         for &weight_type in types {
             let tensor = Tensor::generate(&mut random, weight_type, output_count, width);
             let mut values = random.draw_values(row_count * width);
             values[row_count / 2 * width + width - 1] = if row_count > 1 { f32::INFINITY } else { 1.0 };
             let output_row_count = row_count / 4 + 3;
             let input_rows = random.draw_rows(row_count, row_count);
-            let output_rows: Vec<u32> = (0..row_count).map(|_| random.draw_index(output_row_count) as u32).collect();
+            let mut output_rows: Vec<u32> =
+                (0..row_count).map(|_| random.draw_index(output_row_count) as u32).collect();
+            if is_sorted {
+                output_rows.sort_unstable();
+            }
             // The large multipliers reach the limit of the fast path, 64-bit sums and failure.
             let draw_multiplier = |index| random.draw_value() * [1e6, 1e11, 1e14].get(index % 23).unwrap_or(&1e4);
             let multipliers: Vec<f32> = (0..row_count).map(draw_multiplier).collect();
@@ -169,7 +181,7 @@ fn visited_bytes_of_all_threads_cover_each_weight_once() {
         input_rows: &[0],
         input_column: 0,
         output_rows: &[0],
-        multipliers: &[1.0],
+        multipliers: &[],
     };
     for thread_count in [1, 3, 20] {
         let mut visited = Vec::new();

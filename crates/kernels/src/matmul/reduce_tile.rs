@@ -1,0 +1,230 @@
+//! The tile kernel of the reduced product, which rounds each slice's contribution to an integer.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use caldera_system::SharedSlice;
+
+use super::block::{Format, Tile};
+use super::prefetch::Prefetcher;
+use super::tile::{MAX_TILE_HEIGHT, PanelProduct, PanelRow, TileInputs, TileKernel};
+use crate::activations::Activations;
+use crate::matrix::{Line, PANEL_WIDTH, Panels};
+use crate::simd::{LANE_COUNT, Simd};
+use crate::vector_math::ROUNDING_BIAS;
+
+/// A contribution of this magnitude or more is a failure, so the sum of 2^16 contributions cannot overflow.
+const CONTRIBUTION_LIMIT: f64 = (1u64 << 47) as f64;
+/// 1.5 * 2^52, the `f64` counterpart of `ROUNDING_BIAS`.
+const WIDE_ROUNDING_BIAS: f64 = (3u64 << 51) as f64;
+/// The fast path handles contributions in `[-2^22, 2^22)`, and the sum of this many fits in `i32`.
+pub(super) const MAX_NARROW_SLICE_COUNT: usize = 512;
+const SIGN_AND_EXPONENT_MASK: i32 = !0 << 23;
+
+/// The 32-bit sums of one panel and one row.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub(super) struct NarrowSums(pub(super) [[i32; LANE_COUNT]; 2]);
+
+#[derive(Clone, Copy)]
+pub(super) struct ReducedJob<'a> {
+    pub(super) panels: Panels<'a>,
+    pub(super) slice_block_count: usize,
+    pub(super) first_input_block: usize,
+    pub(super) input_rows: &'a [u32],
+    pub(super) output_rows: &'a [u32],
+    pub(super) multipliers: &'a [f32],
+}
+
+impl ReducedJob<'_> {
+    #[inline(always)]
+    pub(super) fn select_rows(self, rows: Range<usize>) -> Self {
+        let (input_rows, output_rows) = (&self.input_rows[rows.clone()], &self.output_rows[rows.clone()]);
+        Self { input_rows, output_rows, multipliers: &self.multipliers[rows], ..self }
+    }
+}
+
+pub(super) struct Output<'a> {
+    pub(super) sums: SharedSlice<'a, i64>,
+    pub(super) failures: SharedSlice<'a, i64>,
+    pub(super) row_length: usize,
+}
+
+impl Output<'_> {
+    /// # Safety
+    /// The calling thread must own this row of this panel, and hold no other reference to its sums.
+    #[inline(always)]
+    #[expect(clippy::mut_from_ref, reason = "the caller guarantees exclusive access")]
+    pub(super) unsafe fn get_sums(&self, row: u32, panel_index: usize) -> &mut [i64] {
+        let start = row as usize * self.row_length + panel_index * PANEL_WIDTH;
+        // SAFETY: the caller guarantees exclusive access.
+        unsafe { self.sums.get_mut(start..start + PANEL_WIDTH) }
+    }
+
+    fn mark_failed(&self, row: u32) {
+        assert!((row as usize) < self.failures.len());
+        // SAFETY: the element is in bounds and aligned, and every access to `failures` during this call is atomic.
+        unsafe { AtomicI64::from_ptr(self.failures.as_mut_ptr().add(row as usize)) }.fetch_max(1, Ordering::Relaxed);
+    }
+}
+
+/// One tile of rows and one group of panels, which the calling thread owns.
+pub(super) struct ReducedTile<'a> {
+    pub(super) job: ReducedJob<'a>,
+    pub(super) first_panel: usize,
+    pub(super) input: &'a Activations,
+    pub(super) output: &'a Output<'a>,
+    pub(super) prefetcher: &'a mut Prefetcher,
+    /// If not empty, it receives the fast path's results: element `panel offset * narrow_stride + row`.
+    pub(super) narrow_sums: &'a mut [NarrowSums],
+    pub(super) narrow_stride: usize,
+}
+
+/// Splits `blocks` into parts of `length` blocks. The last part may be shorter.
+#[inline(always)]
+fn split_blocks(blocks: Range<usize>, length: usize) -> impl Iterator<Item = Range<usize>> {
+    let mut end = blocks.start;
+    std::iter::from_fn(move || {
+        let start = end;
+        end = blocks.end.min(start.saturating_add(length));
+        (start < end).then_some(start..end)
+    })
+}
+
+#[inline(always)]
+fn split_panels(panels: Panels<'_>) -> impl Iterator<Item = &[Line]> {
+    let mut lines = panels.lines;
+    std::iter::from_fn(move || lines.split_off(..panels.panel_line_count as usize))
+}
+
+/// The fast path: rounds the contributions of at most `MAX_NARROW_SLICE_COUNT` slices, and sums them in `i32`.
+///
+/// Adding `ROUNDING_BIAS` in the FMA rounds the exact product, and leaves the integer in the low bits. The sign and
+/// exponent of the result differ from those of the bias exactly if the contribution is not in `[-2^22, 2^22)`.
+struct Rounder<S: Simd, const R: usize> {
+    biased_totals: Tile<S::I32, R>,
+    total_bias: i32,
+    changed_bits: S::I32,
+}
+
+impl<S: Simd, const R: usize> Rounder<S, R> {
+    #[inline(always)]
+    fn new(simd: S) -> Self {
+        Self { biased_totals: [[simd.splat_i32(0); 2]; R], total_bias: 0, changed_bits: simd.splat_i32(0) }
+    }
+
+    #[inline(always)]
+    fn add_slice(&mut self, simd: S, dots: Tile<S::F32, R>, multipliers: &[f32]) {
+        let bias = simd.splat_f32(ROUNDING_BIAS);
+        for row in 0..R {
+            for (total, dot) in self.biased_totals[row].iter_mut().zip(dots[row]) {
+                let biased = simd.to_bits(simd.fma_f32(dot, simd.splat_f32(multipliers[row]), bias));
+                self.changed_bits = simd.or_i32(self.changed_bits, simd.xor_i32(biased, simd.to_bits(bias)));
+                *total = simd.add_i32(*total, biased);
+            }
+        }
+        self.total_bias = self.total_bias.wrapping_add(ROUNDING_BIAS.to_bits() as i32);
+    }
+
+    /// Returns `None` if a contribution was out of range.
+    #[inline(always)]
+    fn get_totals(mut self, simd: S) -> Option<Tile<S::I32, R>> {
+        for total in self.biased_totals.as_flattened_mut() {
+            *total = simd.sub_i32(*total, simd.splat_i32(self.total_bias));
+        }
+        simd.is_zero(simd.and_i32(self.changed_bits, simd.splat_i32(SIGN_AND_EXPONENT_MASK)))
+            .then_some(self.biased_totals)
+    }
+}
+
+impl TileKernel for ReducedTile<'_> {
+    #[inline(always)]
+    fn run<S: Simd, F: Format, const R: usize>(&mut self, simd: S) {
+        let ReducedJob { panels, slice_block_count, first_input_block, .. } = self.job;
+        let (multipliers, output_rows) = (&self.job.multipliers[..R], &self.job.output_rows[..R]);
+        let block_count = panels.block_count as usize;
+        let inputs = TileInputs::<F, R>::new(self.input, self.job.input_rows, first_input_block, block_count);
+        assert!(panels.weight_type == F::TYPE);
+        let mut prefetcher = *self.prefetcher;
+        for (panel_offset, panel) in split_panels(panels).enumerate() {
+            for blocks in split_blocks(0..block_count, slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT)) {
+                let mut rounder = Rounder::<S, R>::new(simd);
+                // Slices of one block need no inner loop, and no accumulator between blocks.
+                if const { F::TYPE.is_quantized() } && slice_block_count == 1 {
+                    for block_index in blocks.clone() {
+                        // SAFETY: the type is checked above, and the panel and `inputs` have `block_count` blocks.
+                        let dots = unsafe { inputs.multiply(simd, panels, panel, [block_index], &mut prefetcher) };
+                        rounder.add_slice(simd, dots, multipliers);
+                    }
+                } else {
+                    for slice in split_blocks(blocks.clone(), slice_block_count) {
+                        // SAFETY: as above.
+                        let dots = unsafe { inputs.multiply(simd, panels, panel, slice, &mut prefetcher) };
+                        rounder.add_slice(simd, dots, multipliers);
+                    }
+                }
+                let Some(totals) = rounder.get_totals(simd) else {
+                    self.run_wide(simd, panel_offset, blocks);
+                    continue;
+                };
+                if !self.narrow_sums.is_empty() {
+                    for row in 0..R {
+                        let sums = &mut self.narrow_sums[panel_offset * self.narrow_stride + output_rows[row] as usize];
+                        for (sums, total) in sums.0.iter_mut().zip(totals[row]) {
+                            *sums = simd.to_array_i32(simd.add_i32(simd.load_bytes(bytemuck::cast_slice(sums)), total));
+                        }
+                    }
+                    continue;
+                }
+                for row in 0..R {
+                    // SAFETY: this thread owns the tile, and the reference ends with this iteration.
+                    let sums = unsafe { self.output.get_sums(output_rows[row], self.first_panel + panel_offset) };
+                    for (sums, total) in sums.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(totals[row]) {
+                        simd.add_to_i64(total, sums);
+                    }
+                }
+            }
+        }
+        *self.prefetcher = prefetcher;
+    }
+}
+
+impl ReducedTile<'_> {
+    #[cold]
+    #[inline(never)]
+    fn run_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
+        simd.vectorize(
+            #[inline(always)]
+            || self.reduce_wide(simd, panel_offset, blocks),
+        );
+    }
+
+    /// The general path, which defines the result. The product of two `f32` is exact in `f64`.
+    #[inline(always)]
+    fn reduce_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
+        let ReducedJob { panels, slice_block_count, first_input_block, input_rows: rows, output_rows, multipliers } =
+            self.job;
+        let panel = panels.select(panel_offset..panel_offset + 1);
+        let (outputs, prefetcher) = (&mut [PanelRow::default(); MAX_TILE_HEIGHT], &mut Prefetcher::default());
+        for blocks in split_blocks(blocks, slice_block_count) {
+            PanelProduct { panel, blocks, activations: self.input, rows, first_input_block, prefetcher, outputs }
+                .compute(simd);
+            for ((dots, &output_row), &multiplier) in outputs.iter().zip(output_rows).zip(multipliers) {
+                // SAFETY: this thread owns the tile, and the reference ends with this iteration.
+                let sums = unsafe { self.output.get_sums(output_row, self.first_panel + panel_offset) };
+                let mut is_row_valid = true;
+                for (sum, dot) in sums.iter_mut().zip(dots.0) {
+                    let contribution = f64::from(dot) * f64::from(multiplier);
+                    let is_valid = contribution.abs() < CONTRIBUTION_LIMIT;
+                    let rounded =
+                        (contribution + WIDE_ROUNDING_BIAS).to_bits().wrapping_sub(WIDE_ROUNDING_BIAS.to_bits());
+                    *sum = sum.wrapping_add(if is_valid { rounded as i64 } else { 0 });
+                    is_row_valid &= is_valid;
+                }
+                if !is_row_valid {
+                    self.output.mark_failed(output_row);
+                }
+            }
+        }
+    }
+}
