@@ -176,7 +176,7 @@ impl Leader {
     }
 
     fn resume_request(&mut self, id: RequestId, skips_admission: bool) -> Result<(), Refusal> {
-        if let Some(phase) = self.find_final_phase(&self.entries[&id]) {
+        if let Some(phase) = self.check_fingerprint(&self.entries[&id]) {
             self.write_phase(id, phase);
             return Ok(());
         }

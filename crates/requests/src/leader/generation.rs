@@ -9,11 +9,9 @@ use crate::message::Event;
 use crate::record::Phase;
 
 impl Leader {
-    /// Returns the final phase of a saved request that must not be generated further.
-    pub(super) fn find_final_phase(&self, entry: &Entry) -> Option<Phase> {
-        let is_model_changed = entry.body.fingerprint != self.settings.fingerprint;
-        let completion = entry.tokens.last().and_then(|token| token.finish).map(Phase::Completed);
-        completion.or(is_model_changed.then_some(Phase::Failed(RequestError::ModelChanged)))
+    /// Returns the failure of an unfinished request that other arithmetic would continue.
+    pub(super) fn check_fingerprint(&self, entry: &Entry) -> Option<Phase> {
+        (entry.body.fingerprint != self.settings.fingerprint).then_some(Phase::Failed(RequestError::ModelChanged))
     }
 
     /// Each start gets a new generation ID, so that events that follow a cancellation are ignored.
@@ -100,7 +98,7 @@ impl Leader {
     }
 
     /// A token needs no write before it leaves, since it can be recomputed from the confirmed body. Streams subscribe
-    /// only to a confirmed request.
+    /// only to a confirmed request. The last token reaches a store only together with the final state.
     fn release_token(&mut self, id: RequestId, index: u32, mut token: Token) {
         let entry = self.get_entry(id);
         if index as usize != entry.tokens.len() {

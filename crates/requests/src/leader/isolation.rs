@@ -67,7 +67,7 @@ impl Leader {
             Phase::Failed(RequestError::CrashedGroup { trial_count: suspicion.failed_trial_count })
         };
         let phases: Vec<_> = (self.entries.values())
-            .map(|entry| (entry.id, self.find_final_phase(entry).unwrap_or_else(|| assess_entry(entry))))
+            .map(|entry| (entry.id, self.check_fingerprint(entry).unwrap_or_else(|| assess_entry(entry))))
             .collect();
         for (id, phase) in &phases {
             if matches!(phase, Phase::Running(suspicion) if suspicion.stalled_epoch_count >= SUSPECT_EPOCH_COUNT) {

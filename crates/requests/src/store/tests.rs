@@ -45,7 +45,7 @@ fn read_one_record(worker: &mut StoreWorker, index: u32) -> StoreResult<Option<U
 /// The prompt's encoding repeats `canary` and the index in 5 digits, since token IDs below 128 take one byte.
 fn create_canary_record(index: u32, repeat_count: usize) -> Update {
     let prompt = format!("canary{index:05}").repeat(repeat_count).bytes().map(u32::from).collect();
-    create_record(create_id(index), NewRequest { prompt, ..create_request(0, 3) }, COMPLETED, 3)
+    create_record(create_id(index), NewRequest { prompt, ..create_request(0, 3) }, COMPLETED, index % 2 * 3)
 }
 
 fn create_deletion(indexes: &[u32]) -> StoreCommand {
@@ -123,14 +123,14 @@ fn deleted_content_is_in_no_file() {
     let mut worker = open_worker(directory.path());
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut stored_indexes = Vec::new();
-    for round in 0..10 {
-        let indexes = round * 500..(round + 1) * 500;
+    for round in 0..12 {
+        let indexes = round * 1000..(round + 1) * 1000;
         let mut create_random_record =
-            |index| create_canary_record(index, if index % 50 == 0 { 900 } else { random.random_range(3..20) });
+            |index| create_canary_record(index, if index % 50 == 0 { 900 } else { 2 + random.random_range(0..60) * random.random_range(0..10) / 9 });
         execute_command(&mut worker, StoreCommand::Write(indexes.clone().map(&mut create_random_record).collect()));
         stored_indexes.extend(indexes);
         stored_indexes.shuffle(&mut random);
-        execute_command(&mut worker, create_deletion(&stored_indexes.split_off(stored_indexes.len() / 3)));
+        execute_command(&mut worker, create_deletion(&stored_indexes.split_off(stored_indexes.len() * 2 / 3)));
         let (found, expected) = (find_canaries(directory.path()), BTreeSet::from_iter(stored_indexes.iter().copied()));
         assert!(found == expected, "round {round}: {} remnants", found.difference(&expected).count());
     }
