@@ -1,9 +1,13 @@
 //! The `caldera` command.
 
+mod client;
 mod commands;
+mod group;
 mod logging;
 mod model_source;
 mod runtime;
+mod verification;
+mod workload;
 
 use std::io::Write;
 use std::process::ExitCode;

@@ -1,0 +1,69 @@
+//! `caldera node`: the HTTP server and the node runtime in one process.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use caldera_cluster::{ClusterConfig, Node, NodeOptions};
+use caldera_server::{Server, ServerOptions};
+use clap::Args;
+use tokio_util::sync::CancellationToken;
+
+use crate::runtime::{block_on, watch_termination};
+
+#[derive(Args)]
+pub struct NodeArguments {
+    /// The cluster file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// This node's name in the cluster file
+    #[arg(long)]
+    name: String,
+    /// Exit when the parent process does. The parent must hold the other end of standard input
+    #[arg(long, hide = true)]
+    exit_with_parent: bool,
+}
+
+pub fn run(arguments: NodeArguments) -> Result<()> {
+    if arguments.exit_with_parent {
+        watch_parent()?;
+    }
+    let config = ClusterConfig::load(&arguments.config)?;
+    let rank = config.get_rank(&arguments.name)?;
+    block_on(async {
+        let termination = watch_termination()?;
+        let server = Server::bind(ServerOptions::from_config(&config, rank)?)?;
+        let start = Node::start(NodeOptions { config, name: arguments.name });
+        let Some(node) = termination.run_until_cancelled(start).await.transpose()? else { return Ok(()) };
+        let server_shutdown = CancellationToken::new();
+        let stop_node = async {
+            let outcome = tokio::select! {
+                () = termination.cancelled() => Ok(()),
+                error = node.wait_for_failure() => Err(error),
+            };
+            // The node stops first, so that the server can still send each open stream its error event.
+            node.shutdown().await;
+            server_shutdown.cancel();
+            outcome
+        };
+        let serve = async {
+            let served = server.serve_node(node.clone(), server_shutdown.clone()).await;
+            termination.cancel();
+            served
+        };
+        let (outcome, served) = tokio::join!(stop_node, serve);
+        served?;
+        outcome
+    })
+}
+
+/// The kernel closes the parent's end of the pipe however the parent ends, SIGKILL included.
+fn watch_parent() -> Result<()> {
+    // Unlike the thread below, this also ends a node that is stopped by SIGSTOP.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    std::thread::Builder::new().name("parent-watch".into()).spawn(|| {
+        let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        std::process::exit(1);
+    })?;
+    Ok(())
+}

@@ -1,0 +1,30 @@
+//! `caldera reference`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+
+use crate::model_source::{KernelArguments, ModelArguments};
+use crate::verification::verify_records;
+use crate::workload::record::read_records;
+
+#[derive(Args)]
+pub struct ReferenceArguments {
+    #[command(flatten)]
+    model: ModelArguments,
+    /// JSON Lines, each with a /v1/completions request in `body` and its output in `token_ids`
+    #[arg(long, value_name = "FILE")]
+    records: PathBuf,
+    #[command(flatten)]
+    kernels: KernelArguments,
+    /// Threads in all [default: the available cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(arguments: ReferenceArguments) -> Result<()> {
+    let records = read_records(&arguments.records)?;
+    verify_records(&arguments.model.open()?, &arguments.kernels, &records, arguments.threads.map(usize::from))
+}

@@ -1,0 +1,45 @@
+//! `caldera up`: a supervised group on this machine.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+
+use crate::group::{GroupArguments, LocalGroup, SupervisorOptions};
+use crate::logging::LogArguments;
+use crate::runtime::{block_on, watch_termination};
+
+#[derive(Args)]
+pub struct UpArguments {
+    /// Node i serves HTTP on 127.0.0.1 at this port + i
+    #[arg(long, default_value_t = 8080)]
+    port: u16,
+    /// Node i keeps its data in DIR/node-i
+    #[arg(long, value_name = "DIR", default_value = "caldera-data")]
+    data_dir: PathBuf,
+    /// Do not restart a node that exits
+    #[arg(long)]
+    no_restart: bool,
+    #[command(flatten)]
+    group: GroupArguments,
+}
+
+pub fn run(arguments: UpArguments, logging: &LogArguments) -> Result<()> {
+    let prepared = arguments.group.prepare_group(&arguments.data_dir, Some(arguments.port))?;
+    let options = SupervisorOptions { restarts_nodes: !arguments.no_restart, logging: Some(logging.clone()) };
+    block_on(async {
+        let termination = watch_termination()?;
+        let group = LocalGroup::start(prepared.cluster, options)?;
+        let serve = async {
+            group.wait_until_serving().await?;
+            let (name, url) = (prepared.checkpoint.get_name(), group.get_url(0));
+            let _ = writeln!(std::io::stdout(), "{name} is serving at {url} on {}", prepared.description);
+            Err(group.wait_for_failure().await)
+        };
+        let outcome = termination.run_until_cancelled(serve).await;
+        group.stop().await;
+        // Ctrl-C also reaches the nodes, and their exit is then not a failure.
+        outcome.filter(|_| !termination.is_cancelled()).unwrap_or(Ok(()))
+    })
+}

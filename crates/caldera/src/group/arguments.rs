@@ -1,0 +1,195 @@
+//! The options of a local group, and everything that can be checked before a process starts.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use caldera_checkpoint::{Checkpoint, GeneratedShape, generate_model};
+use caldera_cluster::resources::get_core_count;
+use caldera_cluster::{
+    ByteSize, LocalCluster, LocalClusterOptions, Settings, WaitMode, create_private_directory, write_local_cluster,
+};
+use caldera_collective::TopologyKind;
+use caldera_kernels::WeightType;
+use caldera_model::{MAX_RANK_COUNT, Partition};
+use caldera_text::{TextModel, TextOptions};
+use clap::{Args, ValueEnum};
+
+use super::placement::{choose_placement, list_exclusive_cores};
+use crate::model_source::{KernelArguments, open_checkpoint, parse_weight_type, resolve_model};
+
+const DEFAULT_SHAPE: &str = "narrow-96";
+/// Below the ephemeral ports of Linux and macOS, which an outgoing connection could take while a node restarts.
+const AUTOMATIC_PORTS: std::ops::Range<u16> = 20_000..31_000;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum WaitChoice {
+    /// Busy-wait, which needs a core for each thread
+    Spin,
+    /// Block in the kernel
+    Park,
+}
+
+#[derive(Args, Clone, Default)]
+pub struct GroupArguments {
+    /// A GGUF file, a safetensors directory, or a Hugging Face repository [default: a generated random-weight model]
+    #[arg(long, value_name = "PATH|hf:REPO")]
+    pub model: Option<String>,
+    /// Node processes
+    #[arg(long, value_name = "N", default_value_t = 8)]
+    pub ranks: usize,
+    /// Emulated one-way latency of each cable
+    #[arg(long, value_name = "MICROSECONDS")]
+    pub link_latency_us: Option<f64>,
+    /// Emulated bandwidth of each cable
+    #[arg(long, value_name = "GBPS")]
+    pub link_gbps: Option<f64>,
+    /// The cable graph [default: mesh]
+    #[arg(long, value_name = "mesh|cliques|cube|ring")]
+    topology: Option<TopologyKind>,
+    /// Compute threads per rank [default: an equal share of the cores]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// How compute threads wait [default: spin if each rank has 2 cores or more]
+    #[arg(long, value_name = "MODE", ignore_case = true)]
+    wait: Option<WaitChoice>,
+    /// Do not pin spinning threads to cores
+    #[arg(long)]
+    no_pin: bool,
+    /// KV cache per rank, such as 2GiB [default: a share of the free memory]
+    #[arg(long, value_name = "SIZE")]
+    kv_memory: Option<ByteSize>,
+    #[command(flatten)]
+    pub kernels: KernelArguments,
+    /// Quantize a safetensors model at load, for example to q8_0
+    #[arg(long, value_name = "TYPE", value_parser = parse_weight_type)]
+    quantize: Option<WeightType>,
+    /// A Jinja file that replaces the model's chat template
+    #[arg(long, value_name = "FILE")]
+    chat_template: Option<PathBuf>,
+    /// Node i keeps the model hash and its packed weights in DIR/node-i [default: cache in each node's directory]
+    #[arg(long, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    /// Sessions that start without regard to --min-tokens-per-s
+    #[arg(long, value_name = "N")]
+    peak_sessions: Option<usize>,
+    /// The rate of each session that admission and prefill protect
+    #[arg(long, value_name = "RATE")]
+    min_tokens_per_s: Option<f64>,
+    /// Requests that may wait for admission before new ones get 429
+    #[arg(long, value_name = "N")]
+    queue_limit: Option<usize>,
+    /// The largest prefill chunk
+    #[arg(long, value_name = "N")]
+    max_prefill_tokens: Option<usize>,
+    /// Disable speculative decoding. The output is the same
+    #[arg(long)]
+    no_speculation: bool,
+    /// Time from the end of a request to its erasure
+    #[arg(long, value_name = "SECONDS")]
+    request_retention_s: Option<u64>,
+    /// Time for which a stream stays open without a group
+    #[arg(long, value_name = "SECONDS")]
+    outage_grace_s: Option<u64>,
+}
+
+pub struct PreparedGroup {
+    pub cluster: LocalCluster,
+    pub checkpoint: Checkpoint,
+    /// The rank count and the threads, for display.
+    pub description: String,
+}
+
+impl GroupArguments {
+    /// Validates the options and the model, and writes the cluster file. Without `first_port`, free ports are chosen.
+    pub fn prepare_group(&self, directory: &Path, first_port: Option<u16>) -> Result<PreparedGroup> {
+        let rank_count = self.ranks;
+        ensure!((1..=MAX_RANK_COUNT).contains(&rank_count), "--ranks is {rank_count}; use 1 to {MAX_RANK_COUNT}");
+        let topology = self.topology.unwrap_or(TopologyKind::Mesh).build_topology(rank_count)?;
+        self.kernels.select_kernels()?;
+        let first_api_port = match first_port {
+            Some(port) => check_ports(port, rank_count).map(|()| port)?,
+            None => find_free_ports(rank_count)?,
+        };
+        let model_path = match &self.model {
+            Some(source) => resolve_model(source)?,
+            None => generate_default_model(directory)?,
+        };
+        let checkpoint = open_checkpoint(&model_path, self.quantize)?;
+        Partition::new(checkpoint.get_config(), rank_count)?;
+        TextModel::load(&checkpoint, TextOptions { chat_template_override: self.chat_template.clone() })?;
+
+        let exclusive_cores = list_exclusive_cores();
+        let cores = exclusive_cores.clone().unwrap_or_else(|| (0..get_core_count()).collect());
+        let placement = choose_placement(&cores, rank_count, self.threads.map(usize::from));
+        let (wait_mode, wait_name) = match (self.wait, placement.wait_mode) {
+            (Some(WaitChoice::Spin), _) | (None, WaitMode::Spin) => (WaitMode::Spin, "spinning"),
+            (Some(WaitChoice::Park), _) | (None, WaitMode::Park) => (WaitMode::Park, "parking"),
+        };
+        let settings = Settings {
+            model: Some(model_path),
+            quantize: self.quantize.map(|weight_type| weight_type.to_string()),
+            chat_template: self.chat_template.clone(),
+            threads: Some(placement.thread_count),
+            wait: Some(wait_mode),
+            kernels: self.kernels.kernels.clone(),
+            kv_type: Some(self.kernels.kv_type.to_string()),
+            kv_memory: self.kv_memory,
+            link_latency_us: self.link_latency_us,
+            link_gbps: self.link_gbps,
+            peak_sessions: self.peak_sessions,
+            min_tokens_per_s: self.min_tokens_per_s,
+            queue_limit: self.queue_limit,
+            max_prefill_tokens: self.max_prefill_tokens,
+            speculation: self.no_speculation.then_some(false),
+            request_retention_s: self.request_retention_s,
+            outage_grace_s: self.outage_grace_s,
+            ..Settings::default()
+        };
+        let mut cluster = write_local_cluster(LocalClusterOptions {
+            directory: directory.to_owned(),
+            rank_count,
+            first_api_port,
+            cables: topology.get_cables(),
+            settings,
+            api: Default::default(),
+        })?;
+        let pins_threads = wait_mode == WaitMode::Spin && exclusive_cores.is_some() && !self.no_pin;
+        let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;
+        for (rank, node) in cluster.config.nodes.iter_mut().enumerate() {
+            node.settings.cores = placement.rank_cores.get(rank).filter(|_| pins_threads).cloned();
+            node.settings.cache_directory = cache_directory.as_ref().map(|directory| directory.join(&node.name));
+        }
+        cluster.config.save(&cluster.config.directory)?;
+        let description = format!("{rank_count} ranks x {} {wait_name} threads", placement.thread_count);
+        Ok(PreparedGroup { cluster, checkpoint, description })
+    }
+}
+
+fn check_ports(first_port: u16, rank_count: usize) -> Result<()> {
+    let last_port = first_port.checked_add(rank_count as u16 - 1).filter(|_| first_port > 0);
+    let last_port =
+        last_port.ok_or_else(|| anyhow!("--port {first_port} leaves no {rank_count} ports in 1 to 65535"))?;
+    for port in first_port..=last_port {
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).with_context(|| {
+            format!("cannot listen on port {port}; the nodes need {first_port} to {last_port}, so change --port")
+        })?;
+    }
+    Ok(())
+}
+
+fn find_free_ports(rank_count: usize) -> Result<u16> {
+    let mut candidates = (0..100).map(|_| rand::random_range(AUTOMATIC_PORTS));
+    let first_port = candidates.find(|&port| check_ports(port, rank_count).is_ok());
+    first_port.with_context(|| format!("found no {rank_count} consecutive free ports on 127.0.0.1"))
+}
+
+fn generate_default_model(directory: &Path) -> Result<PathBuf> {
+    let path = directory.join(format!("{DEFAULT_SHAPE}.gguf"));
+    if !path.exists() {
+        create_private_directory(directory)?;
+        generate_model(&path, &GeneratedShape::from_name(DEFAULT_SHAPE)?, 0)?;
+    }
+    Ok(path)
+}

@@ -1,0 +1,9 @@
+//! A group whose nodes are child processes of this one.
+
+mod arguments;
+mod placement;
+mod supervisor;
+mod temporary;
+
+pub use arguments::GroupArguments;
+pub use supervisor::{LocalGroup, SupervisorOptions};

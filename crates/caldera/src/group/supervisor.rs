@@ -1,0 +1,214 @@
+//! Starts, restarts and stops the node processes.
+
+use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Error, Result, anyhow};
+use caldera_cluster::LocalCluster;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, ChildStderr, Command};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::ERROR_PREFIX;
+use crate::client::Client;
+use crate::logging::LogArguments;
+
+/// From SIGTERM to SIGKILL.
+const STOP_TIMEOUT: Duration = Duration::from_secs(4);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A node that fails sooner than this after its start may be in a crash loop.
+const STABLE_UPTIME: Duration = Duration::from_secs(10);
+const MIN_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(5);
+
+pub struct SupervisorOptions {
+    pub restarts_nodes: bool,
+    /// `None` discards the nodes' logs.
+    pub logging: Option<LogArguments>,
+}
+
+#[derive(Default)]
+struct GroupState {
+    /// By rank.
+    process_ids: Vec<Option<Pid>>,
+    has_served: bool,
+    abandoned_count: usize,
+    failure: Option<Error>,
+}
+
+struct Supervisor {
+    cluster: LocalCluster,
+    program: PathBuf,
+    options: SupervisorOptions,
+    state: Mutex<GroupState>,
+    /// Cancelled by `stop`, or after `failure` is set.
+    stopping: CancellationToken,
+}
+
+pub struct LocalGroup {
+    supervisor: Arc<Supervisor>,
+    tasks: JoinSet<()>,
+}
+
+impl LocalGroup {
+    pub fn start(cluster: LocalCluster, options: SupervisorOptions) -> Result<Self> {
+        let rank_count = cluster.config.nodes.len();
+        let supervisor = Arc::new(Supervisor {
+            cluster,
+            program: std::env::current_exe().context("cannot find the path of this program")?,
+            options,
+            state: Mutex::new(GroupState { process_ids: vec![None; rank_count], ..GroupState::default() }),
+            stopping: CancellationToken::new(),
+        });
+        let tasks = (0..rank_count).map(|rank| Arc::clone(&supervisor).supervise_node(rank)).collect();
+        Ok(Self { supervisor, tasks })
+    }
+
+    pub fn get_url(&self, rank: usize) -> String {
+        format!("http://{}", self.supervisor.cluster.config.nodes[rank].api)
+    }
+
+    /// Returns once every node is healthy, or with the error of a node that cannot start.
+    pub async fn wait_until_serving(&self) -> Result<()> {
+        for rank in 0..self.supervisor.cluster.config.nodes.len() {
+            let client = Client::for_local_node(self.get_url(rank))?;
+            while !client.is_healthy().await {
+                if let Ok(error) = timeout(HEALTH_POLL_INTERVAL, self.wait_for_failure()).await {
+                    return Err(error);
+                }
+            }
+        }
+        self.supervisor.lock_state().has_served = true;
+        Ok(())
+    }
+
+    pub async fn wait_for_failure(&self) -> Error {
+        self.supervisor.stopping.cancelled().await;
+        self.supervisor.lock_state().failure.take().unwrap_or_else(|| anyhow!("the group has stopped"))
+    }
+
+    /// Sends SIGKILL to a node.
+    pub fn kill_node(&self, rank: usize) -> Result<()> {
+        let process_id = self.supervisor.lock_state().process_ids[rank];
+        Ok(kill_process(process_id.with_context(|| format!("rank {rank} is not running"))?, Signal::KILL)?)
+    }
+
+    /// Returns once every node process has ended.
+    pub async fn stop(self) {
+        self.supervisor.stopping.cancel();
+        self.tasks.join_all().await;
+    }
+}
+
+impl Supervisor {
+    fn lock_state(&self) -> MutexGuard<'_, GroupState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn fail_group(&self, error: Error) {
+        self.lock_state().failure.get_or_insert(error);
+        self.stopping.cancel();
+    }
+
+    async fn supervise_node(self: Arc<Self>, rank: usize) {
+        let nodes = &self.cluster.config.nodes;
+        let name = &nodes[rank].name;
+        let mut backoff = Duration::ZERO;
+        loop {
+            let started_at = Instant::now();
+            let (cause, has_failed) = match self.run_node(rank).await {
+                // SIGKILL and a clean exit come from outside, so neither indicates a crash loop.
+                Ok((status, error_line)) => (
+                    error_line.unwrap_or_else(|| status.to_string()),
+                    !status.success() && status.signal() != Some(Signal::KILL.as_raw()),
+                ),
+                Err(error) => (format!("{error:#}"), true),
+            };
+            if self.stopping.is_cancelled() {
+                return;
+            }
+            if (has_failed || !self.options.restarts_nodes) && !self.lock_state().has_served {
+                return self.fail_group(anyhow!("{name}: {cause}"));
+            }
+            if self.options.logging.is_some() {
+                tracing::warn!(node = %name, %cause, is_restarting = self.options.restarts_nodes, "a node has exited");
+            }
+            if !self.options.restarts_nodes {
+                self.lock_state().abandoned_count += 1;
+                if self.lock_state().abandoned_count == nodes.len() {
+                    self.fail_group(anyhow!("every node has exited"));
+                }
+                return;
+            }
+            let is_crash_loop = has_failed && started_at.elapsed() < STABLE_UPTIME;
+            let delay = if is_crash_loop { backoff } else { Duration::ZERO };
+            backoff = if is_crash_loop { (delay * 2).clamp(MIN_BACKOFF, MAX_BACKOFF) } else { Duration::ZERO };
+            if self.stopping.run_until_cancelled(sleep(delay)).await.is_none() {
+                return;
+            }
+        }
+    }
+
+    /// Runs one process to its end. Returns its status and its error message, if it printed one.
+    async fn run_node(&self, rank: usize) -> Result<(ExitStatus, Option<String>)> {
+        let name = &self.cluster.config.nodes[rank].name;
+        let mut child = Command::new(&self.program)
+            .args(["node", "--config"])
+            .arg(&self.cluster.config_path)
+            .args(["--name", name, "--exit-with-parent"])
+            .args(self.options.logging.iter().flat_map(LogArguments::format_arguments))
+            .stdin(Stdio::piped())
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .with_context(|| format!("cannot start {}", self.program.display()))?;
+        // `Child::wait` would close standard input, which the node takes for the end of this process.
+        let _open_stdin = child.stdin.take();
+        let stderr = child.stderr.take().expect("standard error is piped");
+        let process_id = child.id().and_then(|id| Pid::from_raw(id as i32)).expect("the child has not been reaped");
+        self.lock_state().process_ids[rank] = Some(process_id);
+        let wait_for_exit = async {
+            let status = match self.stopping.run_until_cancelled(child.wait()).await {
+                Some(status) => status,
+                None => terminate_child(&mut child, process_id).await,
+            };
+            self.lock_state().process_ids[rank] = None;
+            status
+        };
+        let (status, error_line) = tokio::join!(wait_for_exit, self.forward_logs(name, stderr));
+        Ok((status?, error_line))
+    }
+
+    /// Returns the node's error message instead of forwarding it, so that equal errors are reported once.
+    async fn forward_logs(&self, name: &str, stderr: ChildStderr) -> Option<String> {
+        let mut lines = BufReader::new(stderr).split(b'\n');
+        let mut error_line = None;
+        while let Ok(Some(line)) = lines.next_segment().await {
+            let line = String::from_utf8_lossy(&line);
+            if let Some(message) = line.strip_prefix(ERROR_PREFIX) {
+                error_line = Some(message.to_owned());
+            } else if let Some(logging) = &self.options.logging {
+                let _ = writeln!(std::io::stderr(), "{}", logging.label_line(name, &line));
+            }
+        }
+        error_line
+    }
+}
+
+async fn terminate_child(child: &mut Child, process_id: Pid) -> std::io::Result<ExitStatus> {
+    // SIGCONT lets a stopped process handle the SIGTERM.
+    for signal in [Signal::TERM, Signal::CONT] {
+        let _ = kill_process(process_id, signal);
+    }
+    if timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
+        child.start_kill()?;
+    }
+    child.wait().await
+}

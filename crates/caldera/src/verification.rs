@@ -1,0 +1,150 @@
+//! Compares recorded requests with the reference. Records run in parallel, but each is computed alone and from scratch.
+
+use std::sync::{Condvar, Mutex};
+use std::time::Instant;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use caldera_checkpoint::Checkpoint;
+use caldera_cluster::resources::get_core_count;
+use caldera_engine::{Generation, Reference};
+use caldera_server::{Endpoint, Prompt, parse_request};
+use caldera_system::MAX_THREAD_COUNT;
+use caldera_text::{OutputDecoder, OutputOptions, TextModel, TextOptions};
+use indicatif::ProgressBar;
+
+use crate::model_source::KernelArguments;
+use crate::workload::record::RequestRecord;
+
+/// A decoded token reads every weight for itself, so it costs about as much as this many prompt tokens.
+const DECODE_COST: f64 = 24.0;
+/// The context length at which a token's attention costs about as much as its matrices.
+const ATTENTION_PARITY_LENGTH: f64 = 2048.0;
+
+struct Job<'a> {
+    record_index: usize,
+    record: &'a RequestRecord,
+    generation: Generation,
+    output_options: OutputOptions,
+    /// An estimate, which only divides the cores among the jobs.
+    cost: f64,
+}
+
+/// Prints each difference and a summary. Returns an error unless every record equals the reference.
+pub fn verify_records(
+    checkpoint: &Checkpoint,
+    kernels: &KernelArguments,
+    records: &[RequestRecord],
+    thread_count: Option<usize>,
+) -> Result<()> {
+    let started_at = Instant::now();
+    let token_count: usize = records.iter().map(|record| record.token_ids.len()).sum();
+    ensure!(token_count > 0, "the records have no token_ids to compare");
+    let text_model = TextModel::load(checkpoint, TextOptions::default())?;
+    let mut jobs = (records.iter().enumerate())
+        .map(|(index, record)| create_job(&text_model, index, record).with_context(|| format!("record {index}")))
+        .collect::<Result<Vec<_>>>()?;
+    jobs.sort_by(|left, right| right.cost.total_cmp(&left.cost));
+    let core_count = thread_count.unwrap_or_else(get_core_count);
+    let reference = Reference::load(checkpoint, kernels.select_kernels()?, kernels.kv_type, core_count)?;
+
+    let progress = ProgressBar::new(jobs.len() as u64);
+    let differences = Mutex::new(Vec::new());
+    run_jobs(&jobs, core_count, |job, thread_count| {
+        if let Err(difference) = compare_record(job, &reference, &text_model, thread_count) {
+            differences.lock().expect("no job panics while it holds the lock").push((job.record_index, difference));
+        }
+        progress.inc(1);
+    });
+    progress.finish_and_clear();
+    let mut differences = differences.into_inner()?;
+    differences.sort_by_key(|&(index, _)| index);
+    for (index, difference) in &differences {
+        let RequestRecord { session_index, turn_index, .. } = records[*index];
+        println!("record {index} (session {session_index}, turn {turn_index}): {difference}");
+    }
+    ensure!(differences.is_empty(), "{} of {} records differ from the reference", differences.len(), records.len());
+    let failed_count = records.iter().filter(|record| record.error.is_some()).count();
+    if failed_count > 0 {
+        println!("{failed_count} records ended with an error, and were compared up to their last token");
+    }
+    let elapsed_s = started_at.elapsed().as_secs_f64();
+    println!("all {} records ({token_count} tokens) equal the reference; checked in {elapsed_s:.1} s", records.len());
+    Ok(())
+}
+
+fn create_job<'a>(text_model: &TextModel, record_index: usize, record: &'a RequestRecord) -> Result<Job<'a>> {
+    let body = serde_json::to_vec(&record.body)?;
+    let request = parse_request(Endpoint::Completions, &body).map_err(|error| anyhow!(error.message))?;
+    ensure!(request.has_seed || request.sampling.temperature == 0.0, "a sampled request needs a seed");
+    let prompt = match request.prompt {
+        Prompt::TokenIds(token_ids) => token_ids,
+        Prompt::Text(text) => text_model.encode_prompt(&text)?,
+        _ => bail!("the body has no prompt"),
+    };
+    // One token more than the record has is enough to show that the record ends too early.
+    let max_token_count = request.max_token_count.unwrap_or(u32::MAX).min(record.token_ids.len() as u32 + 1);
+    let (prompt_length, output_length) = (prompt.len() as f64, f64::from(max_token_count));
+    let cost = prompt_length * (1.0 + prompt_length / 2.0 / ATTENTION_PARITY_LENGTH)
+        + DECODE_COST * output_length * (1.0 + prompt_length / ATTENTION_PARITY_LENGTH / 2.0);
+    let generation = Generation {
+        id: 0,
+        cache_scope: [0; 32],
+        prompt: prompt.into(),
+        generated: Vec::new(),
+        sampling: request.sampling,
+        max_token_count: Some(max_token_count),
+        stop_token_ids: if request.ignores_eos { Vec::new() } else { text_model.get_stop_token_ids().to_vec() },
+    };
+    let output_options = OutputOptions { stop_strings: request.stop_strings, chat: None };
+    Ok(Job { record_index, record, generation, output_options, cost })
+}
+
+/// Starts the jobs in order, each with threads in proportion to its cost, and never more than `core_count` in all.
+fn run_jobs(jobs: &[Job], core_count: usize, run_job: impl Fn(&Job, usize) + Sync) {
+    let total_cost: f64 = jobs.iter().map(|job| job.cost).sum();
+    let (free_core_count, on_release) = (Mutex::new(core_count), Condvar::new());
+    let lock_free_cores = || free_core_count.lock().expect("no job panics while it holds the lock");
+    std::thread::scope(|scope| {
+        for job in jobs {
+            let share = (job.cost / total_cost * core_count as f64).round() as usize;
+            let mut free = on_release.wait_while(lock_free_cores(), |free| *free == 0).expect("as above");
+            let thread_count = share.clamp(1, MAX_THREAD_COUNT.min(*free));
+            *free -= thread_count;
+            let (run_job, on_release) = (&run_job, &on_release);
+            scope.spawn(move || {
+                let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run_job(job, thread_count)));
+                *lock_free_cores() += thread_count;
+                on_release.notify_one();
+                outcome.unwrap_or_else(|payload| std::panic::resume_unwind(payload));
+            });
+        }
+    });
+}
+
+fn compare_record(job: &Job, reference: &Reference, text_model: &TextModel, thread_count: usize) -> Result<()> {
+    let RequestRecord { token_ids, text, error, .. } = job.record;
+    if token_ids.is_empty() && error.is_some() {
+        return Ok(());
+    }
+    let mut expected_ids = reference.generate(&job.generation, thread_count)?;
+    let mut decoder = OutputDecoder::new(text_model, &job.output_options);
+    let mut expected_text = String::new();
+    for (index, &token_id) in expected_ids.iter().enumerate() {
+        let delta = decoder.push(token_id, index + 1 == expected_ids.len());
+        expected_text.push_str(&delta.text);
+        if delta.is_stopped {
+            expected_ids.truncate(index + 1);
+            break;
+        }
+    }
+    if let Some(index) = token_ids.iter().zip(&expected_ids).position(|(actual, expected)| actual != expected) {
+        bail!("the token at index {index} differs");
+    }
+    let count = token_ids.len();
+    ensure!(count <= expected_ids.len(), "it has {count} tokens, and the reference has {}", expected_ids.len());
+    if error.is_none() {
+        ensure!(count == expected_ids.len(), "it ends after {count} tokens, and the reference continues");
+        ensure!(text.as_ref().is_none_or(|text| *text == expected_text), "its tokens are equal, but its text differs");
+    }
+    Ok(())
+}

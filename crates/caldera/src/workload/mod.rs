@@ -1,0 +1,140 @@
+//! Workloads: sessions that send turns of random token IDs after a shared or private document.
+
+pub mod presets;
+pub mod record;
+pub mod summary;
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::client::Client;
+use record::RequestRecord;
+
+/// Lower IDs are control and byte tokens in most vocabularies.
+const FIRST_TOKEN_ID: u32 = 1000;
+pub const DEFAULT_TOKEN_ID_LIMIT: u32 = 30_000;
+const MAX_DELAY_S: f64 = 86_400.0;
+const MAX_PROMPT_TOKEN_COUNT: u64 = 1 << 22;
+
+#[derive(Deserialize)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u32,
+    /// Whether each document is sent once before the clock starts.
+    pub warm: Option<bool>,
+    pub sessions: Vec<Session>,
+}
+
+/// A turn's prompt is the document, then the new tokens of all turns so far. Equal `document_id`s share a prefix.
+#[derive(Deserialize)]
+pub struct Session {
+    pub start_s: Option<f64>,
+    pub document_id: u64,
+    pub document_tokens: u32,
+    pub turns: Vec<Turn>,
+}
+
+#[derive(Default, Deserialize)]
+pub struct Turn {
+    pub think_s: Option<f64>,
+    pub new_tokens: u32,
+    pub max_tokens: u32,
+    pub temperature: Option<f64>,
+    pub top_p: Option<f64>,
+}
+
+pub struct WorkloadRunner<'a> {
+    workload: &'a Workload,
+    client: &'a Client,
+    model_name: String,
+    token_id_limit: u32,
+}
+
+impl Workload {
+    pub fn validate(&self) -> Result<()> {
+        ensure!(self.sessions.iter().any(|session| !session.turns.is_empty()), "the workload has no turns");
+        for (index, Session { start_s, document_tokens, turns, .. }) in self.sessions.iter().enumerate() {
+            let mut delays_s = turns.iter().filter_map(|turn| turn.think_s).chain(*start_s);
+            let is_valid = delays_s.all(|delay_s| (0.0..=MAX_DELAY_S).contains(&delay_s));
+            ensure!(is_valid, "sessions[{index}]: start_s and think_s must be from 0 to {MAX_DELAY_S}");
+            let token_count: u64 =
+                turns.iter().map(|turn| turn.new_tokens).chain([*document_tokens]).map(u64::from).sum();
+            ensure!(
+                token_count <= MAX_PROMPT_TOKEN_COUNT,
+                "sessions[{index}] has over {MAX_PROMPT_TOKEN_COUNT} tokens"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl<'a> WorkloadRunner<'a> {
+    /// Prompts use token IDs below `token_id_limit`.
+    pub async fn connect(workload: &'a Workload, client: &'a Client, token_id_limit: u32) -> Result<Self> {
+        ensure!(token_id_limit > 0, "the token ID limit must be positive");
+        Ok(Self { workload, client, model_name: client.get_model_name().await?, token_id_limit })
+    }
+
+    /// Sends each document once, if the workload is warm.
+    pub async fn warm_cache(&self) -> Result<()> {
+        let sessions = self.workload.sessions.iter().filter(|_| self.workload.warm == Some(true));
+        let requests = sessions.filter(|session| session.document_tokens > 0).map(async |session| {
+            let turn = Turn { max_tokens: 1, ..Turn::default() };
+            let mut record = self.create_record(&self.generate_document(session), &turn, 0);
+            self.client.send_completion(&mut record, &|_| {}).await;
+            record.error
+        });
+        match join_all(requests).await.into_iter().flatten().next() {
+            Some(error) => bail!("a warm-up request failed: {error}"),
+            None => Ok(()),
+        }
+    }
+
+    pub async fn run_sessions(&self, on_token: &dyn Fn(&RequestRecord)) -> Vec<RequestRecord> {
+        let sessions = (0..).zip(&self.workload.sessions).map(async |(session_index, session)| {
+            sleep(Duration::from_secs_f64(session.start_s.unwrap_or(0.0))).await;
+            let (mut prompt, mut records) = (self.generate_document(session), Vec::new());
+            for (turn_index, turn) in (0..).zip(&session.turns) {
+                sleep(Duration::from_secs_f64(turn.think_s.unwrap_or(0.0))).await;
+                prompt.extend(self.generate_token_ids(&format!("{session_index}/{turn_index}"), turn.new_tokens));
+                let seed = i64::from(self.workload.seed) + 1000 * session_index + turn_index;
+                let mut record = RequestRecord { session_index, turn_index, ..self.create_record(&prompt, turn, seed) };
+                self.client.send_completion(&mut record, on_token).await;
+                records.push(record);
+            }
+            records
+        });
+        join_all(sessions).await.into_iter().flatten().collect()
+    }
+
+    fn generate_document(&self, session: &Session) -> Vec<u32> {
+        self.generate_token_ids(&format!("document/{}", session.document_id), session.document_tokens)
+    }
+
+    fn generate_token_ids(&self, key: &str, count: u32) -> Vec<u32> {
+        let mut rng = ChaCha8Rng::from_seed(blake3::hash(format!("{}/{key}", self.workload.seed).as_bytes()).into());
+        let token_ids = FIRST_TOKEN_ID.min(self.token_id_limit / 2)..self.token_id_limit;
+        (0..count).map(|_| rng.random_range(token_ids.clone())).collect()
+    }
+
+    fn create_record(&self, prompt: &[u32], turn: &Turn, seed: i64) -> RequestRecord {
+        let body = json!({
+            "model": self.model_name,
+            "prompt": prompt,
+            "max_tokens": turn.max_tokens,
+            "temperature": turn.temperature.unwrap_or(0.0),
+            "top_p": turn.top_p.unwrap_or(1.0),
+            "seed": seed,
+            "ignore_eos": true,
+            "stream": true,
+        });
+        RequestRecord { body, ..RequestRecord::default() }
+    }
+}

@@ -1,0 +1,68 @@
+//! The built-in workloads.
+
+use super::{Session, Turn, Workload};
+
+pub const PRESET_NAMES: [&str; 6] = ["drafting", "short-16", "single", "long-documents", "cold-prompts", "prefill"];
+
+pub fn create_preset(name: &str, seed: u32) -> Option<Workload> {
+    let (is_warm, sessions) = match name {
+        "drafting" => (true, create_drafting_sessions()),
+        "short-16" => (true, create_short_sessions(256)),
+        "single" => (false, vec![create_session(0, 0.0, (0, 128), &[(8, 256)])]),
+        "long-documents" => (true, create_long_sessions()),
+        "cold-prompts" => (false, create_cold_sessions()),
+        "prefill" => (false, vec![create_session(0, 0.0, (0, 2040), &[(8, 1)])]),
+        _ => return None,
+    };
+    Some(Workload { name: name.to_owned(), seed, warm: Some(is_warm), sessions })
+}
+
+/// `document` is (ID, token count), and each turn is (new tokens, output tokens). Odd sessions sample.
+fn create_session(index: u32, start_s: f64, document: (u32, u32), turns: &[(u32, u32)]) -> Session {
+    let is_sampled = index % 2 == 1;
+    let turns = turns.iter().enumerate().map(|(turn_index, &(new_tokens, max_tokens))| Turn {
+        think_s: (turn_index > 0).then_some(0.25 * f64::from(1 + index % 3)),
+        new_tokens,
+        max_tokens,
+        temperature: is_sampled.then_some(0.7),
+        top_p: is_sampled.then_some(0.95),
+    });
+    Session {
+        start_s: Some(start_s),
+        document_id: document.0.into(),
+        document_tokens: document.1,
+        turns: turns.collect(),
+    }
+}
+
+pub fn create_short_sessions(output_token_count: u32) -> Vec<Session> {
+    (0..16).map(|index| create_session(index, 0.0, (index, 64), &[(8, output_token_count)])).collect()
+}
+
+/// Uneven contexts, and a follow-up turn whose new text is as long as the first answer.
+fn create_drafting_sessions() -> Vec<Session> {
+    let lengths = [8192, 4096, 2048, 2048, 1024, 1024, 1024, 768, 512, 512, 512, 384, 256, 256, 128, 128];
+    let sessions = (0..).zip(lengths).map(|(index, length)| {
+        let answer_length = 192 + 32 * (index % 3);
+        let turns = [(32 + 16 * (index % 4), answer_length), (answer_length, 192)];
+        create_session(index, 0.1 * f64::from(7 * index % 16), (index, length), &turns)
+    });
+    sessions.collect()
+}
+
+/// Long documents, of which some are shared.
+fn create_long_sessions() -> Vec<Session> {
+    let lengths = [20_011, 12_345, 9001, 7019, 5003, 4099, 3001, 2503, 1801, 1201, 701, 333];
+    let document_ids = [0, 0, 0, 1, 1, 2, 3, 4, 4, 5, 6, 7, 8, 9, 10, 11];
+    let sessions = (0..).zip(document_ids).map(|(index, id)| {
+        create_session(index, 0.2 * f64::from(5 * index % 16), (id, lengths[id as usize]), &[(41 + 7 * index, 500)])
+    });
+    sessions.collect()
+}
+
+/// While 12 sessions decode, two long uncached prompts arrive, each followed by a short one.
+fn create_cold_sessions() -> Vec<Session> {
+    let steady = (0..12).map(|i| create_session(i, 0.15 * f64::from(i), (i, 200 + 37 * i), &[(17, 700)]));
+    let arrivals = (12..).zip([(4.0, 5000), (4.5, 45), (9.0, 3000), (9.3, 70)]);
+    steady.chain(arrivals.map(|(i, (start_s, length))| create_session(i, start_s, (i, length), &[(9, 120)]))).collect()
+}

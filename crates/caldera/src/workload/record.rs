@@ -1,0 +1,48 @@
+//! A request and what its client received. A records file has one of these per line.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct RequestRecord {
+    #[serde(default)]
+    pub session_index: i64,
+    #[serde(default)]
+    pub turn_index: i64,
+    pub body: Value,
+    /// Seconds on the monotonic clock, like `token_times`.
+    #[serde(default)]
+    pub sent_at: f64,
+    #[serde(default)]
+    pub token_times: Vec<f64>,
+    pub token_ids: Vec<u32>,
+    pub text: Option<String>,
+    #[serde(default)]
+    pub refusal_count: usize,
+    pub error: Option<String>,
+}
+
+/// Reads a UTF-8 file without its byte order mark.
+pub fn read_text_file(path: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{FEFF}').to_owned())
+}
+
+pub fn read_records(path: &Path) -> Result<Vec<RequestRecord>> {
+    let parse_line = |(line_number, line): (usize, &str)| {
+        // The parser's own message could quote client text.
+        serde_json::from_str(line).map_err(|error| {
+            let position = format!("{}:{line_number}:{}", path.display(), error.column());
+            anyhow!("{position}: expected a JSON object with a request in body and an array of integers in token_ids")
+        })
+    };
+    (1..).zip(read_text_file(path)?.lines()).filter(|(_, line)| !line.trim().is_empty()).map(parse_line).collect()
+}
+
+pub fn write_records(path: &Path, records: &[RequestRecord]) -> Result<()> {
+    let lines = records.iter().map(|record| Ok(serde_json::to_string(record)? + "\n")).collect::<Result<String>>()?;
+    std::fs::write(path, lines).with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,154 @@
+//! The commands as a user runs them.
+
+mod support;
+
+use std::io::Write;
+use std::net::TcpListener;
+use std::process::{Command, Output, Stdio};
+
+use serde_json::{Value, json};
+use support::*;
+use tempfile::TempDir;
+
+fn assert_fails_with_one_line(command: &mut Command, expected_text: &str) {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let message = String::from_utf8(stderr).unwrap();
+    assert_eq!((status.code(), message.lines().count(), stdout.len()), (Some(1), 1, 0), "{message}");
+    assert!(message.contains(expected_text), "{message}");
+}
+
+fn get_stdout(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let stdout = String::from_utf8(stdout).unwrap();
+    assert!(status.success(), "{stdout}{}", String::from_utf8_lossy(&stderr));
+    stdout
+}
+
+#[test]
+fn up_refuses_bad_input_with_one_line() {
+    let (directory, ports) = (TempDir::new().unwrap(), reserve_ports());
+    let model_bytes = std::fs::read(generate_model(directory.path(), "tiny")).unwrap();
+    std::fs::write(directory.path().join("truncated.gguf"), &model_bytes[..model_bytes.len() / 2]).unwrap();
+    std::fs::write(directory.path().join("notes.gguf"), "This is not a model, but it is longer than a header.")
+        .unwrap();
+    std::fs::write(directory.path().join("broken.jinja"), "{% for").unwrap();
+    let assert_refused = |options: &str, expected_text: &str| {
+        let mut command = create_command();
+        command.current_dir(directory.path()).args(["up", "--port", &ports.first_port.to_string()]);
+        assert_fails_with_one_line(command.args(options.split(' ')), expected_text);
+    };
+    assert_refused("--model absent.gguf", "absent.gguf");
+    assert_refused("--model truncated.gguf", "truncated.gguf");
+    assert_refused("--model notes.gguf", "notes.gguf");
+    assert_refused("--model tiny.gguf --ranks 0", "--ranks");
+    assert_refused("--model tiny.gguf --ranks 17", "--ranks");
+    assert_refused("--model tiny.gguf --ranks 7 --topology cube", "cube");
+    assert_refused("--model tiny.gguf --kernels sse", "sse");
+    assert_refused("--model tiny.gguf --link-gbps 0", "link_gbps");
+    assert_refused("--model tiny.gguf --chat-template broken.jinja", "broken.jinja");
+    assert_refused("--model tiny.gguf --ranks 2 --kv-memory 1000TiB --log-level error", "available");
+    let _listener = TcpListener::bind(("127.0.0.1", ports.first_port + 3)).unwrap();
+    assert_refused("--model tiny.gguf", &format!("port {}", ports.first_port + 3));
+}
+
+#[test]
+fn up_restarts_a_killed_node_and_the_stream_equals_the_reference() {
+    let mut group = TestGroup::start(3, &["--link-latency-us", "500"]);
+    let (body, mut token_ids) = (create_body(1, 100, 300), Vec::new());
+    let mut stream = group.open_stream(1, &body);
+    stream.read_tokens(&mut token_ids, 10);
+    let killed_process_id = group.kill_node(2);
+    stream.read_tokens(&mut token_ids, usize::MAX);
+    group.wait_until_serving();
+    assert_ne!(group.get_process_id(2), killed_process_id);
+    group.assert_equals_reference(&[(body, token_ids)]);
+}
+
+#[test]
+fn no_node_outlives_the_supervisor() {
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
+        let mut group = TestGroup::start(2, &[]);
+        let process_ids = [0, 1].map(|rank| group.get_process_id(rank));
+        if cfg!(target_os = "linux") {
+            send_signal(process_ids[1], Signal::STOP);
+        }
+        send_signal(group.supervisor.id(), signal);
+        assert_eq!(group.supervisor.wait().unwrap().success(), signal != Signal::KILL);
+        wait_until("every node has ended", || !process_ids.into_iter().any(is_running));
+    }
+}
+
+#[test]
+fn no_restart_leaves_the_survivors_running() {
+    let mut group = TestGroup::start(2, &["--no-restart"]);
+    wait_until("up reports the group", || group.read_log().contains("is serving at"));
+    group.kill_node(1);
+    wait_until("up reports the exit", || group.read_log().contains("is_restarting=false"));
+    wait_until("the survivor halts", || group.send_get(0, "/health").unwrap().status() == 503);
+    group.kill_node(0);
+    assert_eq!(group.supervisor.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_second_group_cannot_use_the_same_data_directory() {
+    let (group, ports) = (TestGroup::start(1, &[]), reserve_ports());
+    let mut command = create_command();
+    command.args(["up", "--port", &ports.first_port.to_string(), "--model"]).arg(&group.model_path);
+    assert_fails_with_one_line(command.arg("--data-dir").arg(group.get_data_directory()), "another process");
+    assert!(group.is_healthy(0));
+}
+
+#[test]
+fn reference_detects_changed_missing_and_extra_tokens() {
+    let group = TestGroup::start(2, &[]);
+    let (body, mut token_ids) = (create_body(3, 20, 12), Vec::new());
+    group.open_stream(0, &body).read_tokens(&mut token_ids, usize::MAX);
+    group.assert_equals_reference(&[(body.clone(), token_ids.clone())]);
+    let mut changed_ids = token_ids.clone();
+    changed_ids[7] ^= 1;
+    let cases = [
+        (changed_ids, "index 7"),
+        (token_ids[..11].to_vec(), "ends after 11"),
+        ([&token_ids[..], &[1000]].concat(), "has 13 tokens"),
+    ];
+    for (wrong_ids, expected_text) in cases {
+        let output = group.run_reference(&[(body.clone(), token_ids.clone()), (body.clone(), wrong_ids)]);
+        let report = String::from_utf8(output.stdout).unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        assert!(report.starts_with("record 1 ") && report.contains(expected_text), "{report}");
+    }
+    assert_eq!(group.run_reference(&[]).status.code(), Some(1));
+}
+
+#[test]
+fn bench_runs_a_workload_file_and_writes_records_for_the_reference() {
+    let group = TestGroup::start(2, &[]);
+    let turns = json!([{"new_tokens": 5, "max_tokens": 9}, {"new_tokens": 4, "max_tokens": 7, "temperature": 0.7}]);
+    let session = json!({"document_id": 0, "document_tokens": 70, "start_s": null, "turns": turns});
+    let workload = json!({"name": "pair", "seed": 1, "warm": true, "sessions": [session, session]});
+    std::fs::write(group.directory.path().join("pair.json"), format!("\u{FEFF}{workload}\r\n")).unwrap();
+    let run = |options: &str| get_stdout(create_command().current_dir(&group.directory).args(options.split(' ')));
+
+    let url = group.get_url(1);
+    let output = run(&format!("bench workload pair.json --url {url} --token-id-limit 2000 --records r.jsonl --json"));
+    let summary: Value = serde_json::from_str(&output).unwrap();
+    assert_eq!((&summary["request_count"], &summary["error_count"]), (&json!(4), &json!(0)));
+    assert!(run("reference --model tiny.gguf --records r.jsonl").contains("all 4 records (32 tokens)"));
+
+    let report = run("bench workload pair.json --model tiny.gguf --ranks 2 --threads 1 --wait park --verify");
+    assert!(report.contains("ms per step") && report.contains("equal the reference"), "{report}");
+}
+
+#[test]
+fn tokenize_encodes_prompts_and_conversations() {
+    let directory = TempDir::new().unwrap();
+    let mut command = create_command();
+    command.args(["tokenize", "--model"]).arg(generate_model(directory.path(), "tiny"));
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let chat = json!({"messages": [{"role": "user", "content": "a claim"}]});
+    write!(child.stdin.take().unwrap(), "{}\r\n\n{chat}", json!({"prompt": "5 µm"})).unwrap();
+    let output = String::from_utf8(child.wait_with_output().unwrap().stdout).unwrap();
+    let texts: Vec<_> =
+        output.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["text"].take()).collect();
+    assert_eq!(texts, ["5 µm", "<|im_start|>user\na claim<|im_end|>\n<|im_start|>assistant\n"]);
+}
