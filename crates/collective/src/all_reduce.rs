@@ -5,12 +5,13 @@
 //!
 //! - A received frame is written by its link's thread before the barrier that ends its round, and is read after it.
 //! - A piece is written by its thread before the barrier that precedes sending, and is read until the round ends.
-//! - The caller's values are written only in a thread's own part of a chunk, while no thread reads other parts of it.
+//! - The caller's values are written only in a thread's own blocks, while no other thread reads those blocks.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use caldera_system::{SharedSlice, ThreadPool, get_monotonic_ns, split_evenly};
+use caldera_system::{SharedSlice, ThreadPool, get_monotonic_ns, prefetch_bytes, split_evenly};
 use crossbeam_utils::CachePadded;
 
 use crate::communicator::IdleCallback;
@@ -18,8 +19,9 @@ use crate::connection::Connection;
 use crate::error::{CollectiveError, LinkError};
 use crate::frame::{Frame, FrameId, Operation, reserve_bytes};
 use crate::packing::{BLOCK_VALUE_COUNT, PackedReader, Packer, SLACK_BYTE_COUNT};
+use crate::prefetch::prefetch_for_write;
 use crate::schedule::{PartialId, RankPlan, ReceivedSegment, RoundPlan, Sum};
-use crate::segment::{SegmentHeader, read_segment};
+use crate::segment::{SEGMENT_HEADER_BYTE_COUNT, SegmentHeader, read_segment};
 use crate::topology::MAX_RANK_COUNT;
 use crate::wait::{WaitContext, Waiter};
 
@@ -28,11 +30,18 @@ const TILE_BLOCK_COUNT: usize = 16;
 /// A barrier and a copy between cores cost as much as packing this many blocks.
 const SHARING_COST_BLOCK_COUNT: usize = 64;
 
+/// How much of its output a thread prefetches while it waits: half of a typical L2 cache.
+const MAX_PREFETCH_BYTE_COUNT: usize = 512 << 10;
+/// Prefetching this much from another core takes about 1 us.
+const PREFETCH_STEP_BYTE_COUNT: usize = 8 << 10;
+
+const MAX_PREFETCH_WIDTH_COUNT: usize = 512;
+
 /// A received frame and the offsets of its validated segments, including the end of the last one.
 #[derive(Default)]
 struct Inbox {
     frame: Frame,
-    segment_offsets: Vec<usize>,
+    segment_offsets: [u32; MAX_RANK_COUNT + 1],
 }
 
 /// One thread's packed parts of the sums of a round.
@@ -129,10 +138,20 @@ impl Execution<'_> {
         let links = self.get_links(thread_index);
         // SAFETY: the threads' link ranges are disjoint.
         let connections = unsafe { self.connections.get_mut(links.clone()) };
-        let idle = || (self.call.idle)(thread_index);
-        let mut waiter = Waiter::new(self.call.context, Some(&idle));
+        let (pending_prefetch, has_idle_work) = (Cell::new(0..0), Cell::new(true));
+        let idle = || {
+            let addresses = pending_prefetch.take();
+            if addresses.is_empty() {
+                has_idle_work.set(has_idle_work.get() && (self.call.idle)(thread_index));
+                return has_idle_work.get();
+            }
+            let split = addresses.end.min(addresses.start + PREFETCH_STEP_BYTE_COUNT);
+            prefetch_for_write(addresses.start..split);
+            pending_prefetch.set(split..addresses.end);
+            true
+        };
         for phase in self.call.phases.clone() {
-            let round_index = phase / 2;
+            let (round_index, mut waiter) = (phase / 2, Waiter::new(self.call.context, Some(&idle)));
             match self.call.plan.rounds.get(round_index) {
                 Some(round) if phase % 2 == 0 => {
                     let is_shared = self.should_share_sums(round);
@@ -145,13 +164,12 @@ impl Execution<'_> {
                     }
                 }
                 Some(_) => {
+                    pending_prefetch.set(self.get_written_addresses(round_index + 1, thread_index));
                     self.receive_frames(&mut waiter, connections, links.start, round_index)?;
                     self.wait_for_threads(&mut waiter, thread_index, true)?;
                 }
                 None => {
-                    for sum in &self.call.plan.final_sums {
-                        self.store_sum(sum, thread_index);
-                    }
+                    self.store_results(thread_index);
                 }
             }
         }
@@ -162,8 +180,37 @@ impl Execution<'_> {
         self.barrier_counts.len()
     }
 
+    /// With a link to every rank, a thread gets the links to the owners of the chunks in its result blocks, unless that
+    /// adds to the largest link count. Those values then never leave its cache in a two-shot all-reduce.
     fn get_links(&self, thread_index: usize) -> Range<usize> {
-        split_evenly(self.connections.len(), self.get_thread_count(), thread_index)
+        let (link_count, thread_count) = (self.connections.len(), self.get_thread_count());
+        let RankPlan { rank, rank_count, .. } = *self.call.plan;
+        if link_count + 1 < rank_count || link_count.is_multiple_of(thread_count) {
+            return split_evenly(link_count, thread_count, thread_index);
+        }
+        let peers = split_evenly(rank_count, thread_count, thread_index);
+        peers.start - usize::from(peers.start > rank)..peers.end - usize::from(peers.end > rank)
+    }
+
+    /// Returns the blocks whose final value `thread_index` stores. They are contiguous, like the rows that the thread
+    /// processes next.
+    fn get_result_blocks(&self, thread_index: usize) -> Range<usize> {
+        split_evenly(self.values.len().div_ceil(BLOCK_VALUE_COUNT), self.get_thread_count(), thread_index)
+    }
+
+    /// Returns the addresses of the values that `thread_index` writes at the start of round `round_index`.
+    fn get_written_addresses(&self, round_index: usize, thread_index: usize) -> Range<usize> {
+        let blocks = match self.call.plan.rounds.get(round_index) {
+            Some(round) => round
+                .sums
+                .iter()
+                .find(|sum| sum.is_stored)
+                .map_or(0..0, |sum| self.get_thread_blocks(sum.partial.chunk, thread_index)),
+            None => self.get_result_blocks(thread_index),
+        };
+        let indexes = self.get_value_range(&blocks);
+        let start = self.values.as_mut_ptr().wrapping_add(indexes.start).addr();
+        start..start + MAX_PREFETCH_BYTE_COUNT.min(indexes.len() * size_of::<i64>())
     }
 
     fn get_chunk_blocks(&self, chunk: usize) -> Range<usize> {
@@ -226,12 +273,18 @@ impl Execution<'_> {
         let index = segment.round * self.connections.len() + segment.link;
         // SAFETY: a plan refers only to segments of earlier rounds, and a barrier ended the writes of those rounds.
         let inbox = unsafe { &self.inboxes.get(index..index + 1)[0] };
-        let start = inbox.segment_offsets[segment.index];
-        (&inbox.frame.get_padded_payload()[start..], inbox.segment_offsets[segment.index + 1] - start)
+        let [start, end] = [0, 1].map(|side| inbox.segment_offsets[segment.index + side] as usize);
+        (&inbox.frame.get_padded_payload()[start..], end - start)
     }
 
     fn create_readers(&self, sum: &Sum, first_block: usize) -> [PackedReader<'_>; MAX_RANK_COUNT] {
         let blocks = self.get_chunk_blocks(sum.partial.chunk);
+        // The cache misses on the widths of all segments overlap.
+        for &segment in &sum.segments {
+            prefetch_bytes(
+                &self.get_segment(segment).0[..SEGMENT_HEADER_BYTE_COUNT + blocks.len().min(MAX_PREFETCH_WIDTH_COUNT)],
+            );
+        }
         let mut readers = [PackedReader::default(); MAX_RANK_COUNT];
         for (reader, &segment) in readers.iter_mut().zip(&sum.segments) {
             *reader = read_segment(self.get_segment(segment).0, blocks.len(), first_block - blocks.start);
@@ -239,9 +292,19 @@ impl Execution<'_> {
         readers
     }
 
-    /// Replaces this thread's part of the caller's values by `sum`, which has full coverage.
-    fn store_sum(&self, sum: &Sum, thread_index: usize) {
-        let blocks = self.get_thread_blocks(sum.partial.chunk, thread_index);
+    fn store_results(&self, thread_index: usize) {
+        let result_blocks = self.get_result_blocks(thread_index);
+        for sum in &self.call.plan.final_sums {
+            let chunk_blocks = self.get_chunk_blocks(sum.partial.chunk);
+            let blocks = chunk_blocks.start.max(result_blocks.start)..chunk_blocks.end.min(result_blocks.end);
+            if !blocks.is_empty() {
+                self.store_sum(sum, blocks);
+            }
+        }
+    }
+
+    /// Replaces `blocks` of the caller's values, which belong to this thread, by `sum`, which has full coverage.
+    fn store_sum(&self, sum: &Sum, blocks: Range<usize>) {
         // SAFETY: the threads' blocks are disjoint. A barrier ended the reads of earlier rounds, and in this phase other
         // threads read only their own blocks, because a round with a stored sum is always shared.
         let values = unsafe { self.values.get_mut(self.get_value_range(&blocks)) };
@@ -276,7 +339,7 @@ impl Execution<'_> {
         for sum in &round.sums {
             let start = end;
             if sum.is_stored {
-                self.store_sum(sum, thread_index);
+                self.store_sum(sum, self.get_thread_blocks(sum.partial.chunk, thread_index));
             }
             if sum.includes_values {
                 let blocks = self.get_thread_blocks(sum.partial.chunk, thread_index);
@@ -364,11 +427,9 @@ impl Execution<'_> {
 
     fn validate_segments(&self, inbox: &mut Inbox, partials: &[PartialId]) -> Result<(), LinkError> {
         let (payload, mut offset) = (inbox.frame.get_payload(), 0);
-        inbox.segment_offsets.clear();
-        inbox.segment_offsets.push(0);
-        for &partial in partials {
+        for (index, &partial) in partials.iter().enumerate() {
             offset += self.get_header(partial).validate_segment(&payload[offset..])?;
-            inbox.segment_offsets.push(offset);
+            inbox.segment_offsets[index + 1] = offset as u32;
         }
         LinkError::check_field("payload length", payload.len() as u64, offset as u64)
     }

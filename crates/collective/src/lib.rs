@@ -15,6 +15,8 @@ pub mod frame;
 mod loopback;
 mod monitor;
 pub mod packing;
+#[allow(unsafe_code)]
+mod prefetch;
 mod routing;
 mod schedule;
 pub mod segment;

@@ -189,12 +189,11 @@ impl Topology {
         (0..self.get_rank_count()).map(find_next_hop).collect()
     }
 
-    /// Returns the neighbors of `rank` in the order in which it sends to them. The order is a rotation, so that every
-    /// rank receives some frames early and no rank receives all of its frames last.
+    /// Returns the neighbors of `rank` in the order in which it sends to them. Cables inside a clique come first,
+    /// so that they are spread evenly over threads.
     pub(crate) fn get_link_order(&self, rank: usize) -> Vec<usize> {
-        let rank_count = self.get_rank_count();
         let mut peers = self.get_neighbors(rank);
-        peers.sort_by_key(|&peer| (self.get_cable_order(rank, peer).0, (peer + rank_count - rank) % rank_count));
+        peers.sort_by_key(|&peer| self.get_cable_order(rank, peer).0);
         peers
     }
 }

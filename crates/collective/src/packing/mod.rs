@@ -10,11 +10,17 @@ mod portable;
 #[allow(unsafe_code)]
 mod x86;
 
+use caldera_system::prefetch_bytes;
+
 pub const BLOCK_VALUE_COUNT: usize = 32;
 /// Bytes that must follow packed blocks, because kernels load and store whole vectors.
 pub const SLACK_BYTE_COUNT: usize = 64;
 pub const MAX_BLOCK_BYTE_COUNT: usize = 8 * BLOCK_VALUE_COUNT;
 const MAX_NARROW_WIDTH: usize = 16;
+
+/// Input is usually in another core's cache, which hardware prefetchers read at a fraction of the possible rate.
+const PREFETCH_BLOCK_COUNT: usize = 16;
+const PREFETCH_PACKED_BYTE_COUNT: usize = 1536;
 
 type Block = [i64; BLOCK_VALUE_COUNT];
 
@@ -41,13 +47,18 @@ impl<'a> PackedReader<'a> {
     #[inline]
     pub fn new(widths: &'a [u8], blocks: &'a [u8], first_block: usize) -> Self {
         let (skipped_widths, widths) = widths.split_at(first_block);
-        Self { widths, blocks: &blocks[get_packed_byte_count(skipped_widths)..] }
+        let blocks = &blocks[get_packed_byte_count(skipped_widths)..];
+        prefetch_bytes(&blocks[..blocks.len().min(PREFETCH_PACKED_BYTE_COUNT)]);
+        Self { widths, blocks }
     }
 
     /// Returns the width of the next block, and the bytes from its start.
     #[inline(always)]
     fn take_block(&mut self) -> (usize, &'a [u8]) {
         let (width, bytes) = (usize::from(self.widths[0]), self.blocks);
+        if let Some(byte) = bytes.get(PREFETCH_PACKED_BYTE_COUNT) {
+            prefetch_bytes(std::slice::from_ref(byte));
+        }
         (self.widths, self.blocks) = (&self.widths[1..], &bytes[4 * width..]);
         (width, bytes)
     }
@@ -86,6 +97,7 @@ impl Packer {
     pub fn pack_values(&self, values: &[i64], widths: &mut [u8], blocks: &mut [u8]) -> usize {
         let (full_blocks, tail) = values.as_chunks();
         let (full_widths, tail_widths) = widths.split_at_mut(full_blocks.len());
+        prefetch_bytes(bytemuck::cast_slice(&full_blocks[..full_blocks.len().min(PREFETCH_BLOCK_COUNT)]));
         let mut byte_count = (self.pack_blocks)(full_blocks, full_widths, blocks);
         if !tail.is_empty() {
             byte_count += (self.pack_blocks)(&[pad_block(tail)], &mut tail_widths[..1], &mut blocks[byte_count..]);
@@ -105,6 +117,17 @@ impl Packer {
             tail.copy_from_slice(&padded[0][..tail.len()]);
         }
     }
+}
+
+/// Iterates over `blocks`, and prefetches those that follow.
+#[inline(always)]
+fn iterate_prefetched(blocks: &[Block]) -> impl Iterator<Item = &Block> {
+    blocks.iter().enumerate().map(|(index, block)| {
+        if let Some(later_block) = blocks.get(index + PREFETCH_BLOCK_COUNT) {
+            prefetch_bytes(bytemuck::bytes_of(later_block));
+        }
+        block
+    })
 }
 
 fn pad_block(tail: &[i64]) -> Block {

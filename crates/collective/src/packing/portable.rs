@@ -1,6 +1,6 @@
 //! Packing in plain Rust. The other kernel sets reuse its rare paths.
 
-use super::{BLOCK_VALUE_COUNT, Block, MAX_NARROW_WIDTH, PackedReader};
+use super::{BLOCK_VALUE_COUNT, Block, MAX_NARROW_WIDTH, PackedReader, iterate_prefetched};
 use crate::frame::read_array;
 
 /// Returns the width for `transition_bits`, the bitwise OR of `value ^ (value << 1)` over a block. The highest set bit
@@ -26,11 +26,13 @@ pub(super) fn pack_wide_block(block: &Block, width: usize, bytes: &mut [u8]) {
 
 #[inline(always)]
 pub(super) fn add_wide_block(block: &mut Block, width: usize, bytes: &[u8]) {
-    let bytes = &bytes[..4 * width];
+    // The copies cannot alias `block`, so the loops are vectorized.
     if width == 32 {
+        let bytes = read_array::<128>(bytes, 0);
         let fields = block.iter_mut().zip(bytes.as_chunks().0);
         fields.for_each(|(value, &field)| *value = value.wrapping_add(i32::from_le_bytes(field).into()));
     } else {
+        let bytes = read_array::<256>(bytes, 0);
         let fields = block.iter_mut().zip(bytes.as_chunks().0);
         fields.for_each(|(value, &field)| *value = value.wrapping_add(i64::from_le_bytes(field)));
     }
@@ -39,7 +41,7 @@ pub(super) fn add_wide_block(block: &mut Block, width: usize, bytes: &[u8]) {
 #[inline(always)]
 pub(super) fn pack_blocks(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
     let mut offset = 0;
-    for (block, stored_width) in blocks.iter().zip(widths) {
+    for (block, stored_width) in iterate_prefetched(blocks).zip(widths) {
         let width = select_width(block.iter().fold(0, |bits, value| bits | (value ^ (value << 1))));
         if width <= MAX_NARROW_WIDTH {
             let mask = (1 << width) - 1;
@@ -70,17 +72,24 @@ pub(super) fn add_blocks_with<Sums: Copy>(
     extract_sums: impl Fn(Sums) -> [i32; BLOCK_VALUE_COUNT],
 ) {
     for block in blocks {
-        if !is_added {
-            block.fill(0);
-        }
-        let mut sums = zero;
+        let (mut sums, mut is_added) = (zero, is_added);
         for source in &mut *sources {
             match source.take_block() {
                 (width @ ..=MAX_NARROW_WIDTH, bytes) => sums = add_narrow_block(sums, width, bytes),
-                (width, bytes) => add_wide_block(block, width, bytes),
+                (width, bytes) => {
+                    if !std::mem::replace(&mut is_added, true) {
+                        block.fill(0);
+                    }
+                    add_wide_block(block, width, bytes);
+                }
             }
         }
-        block.iter_mut().zip(extract_sums(sums)).for_each(|(value, sum)| *value = value.wrapping_add(sum.into()));
+        let sums = block.iter_mut().zip(extract_sums(sums));
+        if is_added {
+            sums.for_each(|(value, sum)| *value = value.wrapping_add(sum.into()));
+        } else {
+            sums.for_each(|(value, sum)| *value = sum.into());
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::portable::{self, add_blocks_with, pack_wide_block, select_width};
-use super::{Block, MAX_NARROW_WIDTH, PackedReader, Packer};
+use super::{Block, MAX_NARROW_WIDTH, PackedReader, Packer, iterate_prefetched};
 use crate::frame::read_array;
 
 pub(super) fn detect_packers() -> Vec<Packer> {
@@ -112,7 +112,7 @@ fn add_blocks_avx2(blocks: &mut [Block], is_added: bool, sources: &mut [PackedRe
 fn pack_blocks_avx512(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
     let low_halfwords: __m512i = cast(std::array::from_fn::<u16, 32, _>(|index| (index % 16 * 4) as u16));
     let mut offset = 0;
-    for (block, stored_width) in blocks.iter().zip(widths) {
+    for (block, stored_width) in iterate_prefetched(blocks).zip(widths) {
         let vectors: [__m512i; 4] = cast(*block);
         let mut transition_bits = _mm512_setzero_si512();
         for vector in vectors {

@@ -43,6 +43,8 @@ pub(crate) struct RoundPlan {
 #[derive(Clone, Debug)]
 pub(crate) struct RankPlan {
     pub(crate) name: String,
+    pub(crate) rank: usize,
+    pub(crate) rank_count: usize,
     pub(crate) chunk_count: usize,
     pub(crate) rounds: Vec<RoundPlan>,
     /// The chunks that are not yet stored after the last round.
@@ -111,6 +113,13 @@ impl RankPlan {
         let chunks: Vec<_> = (0..schedule.chunk_count).filter(|&chunk| !planner.is_chunk_stored[chunk]).collect();
         let final_sums =
             chunks.into_iter().map(|chunk| planner.plan_sum(PartialId { chunk, coverage: all_ranks })).collect();
-        Self { name: schedule.name.clone(), chunk_count: schedule.chunk_count, rounds, final_sums }
+        Self {
+            name: schedule.name.clone(),
+            rank,
+            rank_count: topology.get_rank_count(),
+            chunk_count: schedule.chunk_count,
+            rounds,
+            final_sums,
+        }
     }
 }
