@@ -3,6 +3,7 @@
 mod bench;
 mod demo;
 mod generate_model;
+mod keys;
 mod node;
 mod reference;
 mod tokenize;
@@ -26,6 +27,8 @@ pub enum Command {
     /// Measure a workload or the collectives
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    /// Create, list and revoke API keys
+    Keys(keys::KeysArguments),
     /// Write a GGUF model with random weights
     GenerateModel(generate_model::GenerateModelArguments),
     /// Print the token IDs of prompts and conversations
@@ -40,6 +43,7 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Reference(arguments) => reference::run(arguments),
             Self::Bench(command) => command.run(),
+            Self::Keys(arguments) => keys::run(arguments),
             Self::GenerateModel(arguments) => generate_model::run(arguments),
             Self::Tokenize(arguments) => tokenize::run(arguments),
         }

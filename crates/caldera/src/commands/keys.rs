@@ -1,0 +1,80 @@
+//! `caldera keys`: edits one node's key list, which the node then sends to its peers.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use caldera_cluster::ClusterConfig;
+use caldera_server::{KeyFile, KeyList};
+use clap::{Args, Subcommand};
+
+#[derive(Args)]
+pub struct KeysArguments {
+    #[command(subcommand)]
+    command: KeysCommand,
+    /// The cluster file, or the data directory of `caldera up`
+    #[arg(long, global = true, value_name = "FILE", default_value = caldera_cluster::CLUSTER_FILE_NAME)]
+    config: PathBuf,
+    /// This machine's node [default: the first node whose data directory exists here]
+    #[arg(long, global = true)]
+    name: Option<String>,
+}
+
+#[derive(Subcommand)]
+enum KeysCommand {
+    /// Create a key and print it. It cannot be shown again
+    Create {
+        /// Keys of one owner share their requests and their prefix cache
+        owner: String,
+        /// Trust this key's holder, a gateway, to name its user in this header
+        #[arg(long, value_name = "HEADER")]
+        identity_header: Option<String>,
+    },
+    /// List all keys, without their secrets
+    List,
+    /// Revoke one key, or all keys of an owner, permanently
+    Revoke { id_or_owner: String },
+}
+
+pub fn run(arguments: KeysArguments) -> Result<()> {
+    let config = ClusterConfig::load(&arguments.config)?;
+    let rank = match &arguments.name {
+        Some(name) => Some(config.get_rank(name)?),
+        None => (0..config.nodes.len()).find(|&rank| config.get_data_directory(rank).is_dir()),
+    };
+    // A list in a directory that no node uses would have no effect, and a revocation there would mislead.
+    let Some(rank) = rank.filter(|&rank| config.get_data_directory(rank).is_dir()) else {
+        bail!("the node's data directory does not exist on this machine; run this on a node that has been started");
+    };
+    let file = KeyFile::new(&config.get_data_directory(rank));
+    let scope = format!("on {} now, and on each other node once the two are connected", config.nodes[rank].name);
+    match arguments.command {
+        KeysCommand::Create { owner, identity_header } => {
+            let key = file.update(|keys| keys.create_key(&owner, identity_header.as_deref()))?;
+            writeln!(std::io::stdout(), "{key}")?;
+            eprintln!("The key is valid {scope}. Every request now needs a key.");
+        }
+        KeysCommand::List => write!(std::io::stdout(), "{}", format_table(&file.read()?)?)?,
+        KeysCommand::Revoke { id_or_owner } => {
+            let revoked_count = file.update(|keys| keys.revoke_keys(&id_or_owner))?;
+            eprintln!("Revoked {revoked_count} key(s) {scope}.");
+        }
+    }
+    Ok(())
+}
+
+fn format_table(keys: &KeyList) -> Result<String> {
+    let mut records: Vec<_> = keys.list_records().collect();
+    records.sort_by_key(|(_, record)| (&record.name, record.created_unix_s));
+    let owner_width = records.iter().map(|(_, record)| record.name.len()).fold("OWNER".len(), usize::max);
+    let format_row = |[id, owner, state, created, header]: [&str; 5]| {
+        format!("{id:12}  {owner:owner_width$}  {state:7}  {created:20}  {header}\n")
+    };
+    let mut table = format_row(["ID", "OWNER", "STATE", "CREATED", "IDENTITY HEADER"]);
+    for (id, record) in records {
+        let state = if record.is_revoked { "revoked" } else { "active" };
+        let created = jiff::Timestamp::from_second(record.created_unix_s.try_into()?)?.to_string();
+        table += &format_row([id, &record.name, state, &created, record.identity_header.as_deref().unwrap_or("-")]);
+    }
+    Ok(table)
+}
