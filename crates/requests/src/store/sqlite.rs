@@ -16,17 +16,12 @@ use crate::record::{Body, encode_value};
 /// Covers the schema and the postcard encoding of every saved type.
 pub const STORE_FORMAT_VERSION: u32 = 1;
 
-const PAGE_BYTE_COUNT: usize = 1024;
 const CHECKSUM_BYTE_COUNT: usize = 16;
 
 /// The `first_index` of the chunk that holds the body.
 const BODY_INDEX: i64 = -1;
 
 /// Every `data` value is a postcard encoding followed by a checksum. The other columns only serve the indexes.
-///
-/// `secure_delete` zeroes freed cells and pages, but not the stale copies that B-tree rebalancing leaves in a page's
-/// unallocated space. `padding` is one page of zeros, so client data lies entirely in overflow pages, which SQLite
-/// never copies. See journal/secure-deletion.md.
 const SCHEMA: &str = "
     CREATE TABLE metadata (id INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;
     CREATE TABLE requests (
@@ -35,7 +30,7 @@ const SCHEMA: &str = "
     CREATE INDEX running_requests ON requests (is_running) WHERE is_running;
     CREATE INDEX ended_requests ON requests (ended_at_ms) WHERE ended_at_ms IS NOT NULL;
     CREATE TABLE chunks (
-        id BLOB NOT NULL, first_index INTEGER NOT NULL, key_hash BLOB, padding BLOB NOT NULL, data BLOB NOT NULL,
+        id BLOB NOT NULL, first_index INTEGER NOT NULL, key_hash BLOB, data BLOB NOT NULL,
         UNIQUE (id, first_index)
     ) STRICT;
     CREATE INDEX idempotency_keys ON chunks (key_hash) WHERE key_hash IS NOT NULL;
@@ -91,12 +86,13 @@ impl SqliteDatabase {
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = Connection::open_with_flags(path, flags)?;
         connection.set_prepared_statement_cache_capacity(32);
+        // `secure_delete` needs the bundled SQLite: old versions leave copies of moved cells (journal/secure-deletion.md).
         // An exclusive lock keeps the WAL index in memory. `fullfsync` only has an effect on macOS.
-        connection.execute_batch(&format!(
-            "PRAGMA page_size = {PAGE_BYTE_COUNT}; PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
+        connection.execute_batch(
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
              PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-             PRAGMA cell_size_check = ON; PRAGMA wal_autocheckpoint = 4000; PRAGMA journal_size_limit = 8388608;"
-        ))?;
+             PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 8388608;",
+        )?;
         match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
             0 => connection
                 .execute_batch(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {STORE_FORMAT_VERSION}; COMMIT;"))?,
@@ -136,8 +132,8 @@ impl SqliteDatabase {
         key_hash: Option<[u8; 32]>,
         value: &impl Serialize,
     ) -> StoreResult<()> {
-        let parameters = params![id.0, first_index, key_hash, PAGE_BYTE_COUNT as i64, seal_value(id, value)];
-        self.execute_statement("INSERT INTO chunks VALUES (?, ?, ?, zeroblob(?), ?)", parameters)
+        let parameters = params![id.0, first_index, key_hash, seal_value(id, value)];
+        self.execute_statement("INSERT INTO chunks VALUES (?, ?, ?, ?)", parameters)
     }
 }
 

@@ -125,8 +125,12 @@ fn deleted_content_is_in_no_file() {
     let mut stored_indexes = Vec::new();
     for round in 0..12 {
         let indexes = round * 1000..(round + 1) * 1000;
-        let mut create_random_record =
-            |index| create_canary_record(index, if index % 50 == 0 { 900 } else { 2 + random.random_range(0..60) * random.random_range(0..10) / 9 });
+        let mut create_random_record = |index| {
+            create_canary_record(
+                index,
+                if index % 50 == 0 { 900 } else { 2 + random.random_range(0..60) * random.random_range(0..10) / 9 },
+            )
+        };
         execute_command(&mut worker, StoreCommand::Write(indexes.clone().map(&mut create_random_record).collect()));
         stored_indexes.extend(indexes);
         stored_indexes.shuffle(&mut random);

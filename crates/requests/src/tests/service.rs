@@ -210,7 +210,7 @@ async fn disks_merge_in_batches_and_equal_disks_exchange_only_digests() {
 
 /// `cargo test --release -p caldera-requests measure_formation -- --ignored --nocapture`
 #[tokio::test(flavor = "multi_thread", worker_threads = 8)]
-#[ignore = "a benchmark that writes 2 GB"]
+#[ignore = "a benchmark that writes 500 MB"]
 async fn measure_formation_with_100_000_requests() {
     let empty_directories = create_directories(8);
     let mut directories = create_directories(8);
