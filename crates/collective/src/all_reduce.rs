@@ -37,6 +37,9 @@ const PREFETCH_STEP_BYTE_COUNT: usize = 8 << 10;
 
 const MAX_PREFETCH_WIDTH_COUNT: usize = 512;
 
+/// The driver thread stores a result up to this size alone, because it also consumes it alone.
+pub(crate) const MAX_DRIVER_VALUE_COUNT: usize = 2_100;
+
 /// A received frame and the offsets of its validated segments, including the end of the last one.
 #[derive(Default)]
 struct Inbox {
@@ -195,7 +198,14 @@ impl Execution<'_> {
     /// Returns the blocks whose final value `thread_index` stores. They are contiguous, like the rows that the thread
     /// processes next.
     fn get_result_blocks(&self, thread_index: usize) -> Range<usize> {
-        split_evenly(self.values.len().div_ceil(BLOCK_VALUE_COUNT), self.get_thread_count(), thread_index)
+        let block_count = self.values.len().div_ceil(BLOCK_VALUE_COUNT);
+        match thread_index {
+            _ if self.values.len() > MAX_DRIVER_VALUE_COUNT => {
+                split_evenly(block_count, self.get_thread_count(), thread_index)
+            }
+            0 => 0..block_count,
+            _ => 0..0,
+        }
     }
 
     /// Returns the addresses of the values that `thread_index` writes at the start of round `round_index`.

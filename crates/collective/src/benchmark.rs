@@ -5,6 +5,7 @@ use std::time::Duration;
 use caldera_system::{ThreadPool, get_monotonic_ns};
 use serde::{Deserialize, Serialize};
 
+use crate::all_reduce::MAX_DRIVER_VALUE_COUNT;
 use crate::communicator::Communicator;
 use crate::error::CollectiveError;
 use crate::packing::BLOCK_VALUE_COUNT;
@@ -75,7 +76,11 @@ pub fn measure_all_reduce(
         |index| (0..rank_count).fold(0, |sum: i64, rank| sum.wrapping_add(generate_value(rank, index, bit_count)));
     let expected: Vec<_> = (0..value_count).map(compute_sum).collect();
     let mut values = input.clone();
-    let part_size = value_count.div_ceil(pool.get_thread_count()).max(1);
+    let part_size = if value_count > MAX_DRIVER_VALUE_COUNT {
+        value_count.div_ceil(pool.get_thread_count())
+    } else {
+        MAX_DRIVER_VALUE_COUNT
+    };
     let mut are_parts_equal = vec![true; pool.get_thread_count()];
     let mut wrong_result_count = 0;
     let mut time_iteration = |communicator: &mut Communicator| {

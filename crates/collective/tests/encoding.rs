@@ -37,7 +37,11 @@ fn every_kernel_set_writes_the_defined_bytes() {
             let mut widths = vec![0xff; expected_widths.len()];
             let mut blocks = vec![0xff; expected_blocks.len() + SLACK_BYTE_COUNT];
             let byte_count = packer.pack_values(&values, &mut widths, &mut blocks);
-            assert!(widths == expected_widths && blocks[..byte_count] == expected_blocks, "{} {seed}", packer.get_name());
+            assert!(
+                widths == expected_widths && blocks[..byte_count] == expected_blocks,
+                "{} {seed}",
+                packer.get_name()
+            );
         }
     }
 }
@@ -48,12 +52,16 @@ fn every_kernel_set_sums_like_wrapping_addition_from_any_block() {
         let mut rng = create_rng(seed);
         let (rank_count, value_count) = (rng.random_range(1..=16), rng.random_range(0..1_500));
         let first_block = rng.random_range(0..=value_count / BLOCK_VALUE_COUNT);
-        let mut packed: Vec<_> = (0..rank_count).map(|rank| pack_by_definition(&generate_values(seed, rank, value_count))).collect();
+        let mut packed: Vec<_> =
+            (0..rank_count).map(|rank| pack_by_definition(&generate_values(seed, rank, value_count))).collect();
         packed.iter_mut().for_each(|(_, blocks)| blocks.extend([0xa5; SLACK_BYTE_COUNT]));
         let expected = compute_sum(seed, rank_count, value_count).split_off(first_block * BLOCK_VALUE_COUNT);
-        for (packer, is_added) in Packer::list_available().into_iter().flat_map(|packer| [(packer, false), (packer, true)]) {
+        for (packer, is_added) in
+            Packer::list_available().into_iter().flat_map(|packer| [(packer, false), (packer, true)])
+        {
             let sources = packed[usize::from(is_added)..].iter();
-            let mut readers: Vec<_> = sources.map(|(widths, blocks)| PackedReader::new(widths, blocks, first_block)).collect();
+            let mut readers: Vec<_> =
+                sources.map(|(widths, blocks)| PackedReader::new(widths, blocks, first_block)).collect();
             let mut values = generate_values(seed, 0, value_count).split_off(first_block * BLOCK_VALUE_COUNT);
             packer.sum_values(&mut values, is_added, &mut readers);
             assert!(values == expected, "{} {seed}", packer.get_name());
@@ -156,7 +164,10 @@ fn a_changed_dropped_repeated_or_reordered_frame_ends_the_stream() {
                 bytes[index][offset] ^= 1 << rng.random_range(0..8);
             }
         }
-        assert!(parse_frames(seed, FrameReader::new(Some(&KEY), EPOCH), &bytes.concat()).0 == frames[..index], "{seed}");
+        assert!(
+            parse_frames(seed, FrameReader::new(Some(&KEY), EPOCH), &bytes.concat()).0 == frames[..index],
+            "{seed}"
+        );
     }
 }
 

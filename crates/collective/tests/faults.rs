@@ -22,13 +22,21 @@ const FIRST_ID: FrameId = FrameId { sequence: 1, operation: 1, step: 0 };
 const VALID_HEADER: SegmentHeader = SegmentHeader { value_count: VALUE_COUNT, blocks: 0..2, coverage: 0b10 };
 
 fn create_options(rank: usize, topology: Topology) -> CommunicatorOptions {
-    CommunicatorOptions { rank, topology, epoch: EPOCH, emulation: LinkEmulation::default(), wait_policy: WaitPolicy::Park }
+    CommunicatorOptions {
+        rank,
+        topology,
+        epoch: EPOCH,
+        emulation: LinkEmulation::default(),
+        wait_policy: WaitPolicy::Park,
+    }
 }
 
 fn encode_frame(key: &[u8; 32], id: FrameId, headers: &[SegmentHeader]) -> Vec<u8> {
     let mut writer = FrameWriter::new(Some(key), EPOCH);
     let pack = |widths: &mut [u8], blocks: &mut [u8]| Packer::detect().pack_values(&[5; VALUE_COUNT], widths, blocks);
-    writer.push_frame(id, 4096, |payload| headers.iter().fold(0, |end, header| end + header.write_segment(&mut payload[end..], pack)));
+    writer.push_frame(id, 4096, |payload| {
+        headers.iter().fold(0, |end, header| end + header.write_segment(&mut payload[end..], pack))
+    });
     writer.get_queued_bytes().to_vec()
 }
 
@@ -60,7 +68,8 @@ fn a_cut_at_any_byte_of_a_frame_is_an_error() {
 
 #[test]
 fn protocol_violations_name_their_cause() {
-    let get_error = |id, headers: &[SegmentHeader]| reduce_with_scripted_peer(|key| encode_frame(key, id, headers)).unwrap_err();
+    let get_error =
+        |id, headers: &[SegmentHeader]| reduce_with_scripted_peer(|key| encode_frame(key, id, headers)).unwrap_err();
     for coverage in [0b00, 0b01, 0b11, 0b110] {
         let expected = LinkError::Coverage { actual: coverage, expected: 0b10 };
         assert_eq!(get_error(FIRST_ID, &[SegmentHeader { coverage, ..VALID_HEADER }]), expected);
@@ -74,7 +83,10 @@ fn protocol_violations_name_their_cause() {
         ("payload length", FIRST_ID, vec![VALID_HEADER, VALID_HEADER]),
     ];
     for (expected_field, id, headers) in mismatches {
-        assert!(matches!(get_error(id, &headers), LinkError::Mismatch { field, .. } if field == expected_field), "{expected_field}");
+        assert!(
+            matches!(get_error(id, &headers), LinkError::Mismatch { field, .. } if field == expected_field),
+            "{expected_field}"
+        );
     }
     assert!(matches!(get_error(FIRST_ID, &[]), LinkError::Malformed(_)));
     let flip_byte = |offset: usize| {
@@ -116,13 +128,17 @@ fn a_cable_cut_under_load_fails_every_rank_without_a_wrong_sum() {
             }
         });
         cutter.join().unwrap();
-        assert!(errors.iter().enumerate().all(|(rank, error)| topology.has_cable(rank, error.get_peer_rank().unwrap())));
+        assert!(
+            errors.iter().enumerate().all(|(rank, error)| topology.has_cable(rank, error.get_peer_rank().unwrap()))
+        );
     }
 }
 
 #[test]
 fn abort_ends_every_blocked_operation() {
-    for (operation, policy) in (0..5).flat_map(|operation| [(operation, WaitPolicy::Park), (operation, WaitPolicy::Spin)]) {
+    for (operation, policy) in
+        (0..5).flat_map(|operation| [(operation, WaitPolicy::Park), (operation, WaitPolicy::Spin)])
+    {
         let mut group = connect_local_group(&Topology::cube(4).unwrap(), LinkEmulation::default(), policy);
         // Rank 0 keeps its links open and never takes part.
         let _silent_rank = group.remove(0);

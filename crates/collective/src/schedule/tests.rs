@@ -18,7 +18,8 @@ fn expand_coverage(coverage: RankSet) -> Counts {
 fn simulate_schedule(schedule: &Schedule, topology: &Topology) {
     let rank_count = topology.get_rank_count();
     let plans: Vec<_> = (0..rank_count).map(|rank| RankPlan::new(schedule, topology, rank)).collect();
-    let mut values: Vec<_> = (0..rank_count).map(|rank| vec![expand_coverage(1 << rank); schedule.chunk_count]).collect();
+    let mut values: Vec<_> =
+        (0..rank_count).map(|rank| vec![expand_coverage(1 << rank); schedule.chunk_count]).collect();
     // Keyed by (receiver, round, link, index).
     let mut received: BTreeMap<_, (usize, Counts)> = BTreeMap::new();
     let mut evaluate_sum = |rank: usize, sum: &Sum, received: &BTreeMap<_, (usize, Counts)>| {
@@ -37,13 +38,16 @@ fn simulate_schedule(schedule: &Schedule, topology: &Topology) {
     for round in 0..schedule.rounds.len() {
         let mut arrivals = BTreeMap::new();
         for (rank, plan) in plans.iter().map(|plan| &plan.rounds[round]).enumerate() {
-            let sums: Vec<_> = plan.sums.iter().map(|sum| (sum.partial.chunk, evaluate_sum(rank, sum, &received))).collect();
+            let sums: Vec<_> =
+                plan.sums.iter().map(|sum| (sum.partial.chunk, evaluate_sum(rank, sum, &received))).collect();
             for (peer, sum_indexes) in topology.get_link_order(rank).into_iter().zip(&plan.sends) {
                 let link = topology.get_link_order(peer).iter().position(|&other| other == rank).unwrap();
                 let partials: Vec<_> = sum_indexes.iter().map(|&index| plan.sums[index].partial).collect();
                 assert_eq!(partials, plans[peer].rounds[round].receives[link]);
                 assert!(partials.len() <= MAX_RANK_COUNT);
-                arrivals.extend(sum_indexes.iter().enumerate().map(|(index, &sum)| ((peer, round, link, index), sums[sum])));
+                arrivals.extend(
+                    sum_indexes.iter().enumerate().map(|(index, &sum)| ((peer, round, link, index), sums[sum])),
+                );
             }
         }
         received.append(&mut arrivals);
@@ -80,7 +84,9 @@ fn every_schedule_counts_each_rank_once_on_random_graphs() {
         let mut cables = Topology::mesh(rank_count).unwrap().get_cables();
         cables.shuffle(&mut rng);
         let mut cable_counts = rng.random_range(1..=cables.len().min(3 * rank_count))..;
-        check_topology(&cable_counts.find_map(|count| Topology::from_cables(rank_count, &cables[..count]).ok()).unwrap());
+        check_topology(
+            &cable_counts.find_map(|count| Topology::from_cables(rank_count, &cables[..count]).ok()).unwrap(),
+        );
     }
 }
 
@@ -101,7 +107,8 @@ fn schedules_of_eight_ranks_match_the_known_algorithms() {
         let schedules = generate_schedules(&kind.build_topology(8).unwrap());
         let schedule = schedules.iter().find(|schedule| schedule.name == name).unwrap();
         let get_largest_frame = |transfers: &Vec<Transfer>| {
-            let frames = transfers.chunk_by(|left, right| (left.sender, left.receiver) == (right.sender, right.receiver));
+            let frames =
+                transfers.chunk_by(|left, right| (left.sender, left.receiver) == (right.sender, right.receiver));
             frames.map(<[Transfer]>::len).max().unwrap() * 8 / schedule.chunk_count
         };
         let size: usize = schedule.rounds.iter().map(get_largest_frame).sum();
@@ -123,5 +130,8 @@ fn cost_model_trades_rounds_against_bytes_and_frames() {
     assert_eq!(select(TopologyKind::Mesh, LinkModel { latency_us: 1_000.0, ..model }, 114_688), "direct");
     assert_eq!(select(TopologyKind::Cliques, model, 8_192), "direct");
     assert_eq!(select(TopologyKind::Cliques, model, 114_688), "scatter-4");
-    assert_eq!(select(TopologyKind::Mesh, LinkModel { thread_count: 1, shared_core_count: Some(2), ..model }, 512), "tree");
+    assert_eq!(
+        select(TopologyKind::Mesh, LinkModel { thread_count: 1, shared_core_count: Some(2), ..model }, 512),
+        "tree"
+    );
 }

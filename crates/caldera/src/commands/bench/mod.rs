@@ -1,5 +1,6 @@
 //! `caldera bench`.
 
+mod collectives;
 mod workload;
 
 use anyhow::Result;
@@ -7,6 +8,8 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum BenchCommand {
+    /// Time all-reduces between rank processes, and print the median and p99
+    Collectives(collectives::CollectivesArguments),
     /// Run workloads against a server or a new local group, and print rates, gaps and step times
     Workload(Box<workload::WorkloadArguments>),
 }
@@ -14,6 +17,7 @@ pub enum BenchCommand {
 impl BenchCommand {
     pub fn run(self) -> Result<()> {
         match self {
+            Self::Collectives(arguments) => collectives::run(arguments),
             Self::Workload(arguments) => workload::run(*arguments),
         }
     }
