@@ -32,7 +32,7 @@ pub enum KvType {
     K12V8,
     /// 19% fewer bytes than the default, but up to 30% more KL divergence. For contexts that do not fit otherwise.
     K8V8,
-    /// More accurate than f16, with 60% more bytes than the default. For unquantized models.
+    /// About as accurate as f16, with 60% more bytes than the default. For unquantized models.
     K16V16,
 }
 
