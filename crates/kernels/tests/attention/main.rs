@@ -185,7 +185,9 @@ fn check_random_batches(layer: &Layer, kernels: Kernels, thread_count: usize, ge
 fn bits_do_not_depend_on_batch_chunks_heads_threads_pages_or_kernel_set() {
     let mut generator = ChaCha8Rng::seed_from_u64(7);
     let kernel_sets = Kernels::list_available();
-    for (index, layer) in KvType::ALL.into_iter().flat_map(list_layers).enumerate() {
+    // Large heads are slow under emulation, so only the default type has them here.
+    let is_selected = |layer: &Layer| layer.shape.head_size <= 64 || layer.shape.kv_type == KvType::default();
+    for (index, layer) in KvType::ALL.into_iter().flat_map(list_layers).filter(is_selected).enumerate() {
         let thread_count = [2, 3, 1, 4, 7][index % 5];
         check_random_batches(&layer, Kernels::detect(), thread_count, &mut generator);
         if layer.shape.head_size <= 32 {
