@@ -6,6 +6,7 @@ mod group;
 mod logging;
 mod model_source;
 mod runtime;
+mod table;
 mod verification;
 mod workload;
 

@@ -2,10 +2,14 @@
 
 mod bench;
 mod demo;
+mod doctor;
+mod drain;
 mod generate_model;
+mod init;
 mod keys;
 mod node;
 mod reference;
+mod status;
 mod tokenize;
 mod up;
 
@@ -13,6 +17,7 @@ use anyhow::Result;
 use clap::Subcommand;
 
 use crate::logging::LogArguments;
+use crate::runtime::block_on;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -29,6 +34,21 @@ pub enum Command {
     Bench(bench::BenchCommand),
     /// Create, list and revoke API keys
     Keys(keys::KeysArguments),
+    /// Write a cluster file and a bundle of certificates for each machine, and print the cabling list
+    ///
+    /// Without --node, it rebuilds the bundles from the cluster file in --output, which you may have edited.
+    Init(init::InitArguments),
+    /// Show the group, its nodes, its cables and the straggler. Exits with 1 unless there is a full group
+    Status(status::StatusArguments),
+    /// Check every machine and cable: reachability, latency, bandwidth, versions, model hashes, memory and disk
+    ///
+    /// Other machines are checked through their running nodes, which may still be loading. Each cable is saturated for
+    /// about 50 ms. Exits with 1 if a check fails.
+    Doctor(doctor::DoctorArguments),
+    /// Refuse new requests on every node, and wait until the running ones have ended
+    ///
+    /// A node drains until it restarts, or until `caldera drain --cancel`.
+    Drain(drain::DrainArguments),
     /// Write a GGUF model with random weights
     GenerateModel(generate_model::GenerateModelArguments),
     /// Print the token IDs of prompts and conversations
@@ -44,6 +64,10 @@ impl Command {
             Self::Reference(arguments) => reference::run(arguments),
             Self::Bench(command) => command.run(),
             Self::Keys(arguments) => keys::run(arguments),
+            Self::Init(arguments) => init::run(arguments),
+            Self::Status(arguments) => block_on(status::run(arguments)),
+            Self::Doctor(arguments) => block_on(doctor::run(arguments)),
+            Self::Drain(arguments) => block_on(drain::run(arguments)),
             Self::GenerateModel(arguments) => generate_model::run(arguments),
             Self::Tokenize(arguments) => tokenize::run(arguments),
         }

@@ -1,0 +1,260 @@
+//! `caldera doctor`: checks every machine and cable, and names the machine and the fix for each fault.
+
+use std::fmt::Display;
+use std::net::TcpListener;
+
+use anyhow::{Result, ensure};
+use caldera_cluster::network::operator::{
+    Diagnosis, OperatorClient, describe_file_mismatch, describe_identity_mismatch,
+};
+use caldera_cluster::resources::get_available_disk;
+use caldera_cluster::{ByteSize, ClusterConfig, NodePlan};
+use clap::Args;
+use futures_util::future::join_all;
+
+use super::status::ClusterArguments;
+
+const MIN_DISK: ByteSize = ByteSize::gib(1);
+
+#[derive(Args)]
+pub struct DoctorArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// Check only this machine, before its node is started
+    #[arg(long)]
+    local: bool,
+    /// Warn about a cable with a longer round trip
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 300.0)]
+    max_round_trip_us: f64,
+    /// Warn about a cable on which one TCP connection carries less
+    #[arg(long, value_name = "GBPS", default_value_t = 8.0)]
+    min_gbps: f64,
+}
+
+/// Prints findings as they are made, and counts them.
+#[derive(Default)]
+struct Findings {
+    warning_count: usize,
+    failure_count: usize,
+}
+
+impl Findings {
+    fn add_success(&self, subject: &str, text: impl Display) {
+        println!("ok    {subject}: {text}");
+    }
+
+    fn add_warning(&mut self, subject: &str, text: impl Display, fix: &str) {
+        self.warning_count += 1;
+        println!("warn  {subject}: {text}\n      fix: {fix}");
+    }
+
+    fn add_failure(&mut self, subject: &str, text: impl Display, fix: &str) {
+        self.failure_count += 1;
+        println!("FAIL  {subject}: {text:#}\n      fix: {fix}");
+    }
+}
+
+pub async fn run(arguments: DoctorArguments) -> Result<()> {
+    let (client, mut findings) = (arguments.cluster.create_client()?, Findings::default());
+    if client.get_status(client.get_rank()).await.is_err() {
+        check_local_machine(client.get_config(), client.get_rank(), &mut findings);
+    } else if arguments.local {
+        findings.add_success(
+            &client.get_config().nodes[client.get_rank()].name,
+            "the node is running; omit --local to check it",
+        );
+    }
+    if !arguments.local {
+        check_group(&client, &arguments, &mut findings).await;
+    }
+    println!("\nFailures: {}. Warnings: {}.", findings.failure_count, findings.warning_count);
+    ensure!(findings.failure_count == 0, "a check failed");
+    Ok(())
+}
+
+/// Checks what a node needs in order to start.
+fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findings) {
+    let name = &config.nodes[rank].name;
+    findings.add_success(name, "the cluster file and the certificate are valid");
+    for address in config.list_listen_addresses(rank).into_iter().chain([config.nodes[rank].api]) {
+        match TcpListener::bind(address) {
+            Ok(_) => findings.add_success(name, format_args!("can listen on {address}")),
+            Err(error) => {
+                let fix = match error.kind() {
+                    std::io::ErrorKind::AddrInUse => {
+                        "stop the program that uses this port, or change the port in the cluster file".to_owned()
+                    }
+                    _ => format!("give {} to an interface of {name}, and bring that interface up", address.ip()),
+                };
+                findings.add_failure(name, format_args!("cannot listen on {address}: {error}"), &fix);
+            }
+        }
+    }
+    let available_disk = get_available_disk(&config.get_data_directory(rank)).map_err(|error| format!("{error:#}"));
+    check_disk(name, &available_disk, findings);
+    match NodePlan::new(config, rank) {
+        Ok(plan) => findings.add_success(name, plan.describe()),
+        Err(error) => findings.add_failure(
+            name,
+            error,
+            "copy the model to this machine, or correct [settings] in the cluster file",
+        ),
+    }
+}
+
+fn check_disk(name: &str, available_byte_count: &Result<u64, String>, findings: &mut Findings) {
+    match available_byte_count.clone().map(ByteSize) {
+        Ok(available) if available >= MIN_DISK => {
+            findings.add_success(name, format_args!("{available} of disk is free"))
+        }
+        Ok(available) => findings.add_failure(
+            name,
+            format_args!("only {available} of disk is free"),
+            &format!("free {MIN_DISK} or more in the data directory"),
+        ),
+        Err(error) => findings.add_failure(name, error, "check the data directory and its disk"),
+    }
+}
+
+async fn check_group(client: &OperatorClient, arguments: &DoctorArguments, findings: &mut Findings) {
+    let config = client.get_config();
+    let statuses = join_all((0..config.nodes.len()).map(|rank| client.get_status(rank))).await;
+    let mut diagnoses = Vec::new();
+    // One node at a time, so that no probe disturbs another.
+    for (rank, status) in statuses.iter().enumerate() {
+        let result = match status {
+            Ok(_) => client.diagnose_node(rank).await,
+            Err(error) => Err(anyhow::anyhow!("{error:#}")),
+        };
+        let name = &config.nodes[rank].name;
+        match result {
+            Ok(diagnosis) => diagnoses.push((rank, diagnosis)),
+            Err(error) => {
+                let fix = format!(
+                    "on {name}, run `caldera doctor --local`, start the node, and check its version, its bundle and its firewall"
+                );
+                findings.add_failure(name, error, &fix);
+            }
+        }
+    }
+    let count_equal = |diagnosis: &Diagnosis| {
+        diagnoses.iter().filter(|(_, other)| other.report.identity == diagnosis.report.identity).count()
+    };
+    let hashed_nodes = diagnoses.iter().rev().filter(|(_, diagnosis)| !diagnosis.report.identity.is_empty());
+    let typical_node = hashed_nodes.max_by_key(|(_, diagnosis)| count_equal(diagnosis));
+    for node in &diagnoses {
+        check_node(config, node, typical_node.unwrap_or(node), findings);
+    }
+    for (rank, diagnosis) in &diagnoses {
+        check_cables(config, *rank, diagnosis, arguments, findings);
+    }
+    match statuses.into_iter().flatten().next().map(|status| status.problem) {
+        Some(None) => findings.add_success("group", "all nodes are in one epoch"),
+        Some(Some(problem)) => {
+            findings.add_warning("group", problem, "correct any failure above, and wait for nodes that are loading")
+        }
+        None => {}
+    }
+}
+
+/// `typical_node` has the most common identity.
+fn check_node(
+    config: &ClusterConfig,
+    (rank, diagnosis): &(usize, Diagnosis),
+    typical_node: &(usize, Diagnosis),
+    findings: &mut Findings,
+) {
+    let (name, typical_name, report) =
+        (&config.nodes[*rank].name, &config.nodes[typical_node.0].name, &diagnosis.report);
+    let description = format!(
+        "version {}, {} kernels, {} threads on {} cores",
+        report.version, report.kernels, report.thread_count, diagnosis.core_count
+    );
+    if report.version != typical_node.1.report.version {
+        findings.add_warning(
+            name,
+            description,
+            &format!("install version {}, as on {typical_name}", typical_node.1.report.version),
+        );
+    } else if report.thread_count > diagnosis.core_count {
+        findings.add_warning(name, description, "lower threads in the cluster file");
+    } else {
+        findings.add_success(name, description);
+    }
+    if let Some(mismatch) = describe_file_mismatch(
+        (name, &diagnosis.membership_entries),
+        ("this machine", &config.list_membership_entries()),
+    ) {
+        findings.add_failure(name, mismatch, "copy the current cluster file to both machines, and restart their nodes");
+    }
+    match describe_identity_mismatch((name, report), (typical_name, &typical_node.1.report)) {
+        Some(mismatch) => findings.add_failure(
+            name,
+            mismatch,
+            &format!("copy the model, the cluster file and the binary from {typical_name}, and restart {name}"),
+        ),
+        None if report.identity.is_empty() => {
+            findings.add_warning(name, "the model is not yet hashed", "run this check again when the node has loaded")
+        }
+        None => findings.add_success(
+            name,
+            report.identity.iter().map(|(key, value)| format!("{key} {value}")).collect::<Vec<_>>().join(", "),
+        ),
+    }
+    let unused_kv = report.statistics.as_ref().map_or(0, |statistics| {
+        statistics.kv_page_count.saturating_sub(statistics.used_page_count) * statistics.kv_page_byte_count
+    });
+    let (available, unused_kv) = (ByteSize(diagnosis.available_memory_byte_count), ByteSize(unused_kv as u64));
+    let description = format!("{available} of memory is available, and the KV cache may grow by {unused_kv}");
+    if available >= unused_kv {
+        findings.add_success(name, description);
+    } else {
+        findings.add_warning(name, description, "stop other programs, or lower kv_memory in the cluster file");
+    }
+    check_disk(name, &diagnosis.available_disk_byte_count, findings);
+}
+
+fn check_cables(
+    config: &ClusterConfig,
+    rank: usize,
+    diagnosis: &Diagnosis,
+    arguments: &DoctorArguments,
+    findings: &mut Findings,
+) {
+    // A node with another cluster file has already failed, and its peer ranks have another meaning.
+    if diagnosis.membership_entries != config.list_membership_entries() {
+        return;
+    }
+    for (peer_rank, result) in &diagnosis.probes {
+        let Some((own_end, peer_end)) = config.find_cable(rank, *peer_rank) else { continue };
+        let subject = format!(
+            "cable {} ({}) to {} ({})",
+            peer_end.node,
+            peer_end.address.ip(),
+            own_end.node,
+            own_end.address.ip()
+        );
+        match result {
+            Ok(measurement) => {
+                let description =
+                    format!("round trip {:.0} us, {:.1} Gbps", measurement.round_trip_us, measurement.bandwidth_gbps);
+                if measurement.round_trip_us <= arguments.max_round_trip_us
+                    && measurement.bandwidth_gbps >= arguments.min_gbps
+                {
+                    findings.add_success(&subject, description);
+                } else {
+                    findings.add_warning(
+                        &subject,
+                        description,
+                        "check the link speed, the MTU and the interrupt coalescing of both ports",
+                    );
+                }
+            }
+            Err(error) => findings.add_failure(
+                &subject,
+                error,
+                "check that the cable joins these two ports, their addresses, and the firewall",
+            ),
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! `caldera init`: writes the cluster file and one bundle of certificates for each machine.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use caldera_cluster::{
+    Authority, CLUSTER_FILE_NAME, CableConfig, CableEnd, CertificateUse, ClusterConfig, NodeConfig, Settings,
+    create_private_directory, normalize_name,
+};
+use caldera_collective::TopologyKind;
+use clap::Args;
+
+use crate::table::format_table;
+
+const SERVICE_FILE_NAME: &str = "caldera@.service";
+const SERVICE_FILE: &str = include_str!("../../../../packaging/caldera@.service");
+/// Each cable gets a subnet of its own with this prefix length: a network address, two ends and a broadcast address.
+const CABLE_PREFIX_LENGTH: u32 = 30;
+
+#[derive(Args)]
+pub struct InitArguments {
+    /// The directory for the cluster file, the certificate authorities and the bundles. Keep it private
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// A machine and its address on the office network. Repeat it for each machine; the first is the leader
+    #[arg(long = "node", value_name = "NAME=IP", value_parser = parse_assignment::<IpAddr>, requires = "model")]
+    nodes: Vec<(String, IpAddr)>,
+    /// The path of the model on the machines
+    #[arg(long, value_name = "PATH", requires = "nodes")]
+    model: Option<PathBuf>,
+    /// Which pairs of machines get a cable
+    #[arg(long, value_name = "mesh|cliques|cube|ring", default_value = "mesh", requires = "nodes")]
+    topology: TopologyKind,
+    /// The start of the range from which each cable gets a /30 subnet
+    #[arg(long, value_name = "IP", default_value = "10.77.0.0", requires = "nodes")]
+    cable_network: Ipv4Addr,
+    /// A cable with given addresses, in place of --topology. Repeat it for each cable
+    #[arg(long = "cable", value_name = "NAME=IP,NAME=IP", value_parser = parse_cable, requires = "nodes")]
+    #[arg(conflicts_with_all = ["topology", "cable_network"])]
+    cables: Vec<[(String, IpAddr); 2]>,
+    /// The machines have no cables of their own: send tensors to the --node addresses
+    #[arg(long, requires = "nodes", conflicts_with_all = ["cables", "cable_network"])]
+    shared_network: bool,
+    /// The port for control connections and cables
+    #[arg(long, value_name = "PORT", default_value_t = 7400, requires = "nodes")]
+    cluster_port: u16,
+    /// The port for HTTPS
+    #[arg(long, value_name = "PORT", default_value_t = 8443, requires = "nodes")]
+    api_port: u16,
+    /// The data directory on the machines. Each node uses a subdirectory with its name
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/caldera", requires = "nodes")]
+    data_dir: PathBuf,
+    /// A further DNS name or IP address for every API certificate, such as that of a load balancer
+    #[arg(long = "api-name", value_name = "HOST")]
+    api_names: Vec<String>,
+    /// Remove a machine and its cables from the cluster file
+    #[arg(long, value_name = "NAME", conflicts_with = "nodes")]
+    remove: Vec<String>,
+    /// Replace the cluster's certificate authority, so that a lost machine's certificate is no longer accepted
+    #[arg(long, conflicts_with = "nodes")]
+    rotate: bool,
+}
+
+fn parse_assignment<T: std::str::FromStr>(text: &str) -> Result<(String, T), String> {
+    let parts = text.split_once('=').and_then(|(name, value)| Some((normalize_name(name), value.trim().parse().ok()?)));
+    parts.ok_or_else(|| "expected NAME=IP, such as ws1=192.168.1.11".to_owned())
+}
+
+fn parse_cable(text: &str) -> Result<[(String, IpAddr); 2], String> {
+    let (a, b) = text.split_once(',').ok_or("expected two ends, such as ws1=10.0.0.1,ws2=10.0.0.2")?;
+    Ok([parse_assignment(a)?, parse_assignment(b)?])
+}
+
+pub fn run(arguments: InitArguments) -> Result<()> {
+    let InitArguments { output, remove, rotate, api_names, .. } = &arguments;
+    let config_path = output.join(CLUSTER_FILE_NAME);
+    if !arguments.nodes.is_empty() {
+        ensure!(
+            !config_path.exists(),
+            "{} exists; edit it and run `caldera init` without --node, or choose another --output",
+            config_path.display()
+        );
+        let config = create_config(&arguments)?;
+        config.validate()?;
+        create_private_directory(output)?;
+        config.save(output)?;
+    }
+    ensure!(
+        config_path.exists(),
+        "{} does not exist; give --model and one --node for each machine",
+        config_path.display()
+    );
+    let mut config = ClusterConfig::load(&config_path)?;
+    if !remove.is_empty() {
+        for name in remove {
+            let node = config.nodes.remove(config.get_rank(name)?);
+            config.cables.retain(|cable| cable.a.node != node.name && cable.b.node != node.name);
+        }
+        config.save(output)?;
+    }
+    let authority_directory = output.join("authority");
+    if *rotate {
+        let path = CertificateUse::Cluster.get_authority_path(&authority_directory);
+        std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    write_bundles(&config, output, &authority_directory, api_names)?;
+
+    println!("{}", format_cabling_list(&config));
+    println!("Copy {}/NAME/ to /etc/caldera/ on each machine.", output.join("bundles").display());
+    println!("Give {} to clients.", CertificateUse::Api.get_authority_path(&authority_directory).display());
+    println!("Keep {} private: its keys can admit a machine to the group.", authority_directory.display());
+    Ok(())
+}
+
+fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
+    let InitArguments { nodes, cluster_port, api_port, data_dir, model, .. } = arguments;
+    if let Some(path) = model.iter().chain([data_dir]).find(|path| path.is_relative()) {
+        bail!("{} is a path on the machines, so it must be absolute", path.display());
+    }
+    let create_node = |(name, ip): &(String, IpAddr)| NodeConfig {
+        name: name.clone(),
+        control: SocketAddr::new(*ip, *cluster_port),
+        control_dial: None,
+        api: SocketAddr::new(*ip, *api_port),
+        settings: Settings { data_directory: Some(data_dir.join(name)), ..Settings::default() },
+    };
+    let create_end =
+        |(node, ip): (String, IpAddr)| CableEnd { node, address: SocketAddr::new(ip, *cluster_port), dial: None };
+    let create_cable = |[a, b]: [(String, IpAddr); 2]| CableConfig { a: create_end(a), b: create_end(b) };
+    Ok(ClusterConfig {
+        settings: Settings { model: model.clone(), ..Settings::default() },
+        nodes: nodes.iter().map(create_node).collect(),
+        cables: list_cable_ends(arguments)?.into_iter().map(create_cable).collect(),
+        ..ClusterConfig::default()
+    })
+}
+
+fn list_cable_ends(arguments: &InitArguments) -> Result<Vec<[(String, IpAddr); 2]>> {
+    let InitArguments { nodes, cables, topology, cable_network, shared_network, .. } = arguments;
+    if !cables.is_empty() {
+        return Ok(cables.clone());
+    }
+    let subnet_size = 1 << (32 - CABLE_PREFIX_LENGTH);
+    let pairs = topology.build_topology(nodes.len())?.get_cables();
+    let first_address = cable_network.to_bits();
+    ensure!(
+        first_address.is_multiple_of(subnet_size)
+            && first_address.checked_add(subnet_size * pairs.len() as u32).is_some(),
+        "--cable-network {cable_network} does not start a range of /{CABLE_PREFIX_LENGTH} subnets; use an address such as 10.77.0.0"
+    );
+    let get_end = |rank: usize, offset: u32| match shared_network {
+        true => nodes[rank].clone(),
+        false => (nodes[rank].0.clone(), Ipv4Addr::from_bits(first_address + offset).into()),
+    };
+    Ok(pairs
+        .into_iter()
+        .zip(0..)
+        .map(|((a, b), index)| [get_end(a, index * subnet_size + 1), get_end(b, index * subnet_size + 2)])
+        .collect())
+}
+
+fn write_bundles(
+    config: &ClusterConfig,
+    output: &Path,
+    authority_directory: &Path,
+    api_names: &[String],
+) -> Result<()> {
+    let cluster_authority = Authority::load_or_create(CertificateUse::Cluster, authority_directory)?;
+    let api_authority = Authority::load_or_create(CertificateUse::Api, authority_directory)?;
+    let bundles_directory = output.join("bundles");
+    if bundles_directory.exists() {
+        std::fs::remove_dir_all(&bundles_directory)
+            .with_context(|| format!("cannot replace {}", bundles_directory.display()))?;
+    }
+    for NodeConfig { name, api, control, .. } in &config.nodes {
+        let bundle = bundles_directory.join(name);
+        let api_ip = if api.ip().is_unspecified() { control.ip() } else { api.ip() };
+        let host_names: Vec<_> =
+            [name.clone(), api_ip.to_string()].into_iter().chain(api_names.iter().cloned()).collect();
+        cluster_authority.issue_certificate(&bundle.join("certificates"), name, &[])?;
+        api_authority.issue_certificate(&bundle.join("certificates"), name, &host_names)?;
+        std::fs::copy(output.join(CLUSTER_FILE_NAME), bundle.join(CLUSTER_FILE_NAME))
+            .and_then(|_| std::fs::write(bundle.join(SERVICE_FILE_NAME), SERVICE_FILE))
+            .with_context(|| format!("cannot write the bundle {}", bundle.display()))?;
+    }
+    Ok(())
+}
+
+fn format_cabling_list(config: &ClusterConfig) -> String {
+    let is_shared = |end: &CableEnd| config.nodes.iter().any(|node| node.control.ip() == end.address.ip());
+    if config.cables.iter().all(|cable| is_shared(&cable.a) && is_shared(&cable.b)) {
+        return "There are no cables to plug: all traffic uses the control addresses.\n".to_owned();
+    }
+    let create_row = |(index, CableConfig { a, b }): (usize, &CableConfig)| {
+        [
+            (index + 1).to_string(),
+            a.node.clone(),
+            a.address.ip().to_string(),
+            b.node.clone(),
+            b.address.ip().to_string(),
+        ]
+    };
+    let port_count = (0..config.nodes.len()).map(|rank| config.list_neighbors(rank).len()).max().unwrap_or(0);
+    let table = format_table(
+        ["CABLE", "MACHINE", "ADDRESS", "MACHINE", "ADDRESS"],
+        config.cables.iter().enumerate().map(create_row),
+    );
+    format!(
+        "{table}\nEach machine needs up to {port_count} ports. Give each port its address; generated ones are /{CABLE_PREFIX_LENGTH}.\n"
+    )
+}

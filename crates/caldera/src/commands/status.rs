@@ -1,0 +1,134 @@
+//! `caldera status`: prints one node's view of the group.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use caldera_cluster::network::operator::OperatorClient;
+use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, LinkState, LinkStatus, NodeStatus};
+use clap::Args;
+
+use crate::table::format_table;
+
+#[derive(Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// Ask this node. Default: this machine's node, or else any node that answers
+    #[arg(long)]
+    name: Option<String>,
+    /// List every cable, and not only a summary and those that are down
+    #[arg(long)]
+    cables: bool,
+    /// Print the body of /v1/cluster
+    #[arg(long)]
+    json: bool,
+}
+
+/// How the operator's commands find the nodes, and a certificate with which to ask them.
+#[derive(Args)]
+pub struct ClusterArguments {
+    /// The cluster file, or the --data-dir of `caldera up`
+    #[arg(long, visible_alias = "data-dir", value_name = "PATH", default_value = "/etc/caldera/cluster.toml")]
+    config: PathBuf,
+}
+
+impl ClusterArguments {
+    pub fn create_client(&self) -> Result<OperatorClient> {
+        OperatorClient::new(ClusterConfig::load(&self.config)?)
+    }
+}
+
+pub async fn run(arguments: StatusArguments) -> Result<()> {
+    let client = arguments.cluster.create_client()?;
+    let status = match &arguments.name {
+        Some(name) => client.get_status(client.get_config().get_rank(name)?).await?,
+        None => client.get_any_status().await?,
+    };
+    if arguments.json {
+        println!("{}", serde_json::to_string_pretty(&status)?);
+    } else {
+        print_group(&status);
+        print_nodes(&status);
+        print_cables(&status.links, arguments.cables);
+    }
+    ensure!(status.state != GroupState::Forming, "there is no full group");
+    Ok(())
+}
+
+fn format_number(value: Option<f64>, precision: usize) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| format!("{value:.precision$}"))
+}
+
+fn print_group(status: &ClusterStatus) {
+    let ClusterStatus { state, model, reporting_node, .. } = status;
+    let epoch = status.epoch.map(|epoch| format!(", epoch {epoch}")).unwrap_or_default();
+    println!("{}: {model} on {} nodes{epoch} (as seen by {reporting_node})", state.get_name(), status.nodes.len());
+    if let Some(problem) = &status.problem {
+        println!("problem: {problem}");
+    }
+    if let Some(end) = &status.last_epoch_end {
+        println!("epoch {} ended {:.0} s ago: {}", end.epoch, end.age_s, end.reason);
+    }
+    if let Some(scheduler) = &status.scheduler {
+        let decoding_sessions = scheduler.sessions.iter().filter(|session| session.tokens_per_s > 0.0);
+        let slowest_rate = decoding_sessions.map(|session| session.tokens_per_s).min_by(f64::total_cmp);
+        println!(
+            "sessions: {} running{}, {} queued; KV pages: {} reserved and {} cached of {}",
+            scheduler.sessions.len(),
+            slowest_rate.map(|rate| format!(" (slowest {rate:.1} tokens/s)")).unwrap_or_default(),
+            scheduler.queued_count,
+            scheduler.reserved_page_count,
+            scheduler.cached_page_count,
+            scheduler.kv_page_count
+        );
+    }
+}
+
+fn print_nodes(status: &ClusterStatus) {
+    let create_row = |node: &NodeStatus| {
+        let progress = node.load_progress.map(|progress| format!(" {:.0}%", progress * 100.0)).unwrap_or_default();
+        let statistics = node.statistics.as_ref();
+        let straggler_note = (status.straggler_rank == Some(node.rank)).then_some("straggler");
+        let notes = [straggler_note, node.is_draining.then_some("draining"), node.problem.as_deref()];
+        [
+            node.rank.to_string(),
+            node.name.clone(),
+            format!("{}{progress}", node.state.get_name()),
+            format_number(node.pid.map(f64::from), 0),
+            statistics
+                .map_or_else(|| "-".to_owned(), |statistics| ByteSize(statistics.weight_byte_count as u64).to_string()),
+            statistics.map_or_else(
+                || "-".to_owned(),
+                |statistics| format!("{}/{}", statistics.used_page_count, statistics.kv_page_count),
+            ),
+            format_number(node.compute_ms_per_step, 2),
+            format_number(node.wait_ms_per_step, 2),
+            notes.into_iter().flatten().collect::<Vec<_>>().join("; "),
+        ]
+    };
+    let header = ["RANK", "NAME", "STATE", "PID", "WEIGHTS", "KV PAGES", "COMPUTE MS", "WAIT MS", "NOTE"];
+    print!("\n{}", format_table(header, status.nodes.iter().map(create_row)));
+}
+
+fn print_cables(links: &[LinkStatus], lists_all: bool) {
+    let up_count = links.iter().filter(|link| link.state == LinkState::Up).count();
+    let highest_latency_us = links.iter().filter_map(|link| link.latency_us).max_by(f64::total_cmp);
+    let latency = highest_latency_us
+        .map(|latency_us| format!("; highest one-way latency {latency_us:.0} us"))
+        .unwrap_or_default();
+    println!("\ncables: {up_count} of {} up{latency}", links.len());
+    let create_row = |link: &LinkStatus| {
+        [
+            format!("{} {}", link.nodes[0], link.addresses[0]),
+            format!("{} {}", link.nodes[1], link.addresses[1]),
+            format!("{:?}", link.state).to_lowercase(),
+            format_number(link.round_trip_us, 0),
+            format_number(link.latency_us, 0),
+            format_number(link.bandwidth_gbps, 1),
+        ]
+    };
+    if lists_all || up_count < links.len() {
+        let rows = links.iter().filter(|link| lists_all || link.state != LinkState::Up).map(create_row);
+        print!("{}", format_table(["FROM", "TO", "STATE", "HEARTBEAT RTT US", "LATENCY US", "GBPS"], rows));
+    }
+}

@@ -1,0 +1,8 @@
+//! Installs groups with `caldera init`, and operates them as separate `caldera node` processes.
+//! Each machine is a loopback address of its own, which only Linux provides without set-up.
+#![cfg(target_os = "linux")]
+
+mod commands;
+mod faults;
+mod site;
+mod start;

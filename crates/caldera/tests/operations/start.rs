@@ -1,0 +1,97 @@
+use caldera_cluster::{ByteSize, LinkState, NodeState};
+use rustix::process::Signal;
+
+use crate::faults::SLOW_LINKS;
+use crate::site::*;
+
+#[test]
+fn cube_forms_in_reverse_order_with_an_address_for_each_cable_end_and_mixed_kernels() {
+    let mut site = Site::install(8, "cube", "");
+    site.edit_config(5, |config| config.settings.kernels = Some("portable".to_owned()));
+    for index in (1..8).rev() {
+        site.start_node(index);
+        wait_until(TIMEOUT, "the status names the missing ranks", || {
+            site.send_get(7, "/v1/cluster").is_ok()
+                && site.get_status(7).missing_ranks == (0..index).collect::<Vec<_>>()
+        });
+    }
+    site.start_node(0);
+    site.wait_until_serving();
+    let stream = site.open_stream(7, 100, 20);
+    site.finish_stream(stream);
+    site.verify_outputs();
+    wait_until(TIMEOUT, "all cables are up", || {
+        site.get_status(0).links.iter().all(|link| link.state == LinkState::Up && link.latency_us.is_some())
+    });
+    let status = site.get_status(0);
+    let addresses: std::collections::BTreeSet<_> = status.links.iter().flat_map(|link| link.addresses).collect();
+    assert_eq!((status.links.len(), addresses.len(), status.nodes[5].kernels.as_deref()), (12, 24, Some("portable")));
+}
+
+/// The node blocks on a named pipe in place of its chat template.
+#[test]
+fn slow_node_is_loading_and_not_missing() {
+    let mut site = Site::install(2, "mesh", "");
+    let path = site.get_path("template.jinja");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    site.edit_config(1, |config| config.settings.chat_template = Some(path.clone()));
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_for_problem(0, TIMEOUT, "loading: ws1 (rank 1)");
+    std::thread::sleep(HALT_TIMEOUT);
+    let node = &site.get_status(0).nodes[1];
+    assert_eq!((node.state, node.pid), (NodeState::Loading, Some(site.get_pid(1))));
+    assert!(node.load_progress.is_some());
+    assert!(get_text(site.run_on_machine(1, "status"), false).contains("loading"));
+    assert!(site.stop_node(1, Signal::TERM));
+}
+
+#[test]
+fn node_refuses_to_start_without_memory_or_with_a_directory_in_use() {
+    let site = Site::start(2, "mesh", "");
+    site.edit_config(1, |config| config.nodes[1].api.set_port(16902));
+    assert!(
+        get_text(site.run_on_machine(1, "node --name ws1"), false).contains("another process uses the data directory")
+    );
+    site.edit_config(1, |config| {
+        config.nodes[1].settings.data_directory = Some(site.get_path("other"));
+        (config.settings.memory_limit, config.settings.kv_memory) = (Some(ByteSize(1000)), None);
+    });
+    let (text, weight_byte_count) = (
+        get_text(site.run_on_machine(1, "node --name ws1"), false),
+        site.get_status(1).nodes[1].statistics.as_ref().unwrap().weight_byte_count,
+    );
+    assert!(text.contains(&format!("needs {weight_byte_count} bytes")) && text.contains("1000 bytes"), "{text}");
+    assert_eq!(site.get_status(0).ended_epoch_count, 0);
+}
+
+#[test]
+fn flipped_byte_or_other_kv_type_is_refused_and_a_changed_model_continues_nothing() {
+    let mut site = Site::start(2, "mesh", SLOW_LINKS);
+    let mut stream = site.open_stream(1, 10, 5000);
+    stream.read_tokens(3).unwrap();
+    let mut model = std::fs::read(site.get_path("model.gguf")).unwrap();
+    let offset = model.len() - 4000;
+    model[offset] ^= 1;
+    std::fs::create_dir(site.get_path("other")).unwrap();
+    std::fs::write(site.get_path("other/model.gguf"), model).unwrap();
+
+    let restart_node = |site: &mut Site, index: usize, model: &str, kv_type: Option<&str>| {
+        site.stop_node(index, Signal::KILL);
+        site.edit_config(index, |config| {
+            (config.settings.model, config.settings.kv_type) = (Some(site.get_path(model)), kv_type.map(str::to_owned))
+        });
+        site.start_node(index);
+    };
+    restart_node(&mut site, 1, "model.gguf", Some("k8v8"));
+    (0..2).for_each(|index| site.wait_for_problem(index, TIMEOUT, "the KV type differs"));
+    restart_node(&mut site, 1, "other/model.gguf", None);
+    (0..2).for_each(|index| site.wait_for_problem(index, TIMEOUT, "the model hash differs"));
+    let text = get_text(site.run_on_machine(0, "doctor"), false);
+    assert!(text.contains("FAIL  ws1: the model hash differs") && text.contains("fix: copy the model"), "{text}");
+    assert!(!site.is_healthy(0) && !site.is_healthy(1));
+
+    restart_node(&mut site, 0, "other/model.gguf", None);
+    site.wait_until_serving();
+    site.resume_stream(0, &mut stream);
+    assert_eq!(stream.read_tokens(5000).unwrap_err()["code"], "model_changed");
+}
