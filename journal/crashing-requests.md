@@ -1,0 +1,32 @@
+# Requests that crash the group
+
+## Problem
+
+A saved request that crashes a rank is restored in every epoch, so it would stop the service for good. It must fail explicitly.
+An innocent request must not, even under hundreds of rapid unrelated faults. The crash may take the leader along, so evidence
+has to be saved before the request runs.
+
+## Options
+
+**Run suspects alone and count failures.** A failure while a request runs alone says nothing if the group fails all the
+time. With the control period set to 0, the simulation fails innocent requests at the first fault rate that it tries.
+
+**Add a control period (chosen).** The group must first survive without the suspect for 4, 8, 16 and 32 trial windows, and
+then fail inside the window, four times in a row. For Poisson faults at rate r and window w the probability is at most
+exp(-60 r w) (r w)^4, whose maximum is 3.6e-7 (calculated). Timer granularity can stretch the shortest window by half, which
+gives 1.8e-6. Doubling also defeats periodic faults, since a period that hits one window falls into the next control period.
+`unrelated_faults_fail_no_request` runs 300 faults at each of 8 rates, periodic and exponential, against requests that can
+never clear themselves, and none fails.
+
+**What counts as progress.** Simulated, with 25 ms steps, four innocent requests with prefills of up to 100 s, no surviving
+KV, and crashes that kill every node. Each cell has the crashes, and the time until all requests had ended:
+
+| Progress | 1 crashes at once | 3 crash at once | 1 crashes after 5 s | 2 crash after 5 s |
+|---|---|---|---|---|
+| Only a new token | 7, 179 s | 15, 240 s | 8, 1233 s | 12, 1733 s |
+| Also prefill beyond the furthest position | 7, 132 s | 15, 193 s | 20, 598 s | not run |
+| And a cleared suspect writes each advance (chosen) | 7, 132 s | 15, 195 s | 11, 542 s | 15, 1043 s |
+
+With tokens alone, a long innocent prefill becomes a suspect after three faults, outlasts its windows, and then waits for a
+control period of several times its own duration. Counting prefill fixed that, but the first attempt cost 20 crashes: the
+furthest position was only in memory when all nodes died, so the culprit cleared itself again for each second of its prefill.

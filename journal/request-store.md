@@ -1,0 +1,57 @@
+# The request store
+
+## Problem
+
+An acknowledged request must survive the loss of all disks but one. Formation must stay fast with 100,000 stored requests,
+and disk work must stay away from the spinning compute threads.
+
+## Decisions
+
+**Write to all, merge at formation.** An epoch needs every node, so a quorum would add no availability. Followers have no
+logic of their own: the leader sends store commands, also to itself, and answers every client call. Reads from the local
+replica were considered and rejected, because a follower cannot tell a confirmed final state from one that only it has synced.
+
+**Records are a lattice, not last-writer-wins.** The first plan let the highest (epoch counter, sequence) win. Counters
+are reused when the only surviving disk is old: a cancellation confirmed at counter 2 then loses to `running` at counter 10
+from a disk that returns later. A final state now wins over a resumable one whatever the versions
+(`final_state_wins_over_a_higher_counter_from_another_history`).
+
+**Stores exchange ages, not times.** With one group clock (the maximum of all disks), a disk from a group that ran for longer
+would expire every recent request at once. Each store has its own clock and stamps a merged record with its clock minus the age.
+
+**Tokens in progress go to memory often and to disk rarely.** Saving to disk alone forces a choice between frequent syncs
+and regenerating seconds of tokens when the leader dies. The leader sends new tokens to all nodes every 250 ms, and they
+write them only if the epoch ends. All nodes write together every 10 s. The effect on step time was not measured separately.
+
+**Bucket digests.** Each store keeps, for 1,024 ID ranges, the XOR of the hashes of its (ID, state, token count) summaries.
+They are computed by a scan at start and then kept current, so they add no page to a commit. Full lists were not built; at
+about 25 bytes a record they would be 17 MB for each formation.
+
+8 nodes in one process, one disk, 32-core EPYC with a load average of 22 to 31 from other jobs, test profile, 100,000 requests:
+
+| Case | First format (padded chunks, 1 KiB pages) | Final format | Bytes exchanged |
+|---|---|---|---|
+| Store size | 288 MB | 73 MB | |
+| Empty stores | 5, 25, 6 ms | 21, 12, 14 ms | 7 KB |
+| Equal stores | 5, 7, 7 ms | 10, 7, 8 ms | 135 KB |
+| 16 records differ | 94, 19, 16 ms | 19, 20, 20 ms | 222 KB |
+| Opening a store | 78, 105, 105 ms | 78, 87, 80 ms | |
+| One empty disk | 6.6 s | 3.7 s | 46 MB |
+
+The empty disk misses the target of 1 s. Its rounds (list, read, write, sync) are sequential; overlapping them was not tried.
+
+## What the tests showed
+
+The simulation passed on its first run, which proves little, so the code was mutated:
+
+| Mutation | Result |
+|---|---|
+| `GET` answers during an unconfirmed write | Caught, seed 10 |
+| The merge ignores the digests of the fourth node | Caught, seed 0 |
+| The stop detector does not replay saved tokens | Caught, seed 6 |
+| No control period before a trial | Caught by `unrelated_faults_fail_no_request` |
+| No WAL truncation | Caught: 334 remnants in the first round |
+| No check for a running request that already has its last token | **Not caught.** The last token only reaches a store together with the final state, so the check was dead code and was removed |
+
+The stateright model passed once with larger bounds than CI uses: 2 nodes, 4 writes and 4 faults (2,749,734 states), and
+3 nodes, 3 writes and 3 faults (2,777,878 states), in 72 s together.
