@@ -8,7 +8,7 @@ use caldera_kernels::{
     ActivationForms, Activations, GatedProjection, Kernels, Matrix, MatrixLayout, MatrixSource, Projection,
     ReducedProjection, ResidualUpdate, WeightType, pack_matrix,
 };
-use caldera_system::{HugeBuffer, PoolOptions, ThreadPool, WaitPolicy, get_monotonic_ns, prefetch_bytes};
+use caldera_system::{HugeBuffer, PoolOptions, ThreadPool, WaitPolicy, get_monotonic_ns, prefetch_bytes, split_evenly};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -96,7 +96,8 @@ impl Batch {
 }
 
 impl Rank<'_> {
-    /// On rank 0, returns the median duration over all ranks of each operation of `repeat`, in microseconds.
+    /// On rank 0, returns the mean duration over all ranks of each operation of `repeat`, in microseconds.
+    /// A median would overstate the total rate, because faster ranks contribute more samples.
     fn measure<const N: usize>(&self, mut repeat: impl FnMut(usize, &mut Stopwatch<N>)) -> [f64; N] {
         let mut stopwatch = Stopwatch(std::array::from_fn(|_| Vec::with_capacity(1 << 16)));
         repeat(0, &mut stopwatch);
@@ -112,9 +113,8 @@ impl Rank<'_> {
             if self.index > 0 {
                 return f64::NAN;
             }
-            let mut durations = std::mem::take(&mut self.durations.lock().unwrap()[operation]);
-            durations.sort_unstable();
-            durations[durations.len() / 2] as f64 / 1e3
+            let durations = std::mem::take(&mut self.durations.lock().unwrap()[operation]);
+            durations.iter().sum::<u64>() as f64 / durations.len() as f64 / 1e3
         })
     }
 
@@ -247,6 +247,21 @@ impl Rank<'_> {
         }
     }
 
+    /// Prints the bandwidth of plain sequential reads, which is the limit for products with few rows.
+    fn run_read_probe(&self, rank_count: usize) {
+        let (matrices, thread_count) = (create_matrices(WeightType::F32, 2048, 2048, 8), self.pool.get_thread_count());
+        let [time] = self.measure(|repetition, stopwatch| {
+            let bytes = matrices[repetition % matrices.len()].get_bytes();
+            let read_share = |thread_index| {
+                let share = &bytes[split_evenly(bytes.len(), thread_count, thread_index)];
+                std::hint::black_box(share.iter().step_by(64).fold(0, |bits, byte| bits ^ byte));
+            };
+            stopwatch.time_operation(0, || self.pool.run(read_share));
+        });
+        let gb_per_s = (rank_count * matrices[0].get_bytes().len()) as f64 / time / 1e3;
+        self.print_line(&format!("sequential read, all ranks: {gb_per_s:.0} GB/s"));
+    }
+
     /// Matrices of 2048 by 2048 weights, streamed from 128 MiB per rank.
     fn run_types(&self, rank_count: usize) {
         let Self { kernels, pool, .. } = self;
@@ -307,6 +322,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores });
                 pool.pin_driver_thread();
                 let rank = Rank { index, kernels, pool, barrier, durations };
+                rank.run_read_probe(rank_count);
                 match workload {
                     "narrow" => rank.run_narrow(),
                     "moe" => rank.run_moe(rank_count),
