@@ -1,0 +1,32 @@
+from collections.abc import Iterator
+
+import pytest
+from local_group import LONG_REPLY_MESSAGES, LONG_REPLY_TOKEN_COUNT, Group, start_group, wait_until
+
+
+@pytest.fixture(scope="session")
+def shared_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group]:
+    with start_group(8, tmp_path_factory.mktemp("eight-ranks")) as group:
+        yield group
+
+
+@pytest.fixture
+def group(shared_group: Group) -> Group:
+    """Eight ranks that have recovered from the previous test."""
+    wait_until(shared_group.is_serving, "the group serves")
+    return shared_group
+
+
+@pytest.fixture(scope="session")
+def expected_text(tmp_path_factory: pytest.TempPathFactory) -> str:
+    """The greedy reply of one rank to LONG_REPLY_MESSAGES."""
+    with start_group(1, tmp_path_factory.mktemp("one-rank")) as single_rank:
+        completion = single_rank.create_client().chat.completions.create(
+            model="caldera", messages=LONG_REPLY_MESSAGES, temperature=0, max_tokens=LONG_REPLY_TOKEN_COUNT
+        )
+    choice = completion.choices[0]
+    assert choice.finish_reason == "length"
+    assert choice.message.content is not None
+    assert "bicycle" in choice.message.content.lower()
+    print(choice.message.content)
+    return choice.message.content

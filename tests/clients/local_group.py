@@ -1,0 +1,122 @@
+"""Runs `caldera up` for the client tests.
+
+CALDERA_BINARY (default: target/release/caldera), CALDERA_TEST_MODEL and CALDERA_TEST_PORT override the defaults.
+"""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from openai import OpenAI
+from openai.types.chat import ChatCompletionMessageParam
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = os.environ.get("CALDERA_BINARY", str(REPOSITORY / "target/release/caldera"))
+MODEL = os.environ.get("CALDERA_TEST_MODEL", "hf:HuggingFaceTB/SmolLM2-135M-Instruct")
+FIRST_PORT = int(os.environ.get("CALDERA_TEST_PORT", "17100"))
+# Covers the download of the model.
+START_TIMEOUT_S = 600
+
+# Its reply is longer than LONG_REPLY_TOKEN_COUNT, so a crash after the first tokens is inside the stream.
+LONG_REPLY_PROMPT = "Explain in detail, step by step, how a bicycle works."
+LONG_REPLY_MESSAGES: list[ChatCompletionMessageParam] = [{"role": "user", "content": LONG_REPLY_PROMPT}]
+LONG_REPLY_TOKEN_COUNT = 96
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 120) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout_s} s until {description}")
+        time.sleep(0.05)
+
+
+def fetch_status_code(url: str, api_key: str = "none") -> int | None:
+    """Returns None if there is no connection."""
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {api_key}"})
+    try:
+        with urllib.request.urlopen(request, timeout=5) as response:
+            return int(response.status)
+    except urllib.error.HTTPError as error:
+        return error.code
+    except OSError:
+        return None
+
+
+def find_free_ports(count: int) -> int:
+    """Returns the first of `count` consecutive free ports."""
+    for first_port in range(FIRST_PORT, FIRST_PORT + 500, count):
+        with contextlib.suppress(OSError):
+            for port in range(first_port, first_port + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first_port
+    raise OSError(f"no {count} consecutive ports are free above {FIRST_PORT}")
+
+
+@contextlib.contextmanager
+def run_process(command: list[str], **options: Any) -> Iterator["subprocess.Popen[str]"]:
+    with subprocess.Popen(command, text=True, **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@dataclass
+class Group:
+    first_port: int
+    rank_count: int
+    data_directory: Path
+
+    def get_url(self, rank: int = 0) -> str:
+        return f"http://127.0.0.1:{self.first_port + rank}"
+
+    def create_client(self, rank: int = 0, api_key: str = "none") -> OpenAI:
+        return OpenAI(base_url=f"{self.get_url(rank)}/v1", api_key=api_key, max_retries=0)
+
+    def fetch_status(self, rank: int = 0) -> Any:
+        with urllib.request.urlopen(f"{self.get_url(rank)}/v1/cluster") as response:
+            return json.load(response)
+
+    def is_serving(self) -> bool:
+        return all(fetch_status_code(f"{self.get_url(rank)}/health") == 200 for rank in range(self.rank_count))
+
+    def kill_rank(self, rank: int) -> int:
+        """Returns the epoch that this ends. `caldera up` restarts the node."""
+        status = self.fetch_status()
+        os.kill(status["nodes"][rank]["pid"], signal.SIGKILL)
+        return int(status["epoch"])
+
+    @contextlib.contextmanager
+    def pause_rank(self, rank: int) -> Iterator[None]:
+        pid = self.fetch_status()["nodes"][rank]["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
+    def assert_epoch_replaced(self, epoch: int) -> None:
+        """Called when a stream has just ended, this shows that it ended after the recovery."""
+        assert (self.fetch_status()["epoch"] or 0) > epoch, "the stream ended before the crash took effect"
+
+
+@contextlib.contextmanager
+def start_group(rank_count: int, data_directory: Path, model: str = MODEL) -> Iterator[Group]:
+    group = Group(find_free_ports(rank_count), rank_count, data_directory)
+    options = {"model": model, "ranks": rank_count, "port": group.first_port, "data-dir": data_directory}
+    options |= {"threads": 2 if rank_count == 1 else 1, "wait": "park", "kv-memory": "512MiB"}
+    with run_process([BINARY, "up", *(f"--{name}={value}" for name, value in options.items())]) as process:
+        wait_until(lambda: process.poll() is not None or group.is_serving(), "the group serves", START_TIMEOUT_S)
+        assert process.poll() is None, "caldera up exited"
+        yield group

@@ -1,0 +1,151 @@
+"""Stock clients get the text of one rank from eight ranks, also across a crash."""
+
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import openai
+import pytest
+from local_group import (
+    LONG_REPLY_MESSAGES,
+    LONG_REPLY_PROMPT,
+    LONG_REPLY_TOKEN_COUNT,
+    REPOSITORY,
+    Group,
+    fetch_status_code,
+    find_free_ports,
+    run_process,
+    wait_until,
+)
+
+REQUEST: dict[str, Any] = {
+    "model": "caldera",
+    "messages": LONG_REPLY_MESSAGES,
+    "temperature": 0,
+    "max_tokens": LONG_REPLY_TOKEN_COUNT,
+    "stream_options": {"include_usage": True},
+}
+CRASH_CHUNK_INDEX = 3
+
+
+def read_across_crash(chunks: Iterator[Any], group: Group, rank: int) -> list[Any]:
+    first_chunks = [next(chunks) for _ in range(CRASH_CHUNK_INDEX)]
+    epoch = group.kill_rank(rank)
+    all_chunks = first_chunks + list(chunks)
+    group.assert_epoch_replaced(epoch)
+    return all_chunks
+
+
+def stream_chunks(client: openai.OpenAI) -> Iterator[Any]:
+    return (chunk.model_dump() for chunk in client.chat.completions.create(stream=True, **REQUEST))
+
+
+def join_content(chunks: list[Any]) -> str:
+    return "".join(choice["delta"].get("content") or "" for chunk in chunks for choice in chunk["choices"])
+
+
+def check_chunks(chunks: list[Any], expected_text: str) -> None:
+    *token_chunks, final_chunk, usage_chunk = chunks
+    assert [chunk["choices"][0]["token_index"] for chunk in token_chunks] == list(range(LONG_REPLY_TOKEN_COUNT))
+    assert join_content(chunks) == expected_text
+    assert final_chunk["choices"][0]["finish_reason"] == "length"
+    assert (usage_chunk["choices"], usage_chunk["usage"]["completion_tokens"]) == ([], LONG_REPLY_TOKEN_COUNT)
+    assert len({chunk["id"] for chunk in chunks}) == 1
+
+
+def test_python_sdk_gets_an_answer_with_logprobs(group: Group) -> None:
+    client = group.create_client(rank=5)
+    completion = client.chat.completions.create(
+        model=client.models.list().data[0].id,
+        messages=[{"role": "user", "content": "What is the capital of France? Answer in one sentence."}],
+        temperature=0,
+        logprobs=True,
+        top_logprobs=2,
+    )
+    choice = completion.choices[0]
+    assert "Paris" in (choice.message.content or "")
+    assert choice.finish_reason == "stop"
+    assert choice.logprobs is not None and choice.logprobs.content
+    assert all(entry.top_logprobs[0].token == entry.token and entry.logprob <= 0 for entry in choice.logprobs.content)
+
+
+def test_python_sdk_raises_for_an_unsupported_parameter(group: Group) -> None:
+    with pytest.raises(openai.BadRequestError) as raised:
+        group.create_client().chat.completions.create(model="caldera", messages=LONG_REPLY_MESSAGES, n=2)
+    assert raised.value.param == "n"
+
+
+def test_python_sdk_raises_when_a_stream_fails(group: Group) -> None:
+    client = group.create_client()
+    stream = client.completions.create(
+        model="caldera", prompt="1, 2,", max_tokens=2000, stream=True, extra_body={"ignore_eos": True}
+    )
+    chunks = [next(stream)]
+    group.create_client(rank=1).post(f"/requests/{chunks[0].id}/cancel", cast_to=object)
+    with pytest.raises(openai.APIError) as raised:
+        chunks.extend(stream)
+    body: Any = raised.value.body
+    assert (body["code"], body["last_delivered_index"]) == ("request_cancelled", len(chunks) - 1)
+
+
+@pytest.mark.parametrize("killed_rank", [0, 3])
+def test_python_sdk_streams_across_a_crash(group: Group, expected_text: str, killed_rank: int) -> None:
+    check_chunks(read_across_crash(stream_chunks(group.create_client(rank=1)), group, killed_rank), expected_text)
+
+
+def test_javascript_sdk_streams_across_a_crash(group: Group, expected_text: str) -> None:
+    command = ["node", str(Path(__file__).with_name("stream_chat.mjs")), f"{group.get_url()}/v1", json.dumps(REQUEST)]
+    with run_process(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        *chunks, completion = read_across_crash(map(json.loads, process.stdout), group, rank=6)
+        assert process.wait() == 0
+    check_chunks(chunks, expected_text)
+    assert completion["choices"][0]["message"]["content"] == expected_text
+
+
+def test_example_resumes_on_another_node(group: Group, expected_text: str) -> None:
+    command = [sys.executable, str(REPOSITORY / "examples/resume.py"), f"--max-tokens={LONG_REPLY_TOKEN_COUNT}"]
+    command += [LONG_REPLY_PROMPT, group.get_url(2), group.get_url(4)]
+    with run_process(command, stdout=subprocess.PIPE) as process:
+        output = process.stdout
+        assert output is not None
+        characters = read_across_crash(iter(lambda: output.read(1), ""), group, rank=2)
+        assert process.wait() == 0
+    assert "".join(characters) == expected_text + "\n"
+
+
+@pytest.fixture
+def gateway(group: Group, tmp_path: Path) -> Iterator[openai.OpenAI]:
+    """A client of a LiteLLM proxy in front of node 0."""
+    parameters = {"model": "openai/caldera", "api_base": f"{group.get_url()}/v1", "api_key": "none"}
+    config_path = tmp_path / "litellm.yaml"
+    config_path.write_text(json.dumps({"model_list": [{"model_name": "caldera", "litellm_params": parameters}]}))
+    port, master_key = find_free_ports(1), f"sk-{os.urandom(16).hex()}"
+    command = [
+        str(Path(sys.executable).with_name("litellm")),
+        f"--config={config_path}",
+        "--host=127.0.0.1",
+        f"--port={port}",
+    ]
+    environment = os.environ | {"LITELLM_LOCAL_MODEL_COST_MAP": "True", "LITELLM_MASTER_KEY": master_key}
+    with run_process(command, env=environment):
+        url = f"http://127.0.0.1:{port}"
+        wait_until(lambda: fetch_status_code(f"{url}/health/liveliness") == 200, "LiteLLM serves")
+        yield openai.OpenAI(base_url=url, api_key=master_key, max_retries=0)
+
+
+def test_litellm_streams_across_a_crash_and_forwards_a_failure(
+    group: Group, expected_text: str, gateway: openai.OpenAI
+) -> None:
+    assert join_content(read_across_crash(stream_chunks(gateway), group, rank=4)) == expected_text
+
+    wait_until(group.is_serving, "the group serves")
+    chunks = stream_chunks(gateway)
+    request_id = next(chunks)["id"]
+    group.create_client().post(f"/requests/{request_id}/cancel", cast_to=object)
+    with pytest.raises(openai.APIError, match=f"request {request_id}, last delivered index"):
+        list(chunks)
