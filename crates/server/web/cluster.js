@@ -40,7 +40,7 @@ function renderTiles({ state, nodes, scheduler, straggler_rank }) {
   const tiles = [
     ["Group", createElement("span", `state ${getSeverity(state)}`, state)],
     ["Ranks serving", `${nodes.filter((node) => node.state === "serving").length} of ${nodes.length}`],
-    ["Sessions / queued", scheduler ? `${scheduler.sessions.length} / ${scheduler.queued_count}` : "–"],
+    ["Sessions / queued", scheduler && state !== "forming" ? `${scheduler.sessions.length} / ${scheduler.queued_count}` : "–"],
     ["Tokens/s, total", rates.length ? formatNumber(rates.reduce((sum, rate) => sum + rate)) : "–"],
     ["Tokens/s, slowest", rates.length ? formatNumber(Math.min(...rates), 1) : "–"],
     ["Straggler", straggler_rank === null ? "none" : createElement("span", "warning", nodes[straggler_rank].name)],
@@ -65,8 +65,8 @@ function renderGraph({ nodes, links, straggler_rank }) {
     const title = createShape("title", {}, details.filter(Boolean).join(", "));
     lines.push(createShape("line", { x1, y1, x2, y2, class: link.state === "up" ? "" : "bad" }, title));
     if (link.state === "up" && links.length <= MAX_LABELLED_LINK_COUNT) {
-      // All diameters cross at the centre, so their labels are moved off it.
-      const fraction = 2 * Math.abs(link.ranks[0] - link.ranks[1]) === nodes.length && nodes.length > 2 ? 0.4 : 0.5;
+      // A diameter crosses the midpoint of each chord that spans an even number of ranks.
+      const fraction = (link.ranks[0] - link.ranks[1]) % 2 === 0 ? 0.4 : 0.5;
       labels.push(createShape("text", { x: x1 + fraction * (x2 - x1), y: y1 + fraction * (y2 - y1), class: "latency" }, latency));
     }
   }
@@ -96,7 +96,8 @@ function createRankRow(node, isStraggler) {
   return createElement("tr", "", ...[[node.rank], name, [state], kvCell, timeCell].map((cell) => createElement("td", "", ...cell)));
 }
 
-function renderSessions(sessions) {
+function renderSessions({ state, scheduler }) {
+  const sessions = scheduler?.sessions ?? [];
   const maxRate = Math.max(1, ...sessions.map((session) => session.tokens_per_s));
   const rows = sessions.map((session) => {
     const isInPrefill = session.tokens_per_s === 0;
@@ -107,7 +108,8 @@ function renderSessions(sessions) {
     const counts = `context ${formatNumber(session.context_token_count)}, generated ${formatNumber(session.generated_token_count)}`;
     return createElement("div", "", ...headline, createElement("small", "", counts));
   });
-  getElement("sessions").replaceChildren(...(rows.length ? rows : [createElement("span", "muted", "No session is running.")]));
+  const placeholder = state === "forming" ? "Saved requests continue when the group has formed." : "No session is running.";
+  getElement("sessions").replaceChildren(...(rows.length ? rows : [createElement("span", "muted wide", placeholder)]));
 }
 
 function showProblem(problem) {
@@ -122,7 +124,7 @@ function renderStatus(status) {
   showProblem(status.problem);
   renderTiles(status);
   renderGraph(status);
-  renderSessions(status.scheduler?.sessions ?? []);
+  renderSessions(status);
 }
 
 async function refreshStatus() {
