@@ -14,9 +14,11 @@ use crate::topology::Topology;
 /// The typical packed size of a partial sum.
 const BYTES_PER_VALUE: f64 = 1.75;
 /// Barriers, and the skew between ranks that each round adds.
-const ROUND_OVERHEAD_US: f64 = 2.0;
+const ROUND_OVERHEAD_US: f64 = 1.0;
 /// Receiving a small frame costs less than sending it, because the sender runs most of the TCP stack.
-const RECEIVE_TO_SEND_RATIO: f64 = 0.5;
+const RECEIVE_TO_SEND_RATIO: f64 = 0.2;
+/// Calibration times one link at a time with warm caches. With all links active, frames cost this much more.
+const LOADED_COST_RATIO: f64 = 1.5;
 /// Size classes per power of two, as a number of bits.
 const SIZE_CLASS_BITS: u32 = 3;
 
@@ -113,15 +115,17 @@ impl ScheduleCost {
     pub(crate) fn estimate_us(&self, model: &LinkModel, value_count: usize, is_split: bool) -> f64 {
         let thread_count = model.thread_count as f64;
         let byte_count = value_count as f64 * BYTES_PER_VALUE;
-        let (copy_us, wire_us) = (byte_count * model.byte_cpu_ns / 1e3, byte_count * 8e-3 / model.gbps);
+        let message_us = LOADED_COST_RATIO * model.message_cpu_us;
+        let (copy_us, wire_us) =
+            (LOADED_COST_RATIO * byte_count * model.byte_cpu_ns / 1e3, byte_count * 8e-3 / model.gbps);
         let operand_us = value_count as f64 * model.value_cpu_ns / 1e3;
         let mut total_us = 0.0;
         for (round, loads) in self.rounds.iter().enumerate() {
             let (mut send_us, mut transit_us, mut receive_us, mut cpu_us) = (0.0_f64, 0.0_f64, 0.0_f64, 0.0);
             for load in loads {
-                let rank_send_us = load.sent_frame_count * model.message_cpu_us + load.sent_size * copy_us;
-                let rank_receive_us = load.received_frame_count * model.message_cpu_us * RECEIVE_TO_SEND_RATIO
-                    + load.received_size * copy_us;
+                let rank_send_us = load.sent_frame_count * message_us + load.sent_size * copy_us;
+                let rank_receive_us =
+                    load.received_frame_count * message_us * RECEIVE_TO_SEND_RATIO + load.received_size * copy_us;
                 // The busiest thread handles this fraction of the rank's frames.
                 let get_share = |frame_count: f64| (frame_count / thread_count).ceil() / frame_count.max(1.0);
                 let sum_us = load.operand_size * operand_us;
@@ -130,7 +134,7 @@ impl ScheduleCost {
                 if load.largest_frame_size > 0.0 && !(is_split && round == 0) {
                     // The latency includes one send call and one receive call.
                     let fixed_us = model.latency_us - (1.0 + RECEIVE_TO_SEND_RATIO) * model.message_cpu_us;
-                    transit_us = transit_us.max(fixed_us + load.largest_frame_size * (wire_us - copy_us).max(0.0));
+                    transit_us = transit_us.max(fixed_us + load.largest_frame_size * wire_us);
                 }
                 cpu_us += sum_us + rank_send_us + rank_receive_us;
             }

@@ -136,7 +136,11 @@ pub(crate) fn generate_schedules(topology: &Topology) -> Vec<Schedule> {
     let mut schedules = vec![Schedule::new("direct".into(), topology, &[topology.get_all_ranks()])];
     let mut groups: Vec<RankSet> = (0..rank_count).map(|rank| 1 << rank).collect();
     while groups.len() > 1 {
-        schedules.push(Schedule::new(format!("scatter-{}", groups.len()), topology, &groups));
+        let schedule = Schedule::new(format!("scatter-{}", groups.len()), topology, &groups);
+        // Larger groups send more bytes, so they must save a round.
+        if schedules[1..].iter().all(|finer| schedule.rounds.len() < finer.rounds.len()) {
+            schedules.push(schedule);
+        }
         let merged = merge_owner_groups(topology, &groups);
         // A star merges only one pair at a time, and those groups are too uneven to win.
         if 3 * merged.len() > 2 * groups.len() + 1 {
