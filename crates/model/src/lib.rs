@@ -2,10 +2,12 @@
 
 mod error;
 mod forward;
+mod local_group;
 mod partition;
 mod weights;
 
 pub use error::ModelError;
 pub use forward::*;
+pub use local_group::LocalGroup;
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
 pub use weights::{Embedding, HeadGroup, LayerWeights, LoadOptions, Mlp, RankWeights, Router};

@@ -7,6 +7,7 @@ mod drain;
 mod generate_model;
 mod init;
 mod keys;
+mod logits;
 mod node;
 mod reference;
 mod status;
@@ -51,6 +52,8 @@ pub enum Command {
     Drain(drain::DrainArguments),
     /// Write a GGUF model with random weights
     GenerateModel(generate_model::GenerateModelArguments),
+    /// Write the logits of token sequences, for comparison with other implementations
+    Logits(logits::LogitsArguments),
     /// Print the token IDs of prompts and conversations
     Tokenize(tokenize::TokenizeArguments),
 }
@@ -69,6 +72,7 @@ impl Command {
             Self::Doctor(arguments) => block_on(doctor::run(arguments)),
             Self::Drain(arguments) => block_on(drain::run(arguments)),
             Self::GenerateModel(arguments) => generate_model::run(arguments),
+            Self::Logits(arguments) => logits::run(arguments),
             Self::Tokenize(arguments) => tokenize::run(arguments),
         }
     }

@@ -1,0 +1,86 @@
+//! `caldera logits`.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use caldera_model::LocalGroup;
+use clap::Args;
+
+use crate::model_source::{KernelArguments, ModelArguments};
+
+#[derive(Args)]
+pub struct LogitsArguments {
+    #[command(flatten)]
+    model: ModelArguments,
+    /// A JSON array of sequences, each an array of token IDs
+    #[arg(long, value_name = "FILE")]
+    tokens: PathBuf,
+    /// The NumPy file to write, with one float32 row for each output position of each sequence
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// The output positions, counted from 0 [default: all]
+    #[arg(long, value_name = "N,N,...", value_delimiter = ',')]
+    positions: Vec<usize>,
+    /// The number of ranks, which run as threads of this process. It does not affect the output
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    ranks: usize,
+    /// Threads per rank [default: the available cores divided by the ranks]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    #[command(flatten)]
+    kernels: KernelArguments,
+}
+
+/// Returns a header of version 1.0 of the NPY format, padded so that the data starts at a multiple of 64 bytes.
+fn encode_npy_header(row_count: usize, column_count: usize) -> Vec<u8> {
+    let description = format!("{{'descr': '<f4', 'fortran_order': False, 'shape': ({row_count}, {column_count})}}");
+    [b"\x93NUMPY\x01\x00", &118u16.to_le_bytes()[..], format!("{description:117}\n").as_bytes()].concat()
+}
+
+pub fn run(arguments: LogitsArguments) -> Result<()> {
+    let (tokens_path, output_path) = (arguments.tokens.display(), arguments.output.display());
+    let text = std::fs::read_to_string(&arguments.tokens).with_context(|| format!("cannot read {tokens_path}"))?;
+    // The parser's own message would quote the offending value.
+    let sequences: Vec<Vec<u32>> = serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| {
+        anyhow!(
+            "{tokens_path} is not an array of arrays of token IDs (line {}, column {})",
+            error.line(),
+            error.column()
+        )
+    })?;
+    let checkpoint = arguments.model.open()?;
+    let (vocabulary_size, context_length) =
+        (checkpoint.get_config().vocabulary_size, checkpoint.get_config().context_length);
+    for (index, token_ids) in sequences.iter().enumerate() {
+        let token_count = token_ids.len();
+        ensure!(
+            token_count <= context_length,
+            "sequence {index} has {token_count} tokens; the context length is {context_length}"
+        );
+        let is_in_vocabulary = token_ids.iter().all(|&token_id| (token_id as usize) < vocabulary_size);
+        ensure!(
+            is_in_vocabulary,
+            "sequence {index} has a token ID that is not below the vocabulary size {vocabulary_size}"
+        );
+    }
+
+    let default_thread_count = std::thread::available_parallelism()?.get() / arguments.ranks.max(1);
+    let thread_count =
+        arguments.threads.map_or(default_thread_count, usize::from).clamp(1, caldera_system::MAX_THREAD_COUNT);
+    let kernels = arguments.kernels.select_kernels()?;
+    let group = LocalGroup::load(&checkpoint, arguments.ranks, thread_count, kernels, arguments.kernels.kv_type)?;
+    let is_output = |position: usize| arguments.positions.is_empty() || arguments.positions.contains(&position);
+    let row_count =
+        sequences.iter().flat_map(|token_ids| 0..token_ids.len()).filter(|&position| is_output(position)).count();
+    let describe_failure = || format!("cannot write {output_path}");
+    let mut output = BufWriter::new(File::create(&arguments.output).with_context(describe_failure)?);
+    output.write_all(&encode_npy_header(row_count, vocabulary_size)).with_context(describe_failure)?;
+    for token_ids in &sequences {
+        let logits = group.compute_logits(token_ids, is_output)?;
+        logits.iter().try_for_each(|logit| output.write_all(&logit.to_le_bytes())).with_context(describe_failure)?;
+    }
+    output.flush().with_context(describe_failure)
+}

@@ -1,0 +1,59 @@
+"""Every architecture, from both file formats, against Transformers in float32."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from implementations import compute_caldera_logits, compute_relative_errors, compute_transformers_logits
+from tiny_models import MODEL_OPTIONS, create_model, generate_token_ids, save_model
+
+# Relative error of a position's logits. It applies to every position with 16-bit KV.
+TOLERANCE = 2e-3
+# It applies to the median position with the default KV type, whose rounding can change an expert choice.
+DEFAULT_KV_TOLERANCE = 2e-2
+TOKEN_IDS = generate_token_ids(80)
+
+VARIANTS: dict[str, tuple[str, dict[str, Any]]] = {
+    **{model_type: (model_type, {}) for model_type in MODEL_OPTIONS},
+    "llama-biases-tied": ("llama", {"attention_bias": True, "tie_word_embeddings": True}),
+    "llama-head-16": ("llama", {"head_dim": 16}),
+    "qwen3-head-80": ("qwen3", {"head_dim": 80, "num_key_value_heads": 6}),
+    "granitemoe-biases-tied": ("granitemoe", {"attention_bias": True, "tie_word_embeddings": True}),
+    "glm4_moe-plain": ("glm4_moe", {"attention_bias": False, "use_qk_norm": False, "norm_topk_prob": False}),
+}
+
+
+@pytest.mark.parametrize("file_format", ["safetensors", "gguf"])
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_logits_match_transformers(variant: str, file_format: str, tmp_path: Path) -> None:
+    model_type, options = VARIANTS[variant]
+    model = create_model(model_type, **options)
+    path, expected = save_model(model, file_format, tmp_path), compute_transformers_logits(model, TOKEN_IDS)
+    error = compute_relative_errors(compute_caldera_logits(path, [TOKEN_IDS], "--kv-type", "k16v16"), expected).max()
+    logits = compute_caldera_logits(path, [TOKEN_IDS])
+    default_kv_error = np.median(compute_relative_errors(logits, expected))
+    print(f"maximum error {error:.1e}; median error with the default KV type {default_kv_error:.1e}")
+    assert error < TOLERANCE
+    assert default_kv_error < DEFAULT_KV_TOLERANCE
+    for rank_count in (4, 7):
+        assert compute_caldera_logits(path, [TOKEN_IDS], rank_count=rank_count).tobytes() == logits.tobytes()
+
+
+@pytest.mark.parametrize("model_type", ["qwen3_moe", "granitemoe"])
+def test_fused_expert_layout_matches_transformers(model_type: str, tmp_path: Path) -> None:
+    model = create_model(model_type, norm_topk_prob=model_type == "granitemoe")
+    model.save_pretrained(tmp_path, save_original_format=False)
+    logits = compute_caldera_logits(tmp_path, [TOKEN_IDS], "--kv-type", "k16v16")
+    assert compute_relative_errors(logits, compute_transformers_logits(model, TOKEN_IDS)).max() < TOLERANCE
+
+
+@pytest.mark.parametrize(
+    "name", ["self_attn.k_proj.bias", "self_attn.q_norm.weight", "mlp.gate.e_score_correction_bias"]
+)
+def test_tolerance_detects_a_skipped_vector(name: str, tmp_path: Path) -> None:
+    model = create_model("glm4_moe")
+    logits = compute_caldera_logits(save_model(model, "gguf", tmp_path), [TOKEN_IDS], "--kv-type", "k16v16")
+    vector = model.state_dict()[f"model.layers.1.{name}"]
+    vector.fill_(vector.mean())
+    assert compute_relative_errors(logits, compute_transformers_logits(model, TOKEN_IDS)).max() > 10 * TOLERANCE
