@@ -418,8 +418,10 @@ impl State {
                 .any(|peer_link| peer_link.peer_rank == rank && peer_link.sent_byte_count > link.received_byte_count)
         };
         let lost_link = get_links(rank).filter(is_behind).find(|link| !link.has_unread_bytes);
+        let is_any_rank_computing = self.reports.iter().flatten().any(|report| report.is_in_long_computation);
+        let is_waiting = progress.compute.is_busy && !is_any_rank_computing;
         let compute = Activity {
-            is_busy: epoch_id.is_some() && (progress.compute.is_busy || lost_link.is_some()),
+            is_busy: epoch_id.is_some() && (is_waiting || lost_link.is_some()),
             progress_count: progress.compute.progress_count
                 + get_links(rank).map(|link| link.received_byte_count).sum::<u64>(),
         };

@@ -74,6 +74,8 @@ pub struct NodeReport {
     pub identity: Vec<(String, String)>,
     pub is_draining: bool,
     pub load_progress: f64,
+    /// The rank is busy in one long unit of work, so neither it nor the ranks that wait for it are stalled.
+    pub is_in_long_computation: bool,
     pub compute_ms_per_step: Option<f64>,
     pub wait_ms_per_step: Option<f64>,
     pub statistics: Option<RankStatistics>,

@@ -1,5 +1,6 @@
 //! One node: its rank, its request service and its membership, joined for one epoch after another.
 
+mod compute_meter;
 mod epochs;
 mod observer;
 mod plan;

@@ -7,6 +7,7 @@ use caldera_collective::LinkMonitor;
 use caldera_engine::{RankMonitor, RankOptions, RankStatistics};
 use caldera_requests::RequestService;
 
+use super::compute_meter::ComputeMeter;
 use crate::formation::Activity;
 use crate::network::{LocalNode, LocalProgress, NodeReport};
 
@@ -32,7 +33,7 @@ struct StepAverages {
 #[derive(Default)]
 struct Sources {
     load_progress: f64,
-    rank_monitor: Option<Arc<RankMonitor>>,
+    rank_monitor: Option<(Arc<RankMonitor>, ComputeMeter)>,
     requests: Option<RequestService>,
     links: Option<EpochLinks>,
     averages: StepAverages,
@@ -57,8 +58,9 @@ impl Observer {
         self.lock_sources().load_progress = loaded_byte_count as f64 / total_byte_count.max(1) as f64;
     }
 
+    /// Must be called on the rank's thread.
     pub fn set_rank_monitor(&self, monitor: Arc<RankMonitor>) {
-        self.lock_sources().rank_monitor = Some(monitor);
+        self.lock_sources().rank_monitor = Some((monitor, ComputeMeter::for_current_thread()));
     }
 
     pub fn set_requests(&self, requests: RequestService) {
@@ -93,9 +95,10 @@ impl LocalNode for Observer {
             links.update_report(report);
             progress.compute.is_busy = links.is_rank_joining;
         }
-        if let Some(monitor) = rank_monitor {
+        if let Some((monitor, meter)) = rank_monitor {
             progress.compute.is_busy |= monitor.is_in_step();
             progress.compute.progress_count = monitor.get_progress_count();
+            report.is_in_long_computation = meter.detect_long_computation(progress.compute.progress_count);
             let statistics = monitor.get_statistics();
             averages.add_steps(&report.statistics.take().unwrap_or_default(), &statistics);
             let get_ms_per_step =

@@ -143,10 +143,13 @@ impl Rank {
         let mut scheduler = Scheduler::new(self.options.scheduler.clone(), group, &recovered_pages, cost_model, totals);
         let link_monitor = communicator.get_monitor();
         loop {
+            // Planning counts as part of a step, so that a hang in it is detected too.
+            self.monitor.set_in_step(true);
             port.commands.try_iter().for_each(|command| scheduler.handle_command(command));
             let start_ns = get_monotonic_ns();
             let Some(plan) = scheduler.plan_step(start_ns) else {
                 self.publish_state(&mut scheduler, &mut port);
+                self.monitor.set_in_step(false);
                 match port.commands.recv_timeout(IDLE_POLL_INTERVAL) {
                     Ok(command) => scheduler.handle_command(command),
                     Err(RecvTimeoutError::Timeout) if !link_monitor.is_aborted() => {}
