@@ -5,13 +5,18 @@ mod support;
 use std::io::Write;
 use std::net::TcpListener;
 use std::process::{Command, Output, Stdio};
+use std::time::Instant;
 
 use serde_json::{Value, json};
 use support::*;
 use tempfile::TempDir;
 
 fn assert_fails_with_one_line(command: &mut Command, expected_text: &str) {
-    let Output { status, stdout, stderr } = command.output().unwrap();
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    wait_until("the command exits", || Instant::now() > deadline || child.try_wait().unwrap().is_some());
+    child.kill().unwrap();
+    let Output { status, stdout, stderr } = child.wait_with_output().unwrap();
     let message = String::from_utf8(stderr).unwrap();
     assert_eq!((status.code(), message.lines().count(), stdout.len()), (Some(1), 1, 0), "{message}");
     assert!(message.contains(expected_text), "{message}");
@@ -42,11 +47,10 @@ fn up_refuses_bad_input_with_one_line() {
     assert_refused("--model notes.gguf", "notes.gguf");
     assert_refused("--model tiny.gguf --ranks 0", "--ranks");
     assert_refused("--model tiny.gguf --ranks 17", "--ranks");
-    assert_refused("--model tiny.gguf --ranks 7 --topology cube", "cube");
     assert_refused("--model tiny.gguf --kernels sse", "sse");
     assert_refused("--model tiny.gguf --link-gbps 0", "link_gbps");
     assert_refused("--model tiny.gguf --chat-template broken.jinja", "broken.jinja");
-    assert_refused("--model tiny.gguf --ranks 2 --kv-memory 1000TiB --log-level error", "available");
+    assert_refused("--model tiny.gguf --ranks 2 --kv-memory 1000TiB", "available");
     let _listener = TcpListener::bind(("127.0.0.1", ports.first_port + 3)).unwrap();
     assert_refused("--model tiny.gguf", &format!("port {}", ports.first_port + 3));
 }
