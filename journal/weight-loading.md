@@ -29,7 +29,7 @@ each KV head's matrices, and the other replica's query and output weights.
 | wide-moe, rank 3 of 8 | Time |
 |---|---|
 | Headers | 10 to 13 ms |
-| Hash, 32 threads, file in the page cache | 75 ms; 614 ms in a first run that found part of the file cached |
+| Hash, 32 threads | 75 ms with the file in the page cache; 614 ms with the page cache not controlled |
 | Hash from the cache | 0.1 to 0.2 ms |
 | Pack from the model file, cold | 1.7 s |
 | Pack from the model file, in the page cache | 333 ms, 462 ms |

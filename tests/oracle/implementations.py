@@ -47,12 +47,13 @@ def compute_transformers_logits(model: Any, token_ids: Sequence[int]) -> np.ndar
 def compute_llama_cpp_logits(model_path: Path, text: str, *options: object) -> tuple[list[int], np.ndarray]:
     """Return llama.cpp's token IDs of `text`, and its logits.
 
-    llama-results (build 9222) aborts if the token count is not a multiple of 4.
+    llama-results (build 9222) aborts if the token count is not a multiple of 4. It gets one thread, because its
+    threads busy-wait and become very slow on shared cores.
     """
     with tempfile.TemporaryDirectory() as directory:
         text_path, results_path = Path(directory, "prompt.txt"), Path(directory, "results.gguf")
         text_path.write_text(text)
-        options = ("--ctx-size", 2048, "--threads", THREAD_COUNT, "--no-escape", "--fit", "off", *options)
+        options = ("--ctx-size", 2048, "--threads", 1, "--no-escape", "--fit", "off", *options)
         run_program("llama-results", "--model", model_path, "--file", text_path, "--output", results_path, *options)
         tensors = {tensor.name: np.array(tensor.data) for tensor in gguf.GGUFReader(results_path).tensors}
     return tensors["tokens"].tolist(), tensors["logits"].reshape(len(tensors["tokens"]), -1)

@@ -6,6 +6,7 @@ convert_to_gguf.py and llama-quantize, and keeps for later runs.
 """
 
 import argparse
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,7 @@ import transformers
 from convert_to_gguf import create_encoder, load_model, write_gguf
 from gguf import GGMLQuantizationType
 from implementations import (
+    THREAD_COUNT,
     compute_caldera_logits,
     compute_llama_cpp_logits,
     compute_transformers_logits,
@@ -81,7 +83,10 @@ def main() -> None:
         # A BLAS build multiplies large batches in float32. Small batches take the path that also generates tokens.
         for size in args.ubatch_sizes:
             options = ["--ubatch-size", str(size)]
-            results = [compute_llama_cpp_logits(path, str(tokenizer.decode(ids)), *options) for ids in sequences]
+            with ThreadPoolExecutor(THREAD_COUNT) as executor:
+                texts = [str(tokenizer.decode(token_ids)) for token_ids in sequences]
+                futures = [executor.submit(compute_llama_cpp_logits, path, text, *options) for text in texts]
+            results = [future.result() for future in futures]
             assert [token_ids for token_ids, _ in results] == sequences, "llama.cpp produced other token IDs"
             logits = np.concatenate([logits for _, logits in results])
             print_row(f"GGUF {type_name}", f"llama.cpp `{' '.join(options)}`", logits)

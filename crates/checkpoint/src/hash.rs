@@ -11,6 +11,7 @@ use crate::parallel::{get_core_count, run_in_parallel};
 
 /// Part of the hash's definition: a file's digest is the BLAKE3 hash of the BLAKE3 hashes of its chunks.
 const CHUNK_BYTE_COUNT: u64 = 1 << 20;
+const PROGRESS_BYTE_COUNT: u64 = 8 << 30;
 
 type Digest = [u8; 32];
 
@@ -41,6 +42,9 @@ fn compute_file_digest(file: &SourceFile) -> Result<Digest> {
     let thread_count = get_core_count().min(digests.len());
     run_in_parallel(thread_count, digests.iter_mut().zip(0..), |buffer, (digest, chunk_index): (_, u64)| {
         let offset = chunk_index * CHUNK_BYTE_COUNT;
+        if offset > 0 && offset.is_multiple_of(PROGRESS_BYTE_COUNT) {
+            tracing::info!("hashing {}: {}%", file.path.display(), offset * 100 / byte_count);
+        }
         file.read_range(offset, CHUNK_BYTE_COUNT.min(byte_count - offset) as usize, buffer)
             .map(|()| *digest = blake3::hash(buffer).into())
     })?;
