@@ -15,6 +15,14 @@ pub enum WaitMode {
     Park,
 }
 
+/// Writes a byte count if the text form, which has one decimal, would change the size.
+fn serialize_exact_size<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
+    match size {
+        Some(size) if size.to_string().parse() != Ok(*size) => serializer.serialize_some(&size.0),
+        _ => size.serialize(serializer),
+    }
+}
+
 macro_rules! define_settings {
     ($($(#[$documentation:meta])* $name:ident: $type:ty,)*) => {
         /// Relative paths are relative to the directory of the cluster file. `None` selects the default.
@@ -58,8 +66,10 @@ define_settings! {
     /// Must be equal on all nodes.
     kv_type: String,
     /// Default: a share of what the weights leave of `memory_limit`.
+    #[serde(default, serialize_with = "serialize_exact_size")]
     kv_memory: ByteSize,
     /// The memory that this node may use. Default: the memory that is available at start.
+    #[serde(default, serialize_with = "serialize_exact_size")]
     memory_limit: ByteSize,
     /// Emulated one-way latency of each cable.
     link_latency_us: f64,
