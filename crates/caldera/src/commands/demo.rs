@@ -44,7 +44,8 @@ struct ProgressView {
 }
 
 pub fn run(arguments: DemoArguments) -> Result<()> {
-    let token_count = arguments.tokens.unwrap_or(if get_core_count() >= 16 { 192 } else { 48 });
+    let is_small_machine = get_core_count() < 2 * RANK_COUNT;
+    let token_count = arguments.tokens.unwrap_or(if is_small_machine { 48 } else { 192 });
     let sessions = create_short_sessions(token_count);
     let workload = Workload { name: "demo".into(), seed: rand::random(), warm: Some(true), sessions };
     if arguments.model.is_none() {
@@ -53,6 +54,8 @@ pub fn run(arguments: DemoArguments) -> Result<()> {
     let mut options = GroupArguments::default();
     (options.model, options.ranks) = (arguments.model, RANK_COUNT);
     (options.link_latency_us, options.link_gbps) = (Some(50.0), Some(80.0));
+    // A small machine cannot reach the default rate floor, so protecting it would only delay prefill.
+    options.min_tokens_per_s = is_small_machine.then_some(0.0);
     println!("Starting {RANK_COUNT} node processes, joined by encrypted links of 50 us and 80 Gbps");
     let (checkpoint, records) = LocalGroup::run_temporary(&options, async |group, checkpoint, description| {
         println!("{} is serving at {} on {description}", checkpoint.get_name(), group.get_url(0));

@@ -76,7 +76,7 @@ pub struct GroupArguments {
     peak_sessions: Option<usize>,
     /// The rate of each session that admission and prefill protect
     #[arg(long, value_name = "RATE")]
-    min_tokens_per_s: Option<f64>,
+    pub min_tokens_per_s: Option<f64>,
     /// Requests that may wait for admission before new ones get 429
     #[arg(long, value_name = "N")]
     queue_limit: Option<usize>,
