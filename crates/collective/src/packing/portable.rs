@@ -38,20 +38,49 @@ pub(super) fn add_wide_block(block: &mut Block, width: usize, bytes: &[u8]) {
     }
 }
 
+/// Calls `$function::<WIDTH>` for a width from 1 to 16, so that all shifts and offsets are constants. Width 0 has no bytes.
+macro_rules! dispatch_width {
+    ($width:expr, $function:ident $arguments:tt) => {
+        dispatch_width!($width, $function $arguments, 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16)
+    };
+    ($width:expr, $function:ident $arguments:tt, $($constant:literal)*) => {
+        match $width {
+            $($constant => $function::<$constant> $arguments,)*
+            _ => {}
+        }
+    };
+}
+
+#[inline(always)]
+fn pack_narrow_block<const WIDTH: usize>(block: &Block, output: &mut [u8]) {
+    let output = &mut output[..3 * WIDTH + 16];
+    let join_fields =
+        |values: &[i64]| values.iter().rfold(0, |word, &value| word << WIDTH | value as u64 & ((1 << WIDTH) - 1));
+    // Eight fields fill exactly `WIDTH` bytes.
+    for (group, values) in block.as_chunks::<8>().0.iter().enumerate() {
+        let word = u128::from(join_fields(&values[..4])) | u128::from(join_fields(&values[4..])) << (4 * WIDTH);
+        output[group * WIDTH..][..16].copy_from_slice(&word.to_le_bytes());
+    }
+}
+
+#[inline(always)]
+fn add_narrow_block<const WIDTH: usize>(sums: &mut [i32; BLOCK_VALUE_COUNT], bytes: &[u8]) {
+    let bytes = &bytes[..4 * WIDTH + 4];
+    for (group, sums) in sums.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        for (index, sum) in sums.iter_mut().enumerate() {
+            let word = i32::from_le_bytes(read_array(bytes, group * WIDTH + index * WIDTH / 8));
+            *sum += word << (32 - WIDTH - index * WIDTH % 8) >> (32 - WIDTH);
+        }
+    }
+}
+
 #[inline(always)]
 pub(super) fn pack_blocks(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
     let mut offset = 0;
     for (block, stored_width) in iterate_prefetched(blocks).zip(widths) {
         let width = select_width(block.iter().fold(0, |bits, value| bits | (value ^ (value << 1))));
         if width <= MAX_NARROW_WIDTH {
-            let mask = (1 << width) - 1;
-            let join_fields =
-                |values: &[i64]| values.iter().rfold(0, |word, &value| word << width | value as u64 & mask);
-            // Eight fields fill exactly `width` bytes.
-            for (group, values) in block.as_chunks::<8>().0.iter().enumerate() {
-                let word = u128::from(join_fields(&values[..4])) | u128::from(join_fields(&values[4..])) << (4 * width);
-                output[offset + group * width..][..16].copy_from_slice(&word.to_le_bytes());
-            }
+            dispatch_width!(width, pack_narrow_block(block, &mut output[offset..]));
         } else {
             pack_wide_block(block, width, &mut output[offset..]);
         }
@@ -68,14 +97,14 @@ pub(super) fn add_blocks_with<Sums: Copy>(
     is_added: bool,
     sources: &mut [PackedReader<'_>],
     zero: Sums,
-    add_narrow_block: impl Fn(Sums, usize, &[u8]) -> Sums,
+    add_narrow_block: impl Fn(&mut Sums, usize, &[u8]),
     extract_sums: impl Fn(Sums) -> [i32; BLOCK_VALUE_COUNT],
 ) {
     for block in blocks {
         let (mut sums, mut is_added) = (zero, is_added);
         for source in &mut *sources {
             match source.take_block() {
-                (width @ ..=MAX_NARROW_WIDTH, bytes) => sums = add_narrow_block(sums, width, bytes),
+                (width @ ..=MAX_NARROW_WIDTH, bytes) => add_narrow_block(&mut sums, width, bytes),
                 (width, bytes) => {
                     if !std::mem::replace(&mut is_added, true) {
                         block.fill(0);
@@ -94,17 +123,8 @@ pub(super) fn add_blocks_with<Sums: Copy>(
 }
 
 pub(super) fn add_blocks(blocks: &mut [Block], is_added: bool, sources: &mut [PackedReader<'_>]) {
-    let add_narrow_block = |mut sums: [i32; BLOCK_VALUE_COUNT], width: usize, bytes: &[u8]| {
-        if width > 0 {
-            // Four fields start at bit 0 or 4 of a byte, and fit one 64-bit word.
-            for (group, sums) in sums.as_chunks_mut::<4>().0.iter_mut().enumerate() {
-                let word = i64::from_le_bytes(read_array(bytes, group * width / 2)) >> (group * width % 2 * 4);
-                for (index, sum) in sums.iter_mut().enumerate() {
-                    *sum += (word << (64 - (index + 1) * width) >> (64 - width)) as i32;
-                }
-            }
-        }
-        sums
+    let add_block = |sums: &mut [i32; BLOCK_VALUE_COUNT], width: usize, bytes: &[u8]| {
+        dispatch_width!(width, add_narrow_block(sums, bytes))
     };
-    add_blocks_with(blocks, is_added, sources, [0; BLOCK_VALUE_COUNT], add_narrow_block, |sums| sums);
+    add_blocks_with(blocks, is_added, sources, [0; BLOCK_VALUE_COUNT], add_block, |sums| sums);
 }

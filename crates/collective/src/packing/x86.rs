@@ -43,6 +43,12 @@ struct WidthTable {
     /// Moves each field to the top of its 32-bit lane.
     left_shifts: [u32; 16],
     right_shifts: [u32; 16],
+    field_masks: [u16; 32],
+    /// The positions of the second field in a pair, and of the second pair in a word.
+    pair_shifts: [u32; 16],
+    word_shifts: [u64; 8],
+    /// At an odd width, odd words start in the middle of a byte.
+    alignment_shifts: [u64; 8],
     /// For each packed byte, its source in an even and in an odd 64-bit word of four fields.
     word_bytes: [[u8; 64]; 2],
     word_byte_masks: [u64; 2],
@@ -63,6 +69,10 @@ const fn build_width_table(width: usize) -> WidthTable {
         field_bytes: [[0; 64]; 2],
         left_shifts: [0; 16],
         right_shifts: [32 - width as u32; 16],
+        field_masks: [((1_u32 << width) - 1) as u16; 32],
+        pair_shifts: [width as u32; 16],
+        word_shifts: [2 * width as u64; 8],
+        alignment_shifts: [0; 8],
         word_bytes: [[0; 64]; 2],
         word_byte_masks: [0; 2],
     };
@@ -70,6 +80,7 @@ const fn build_width_table(width: usize) -> WidthTable {
     while index < 128 {
         table.field_bytes[index / 64][index % 64] = (index / 4 * width / 8 + index % 4) as u8;
         table.left_shifts[index % 16] = (32 - width - index * width % 8) as u32;
+        table.alignment_shifts[index % 8] = (index * 4 * width % 8) as u64;
         if index < 4 * width {
             let (word_pair, byte) = (index / width, index % width);
             if byte < width.div_ceil(2) {
@@ -93,7 +104,7 @@ fn pack_blocks_avx2(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> u
 
 #[target_feature(enable = "avx2,bmi2,lzcnt")]
 fn add_blocks_avx2(blocks: &mut [Block], is_added: bool, sources: &mut [PackedReader<'_>]) {
-    let add_narrow_block = |mut sums: [__m256i; 4], width: usize, bytes: &[u8]| {
+    let add_narrow_block = |sums: &mut [__m256i; 4], width: usize, bytes: &[u8]| {
         let table = &WIDTH_TABLES[width];
         let field_bytes = cast::<_, [__m256i; 2]>(table.field_bytes[0])[0];
         let left_shifts = cast::<_, [__m256i; 2]>(table.left_shifts)[0];
@@ -103,7 +114,6 @@ fn add_blocks_avx2(blocks: &mut [Block], is_added: bool, sources: &mut [PackedRe
             let fields = _mm256_sllv_epi32(_mm256_shuffle_epi8(packed, field_bytes), left_shifts);
             *sum = _mm256_add_epi32(*sum, _mm256_srav_epi32(fields, right_shifts));
         }
-        sums
     };
     add_blocks_with(blocks, is_added, sources, [_mm256_setzero_si256(); 4], add_narrow_block, cast);
 }
@@ -125,14 +135,13 @@ fn pack_blocks_avx512(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) ->
             let first = _mm512_permutex2var_epi16(vectors[0], low_halfwords, vectors[1]);
             let second = _mm512_permutex2var_epi16(vectors[2], low_halfwords, vectors[3]);
             let fields = _mm512_mask_blend_epi64(0xf0, first, second);
-            let fields = _mm512_and_si512(fields, _mm512_set1_epi16(((1u32 << width) - 1) as i16));
+            let fields = _mm512_and_si512(fields, cast(table.field_masks));
             // Join neighbors twice: 32 fields, 16 pairs, 8 words of four fields.
-            let high = _mm512_sllv_epi32(_mm512_srli_epi32::<16>(fields), _mm512_set1_epi32(width as i32));
+            let high = _mm512_sllv_epi32(_mm512_srli_epi32::<16>(fields), cast(table.pair_shifts));
             let pairs = _mm512_or_si512(_mm512_and_si512(fields, _mm512_set1_epi32(0xffff)), high);
-            let high = _mm512_sllv_epi64(_mm512_srli_epi64::<32>(pairs), _mm512_set1_epi64(2 * width as i64));
+            let high = _mm512_sllv_epi64(_mm512_srli_epi64::<32>(pairs), cast(table.word_shifts));
             let words = _mm512_or_si512(_mm512_and_si512(pairs, _mm512_set1_epi64(0xffff_ffff)), high);
-            // At an odd width, odd words start in the middle of a byte.
-            let words = _mm512_mask_sllv_epi64(words, 0xaa, words, _mm512_set1_epi64(width as i64 % 2 * 4));
+            let words = _mm512_sllv_epi64(words, cast(table.alignment_shifts));
             let even = _mm512_maskz_permutexvar_epi8(table.word_byte_masks[0], cast(table.word_bytes[0]), words);
             let odd = _mm512_maskz_permutexvar_epi8(table.word_byte_masks[1], cast(table.word_bytes[1]), words);
             output[offset..][..64].copy_from_slice(&cast::<_, [u8; 64]>(_mm512_or_si512(even, odd)));
@@ -147,13 +156,12 @@ fn pack_blocks_avx512(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) ->
 
 #[target_feature(enable = "avx512bw,avx512vbmi,bmi2,lzcnt")]
 fn add_blocks_avx512(blocks: &mut [Block], is_added: bool, sources: &mut [PackedReader<'_>]) {
-    let add_narrow_block = |mut sums: [__m512i; 2], width: usize, bytes: &[u8]| {
+    let add_narrow_block = |sums: &mut [__m512i; 2], width: usize, bytes: &[u8]| {
         let (table, packed) = (&WIDTH_TABLES[width], cast(read_array::<64>(bytes, 0)));
         for (sum, &field_bytes) in sums.iter_mut().zip(&table.field_bytes) {
             let fields = _mm512_sllv_epi32(_mm512_permutexvar_epi8(cast(field_bytes), packed), cast(table.left_shifts));
             *sum = _mm512_add_epi32(*sum, _mm512_srav_epi32(fields, cast(table.right_shifts)));
         }
-        sums
     };
     add_blocks_with(blocks, is_added, sources, [_mm512_setzero_si512(); 2], add_narrow_block, cast);
 }
