@@ -16,6 +16,9 @@ use crate::record::{Body, encode_value};
 /// Covers the schema and the postcard encoding of every saved type.
 pub const STORE_FORMAT_VERSION: u32 = 1;
 
+/// `application_id` is this plus the format version, which distinguishes another format from a damaged header.
+pub(super) const APPLICATION_ID_BASE: i64 = 0x4341_4c00;
+
 const CHECKSUM_BYTE_COUNT: usize = 16;
 
 /// The `first_index` of the chunk that holds the body.
@@ -42,7 +45,9 @@ impl From<rusqlite::Error> for StoreError {
         match error.sqlite_error() {
             Some(error) => match error.code {
                 ErrorCode::DiskFull => Self::DiskFull,
+                // The file was opened for writing before, so `ReadOnly` comes from its header.
                 ErrorCode::DatabaseCorrupt
+                | ErrorCode::ReadOnly
                 | ErrorCode::NotADatabase
                 | ErrorCode::ConstraintViolation
                 | ErrorCode::Unknown => Self::Corrupt(error.to_string()),
@@ -93,11 +98,17 @@ impl SqliteDatabase {
              PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
              PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 8388608;",
         )?;
-        match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-            0 => connection
-                .execute_batch(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {STORE_FORMAT_VERSION}; COMMIT;"))?,
-            STORE_FORMAT_VERSION => {}
-            found => return Err(StoreError::UnsupportedFormat { found, supported: STORE_FORMAT_VERSION }),
+        let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
+        match (read_pragma("user_version")?, read_pragma("application_id")? - APPLICATION_ID_BASE) {
+            (0, _) => connection.execute_batch(&format!(
+                "BEGIN; {SCHEMA} PRAGMA user_version = {STORE_FORMAT_VERSION}; PRAGMA application_id = {}; COMMIT;",
+                APPLICATION_ID_BASE + i64::from(STORE_FORMAT_VERSION)
+            ))?,
+            (version, _) if version == i64::from(STORE_FORMAT_VERSION) => {}
+            (version, repeated_version) if version == repeated_version => {
+                return Err(StoreError::UnsupportedFormat { found: version as u32, supported: STORE_FORMAT_VERSION });
+            }
+            _ => return Err(StoreError::Corrupt("user_version and application_id disagree".into())),
         }
         Ok(Self { connection, files, progress_count, has_erased_content: true })
     }

@@ -145,7 +145,8 @@ fn newer_format_is_refused_and_kept() {
     let directory = tempdir().unwrap();
     drop(open_worker(directory.path()));
     let files = get_files(directory.path());
-    rusqlite::Connection::open(files.get_database_path()).unwrap().pragma_update(None, "user_version", 2).unwrap();
+    let statements = format!("PRAGMA user_version = 2; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 2);
+    rusqlite::Connection::open(files.get_database_path()).unwrap().execute_batch(&statements).unwrap();
     let result = StoreWorker::open(files.clone(), Arc::default());
     assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 2, supported: 1 })));
     assert!(files.list_corrupt_databases().unwrap().is_empty());
@@ -203,18 +204,22 @@ fn random_damage_never_gives_a_wrong_record_or_a_store_that_cannot_open() {
     let records: Vec<_> = (0..30).map(|index| create_canary_record(index, 3)).collect();
     execute_command(&mut open_worker(template.path()), StoreCommand::Write(records.clone()));
     let original = fs::read(get_files(template.path()).get_database_path()).unwrap();
-    for seed in 0..60 {
+    for seed in 0..160 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (directory, mut bytes) = (tempdir().unwrap(), original.clone());
-        let start = random.random_range(0..[100, 8192, bytes.len() - 2048][seed as usize % 3]);
-        if seed % 10 == 9 {
+        let start = random.random_range(0..[8192, bytes.len() - 2048][seed as usize % 2]);
+        if seed < 100 {
+            // Each byte of the header.
+            bytes[seed as usize] ^= 4;
+        } else if seed % 10 == 9 {
             bytes.truncate(start);
         } else {
             let byte_count = [1, 16, 2048][random.random_range(0..3)];
             random.fill(&mut bytes[start..start + byte_count]);
         }
         fs::write(get_files(directory.path()).get_database_path(), bytes).unwrap();
-        let mut worker = open_worker(directory.path());
+        let mut worker = StoreWorker::open(get_files(directory.path()), Arc::default())
+            .unwrap_or_else(|error| panic!("seed {seed}: {error}"));
         for (index, expected) in (0..).zip(&records) {
             let result = read_one_record(&mut worker, index).or_else(|_| read_one_record(&mut worker, index));
             if let Some(record) = result.unwrap_or_else(|error| panic!("seed {seed}: {error}")) {
