@@ -11,6 +11,7 @@ mod listener;
 mod metrics;
 mod node;
 mod options;
+mod overflow;
 mod pages;
 mod parse;
 mod prepare;

@@ -8,6 +8,7 @@ use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
 
 use crate::Services;
 use crate::error::ApiError;
+use crate::overflow::refuse_certain_overflow;
 use crate::parse::{Endpoint, Prompt, parse_request};
 use crate::render::Presentation;
 
@@ -32,6 +33,8 @@ pub fn prepare_request(services: &Services, submission: Submission, body: &[u8])
     if !parsed.has_seed {
         parsed.sampling.seed = rand::random();
     }
+    refuse_certain_overflow(&services.text, &parsed.prompt, services.context_length)
+        .map_err(|error| error.with_parameter(endpoint.get_prompt_parameter()))?;
     let (prompt, mut output_options) = encode_prompt(&services.text, parsed.prompt)?;
     output_options.stop_strings = parsed.stop_strings;
     // The leader checks this too, but a prompt of millions of tokens should not be sent to it.

@@ -8,9 +8,9 @@ use tokio::sync::oneshot;
 
 use crate::error::ApiError;
 
-/// Against a busy thread of niceness 0 on the same core, this gets about a tenth of the time.
+/// Compute threads yield while they wait, so even the lowest priority does not starve a worker.
 #[cfg(target_os = "linux")]
-const LOW_PRIORITY_NICENESS: i32 = 10;
+const LOW_PRIORITY_NICENESS: i32 = 19;
 
 type Job = Box<dyn FnOnce() + Send>;
 

@@ -112,3 +112,21 @@ fn extract_key(headers: &HeaderMap) -> Option<String> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::keys::KeyFile;
+    use super::*;
+
+    #[test]
+    fn off_loopback_any_host_passes_and_a_key_is_always_required() {
+        let directory = tempfile::tempdir().unwrap();
+        let keys = Arc::new(KeyRing::open(KeyFile::new(directory.path())).unwrap());
+        let policy = AccessPolicy { is_loopback: false, allowed_hosts: Vec::new(), keys };
+        let mut headers = HeaderMap::from_iter([(HOST, "node-0.example:8080".parse().unwrap())]);
+        assert!(policy.check_host_and_origin(&headers).is_ok());
+        assert_eq!(policy.authenticate(&headers).err().unwrap().status, StatusCode::UNAUTHORIZED);
+        headers.insert(ORIGIN, "https://site.example".parse().unwrap());
+        assert_eq!(policy.check_host_and_origin(&headers).unwrap_err().code, "foreign_origin");
+    }
+}

@@ -137,13 +137,10 @@ struct Structure {
 
 /// `json` need not be valid.
 fn measure_structure(json: &[u8]) -> Structure {
-    let (mut structure, mut depth, mut is_in_string) = (Structure::default(), 0usize, false);
-    let mut bytes = json.iter();
-    while let Some(byte) = bytes.next() {
+    let (mut structure, mut depth, mut rest) = (Structure::default(), 0usize, json);
+    while let Some(byte) = rest.split_off_first() {
         match byte {
-            b'"' => is_in_string = !is_in_string,
-            b'\\' if is_in_string => _ = bytes.next(),
-            _ if is_in_string => {}
+            b'"' => rest = skip_string(rest),
             b'[' | b'{' => {
                 depth += 1;
                 structure.max_depth = structure.max_depth.max(depth);
@@ -155,6 +152,17 @@ fn measure_structure(json: &[u8]) -> Structure {
         }
     }
     structure
+}
+
+/// Takes what follows an opening quote, and returns what follows the closing one.
+fn skip_string(mut json: &[u8]) -> &[u8] {
+    while let Some(index) = memchr::memchr2(b'"', b'\\', json) {
+        if json[index] == b'"' {
+            return &json[index + 1..];
+        }
+        json = json.get(index + 2..).unwrap_or_default();
+    }
+    &[]
 }
 
 /// At most `MAX_MEMBER_COUNT` members, with normalized names.

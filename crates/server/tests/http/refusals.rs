@@ -80,6 +80,22 @@ async fn long_prompt_is_refused_with_both_counts() {
 }
 
 #[tokio::test]
+async fn huge_prompt_is_refused_early_unless_the_template_drops_it() {
+    let template = "{% for message in messages if message.role == 'user' %}{{ message.content | trim }}{% endfor %}";
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;
+    let text = "é≤".repeat(2 * CONTEXT_LENGTH);
+    let messages = json!([{"role": "user", "content": [{"type": "text", "text": text}]}]);
+    for path in [CHAT, COMPLETIONS] {
+        let request = server.post(path, json!({"prompt": text, "messages": messages}));
+        let error = fetch_error(request, 400, "context_length_exceeded").await;
+        assert!(error["message"].as_str().unwrap().contains("more than 13"), "{error}");
+    }
+    let padded_text = format!("Hello{}", " ".repeat(text.len()));
+    let messages = json!([{"role": "assistant", "content": text}, {"role": "user", "content": padded_text}]);
+    assert_eq!(fetch_json(server.post(CHAT, json!({"messages": messages})), 200).await["usage"]["prompt_tokens"], 5);
+}
+
+#[tokio::test]
 async fn chunked_body_with_expect_is_accepted() {
     let server = TestServer::start(Setup::new(&[])).await;
     let mut socket = send_head(&server, "Transfer-Encoding: chunked\r\nExpect: 100-continue").await;
