@@ -28,6 +28,8 @@ struct StepAverages {
     step_count: f64,
     compute_ns: f64,
     wait_ns: f64,
+    /// The first new steps of an epoch are skipped, since the totals then include the step that ended the last one.
+    has_baseline: bool,
 }
 
 #[derive(Default)]
@@ -76,7 +78,8 @@ impl Observer {
     }
 
     pub fn clear_epoch(&self) {
-        self.lock_sources().links = None;
+        let mut sources = self.lock_sources();
+        (sources.links, sources.averages) = (None, StepAverages::default());
     }
 
     fn lock_sources(&self) -> MutexGuard<'_, Sources> {
@@ -133,7 +136,7 @@ impl EpochLinks {
 
 impl StepAverages {
     fn add_steps(&mut self, previous: &RankStatistics, current: &RankStatistics) {
-        if current.step_count > previous.step_count {
+        if current.step_count > previous.step_count && std::mem::replace(&mut self.has_baseline, true) {
             let add_difference = |sum: &mut f64, select: fn(&RankStatistics) -> u64| {
                 *sum = *sum * AVERAGE_DECAY + select(current).saturating_sub(select(previous)) as f64;
             };
