@@ -40,6 +40,17 @@ about 25 bytes a record they would be 17 MB for each formation.
 
 The empty disk misses the target of 1 s. Its rounds (list, read, write, sync) are sequential; overlapping them was not tried.
 
+## Checks on real processes
+
+Two nodes, the tiny model, 16 clients. Resident memory after 4,800 and after 28,800 finished requests was 48,384 and
+48,536 KiB on the leader, and 47,832 and 48,012 KiB on the other node.
+
+One node's data directory was on a 320 MiB tmpfs, which was then filled to the last byte while four requests of 4,000 tokens
+with 20 logprobs ran. A new request got 503 naming that node, the reserve was released, all four completed, a deletion
+succeeded, and no epoch ended. This needs a mount, so it is not part of the test suite.
+
+The admission test found that `caldera up` rounded `--kv-memory` to one decimal when it wrote the cluster file.
+
 ## What the tests showed
 
 The simulation passed on its first run, which proves little, so the code was mutated:

@@ -19,8 +19,13 @@ fn get_count(value: &Value) -> u64 {
 fn start_group(token_count: u64, options: &[&str]) -> (TestGroup, u64) {
     let directory = TempDir::new().unwrap();
     let model_path = directory.path().join("model.gguf");
-    // Two heads keep a prefill of 64,000 tokens short.
-    let shape = GeneratedShape { head_count: 2, kv_head_count: 2, ..GeneratedShape::from_name("tiny").unwrap() };
+    // One layer and two heads keep a prefill of 64,000 tokens short.
+    let shape = GeneratedShape {
+        layer_count: 1,
+        head_count: 2,
+        kv_head_count: 2,
+        ..GeneratedShape::from_name("tiny").unwrap()
+    };
     generate_model(&model_path, &shape, 1).unwrap();
     let mut group = TestGroup::start_with_model(directory, model_path, 2, &[]);
     let mut page_byte_count = None;
