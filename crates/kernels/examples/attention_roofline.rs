@@ -15,7 +15,7 @@ use caldera_kernels::{
     ActivationForms, Activations, AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, Kernels, KvCache,
     KvShape, KvType, PAGE_TOKEN_COUNT, Rope, RopeLayout,
 };
-use caldera_system::{PoolOptions, ThreadPool, WaitPolicy, prefetch_bytes};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy, load_into_cache, prefetch_bytes};
 use rand::RngExt;
 
 const MEASUREMENT_TIME: Duration = Duration::from_millis(40);
@@ -186,7 +186,7 @@ impl Rank<'_> {
                     pool.run(|thread_index| {
                         let mut byte_count = 0;
                         plan.visit_kv_bytes(cache, call_index % layer_count, thread_index, |bytes| {
-                            prefetch_bytes(bytes);
+                            load_into_cache(bytes);
                             byte_count += bytes.len();
                             byte_count < PREFETCH_BYTE_COUNT
                         });

@@ -8,7 +8,9 @@ use caldera_kernels::{
     ActivationForms, Activations, GatedProjection, Kernels, Matrix, MatrixLayout, MatrixSource, Projection,
     ReducedProjection, ResidualUpdate, WeightType, pack_matrix,
 };
-use caldera_system::{HugeBuffer, PoolOptions, ThreadPool, WaitPolicy, get_monotonic_ns, prefetch_bytes, split_evenly};
+use caldera_system::{
+    HugeBuffer, PoolOptions, ThreadPool, WaitPolicy, get_monotonic_ns, load_into_cache, split_evenly,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -157,10 +159,10 @@ impl Rank<'_> {
                 let attention_output = ReducedProjection { matrix: &attention_outputs[layer], ..down };
                 if has_prefetch {
                     pool.run(|thread_index| {
-                        kernels.visit_projection_bytes(3, get_qkv, thread_index, thread_count, prefetch_bytes);
-                        kernels.visit_gated_bytes(1, |_| gated, thread_index, thread_count, prefetch_bytes);
+                        kernels.visit_projection_bytes(3, get_qkv, thread_index, thread_count, load_into_cache);
+                        kernels.visit_gated_bytes(1, |_| gated, thread_index, thread_count, load_into_cache);
                         for job in [attention_output, down] {
-                            kernels.visit_reduced_bytes(1, |_| job, thread_index, thread_count, prefetch_bytes);
+                            kernels.visit_reduced_bytes(1, |_| job, thread_index, thread_count, load_into_cache);
                         }
                     });
                 }
@@ -254,7 +256,7 @@ impl Rank<'_> {
             let bytes = matrices[repetition % matrices.len()].get_bytes();
             let read_share = |thread_index| {
                 let share = &bytes[split_evenly(bytes.len(), thread_count, thread_index)];
-                std::hint::black_box(share.iter().step_by(64).fold(0, |bits, byte| bits ^ byte));
+                load_into_cache(share);
             };
             stopwatch.time_operation(0, || self.pool.run(read_share));
         });

@@ -12,7 +12,7 @@ mod wait;
 use std::ops::Range;
 
 pub use clock::get_monotonic_ns;
-pub use memory::{CACHE_LINE_BYTE_COUNT, HugeBuffer, prefetch_addresses, prefetch_bytes};
+pub use memory::{CACHE_LINE_BYTE_COUNT, HugeBuffer, load_into_cache, prefetch_bytes};
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
 pub use shared_slice::SharedSlice;
 pub use wait::{Backoff, Barrier, WaitPolicy};

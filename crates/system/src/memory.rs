@@ -51,16 +51,17 @@ impl DerefMut for HugeBuffer {
     }
 }
 
-/// Requests every cache line of `bytes` into the L2 cache of the calling core.
+/// Reads one byte of every cache line of `bytes`. Unlike a long burst of prefetches, loads are never dropped.
 #[inline]
-pub fn prefetch_bytes(bytes: &[u8]) {
-    prefetch_addresses(bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len());
+pub fn load_into_cache(bytes: &[u8]) {
+    std::hint::black_box(bytes.iter().step_by(CACHE_LINE_BYTE_COUNT).fold(0, |bits, byte| bits ^ byte));
 }
 
-/// Like `prefetch_bytes`. A prefetch never faults, so `addresses` need not be mapped.
+/// Requests every cache line of `bytes` into the L2 cache of the calling core. The core drops requests while its miss
+/// queue is full, so use `load_into_cache` for more than a few dozen lines at once.
 #[inline]
-pub fn prefetch_addresses(addresses: Range<usize>) {
-    for line in addresses.step_by(CACHE_LINE_BYTE_COUNT).map(std::ptr::without_provenance::<i8>) {
+pub fn prefetch_bytes(bytes: &[u8]) {
+    for line in bytes.chunks(CACHE_LINE_BYTE_COUNT).map(|line| line.as_ptr().cast::<i8>()) {
         // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no architectural effect.
         #[cfg(target_arch = "x86_64")]
         unsafe {

@@ -142,10 +142,14 @@ impl KvCache {
         self.map
     }
 
-    pub(super) fn get_page(&self, layer_index: usize, kv_head: usize, page: u32) -> &[u8] {
+    /// Returns the memory of all pages.
+    pub fn get_bytes(&self) -> &[u8] {
         // SAFETY: `buffer` keeps the mapping alive, and all writes need `&mut self`.
-        let bytes = unsafe { self.bytes.as_ref() };
-        &bytes[self.map.get_range(layer_index, kv_head, page)]
+        unsafe { self.bytes.as_ref() }
+    }
+
+    pub(super) fn get_page(&self, layer_index: usize, kv_head: usize, page: u32) -> &[u8] {
+        &self.get_bytes()[self.map.get_range(layer_index, kv_head, page)]
     }
 
     pub(super) fn get_bytes_mut(&mut self) -> &mut [u8] {

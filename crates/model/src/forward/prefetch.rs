@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use caldera_kernels::{KvCache, Projection};
-use caldera_system::prefetch_addresses;
+use caldera_system::load_into_cache;
 use crossbeam_utils::CachePadded;
 
 use super::ModelShard;
@@ -51,11 +51,13 @@ impl RangeQueue {
         self.byte_count < max_byte_count
     }
 
-    /// Returns false if the queue is exhausted.
-    fn prefetch_chunk(&mut self) -> bool {
+    /// Returns false if the queue is exhausted. `buffer` is the memory that contains the ranges.
+    fn prefetch_chunk(&mut self, buffer: &[u8]) -> bool {
         let Some(range) = self.ranges.get_mut(self.next_index) else { return false };
         let end = range.end.min(range.start + CHUNK_BYTE_COUNT);
-        prefetch_addresses(std::mem::replace(&mut range.start, end)..end);
+        let offsets =
+            [std::mem::replace(&mut range.start, end), end].map(|address| address.wrapping_sub(buffer.as_ptr().addr()));
+        load_into_cache(buffer.get(offsets[0]..offsets[1]).unwrap_or_default());
         self.next_index += usize::from(end == range.end);
         true
     }
@@ -93,7 +95,8 @@ impl Prefetcher {
                 reads.list_kv(thread_index, &mut queues);
                 return true;
             }
-            queues.weights.prefetch_chunk() || queues.kv.prefetch_chunk()
+            queues.weights.prefetch_chunk(reads.shard.weights.get_arena())
+                || queues.kv.prefetch_chunk(reads.kv_cache.get_bytes())
         }
     }
 }

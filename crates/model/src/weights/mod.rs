@@ -94,6 +94,11 @@ pub struct RankWeights {
 }
 
 impl RankWeights {
+    /// Returns the memory that holds all matrices.
+    pub fn get_arena(&self) -> &[u8] {
+        &self.embedding.arena
+    }
+
     /// Returns what [`Self::get_byte_count`] will return after loading, without reading any weight.
     pub fn predict_byte_count(checkpoint: &Checkpoint, share: &RankShare) -> usize {
         ArenaPlan::new(checkpoint, share).get_total_byte_count()
