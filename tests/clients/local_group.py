@@ -12,7 +12,7 @@ import subprocess
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -112,11 +112,13 @@ class Group:
 
 
 @contextlib.contextmanager
-def start_group(rank_count: int, data_directory: Path, model: str = MODEL) -> Iterator[Group]:
+def start_group(
+    rank_count: int, data_directory: Path, model: str = MODEL, arguments: Sequence[str] = ()
+) -> Iterator[Group]:
     group = Group(find_free_ports(rank_count), rank_count, data_directory)
     options = {"model": model, "ranks": rank_count, "port": group.first_port, "data-dir": data_directory}
     options |= {"threads": 2 if rank_count == 1 else 1, "wait": "park", "kv-memory": "512MiB"}
-    with run_process([BINARY, "up", *(f"--{name}={value}" for name, value in options.items())]) as process:
+    with run_process([BINARY, "up", *arguments, *(f"--{name}={value}" for name, value in options.items())]) as process:
         wait_until(lambda: process.poll() is not None or group.is_serving(), "the group serves", START_TIMEOUT_S)
         assert process.poll() is None, "caldera up exited"
         yield group

@@ -19,6 +19,7 @@ from local_group import (
     fetch_status_code,
     find_free_ports,
     run_process,
+    start_group,
     wait_until,
 )
 
@@ -40,8 +41,8 @@ def read_across_crash(chunks: Iterator[Any], group: Group, rank: int) -> list[An
     return all_chunks
 
 
-def stream_chunks(client: openai.OpenAI) -> Iterator[Any]:
-    return (chunk.model_dump() for chunk in client.chat.completions.create(stream=True, **REQUEST))
+def stream_chunks(client: openai.OpenAI, model: str = "caldera") -> Iterator[Any]:
+    return (chunk.model_dump() for chunk in client.chat.completions.create(stream=True, **(REQUEST | {"model": model})))
 
 
 def join_content(chunks: list[Any]) -> str:
@@ -79,19 +80,6 @@ def test_python_sdk_raises_for_an_unsupported_parameter(group: Group) -> None:
     assert raised.value.param == "n"
 
 
-def test_python_sdk_raises_when_a_stream_fails(group: Group) -> None:
-    client = group.create_client()
-    stream = client.completions.create(
-        model="caldera", prompt="1, 2,", max_tokens=2000, stream=True, extra_body={"ignore_eos": True}
-    )
-    chunks = [next(stream)]
-    group.create_client(rank=1).post(f"/requests/{chunks[0].id}/cancel", cast_to=object)
-    with pytest.raises(openai.APIError) as raised:
-        chunks.extend(stream)
-    body: Any = raised.value.body
-    assert (body["code"], body["last_delivered_index"]) == ("request_cancelled", len(chunks) - 1)
-
-
 @pytest.mark.parametrize("killed_rank", [0, 3])
 def test_python_sdk_streams_across_a_crash(group: Group, expected_text: str, killed_rank: int) -> None:
     check_chunks(read_across_crash(stream_chunks(group.create_client(rank=1)), group, killed_rank), expected_text)
@@ -118,12 +106,27 @@ def test_example_resumes_on_another_node(group: Group, expected_text: str) -> No
     assert "".join(characters) == expected_text + "\n"
 
 
-@pytest.fixture
-def gateway(group: Group, tmp_path: Path) -> Iterator[openai.OpenAI]:
-    """A client of a LiteLLM proxy in front of node 0."""
-    parameters = {"model": "openai/caldera", "api_base": f"{group.get_url()}/v1", "api_key": "none"}
-    config_path = tmp_path / "litellm.yaml"
-    config_path.write_text(json.dumps({"model_list": [{"model_name": "caldera", "litellm_params": parameters}]}))
+@pytest.fixture(scope="module")
+def fragile_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group]:
+    """A killed rank of this group does not return."""
+    with start_group(2, tmp_path_factory.mktemp("fragile"), arguments=["--no-restart", "--outage-grace-s=1"]) as group:
+        yield group
+
+
+@pytest.fixture(scope="module")
+def gateway(
+    shared_group: Group, fragile_group: Group, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[openai.OpenAI]:
+    """A client of a LiteLLM proxy with the models `caldera` and `fragile`."""
+    models = [
+        {
+            "model_name": name,
+            "litellm_params": {"model": "openai/caldera", "api_base": f"{group.get_url()}/v1", "api_key": "none"},
+        }
+        for name, group in (("caldera", shared_group), ("fragile", fragile_group))
+    ]
+    config_path = tmp_path_factory.mktemp("litellm") / "config.yaml"
+    config_path.write_text(json.dumps({"model_list": models}))
     port, master_key = find_free_ports(1), f"sk-{os.urandom(16).hex()}"
     command = [
         str(Path(sys.executable).with_name("litellm")),
@@ -138,14 +141,17 @@ def gateway(group: Group, tmp_path: Path) -> Iterator[openai.OpenAI]:
         yield openai.OpenAI(base_url=url, api_key=master_key, max_retries=0)
 
 
-def test_litellm_streams_across_a_crash_and_forwards_a_failure(
-    group: Group, expected_text: str, gateway: openai.OpenAI
-) -> None:
+def test_litellm_streams_across_a_crash(group: Group, expected_text: str, gateway: openai.OpenAI) -> None:
     assert join_content(read_across_crash(stream_chunks(gateway), group, rank=4)) == expected_text
 
-    wait_until(group.is_serving, "the group serves")
-    chunks = stream_chunks(gateway)
-    request_id = next(chunks)["id"]
-    group.create_client().post(f"/requests/{request_id}/cancel", cast_to=object)
-    with pytest.raises(openai.APIError, match=f"request {request_id}, last delivered index"):
-        list(chunks)
+
+def test_permanent_loss_raises_directly_and_through_litellm(fragile_group: Group, gateway: openai.OpenAI) -> None:
+    streams = [stream_chunks(client, "fragile") for client in (gateway, fragile_group.create_client())]
+    chunk_lists = [[next(stream)] for stream in streams]
+    fragile_group.kill_rank(1)
+    for stream, chunks in zip(streams, chunk_lists, strict=True):
+        with pytest.raises(openai.APIError, match=f"request {chunks[0]['id']}, last delivered index") as raised:
+            chunks.extend(stream)
+        assert not any(choice["finish_reason"] for chunk in chunks for choice in chunk["choices"])
+    body: Any = raised.value.body
+    assert (body["code"], body["last_delivered_index"]) == ("group_unavailable", len(chunks) - 1)
