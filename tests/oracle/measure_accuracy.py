@@ -44,7 +44,8 @@ def format_row(source: str, program: str, logits: np.ndarray, baseline: np.ndarr
         losses.append(torch.nn.functional.nll_loss(actual[:-1], torch.tensor(token_ids[1:]), reduction="none"))
         matches.append((actual.argmax(-1) == expected.argmax(-1)).double())
     divergence, loss, match = (torch.cat(values).mean() for values in (divergences, losses, matches))
-    return f"| {source} | {program} | {divergence:.3e} | {loss.exp():.3f} | {match:.2%} |"
+    standard_error = torch.cat(divergences).std() / len(logits) ** 0.5
+    return f"| {source} | {program} | {divergence:.2e} ± {standard_error:.0e} | {loss.exp():.3f} | {match:.2%} |"
 
 
 def main() -> None:
@@ -53,8 +54,8 @@ def main() -> None:
     parser.add_argument("--gguf-directory", type=Path, required=True)
     parser.add_argument("--text", type=Path, nargs="+", required=True)
     parser.add_argument("--window-count", type=int, default=2, help="per text file")
-    parser.add_argument("--types", nargs="+", default=["BF16", "Q8_0", "Q4_K_M", "Q4_0"])
-    parser.add_argument("--ubatch-sizes", type=int, nargs="*", default=[16, 512], help="of llama.cpp; none skips it")
+    parser.add_argument("--types", nargs="+", default=["BF16", "Q8_0", "Q4_0", "Q4_K_M"])
+    parser.add_argument("--small-batch-types", nargs="*", default=["Q8_0", "Q4_K_M"], help="llama.cpp is slow on these")
     args = parser.parse_args()
 
     model = load_model(args.model_directory)
@@ -81,7 +82,7 @@ def main() -> None:
             run_program("llama-quantize", bf16_path, path, type_name)
         print_row(f"GGUF {type_name}", "Caldera", compute_caldera_logits(path, sequences))
         # A BLAS build multiplies large batches in float32. Small batches take the path that also generates tokens.
-        for size in args.ubatch_sizes:
+        for size in (512, 16) if type_name in args.small_batch_types else (512,):
             options = ["--ubatch-size", str(size)]
             with ThreadPoolExecutor(THREAD_COUNT) as executor:
                 texts = [str(tokenizer.decode(token_ids)) for token_ids in sequences]
