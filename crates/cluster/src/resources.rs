@@ -39,13 +39,13 @@ pub fn get_available_disk(directory: &Path) -> Result<u64> {
     Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
-/// Returns the KV memory of a rank, or an error if its weights or its configured KV memory exceed `available`.
+/// Returns the KV memory of a rank, or an error if `weights`, which includes buffers, and `configured` exceed `available`.
 pub fn plan_kv_memory(weights: ByteSize, configured: Option<ByteSize>, available: ByteSize) -> Result<ByteSize> {
     let needed = weights + configured.unwrap_or_default();
     if needed >= available {
         let kv_part = configured.map(|kv_memory| format!(" and {kv_memory} of KV memory")).unwrap_or_default();
         bail!(
-            "this rank needs {} bytes ({weights} of weights{kv_part}), and {} bytes ({available}) are available; \
+            "this rank needs {} bytes ({weights} of weights and buffers{kv_part}), and {} bytes ({available}) are available; \
              add ranks, free memory, or change kv_memory or memory_limit",
             needed.0,
             available.0

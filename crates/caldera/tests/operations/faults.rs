@@ -1,6 +1,8 @@
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use caldera_cluster::NodeState;
@@ -56,6 +58,54 @@ fn frozen_rank_is_named_within_two_seconds_and_rejoins_unaided() {
         site.send_signal(0, Signal::CONT);
         stream.read_tokens(stream.token_ids.len() + 60).unwrap();
         assert_eq!(site.get_status(1).epoch == epoch, is_same_epoch);
+    }
+    site.finish_stream(stream);
+    site.verify_outputs();
+}
+
+/// Forwards to `target`. When the returned counter increases, each open connection that has carried more bytes than
+/// heartbeats do discards all further bytes toward `target`.
+fn start_data_cutting_proxy(target: SocketAddr) -> (SocketAddr, Arc<AtomicUsize>) {
+    let (listener, cut_count) = (TcpListener::bind((target.ip(), 0)).unwrap(), Arc::new(AtomicUsize::new(0)));
+    let result = (listener.local_addr().unwrap(), Arc::clone(&cut_count));
+    let forward_bytes = |mut source: TcpStream, mut sink: TcpStream, cut_count: Arc<AtomicUsize>| {
+        let (first_cut_count, mut total_byte_count, mut buffer) = (cut_count.load(Ordering::Relaxed), 0, [0; 1 << 16]);
+        sink.set_nodelay(true).unwrap();
+        std::thread::spawn(move || {
+            while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
+                total_byte_count += byte_count;
+                let is_cut = total_byte_count > 20_000 && cut_count.load(Ordering::Relaxed) != first_cut_count;
+                if !is_cut && sink.write_all(&buffer[..byte_count]).is_err() {
+                    break;
+                }
+            }
+            let _ = sink.shutdown(std::net::Shutdown::Both);
+        });
+    };
+    std::thread::spawn(move || {
+        for dialer in listener.incoming().flatten() {
+            let Ok(acceptor) = TcpStream::connect(target) else { continue };
+            forward_bytes(dialer.try_clone().unwrap(), acceptor.try_clone().unwrap(), Arc::clone(&cut_count));
+            forward_bytes(acceptor, dialer, Arc::default());
+        }
+    });
+    result
+}
+
+#[test]
+fn lost_frames_end_the_epoch_although_all_heartbeats_arrive() {
+    let mut site = Site::install(2, "mesh", SLOW_LINKS);
+    let (proxy_address, cut_count) = start_data_cutting_proxy(site.load_config(1).cables[0].a.address);
+    site.edit_config(1, |config| config.cables[0].a.dial = Some(proxy_address));
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+    let mut stream = site.open_stream(1, 100, 600);
+    for round in 1..=2 {
+        stream.read_tokens(stream.token_ids.len() + 100).unwrap();
+        cut_count.fetch_add(1, Ordering::Relaxed);
+        wait_until(HALT_TIMEOUT, "both nodes halt", || (0..2).all(|index| site.get_status(index).ended_epoch_count == round));
+        let reason = site.get_status(0).last_epoch_end.unwrap().reason;
+        assert_eq!(reason, "ws0 (rank 0) did not receive a frame that ws1 (rank 1) sent");
     }
     site.finish_stream(stream);
     site.verify_outputs();

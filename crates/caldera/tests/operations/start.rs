@@ -1,4 +1,4 @@
-use caldera_cluster::{ByteSize, LinkState, NodeState};
+use caldera_cluster::{ByteSize, LinkState, NodePlan, NodeState};
 use rustix::process::Signal;
 
 use crate::faults::SLOW_LINKS;
@@ -46,7 +46,7 @@ fn slow_node_is_loading_and_not_missing() {
 }
 
 #[test]
-fn node_refuses_to_start_without_memory_or_with_a_directory_in_use() {
+fn node_stays_within_its_memory_plan_and_refuses_less_memory_or_a_directory_in_use() {
     let site = Site::start(2, "mesh", "");
     site.edit_config(1, |config| config.nodes[1].api.set_port(16902));
     assert!(
@@ -56,11 +56,13 @@ fn node_refuses_to_start_without_memory_or_with_a_directory_in_use() {
         config.nodes[1].settings.data_directory = Some(site.get_path("other"));
         (config.settings.memory_limit, config.settings.kv_memory) = (Some(ByteSize(1000)), None);
     });
-    let (text, weight_byte_count) = (
-        get_text(site.run_on_machine(1, "node --name ws1"), false),
-        site.get_status(1).nodes[1].statistics.as_ref().unwrap().weight_byte_count,
-    );
-    assert!(text.contains(&format!("needs {weight_byte_count} bytes")) && text.contains("1000 bytes"), "{text}");
+    let plan = NodePlan::new(&site.load_config(0), 1).unwrap();
+    let planned_byte_count = plan.weight_byte_count + plan.buffer_byte_count;
+    let text = get_text(site.run_on_machine(1, "node --name ws1"), false);
+    assert!(text.contains(&format!("needs {planned_byte_count} bytes")) && text.contains("1000 bytes"), "{text}");
+    let process_status = std::fs::read_to_string(format!("/proc/{}/status", site.get_pid(1))).unwrap();
+    let peak_kib = process_status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    assert!(peak_kib.unwrap().parse::<usize>().unwrap() << 10 <= planned_byte_count * 11 / 10, "{peak_kib:?}");
     assert_eq!(site.get_status(0).ended_epoch_count, 0);
 }
 

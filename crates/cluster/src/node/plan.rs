@@ -12,11 +12,17 @@ use crate::config::ClusterConfig;
 use crate::resources::{get_available_memory, get_core_count, get_default_thread_count, plan_kv_memory};
 use crate::settings::{Settings, WaitMode};
 
+/// The memory besides weights and KV: the program, the tokenizer and link buffers, and the activations of the largest
+/// step. Both are fitted to measured peaks; see journal/node-memory.md.
+const FIXED_BUFFER_BYTE_COUNT: usize = 92 << 20;
+const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 22 << 10;
+
 pub struct NodePlan {
     pub settings: Settings,
     pub checkpoint: Checkpoint,
     pub rank_options: RankOptions,
     pub weight_byte_count: usize,
+    pub buffer_byte_count: usize,
 }
 
 impl NodePlan {
@@ -29,7 +35,8 @@ impl NodePlan {
         let partition = Partition::new(checkpoint.get_config(), rank_count)?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
-        let kv_memory = plan_kv_memory(ByteSize(weight_byte_count as u64), settings.kv_memory, available_memory)?;
+        let buffer_byte_count = FIXED_BUFFER_BYTE_COUNT + checkpoint.get_config().hidden_size * BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL;
+        let kv_memory = plan_kv_memory(ByteSize((weight_byte_count + buffer_byte_count) as u64), settings.kv_memory, available_memory)?;
 
         let (core_count, cores) = (get_core_count(), settings.cores.clone().unwrap_or_default());
         let default_thread_count = if cores.is_empty() { get_default_thread_count(core_count, 1) } else { cores.len() };
@@ -57,14 +64,15 @@ impl NodePlan {
                 is_speculation_enabled: settings.speculation.unwrap_or(defaults.is_speculation_enabled),
             },
         };
-        Ok(Self { settings, checkpoint, rank_options, weight_byte_count })
+        Ok(Self { settings, checkpoint, rank_options, weight_byte_count, buffer_byte_count })
     }
 
     pub fn describe(&self) -> String {
         let RankOptions { rank, rank_count, kernels, pool, kv_memory_byte_count, .. } = &self.rank_options;
         format!(
-            "rank {rank} of {rank_count}: {} of weights, up to {} of KV, {} threads, {} kernels",
+            "rank {rank} of {rank_count}: {} of weights, about {} of buffers, up to {} of KV, {} threads, {} kernels",
             ByteSize(self.weight_byte_count as u64),
+            ByteSize(self.buffer_byte_count as u64),
             ByteSize(*kv_memory_byte_count as u64),
             pool.thread_count,
             kernels.get_name()

@@ -3,6 +3,5 @@
 mod faults;
 mod forming;
 mod group;
-#[path = "../support/proxy.rs"]
 mod proxy;
 mod refusals;

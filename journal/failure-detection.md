@@ -1,0 +1,42 @@
+# Failure detection
+
+## Problem
+
+Silence is easy. The hard cases keep their heartbeats: a hung compute thread, a stuck fsync, and a data connection that loses
+bytes. Each must end the epoch within 2 s, while a slow layer or a slow disk must only cost time.
+
+## A slow layer against a hang
+
+1. **A progress counter with a timeout of 1.4 s.** It failed in its first test on real processes: with portable kernels, the
+   scheduler mispredicted a chunk of a 6,000-token prefill, one layer took over 1.4 s, and a healthy epoch ended.
+2. **A finer counter inside the kernels.** Not built: it adds stores to the hottest loops.
+3. **CPU time of the process.** Not built: API threads and polling workers would hide a hang.
+4. **CPU time of the rank's thread.** Chosen. A rank that waits for the network blocks after 3 ms, so CPU time without progress
+   means a long computation. The node says so in its heartbeat, and the ranks that wait for it do not time out either. The
+   test then passed with no epoch ended. The cost is that an endless loop is detected after 30 s and not 2 s.
+
+A disk has no such signal. There each timeout doubles the next one, so a write of any length completes after a few epochs.
+Timeouts count heartbeat ticks and not time, so a process that wakes from a pause does not blame its own threads.
+
+## Lost frames
+
+The first version compared frames sent with frames received. That is wrong: a rank reads ahead, and counts a frame only when it
+needs it, so a frame in a busy rank's buffer looked lost. This was found by reading the collective's code, before it occurred.
+Now the sender reports bytes written to the socket. They are lost if they are neither read nor waiting in the receiver's socket
+(`FIONREAD`), and the receiver makes no progress for 1 s.
+
+## The cost of heartbeats
+
+The interval is 200 ms. A heartbeat echoes the peer's latest one, and is not answered at once, which halves the wake-ups. The
+lease must then last 1.4 s, since an echo can be two intervals old.
+
+Followers send when the leader's heartbeat arrives, so the wake-ups of all nodes coincide, and a step is delayed once and not
+eight times. The gain of this alignment on token gaps was not measured.
+
+An idle node of an 8-node mesh (14 connections) uses 0.38 to 0.52% of a core, and the leader 0.85% (4 s, narrow-96, the whole
+process).
+
+## The straggler
+
+The first version kept its moving averages across epochs. After a SIGSTOP of 1 s the woken rank showed 34.5 ms of compute per
+step against 10.5 ms, and was named the straggler. The averages now restart in each epoch.

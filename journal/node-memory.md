@@ -1,0 +1,24 @@
+# A node's memory plan
+
+## Problem
+
+A node prints its memory plan before it loads, and refuses to start if the plan does not fit. The peak should be within 10% of it.
+
+## Measurements
+
+Peak RSS of each of 8 ranks after formation, before any request, with 1 thread:
+
+| Model | Hidden size | Weights | Peak RSS | Difference | Plan with buffers |
+|---|---|---|---|---|---|
+| narrow-96 | 512 | 34 MiB | 133-135 MiB | 100 MiB | 137 MiB |
+| wide-moe | 4096 | 775 MiB | 953-958 MiB | 180 MiB | 955 MiB |
+
+The first plan had only the weights, and was 19% under the peak on wide-moe. The rest is the program, the tokenizer, link
+buffers and the activations of a step of 1,024 rows.
+
+## Choice
+
+Summing every buffer of every crate would have to follow each change to them. The plan instead adds 92 MiB and 22 KiB for each
+hidden channel. Two constants fitted to two points match them by construction, so this is no evidence for other shapes, and
+buffers that are first written by a long prefill are not counted. At a shard of 70 GB an error of even several times is under 1%.
+The default KV memory is 75% of what remains.
