@@ -4,6 +4,7 @@
 //! value range. Threads share memory in phases that barriers separate:
 //!
 //! - A received frame is written by its link's thread before the barrier that ends its round, and is read after it.
+//!   In the last round, a flag per link replaces that barrier.
 //! - A piece is written by its thread before the barrier that precedes sending, and is read until the round ends.
 //! - The caller's values are written only in a thread's own blocks, while no other thread reads those blocks.
 
@@ -19,7 +20,7 @@ use crate::connection::Connection;
 use crate::error::{CollectiveError, LinkError};
 use crate::frame::{Frame, FrameId, Operation, reserve_bytes};
 use crate::packing::{BLOCK_VALUE_COUNT, PackedReader, Packer, SLACK_BYTE_COUNT};
-use crate::prefetch::prefetch_for_write;
+use crate::prefetch::IdleWork;
 use crate::schedule::{PartialId, RankPlan, ReceivedSegment, RoundPlan, Sum};
 use crate::segment::{SEGMENT_HEADER_BYTE_COUNT, SegmentHeader, read_segment};
 use crate::topology::MAX_RANK_COUNT;
@@ -30,10 +31,10 @@ const TILE_BLOCK_COUNT: usize = 16;
 /// A barrier and a copy between cores cost as much as packing this many blocks.
 const SHARING_COST_BLOCK_COUNT: usize = 64;
 
-/// How much of its output a thread prefetches while it waits: half of a typical L2 cache.
-const MAX_PREFETCH_BYTE_COUNT: usize = 512 << 10;
-/// Prefetching this much from another core takes about 1 us.
-const PREFETCH_STEP_BYTE_COUNT: usize = 8 << 10;
+/// In a set of sources of the result, bit `link` is that link's frame of the last round, and this bit is all others.
+const EARLIER_ROUNDS_SOURCE: u32 = 1 << MAX_RANK_COUNT;
+const TYPICAL_BLOCK_BYTE_COUNT: usize = 52;
+const MAX_PREFETCH_PIECE_BYTE_COUNT: usize = 3 << 10;
 
 const MAX_PREFETCH_WIDTH_COUNT: usize = 512;
 
@@ -68,10 +69,12 @@ pub(crate) struct Reducer {
     pieces: Vec<CachePadded<Pieces>>,
     /// The number of barriers that each thread has reached. All are equal between operations.
     barrier_counts: Vec<CachePadded<AtomicU64>>,
+    /// For each link, the last all-reduce whose frame of the last round is validated.
+    published_sequences: Vec<CachePadded<AtomicU64>>,
 }
 
-/// A part of one all-reduce. Phase `2 * r` sends round `r`, phase `2 * r + 1` receives it, and the last phase stores
-/// the result.
+/// A part of one all-reduce. Phase `2 * r` sends round `r`, and phase `2 * r + 1` receives it. The last phase also
+/// stores the result.
 pub(crate) struct ReduceCall<'a> {
     pub(crate) plan: &'a RankPlan,
     pub(crate) phases: Range<usize>,
@@ -82,12 +85,13 @@ pub(crate) struct ReduceCall<'a> {
 }
 
 pub(crate) fn get_phase_count(plan: &RankPlan) -> usize {
-    2 * plan.rounds.len() + 1
+    2 * plan.rounds.len()
 }
 
 impl Reducer {
-    pub(crate) fn new() -> Self {
-        Self { packer: Packer::detect(), pieces: Vec::new(), barrier_counts: Vec::new() }
+    pub(crate) fn new(link_count: usize) -> Self {
+        let published_sequences = (0..link_count).map(|_| CachePadded::default()).collect();
+        Self { published_sequences, packer: Packer::detect(), pieces: Vec::new(), barrier_counts: Vec::new() }
     }
 
     pub(crate) fn run_phases(
@@ -111,6 +115,7 @@ impl Reducer {
             call,
             packer: self.packer,
             barrier_counts: &self.barrier_counts,
+            published_sequences: &self.published_sequences,
             values: SharedSlice::new(values),
             connections: SharedSlice::new(connections),
             inboxes: SharedSlice::new(&mut buffers.inboxes),
@@ -130,6 +135,7 @@ struct Execution<'a> {
     call: ReduceCall<'a>,
     packer: Packer,
     barrier_counts: &'a [CachePadded<AtomicU64>],
+    published_sequences: &'a [CachePadded<AtomicU64>],
     values: SharedSlice<'a, i64>,
     connections: SharedSlice<'a, CachePadded<Connection>>,
     inboxes: SharedSlice<'a, CachePadded<Inbox>>,
@@ -141,42 +147,78 @@ impl Execution<'_> {
         let links = self.get_links(thread_index);
         // SAFETY: the threads' link ranges are disjoint.
         let connections = unsafe { self.connections.get_mut(links.clone()) };
-        let (pending_prefetch, has_idle_work) = (Cell::new(0..0), Cell::new(true));
-        let idle = || {
-            let addresses = pending_prefetch.take();
-            if addresses.is_empty() {
-                has_idle_work.set(has_idle_work.get() && (self.call.idle)(thread_index));
-                return has_idle_work.get();
-            }
-            let split = addresses.end.min(addresses.start + PREFETCH_STEP_BYTE_COUNT);
-            prefetch_for_write(addresses.start..split);
-            pending_prefetch.set(split..addresses.end);
-            true
-        };
+        let idle_work = IdleWork::new(self.call.idle, thread_index);
         for phase in self.call.phases.clone() {
-            let (round_index, mut waiter) = (phase / 2, Waiter::new(self.call.context, Some(&idle)));
-            match self.call.plan.rounds.get(round_index) {
-                Some(round) if phase % 2 == 0 => {
-                    let is_shared = self.should_share_sums(round);
-                    if is_shared {
-                        self.pack_pieces(round, thread_index);
-                        self.wait_for_threads(&mut waiter, thread_index, false)?;
-                    }
-                    for (connection, sum_indexes) in connections.iter_mut().zip(&round.sends[links.clone()]) {
-                        self.send_frame(connection, round_index, sum_indexes, is_shared)?;
-                    }
+            let (round_index, round) = (phase / 2, &self.call.plan.rounds[phase / 2]);
+            if phase % 2 == 0 {
+                let is_shared = self.should_share_sums(round);
+                if is_shared {
+                    self.pack_pieces(round, thread_index);
+                    self.wait_for_threads(&Waiter::new(self.call.context, None), thread_index)?;
+                    self.prefetch_pieces(round);
                 }
-                Some(_) => {
-                    pending_prefetch.set(self.get_written_addresses(round_index + 1, thread_index));
-                    self.receive_frames(&mut waiter, connections, links.start, round_index)?;
-                    self.wait_for_threads(&mut waiter, thread_index, true)?;
+                for (connection, sum_indexes) in connections.iter_mut().zip(&round.sends[links.clone()]) {
+                    self.send_frame(connection, round_index, sum_indexes, is_shared)?;
                 }
-                None => {
-                    self.store_results(thread_index);
-                }
+                continue;
+            }
+            idle_work.request_ownership(self.get_written_addresses(round_index + 1, thread_index));
+            if round_index + 1 < self.call.plan.rounds.len() {
+                let idle = || idle_work.run_step();
+                let waiter = Waiter::new(self.call.context, Some(&idle));
+                self.receive_frames(&waiter, connections, links.start, round_index)?;
+                self.wait_for_threads(&waiter, thread_index)?;
+            } else {
+                self.finish_reduction(connections, &idle_work, thread_index)?;
             }
         }
         Ok(())
+    }
+
+    /// Receives the last round. Each frame is added to the result as soon as its link's thread publishes it, so that
+    /// little work remains when the last one arrives.
+    fn finish_reduction(
+        &self,
+        connections: &mut [CachePadded<Connection>],
+        idle_work: &IdleWork<'_>,
+        thread_index: usize,
+    ) -> Result<(), CollectiveError> {
+        let last_round = self.call.plan.rounds.len() - 1;
+        let barrier_count = self.enter_barrier(thread_index);
+        let receives = self.call.plan.rounds[last_round].receives.iter().enumerate();
+        let expected_links = receives.fold(0, |set, (link, partials)| set | u32::from(!partials.is_empty()) << link);
+        let pending_sources = Cell::new(expected_links | EARLIER_ROUNDS_SOURCE);
+        let add_ready_sources = || {
+            // Until then, other threads may read this thread's result blocks in order to send them.
+            if pending_sources.get() & EARLIER_ROUNDS_SOURCE != 0 && !self.is_barrier_complete(barrier_count) {
+                return false;
+            }
+            let sequences =
+                self.published_sequences.iter().map(|sequence| sequence.load(Ordering::Acquire)).enumerate();
+            let published_links =
+                sequences.fold(0, |set, (link, sequence)| set | u32::from(sequence == self.call.sequence) << link);
+            let ready_sources = pending_sources.get() & (published_links | EARLIER_ROUNDS_SOURCE);
+            if ready_sources != 0 {
+                self.store_results(thread_index, |segment| {
+                    ready_sources & if segment.round == last_round { 1 << segment.link } else { EARLIER_ROUNDS_SOURCE }
+                        != 0
+                });
+                pending_sources.set(pending_sources.get() & !ready_sources);
+            }
+            ready_sources != 0
+        };
+        let idle = || add_ready_sources() || idle_work.run_step();
+        self.receive_frames(
+            &Waiter::new(self.call.context, Some(&idle)),
+            connections,
+            self.get_links(thread_index).start,
+            last_round,
+        )?;
+        let idle = || idle_work.run_step();
+        Waiter::new(self.call.context, Some(&idle)).wait_until(|| {
+            while add_ready_sources() {}
+            pending_sources.get() == 0
+        })
     }
 
     fn get_thread_count(&self) -> usize {
@@ -220,7 +262,7 @@ impl Execution<'_> {
         };
         let indexes = self.get_value_range(&blocks);
         let start = self.values.as_mut_ptr().wrapping_add(indexes.start).addr();
-        start..start + MAX_PREFETCH_BYTE_COUNT.min(indexes.len() * size_of::<i64>())
+        start..start + indexes.len() * size_of::<i64>()
     }
 
     fn get_chunk_blocks(&self, chunk: usize) -> Range<usize> {
@@ -247,18 +289,22 @@ impl Execution<'_> {
         }
     }
 
-    /// A barrier that also ends when the communicator fails. The caller must then access no shared memory.
-    fn wait_for_threads(
-        &self,
-        waiter: &mut Waiter<'_>,
-        thread_index: usize,
-        may_idle: bool,
-    ) -> Result<(), CollectiveError> {
-        let target = self.barrier_counts[thread_index].load(Ordering::Relaxed) + 1;
-        self.barrier_counts[thread_index].store(target, Ordering::Release);
+    /// Returns the number of barriers that this thread has now reached.
+    fn enter_barrier(&self, thread_index: usize) -> u64 {
+        let barrier_count = self.barrier_counts[thread_index].load(Ordering::Relaxed) + 1;
+        self.barrier_counts[thread_index].store(barrier_count, Ordering::Release);
+        barrier_count
+    }
+
+    fn is_barrier_complete(&self, barrier_count: u64) -> bool {
         // No short circuit, so that the cache misses on the other threads' counters overlap.
-        let is_ready = || self.barrier_counts.iter().map(|count| count.load(Ordering::Acquire)).min() >= Some(target);
-        waiter.wait_until(may_idle, is_ready)
+        self.barrier_counts.iter().map(|count| count.load(Ordering::Acquire)).min() >= Some(barrier_count)
+    }
+
+    /// A barrier that also ends when the communicator fails. The caller must then access no shared memory.
+    fn wait_for_threads(&self, waiter: &Waiter<'_>, thread_index: usize) -> Result<(), CollectiveError> {
+        let barrier_count = self.enter_barrier(thread_index);
+        waiter.wait_until(|| self.is_barrier_complete(barrier_count))
     }
 
     /// Returns true if all threads compute the sums together. Otherwise each link's thread packs straight into its frame.
@@ -281,45 +327,54 @@ impl Execution<'_> {
     /// Returns the bytes from the start of `segment` to the end of its frame's slack, and the size of the segment.
     fn get_segment(&self, segment: ReceivedSegment) -> (&[u8], usize) {
         let index = segment.round * self.connections.len() + segment.link;
-        // SAFETY: a plan refers only to segments of earlier rounds, and a barrier ended the writes of those rounds.
+        // SAFETY: a barrier ended the writes of earlier rounds, and a segment of the last round is selected only
+        // after its link was published.
         let inbox = unsafe { &self.inboxes.get(index..index + 1)[0] };
         let [start, end] = [0, 1].map(|side| inbox.segment_offsets[segment.index + side] as usize);
         (&inbox.frame.get_padded_payload()[start..], end - start)
     }
 
-    fn create_readers(&self, sum: &Sum, first_block: usize) -> [PackedReader<'_>; MAX_RANK_COUNT] {
+    /// Returns readers at `first_block` for the selected segments of `sum`, and their count.
+    fn create_readers(
+        &self,
+        sum: &Sum,
+        first_block: usize,
+        is_selected: impl Fn(&ReceivedSegment) -> bool,
+    ) -> ([PackedReader<'_>; MAX_RANK_COUNT], usize) {
         let blocks = self.get_chunk_blocks(sum.partial.chunk);
+        let segments =
+            sum.segments.iter().filter(|segment| is_selected(segment)).map(|&segment| self.get_segment(segment).0);
         // The cache misses on the widths of all segments overlap.
-        for &segment in &sum.segments {
-            prefetch_bytes(
-                &self.get_segment(segment).0[..SEGMENT_HEADER_BYTE_COUNT + blocks.len().min(MAX_PREFETCH_WIDTH_COUNT)],
-            );
+        for bytes in segments.clone() {
+            prefetch_bytes(&bytes[..SEGMENT_HEADER_BYTE_COUNT + blocks.len().min(MAX_PREFETCH_WIDTH_COUNT)]);
         }
-        let mut readers = [PackedReader::default(); MAX_RANK_COUNT];
-        for (reader, &segment) in readers.iter_mut().zip(&sum.segments) {
-            *reader = read_segment(self.get_segment(segment).0, blocks.len(), first_block - blocks.start);
+        let (mut readers, mut reader_count) = ([PackedReader::default(); MAX_RANK_COUNT], 0);
+        for bytes in segments {
+            readers[reader_count] = read_segment(bytes, blocks.len(), first_block - blocks.start);
+            reader_count += 1;
         }
-        readers
+        (readers, reader_count)
     }
 
-    fn store_results(&self, thread_index: usize) {
+    fn store_results(&self, thread_index: usize, is_selected: impl Fn(&ReceivedSegment) -> bool) {
         let result_blocks = self.get_result_blocks(thread_index);
         for sum in &self.call.plan.final_sums {
             let chunk_blocks = self.get_chunk_blocks(sum.partial.chunk);
             let blocks = chunk_blocks.start.max(result_blocks.start)..chunk_blocks.end.min(result_blocks.end);
-            if !blocks.is_empty() {
-                self.store_sum(sum, blocks);
+            if !blocks.is_empty() && sum.segments.iter().any(&is_selected) {
+                self.store_sum(sum, blocks, &is_selected);
             }
         }
     }
 
-    /// Replaces `blocks` of the caller's values, which belong to this thread, by `sum`, which has full coverage.
-    fn store_sum(&self, sum: &Sum, blocks: Range<usize>) {
-        // SAFETY: the threads' blocks are disjoint. A barrier ended the reads of earlier rounds, and in this phase other
-        // threads read only their own blocks, because a round with a stored sum is always shared.
+    /// Accumulates the selected segments of `sum` in `blocks` of the caller's values, which belong to this thread. A sum
+    /// that excludes those values has one segment, which replaces them.
+    fn store_sum(&self, sum: &Sum, blocks: Range<usize>, is_selected: impl Fn(&ReceivedSegment) -> bool) {
+        // SAFETY: the threads' blocks are disjoint. A barrier ended the reads for earlier sends. If this round still has
+        // to send, it is shared, so other threads read only their own blocks.
         let values = unsafe { self.values.get_mut(self.get_value_range(&blocks)) };
-        let mut readers = self.create_readers(sum, blocks.start);
-        self.packer.sum_values(values, sum.includes_values, &mut readers[..sum.segments.len()]);
+        let (mut readers, reader_count) = self.create_readers(sum, blocks.start, is_selected);
+        self.packer.sum_values(values, sum.includes_values, &mut readers[..reader_count]);
     }
 
     /// Packs `blocks` of `sum`, and returns the size written to `output`.
@@ -329,13 +384,13 @@ impl Execution<'_> {
         if sum.is_stored || sum.segments.is_empty() {
             return self.packer.pack_values(values, widths, output);
         }
-        let mut readers = self.create_readers(sum, blocks.start);
+        let (mut readers, reader_count) = self.create_readers(sum, blocks.start, |_| true);
         let mut tile = CachePadded::new([0; TILE_BLOCK_COUNT * BLOCK_VALUE_COUNT]);
         let mut byte_count = 0;
         for (values, widths) in values.chunks(tile.len()).zip(widths.chunks_mut(TILE_BLOCK_COUNT)) {
             let tile = &mut tile[..values.len()];
             tile.copy_from_slice(values);
-            self.packer.sum_values(tile, true, &mut readers[..sum.segments.len()]);
+            self.packer.sum_values(tile, true, &mut readers[..reader_count]);
             byte_count += self.packer.pack_values(tile, widths, &mut output[byte_count..]);
         }
         byte_count
@@ -344,12 +399,15 @@ impl Execution<'_> {
     fn pack_pieces(&self, round: &RoundPlan, thread_index: usize) {
         // SAFETY: only this thread writes its pieces, and a barrier or a join ended the reads of the previous round.
         let pieces = unsafe { &mut *self.pieces.get_mut(thread_index..thread_index + 1)[0] };
-        pieces.ranges.clear();
+        // `pieces` itself is rarely written, so it stays in the caches of all threads.
+        if pieces.ranges.len() < round.sums.len() {
+            pieces.ranges.resize(round.sums.len(), 0..0);
+        }
         let mut end = 0;
-        for sum in &round.sums {
+        for (sum, range) in round.sums.iter().zip(&mut pieces.ranges) {
             let start = end;
             if sum.is_stored {
-                self.store_sum(sum, self.get_thread_blocks(sum.partial.chunk, thread_index));
+                self.store_sum(sum, self.get_thread_blocks(sum.partial.chunk, thread_index), |_| true);
             }
             if sum.includes_values {
                 let blocks = self.get_thread_blocks(sum.partial.chunk, thread_index);
@@ -358,15 +416,31 @@ impl Execution<'_> {
                 let (widths, output) = pieces.bytes[start..].split_at_mut(blocks.len());
                 end += widths.len() + self.pack_sum(sum, blocks, widths, output);
             }
-            pieces.ranges.push(start..end);
+            *range = start..end;
+        }
+    }
+
+    fn get_pieces(&self) -> &[CachePadded<Pieces>] {
+        // SAFETY: this is called while sending. A barrier ended the writes to the pieces, and the next writes follow the
+        // barrier or join that ends the round.
+        unsafe { self.pieces.get(0..self.pieces.len()) }
+    }
+
+    /// Overlaps the cache misses on all pieces, if the round has one sum and therefore needs all of their bytes.
+    fn prefetch_pieces(&self, round: &RoundPlan) {
+        if let [sum] = &round.sums[..] {
+            let byte_count = (self.get_thread_blocks(sum.partial.chunk, 0).len() * TYPICAL_BLOCK_BYTE_COUNT)
+                .min(MAX_PREFETCH_PIECE_BYTE_COUNT);
+            for pieces in self.get_pieces() {
+                prefetch_bytes(&pieces.bytes[..byte_count.min(pieces.bytes.len())]);
+            }
         }
     }
 
     /// Concatenates all threads' pieces of one sum, and returns the size written to `output`.
     fn join_pieces(&self, sum_index: usize, chunk: usize, mut widths: &mut [u8], output: &mut [u8]) -> usize {
         let mut byte_count = 0;
-        // SAFETY: a barrier ended the writes to the pieces, and the next writes follow the barrier that ends the round.
-        for (thread_index, pieces) in unsafe { self.pieces.get(0..self.pieces.len()) }.iter().enumerate() {
+        for (thread_index, pieces) in self.get_pieces().iter().enumerate() {
             let block_count = self.get_thread_blocks(chunk, thread_index).len();
             let (piece_widths, blocks) = pieces.bytes[pieces.ranges[sum_index].clone()].split_at(block_count);
             widths.split_off_mut(..block_count).expect("the pieces partition the chunk").copy_from_slice(piece_widths);
@@ -410,27 +484,31 @@ impl Execution<'_> {
 
     fn receive_frames(
         &self,
-        waiter: &mut Waiter<'_>,
+        waiter: &Waiter<'_>,
         connections: &mut [CachePadded<Connection>],
         first_link: usize,
         round_index: usize,
     ) -> Result<(), CollectiveError> {
-        let first_inbox = round_index * self.connections.len() + first_link;
-        // SAFETY: the threads' links are disjoint, and no thread reads this round's inboxes before the next barrier.
-        let inboxes = unsafe { self.inboxes.get_mut(first_inbox..first_inbox + connections.len()) };
-        let receives = &self.call.plan.rounds[round_index].receives[first_link..];
         let id = FrameId::new(self.call.sequence, Operation::AllReduce, round_index);
         let start_ns = get_monotonic_ns();
         waiter.complete_round(connections, self.call.lane, |index, connection| {
-            let inbox = &mut *inboxes[index];
-            if receives[index].is_empty() {
+            let link = first_link + index;
+            let partials = &self.call.plan.rounds[round_index].receives[link];
+            if partials.is_empty() {
                 return Ok(true);
             }
+            let inbox_index = round_index * self.connections.len() + link;
+            // SAFETY: this thread owns the link. No thread reads the inbox before it is published below or by a barrier,
+            // and `complete_round` does not call this closure for the link after it returns true.
+            let inbox = unsafe { &mut *self.inboxes.get_mut(inbox_index..inbox_index + 1)[0] };
             if !connection.try_receive(id, &self.call.context.lane_sequences, &mut inbox.frame)? {
                 return Ok(false);
             }
+            self.validate_segments(inbox, partials).map_err(|error| connection.attribute_error(error))?;
+            if round_index + 1 == self.call.plan.rounds.len() {
+                self.published_sequences[link].store(self.call.sequence, Ordering::Release);
+            }
             connection.counters.wait_ns.add(get_monotonic_ns() - start_ns);
-            self.validate_segments(inbox, &receives[index]).map_err(|error| connection.attribute_error(error))?;
             Ok(true)
         })
     }

@@ -114,7 +114,7 @@ impl Communicator {
             costs,
             link_model: LinkModel::default(),
             forced_plan_index: None,
-            reducer: Reducer::new(),
+            reducer: Reducer::new(peers.len()),
             reductions: [None; _],
             lane_buffers: Default::default(),
             broadcast_router: Router::new(Operation::Broadcast, topology, rank),

@@ -29,10 +29,10 @@ pub(crate) struct WaitContext<'a> {
     pub(crate) lane_sequences: LaneSequences,
 }
 
-/// The state of one thread between two polls.
+/// How one thread spends the time between two polls.
 pub(crate) struct Waiter<'a> {
-    pub(crate) context: WaitContext<'a>,
-    /// `None` once the callback has no more work.
+    context: WaitContext<'a>,
+    /// Called between polls. It returns true if it did any work.
     idle: Option<&'a dyn Fn() -> bool>,
 }
 
@@ -42,19 +42,14 @@ impl<'a> Waiter<'a> {
         Self { context, idle: idle.filter(|_| context.policy == WaitPolicy::Spin) }
     }
 
-    /// Returns true if the idle callback ran.
-    fn run_idle(&mut self) -> bool {
-        let Some(idle) = self.idle else { return false };
-        if !idle() {
-            self.idle = None;
-        }
-        true
+    fn run_idle(&self) -> bool {
+        self.idle.is_some_and(|idle| idle())
     }
 
     /// Writes the queued frames of `lane`, and calls `receive(index, connection)` until it has returned true for every
     /// connection.
     pub(crate) fn complete_round(
-        &mut self,
+        &self,
         connections: &mut [CachePadded<Connection>],
         lane: usize,
         mut receive: impl FnMut(usize, &mut Connection) -> Result<bool, CollectiveError>,
@@ -84,11 +79,11 @@ impl<'a> Waiter<'a> {
     }
 
     /// Waits until `is_ready` returns true, for a condition that another thread of this rank sets.
-    pub(crate) fn wait_until(&mut self, may_idle: bool, is_ready: impl Fn() -> bool) -> Result<(), CollectiveError> {
+    pub(crate) fn wait_until(&self, is_ready: impl Fn() -> bool) -> Result<(), CollectiveError> {
         let (mut start_ns, mut backoff) = (None, Backoff::new(self.context.policy));
         while !is_ready() {
             self.context.monitor.check_running()?;
-            if may_idle && self.run_idle() {
+            if self.run_idle() {
                 continue;
             }
             let now_ns = get_monotonic_ns();
