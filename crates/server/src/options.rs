@@ -21,7 +21,7 @@ pub struct ServerOptions {
     pub tls: Option<TlsFiles>,
     /// Host names, without a port, of reverse proxies in front of this server.
     pub allowed_hosts: Vec<String>,
-    /// The longest silence in a stream.
+    /// The longest silence in a stream. The chat page reconnects after 30 s of it.
     pub keep_alive_interval: Duration,
 }
 
