@@ -103,7 +103,9 @@ fn lost_frames_end_the_epoch_although_all_heartbeats_arrive() {
     for round in 1..=2 {
         stream.read_tokens(stream.token_ids.len() + 100).unwrap();
         cut_count.fetch_add(1, Ordering::Relaxed);
-        wait_until(HALT_TIMEOUT, "both nodes halt", || (0..2).all(|index| site.get_status(index).ended_epoch_count == round));
+        wait_until(HALT_TIMEOUT, "both nodes halt", || {
+            (0..2).all(|index| site.get_status(index).ended_epoch_count == round)
+        });
         let reason = site.get_status(0).last_epoch_end.unwrap().reason;
         assert_eq!(reason, "ws0 (rank 0) did not receive a frame that ws1 (rank 1) sent");
     }

@@ -35,8 +35,13 @@ impl NodePlan {
         let partition = Partition::new(checkpoint.get_config(), rank_count)?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
-        let buffer_byte_count = FIXED_BUFFER_BYTE_COUNT + checkpoint.get_config().hidden_size * BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL;
-        let kv_memory = plan_kv_memory(ByteSize((weight_byte_count + buffer_byte_count) as u64), settings.kv_memory, available_memory)?;
+        let buffer_byte_count =
+            FIXED_BUFFER_BYTE_COUNT + checkpoint.get_config().hidden_size * BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL;
+        let kv_memory = plan_kv_memory(
+            ByteSize((weight_byte_count + buffer_byte_count) as u64),
+            settings.kv_memory,
+            available_memory,
+        )?;
 
         let (core_count, cores) = (get_core_count(), settings.cores.clone().unwrap_or_default());
         let default_thread_count = if cores.is_empty() { get_default_thread_count(core_count, 1) } else { cores.len() };
