@@ -16,7 +16,7 @@ import numpy as np
 import torch
 
 CALDERA = os.environ.get("CALDERA", str(Path(__file__).parents[2] / "target/release/caldera"))
-THREAD_COUNT = min(8, os.cpu_count() or 1)
+THREAD_COUNT = min(8, len(os.sched_getaffinity(0)))
 torch.set_num_threads(THREAD_COUNT)
 
 
