@@ -53,7 +53,14 @@ The admission test found that `caldera up` rounded `--kv-memory` to one decimal 
 
 ## What the tests showed
 
-The simulation passed on its first run, which proves little, so the code was mutated:
+A run of 100,000 schedules found one real loss that the first 5,000 did not (seed 7440). A node with a nearly full disk
+refused the write of a new request, and the leader undid it on the others with a tombstone. The tombstone reached only one
+disk, which was then removed. The client's retry with the same idempotency key was acknowledged on the surviving record, and
+when the disk returned, its tombstone deleted an acknowledged request. Now all nodes are asked for their free space before the
+write, so a refusal has nothing to undo. That costs a submission one more control round trip, without a sync. Afterwards
+100,000 schedules passed, and CI runs 20,000.
+
+The first 5,000 schedules passed at once, which proves little, so the code was mutated:
 
 | Mutation | Result |
 |---|---|

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use caldera_engine::Refusal;
 
 use super::entry::Entry;
-use super::{DISK_FULL_INTERVAL, Leader, Pending, RankCall};
+use super::{Leader, Pending, RankCall};
 use crate::api::{NewRequest, RequestError, RequestId};
 use crate::message::{Call, Message, Operation, ProtocolError, Reply};
 use crate::record::{Body, Phase, State, Suspicion, Update, Version};
@@ -16,7 +16,7 @@ impl Leader {
         self.serving_since.ok_or(ProtocolError)?;
         let call = RankCall { rank, call };
         match &call.call.operation {
-            Operation::Submit(request) => self.start_submission(Arc::clone(request), call),
+            Operation::Submit(_) => self.check_disk_space(call),
             Operation::Expire(_) => return Err(ProtocolError),
             Operation::Close { .. } if !self.entries.contains_key(&call.call.request_id) => {}
             _ => self.route_call(call),
@@ -28,7 +28,16 @@ impl Leader {
         self.outbox.push((call.rank, Message::Reply { call_id: call.call.call_id, reply }));
     }
 
-    fn start_submission(&mut self, request: Arc<NewRequest>, call: RankCall) {
+    /// The check precedes the write, so a refusal has nothing to undo. A tombstone for a refused request could return on
+    /// an old disk after a retry with the same idempotency key was acknowledged.
+    fn check_disk_space(&mut self, submission: RankCall) {
+        let (ticket, awaited_count) = (self.allocate_sequence(), self.node_names.len());
+        self.pending.insert(ticket, Pending::CheckSpace { submission, awaited_count, full_rank: None });
+        self.broadcast_command(ticket, StoreCommand::CheckSpace);
+    }
+
+    pub(super) fn start_submission(&mut self, call: RankCall) {
+        let Operation::Submit(request) = call.call.operation.clone() else { return };
         let Some(idempotency) = &request.idempotency else { return self.create_request(request, call) };
         let calls = self.key_calls.entry(idempotency.key_hash).or_default();
         calls.push(call);
@@ -42,7 +51,7 @@ impl Leader {
         for (index, call) in self.key_calls.remove(&key_hash).into_iter().flatten().enumerate() {
             let Operation::Submit(request) = call.call.operation.clone() else { continue };
             match existing_id {
-                _ if index > 0 => self.start_submission(request, call),
+                _ if index > 0 => self.start_submission(call),
                 Some(id) => self.route_call_to(id, call),
                 None => self.create_request(request, call),
             }
@@ -51,8 +60,7 @@ impl Leader {
 
     /// Admission precedes the write, and prefill may start during it. The call is answered when the write is confirmed.
     fn create_request(&mut self, request: Arc<NewRequest>, call: RankCall) {
-        if let Some((rank, _)) = self.full_disk.filter(|&(_, reported_at)| self.now < reported_at + DISK_FULL_INTERVAL)
-        {
+        if let Some(rank) = self.full_rank {
             return self.send_reply(&call, Err(RequestError::DiskFull { node_name: self.node_names[rank].clone() }));
         }
         let id = call.call.request_id;
@@ -66,7 +74,7 @@ impl Leader {
             return self.send_reply(&call, Err(RequestError::Refused(refusal)));
         }
         self.get_entry(id).deferred_calls.push(call);
-        self.start_write(vec![id], StoreCommand::Create(record));
+        self.start_write(vec![record]);
     }
 
     pub(super) fn route_call(&mut self, call: RankCall) {
@@ -99,8 +107,8 @@ impl Leader {
 
     /// `is_just_deleted` says that the call waited for the tombstone's write, after its owner was checked.
     pub(super) fn answer_absent_request(&mut self, call: RankCall, is_just_deleted: bool) {
-        match call.call.operation.clone() {
-            Operation::Submit(request) => self.start_submission(request, call),
+        match call.call.operation {
+            Operation::Submit(_) => self.start_submission(call),
             Operation::Close { .. } | Operation::Expire(_) => {}
             Operation::Delete if is_just_deleted => self.send_reply(&call, Ok(None)),
             _ => self.send_reply(&call, Err(RequestError::NotFound)),
@@ -189,7 +197,7 @@ impl Leader {
         Ok(())
     }
 
-    pub(super) fn delete_request(&mut self, id: RequestId) {
+    fn delete_request(&mut self, id: RequestId) {
         let entry = self.get_entry(id);
         let request = Arc::clone(&entry.body.request);
         let token_ids = request.prompt.iter().copied().chain(entry.tokens.iter().map(|token| token.id)).collect();

@@ -15,7 +15,7 @@ use std::time::Duration;
 use caldera_engine::{CacheScope, GenerationId, SchedulerHandle};
 
 use self::entry::Entry;
-use crate::api::{Owner, RequestError, RequestId};
+use crate::api::{Owner, RequestId};
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
 use crate::options::Settings;
@@ -30,9 +30,6 @@ const BACKUP_INTERVAL: Duration = Duration::from_millis(250);
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
-
-/// After a node reports a nearly full disk, new requests are refused for this time without asking it.
-const DISK_FULL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A purge is repeated in the next epoch unless this one lasts this much longer, since the ranks may have missed it.
 const PURGE_RETRY_INTERVAL: Duration = Duration::from_secs(3);
@@ -56,7 +53,8 @@ pub(crate) struct Purge {
 
 /// What a store command was sent for.
 enum Pending {
-    Write { ids: Vec<RequestId>, awaited_count: usize, full_rank: Option<usize> },
+    CheckSpace { submission: RankCall, awaited_count: usize, full_rank: Option<usize> },
+    Write { ids: Vec<RequestId>, awaited_count: usize },
     Load(RequestId),
     FindKey([u8; 32]),
     ListExpired,
@@ -88,8 +86,8 @@ pub(crate) struct Leader {
     last_sequence: u64,
     /// The suspect that runs alone, or will once its write is confirmed.
     trial_id: Option<RequestId>,
-    /// (rank, time) of the latest report of a nearly full disk.
-    full_disk: Option<(usize, Duration)>,
+    /// A node whose disk was nearly full in the latest check.
+    full_rank: Option<usize>,
     purges: Vec<Purge>,
     next_backup_at: Duration,
     next_save_at: Duration,
@@ -123,7 +121,7 @@ impl Leader {
             pending: BTreeMap::new(),
             last_sequence: BACKGROUND_TICKET,
             trial_id: None,
-            full_disk: None,
+            full_rank: None,
             purges: Vec::new(),
             next_backup_at: now,
             next_save_at: now + SAVE_INTERVAL,
@@ -200,12 +198,20 @@ impl Leader {
             return Ok(());
         }
         match (self.pending.remove(&ticket).ok_or(ProtocolError)?, reply) {
-            (Pending::Write { ids, awaited_count, full_rank }, reply @ (StoreReply::Done | StoreReply::NearlyFull)) => {
-                let full_rank = full_rank.or(matches!(reply, StoreReply::NearlyFull).then_some(rank));
-                if awaited_count > 1 {
-                    self.pending.insert(ticket, Pending::Write { ids, awaited_count: awaited_count - 1, full_rank });
+            (Pending::CheckSpace { submission, awaited_count, full_rank }, StoreReply::Space { is_nearly_full }) => {
+                let (awaited_count, full_rank) = (awaited_count - 1, full_rank.or(is_nearly_full.then_some(rank)));
+                if awaited_count > 0 {
+                    self.pending.insert(ticket, Pending::CheckSpace { submission, awaited_count, full_rank });
                 } else {
-                    ids.into_iter().for_each(|id| self.confirm_write(id, full_rank));
+                    self.full_rank = full_rank;
+                    self.start_submission(submission);
+                }
+            }
+            (Pending::Write { ids, awaited_count }, StoreReply::Done) => {
+                if awaited_count > 1 {
+                    self.pending.insert(ticket, Pending::Write { ids, awaited_count: awaited_count - 1 });
+                } else {
+                    ids.into_iter().for_each(|id| self.confirm_write(id));
                     if self.serving_since.is_none() {
                         self.start_serving();
                     }
@@ -281,13 +287,14 @@ impl Leader {
         self.outbox.push((LEADER_RANK, Message::Store { ticket, command }));
     }
 
-    fn start_write(&mut self, ids: Vec<RequestId>, command: StoreCommand) {
+    fn start_write(&mut self, updates: Vec<Update>) {
+        let ids: Vec<_> = updates.iter().map(|update| update.id).collect();
         for &id in &ids {
             self.get_entry(id).unconfirmed_write_count += 1;
         }
         let ticket = self.allocate_sequence();
-        self.pending.insert(ticket, Pending::Write { ids, awaited_count: self.node_names.len(), full_rank: None });
-        self.broadcast_command(ticket, command);
+        self.pending.insert(ticket, Pending::Write { ids, awaited_count: self.node_names.len() });
+        self.broadcast_command(ticket, StoreCommand::Write(updates));
     }
 
     fn write_phase(&mut self, id: RequestId, phase: Phase) {
@@ -312,19 +319,11 @@ impl Leader {
                 self.release_suspect(id);
             }
         }
-        self.start_write(updates.iter().map(|update| update.id).collect(), StoreCommand::Write(updates));
+        self.start_write(updates);
     }
 
-    fn confirm_write(&mut self, id: RequestId, full_rank: Option<usize>) {
+    fn confirm_write(&mut self, id: RequestId) {
         self.get_entry(id).unconfirmed_write_count -= 1;
-        if let Some(full_rank) = full_rank {
-            // The first deferred call is the submission. The other nodes have saved it, so they get a tombstone.
-            self.full_disk = Some((full_rank, self.now));
-            let submission = self.get_entry(id).deferred_calls.remove(0);
-            let node_name = self.node_names[full_rank].clone();
-            self.send_reply(&submission, Err(RequestError::DiskFull { node_name }));
-            self.delete_request(id);
-        }
         if self.get_entry(id).unconfirmed_write_count > 0 {
             return;
         }

@@ -61,8 +61,8 @@ pub(crate) enum StoreCommand {
     ReadRunning,
     /// Removes the corrupt files that were set aside.
     FinishMerge,
-    /// A `Write` that returns `NearlyFull` instead if the disk is.
-    Create(Update),
+    /// Returns `Space`.
+    CheckSpace,
     Write(Vec<Update>),
     /// Returns `Key` with the newest request that has this idempotency key hash.
     FindKey([u8; 32]),
@@ -76,7 +76,7 @@ pub(crate) enum StoreCommand {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum StoreReply {
     Done,
-    NearlyFull,
+    Space { is_nearly_full: bool },
     Digests(Vec<u128>),
     Summaries(Vec<Summary>),
     Records(Vec<Update>),
@@ -187,8 +187,9 @@ impl<D: Database> Store<D> {
                 let rows = self.database.list_ended(latest_ms, EXPIRY_BATCH_SIZE)?;
                 return Ok(StoreReply::Summaries(into_summaries(rows).collect()));
             }
-            StoreCommand::Create(_) if self.database.is_nearly_full()? => return Ok(StoreReply::NearlyFull),
-            StoreCommand::Create(update) => self.apply_update(update)?,
+            StoreCommand::CheckSpace => {
+                return Ok(StoreReply::Space { is_nearly_full: self.database.is_nearly_full()? });
+            }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
             StoreCommand::FinishMerge => self.database.remove_corrupt_files()?,
             StoreCommand::SaveClock => self.is_dirty = true,
@@ -231,8 +232,7 @@ impl<D: Database> Store<D> {
         if summary.state.is_deleted() {
             self.database.erase_content(id)?;
         } else {
-            // The earlier part is missing only if this store refused the request as `NearlyFull`, which the leader
-            // follows with a tombstone, or if it was replaced as corrupt, which ends the epoch.
+            // The earlier part is missing only if this store has just replaced a corrupt one, which ends the epoch.
             let Some(known_count) = stored_count.checked_sub(update.first_index) else { return Ok(()) };
             if previous.is_none() {
                 let Some(body) = &update.body else { return Ok(()) };

@@ -71,7 +71,7 @@ fn records_counter_and_digests_survive_reopening() {
     let create_part = |phase, token_count| create_record(create_id(1), create_request(1, 9), phase, token_count);
     let whole = create_part(COMPLETED, 9);
     let suffix = Update { body: None, first_index: 2, tokens: whole.tokens[2..].to_vec(), ..whole.clone() };
-    execute_command(&mut worker, StoreCommand::Create(create_part(running.clone(), 4)));
+    execute_command(&mut worker, StoreCommand::Write(vec![create_part(running.clone(), 4)]));
     let StoreReply::Records(records) = execute_command(&mut worker, StoreCommand::ReadRunning) else { panic!() };
     assert_eq!(records.len(), 1);
     execute_command(&mut worker, StoreCommand::Write(vec![suffix, create_part(running, 6)]));
@@ -108,7 +108,11 @@ fn files_are_readable_only_by_their_owner() {
     let parent = tempdir().unwrap();
     let directory = parent.path().join("data");
     let mut worker = open_worker(&directory);
-    execute_command(&mut worker, StoreCommand::Create(create_canary_record(1, 1)));
+    execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(1, 1)]));
+    assert!(matches!(
+        execute_command(&mut worker, StoreCommand::CheckSpace),
+        StoreReply::Space { is_nearly_full: false }
+    ));
     let paths: Vec<_> = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert_eq!(paths.len(), 3, "expected the database, the WAL and the reserve: {paths:?}");
     for path in paths.iter().chain([&directory]) {
@@ -236,13 +240,13 @@ fn random_damage_never_gives_a_wrong_record_or_a_store_that_cannot_open() {
 }
 
 #[test]
-fn nearly_full_disk_refuses_only_new_records() {
+fn nearly_full_disk_is_reported_and_accepts_writes() {
     let directory = tempdir().unwrap();
     let files = StoreFiles { min_free_byte_count: u64::MAX, ..get_files(directory.path()) };
     let mut worker = StoreWorker::open(files, Arc::default()).unwrap();
     assert!(matches!(
-        execute_command(&mut worker, StoreCommand::Create(create_canary_record(1, 3))),
-        StoreReply::NearlyFull
+        execute_command(&mut worker, StoreCommand::CheckSpace),
+        StoreReply::Space { is_nearly_full: true }
     ));
     execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(2, 3)]));
     assert_eq!(find_canaries(directory.path()), BTreeSet::from([2]));

@@ -413,17 +413,17 @@ fn run_schedule(seed: u64, planted_fault: PlantedFault) -> Result<usize, String>
 /// `CALDERA_SCHEDULE_COUNT` selects a longer run.
 #[test]
 fn random_schedules_keep_the_promises() {
-    let schedule_count: u64 = std::env::var("CALDERA_SCHEDULE_COUNT").map_or(5000, |count| count.parse().unwrap());
-    let run_seeds = |first_seed: u64| -> usize {
+    let schedule_count: u64 = std::env::var("CALDERA_SCHEDULE_COUNT").map_or(20_000, |count| count.parse().unwrap());
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let run_seeds = |first_seed: usize| -> usize {
         let run_seed =
             |seed| run_schedule(seed, PlantedFault::None).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-        (first_seed..schedule_count).step_by(4).map(run_seed).sum()
+        (first_seed as u64..schedule_count).step_by(thread_count).map(run_seed).sum()
     };
     let checked_token_count: usize = std::thread::scope(|scope| {
-        [0, 1, 2, 3].map(|first_seed| scope.spawn(move || run_seeds(first_seed))).map(|thread| thread.join().unwrap())
-    })
-    .iter()
-    .sum();
+        let threads: Vec<_> = (0..thread_count).map(|first_seed| scope.spawn(move || run_seeds(first_seed))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+    });
     println!("{schedule_count} schedules, {checked_token_count} checked tokens");
     assert!(checked_token_count as u64 > 100 * schedule_count, "the schedules make too little progress");
 }

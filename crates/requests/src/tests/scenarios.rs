@@ -63,6 +63,9 @@ fn create_keyed_request(owner: Owner, client_body: &[u8]) -> NewRequest {
 fn slow_disk_delays_acknowledgement_and_final_event_but_not_prefill_or_last_token() {
     let mut group = Group::start(3);
     let call = group.start_submission(1, create_request(1, 2)).unwrap();
+    // Rank 2 answers the space check, and then stalls on the write.
+    group.deliver_all_except(2);
+    group.commit_jobs(2, 1);
     let run_step_without_disk = |group: &mut Group| {
         group.deliver_all_except(2);
         group.run_engine_step();
@@ -316,7 +319,7 @@ fn nearly_full_disk_refuses_by_name_while_running_requests_finish() {
     assert_eq!(get_running_tags(&group), [1]);
     group.run_steps(50);
     assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
-    assert_eq!((group.get_disk(0).rows.len(), group.get_disk(0).bodies.len()), (2, 1));
+    assert!((0..3).all(|rank| group.get_disk(rank).rows.len() == 1), "a refusal left a record or a tombstone");
     group.machines[2].store.database.is_nearly_full = false;
     assert!(group.submit_request(1, create_request(6, 20)).is_ok());
 }
@@ -378,7 +381,7 @@ fn unrelated_faults_fail_no_request() {
             let create_slow_request = |tag| NewRequest { prompt: vec![tag; 20_000], ..create_request(tag, 1) };
             let ids = [1, 2, 3].map(|tag| group.submit_request(1, create_slow_request(tag)).unwrap().0);
             for _ in 0..300 {
-                let factor = if is_periodic { 1.0 } else { -random.random_range(1e-5..1.0_f64).ln() };
+                let factor = if is_periodic { 1.0 } else { -libm::log(random.random_range(1e-5..1.0)) };
                 group.run_steps((f64::from(mean_step_count) * factor) as u32);
                 group.restart_node(random.random_range(0..2), None);
                 group.form_epoch();
