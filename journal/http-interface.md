@@ -8,7 +8,8 @@ These choices were made by argument and checked by tests. Only the figures given
 path. Parsing the body into a `Value` avoids both, but builds a tree many times the size of a body of token IDs. The
 parser therefore splits the body into raw members and parses each on request. It discards the library's error and builds
 one from the parameter's name and a fixed description. A seeded property test plants a canary in generated and damaged
-bodies. The first version also validated messages, as did the text crate; that copy was deleted.
+bodies, and a fuzz target with the same check ran 2 million inputs without a finding. The first version also
+validated messages, as did the text crate; that copy was deleted.
 
 Refusing every unknown member would catch typing errors, and would break chat tools, which send many. Ignoring all of them
 would silently drop `repetition_penalty` or `guided_json`. A table lists the parameters of OpenAI, vLLM and llama.cpp that

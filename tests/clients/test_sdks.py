@@ -42,7 +42,8 @@ def read_across_crash(chunks: Iterator[Any], group: Group, rank: int) -> list[An
 
 
 def stream_chunks(client: openai.OpenAI, model: str = "caldera") -> Iterator[Any]:
-    return (chunk.model_dump() for chunk in client.chat.completions.create(stream=True, **(REQUEST | {"model": model})))
+    request: dict[str, Any] = REQUEST | {"model": model}
+    return (chunk.model_dump() for chunk in client.chat.completions.create(stream=True, **request))
 
 
 def join_content(chunks: list[Any]) -> str:

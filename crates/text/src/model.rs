@@ -146,11 +146,6 @@ impl TextModel {
         self.table.entries.get(token_id as usize).map_or(&[], |entry| &entry.bytes)
     }
 
-    /// Returns the length of the longest token. Text of `n` bytes has at least about `n` divided by it tokens.
-    pub fn get_max_token_byte_count(&self) -> usize {
-        self.table.entries.iter().map(|entry| entry.bytes.len()).max().unwrap_or(1)
-    }
-
     pub fn get_token_count(&self) -> usize {
         self.table.entries.len()
     }
