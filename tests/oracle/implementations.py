@@ -1,6 +1,6 @@
 """Compute logits with Caldera, Transformers and llama.cpp.
 
-The variable CALDERA names Caldera's binary (default: the release build). The llama.cpp programs come from PATH.
+CALDERA_BINARY names the binary (default: the release build). The llama.cpp programs come from PATH.
 """
 
 import json
@@ -15,7 +15,7 @@ import gguf
 import numpy as np
 import torch
 
-CALDERA = os.environ.get("CALDERA", str(Path(__file__).parents[2] / "target/release/caldera"))
+CALDERA = os.environ.get("CALDERA_BINARY", str(Path(__file__).parents[2] / "target/release/caldera"))
 THREAD_COUNT = min(8, len(os.sched_getaffinity(0)))
 torch.set_num_threads(THREAD_COUNT)
 
