@@ -25,8 +25,10 @@ Median microseconds, 8 ranks of 3 threads, 50 us, 80 Gbps, 32 Zen 5 vCPUs. The m
 | cliques `scatter-4` | 177 (177) | 199 (198) | **222** (218) | **250** (249) | **528** (496) |
 | cliques `scatter-8` | 230 (232) | 259 (252) | 282 (271) | 319 (300) | 670 (532) |
 
-The model picks the fastest in 9 of these 10 cases. On the mesh it switches to two-shot too early with 3 threads, which
-costs 20% at 24,576 values.
+That model picked the fastest in 9 of these 10 cases, but lost 20% on the mesh at 24,576 values. It charged a thread for
+receiving all of its frames, although the earlier ones overlap with the wait for the last. With that corrected, it
+predicts 152 us (measured 134) against 171 (169) there, and crosses over at the measured size on the mesh. On cliques it
+still switches slightly early, which cost 12% at 32,768 values.
 
 With 8 parked ranks on 2 cores and no latency, 512 values take 210 us by `tree`, 267 by `direct-cube`, 469 by `direct`
 and 943 by `scatter-8`. With 16 ranks, `tree` takes 511 us against 1,317 for `direct`. The model picks `tree`.

@@ -122,6 +122,7 @@ impl ScheduleCost {
         let mut total_us = 0.0;
         for (round, loads) in self.rounds.iter().enumerate() {
             let (mut send_us, mut transit_us, mut receive_us, mut cpu_us) = (0.0_f64, 0.0_f64, 0.0_f64, 0.0);
+            let mut last_receive_us = 0.0_f64;
             for load in loads {
                 let rank_send_us = load.sent_frame_count * message_us + load.sent_size * copy_us;
                 let rank_receive_us =
@@ -131,6 +132,7 @@ impl ScheduleCost {
                 let sum_us = load.operand_size * operand_us;
                 send_us = send_us.max(sum_us / thread_count + rank_send_us * get_share(load.sent_frame_count));
                 receive_us = receive_us.max(rank_receive_us * get_share(load.received_frame_count));
+                last_receive_us = last_receive_us.max(rank_receive_us / load.received_frame_count.max(1.0));
                 if load.largest_frame_size > 0.0 && !(is_split && round == 0) {
                     // The latency includes one send call and one receive call.
                     let fixed_us = model.latency_us - (1.0 + RECEIVE_TO_SEND_RATIO) * model.message_cpu_us;
@@ -138,6 +140,8 @@ impl ScheduleCost {
                 }
                 cpu_us += sum_us + rank_send_us + rank_receive_us;
             }
+            // A thread receives its earlier frames while its last one is on the wire.
+            let receive_us = last_receive_us.max(receive_us - transit_us);
             let oversubscribed_us = model.shared_core_count.map_or(0.0, |core_count| cpu_us / core_count as f64);
             total_us += ROUND_OVERHEAD_US + transit_us + (send_us + receive_us).max(oversubscribed_us);
         }
