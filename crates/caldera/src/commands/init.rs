@@ -33,7 +33,7 @@ pub struct InitArguments {
     #[arg(long, value_name = "mesh|cliques|cube|ring", default_value = "mesh", requires = "nodes")]
     topology: TopologyKind,
     /// The start of the range from which each cable gets a /30 subnet
-    #[arg(long, value_name = "IP", default_value = "10.77.0.0", requires = "nodes")]
+    #[arg(long, value_name = "IP", default_value = "10.90.0.0", requires = "nodes")]
     cable_network: Ipv4Addr,
     /// A cable with given addresses, in place of --topology. Repeat it for each cable
     #[arg(long = "cable", value_name = "NAME=IP,NAME=IP", value_parser = parse_cable, requires = "nodes")]
@@ -147,7 +147,7 @@ fn list_cable_ends(arguments: &InitArguments) -> Result<Vec<[(String, IpAddr); 2
     ensure!(
         first_address.is_multiple_of(subnet_size)
             && first_address.checked_add(subnet_size * pairs.len() as u32).is_some(),
-        "--cable-network {cable_network} does not start a range of /{CABLE_PREFIX_LENGTH} subnets; use an address such as 10.77.0.0"
+        "--cable-network {cable_network} does not start a range of /{CABLE_PREFIX_LENGTH} subnets; use an address such as 10.90.0.0"
     );
     let get_end = |rank: usize, offset: u32| match shared_network {
         true => nodes[rank].clone(),

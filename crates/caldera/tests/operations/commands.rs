@@ -14,7 +14,7 @@ fn init_prints_the_cables_and_gives_each_machine_only_its_own_keys() {
     let nodes: String = (1..=8).map(|number| format!(" --node WS{number}=192.0.2.{number}")).collect();
     let command = format!("init --output real --model /srv/model.gguf --topology cliques{nodes}");
     let text = get_text(site.run_command(&command), true);
-    assert_eq!(text.lines().filter(|line| line.contains("10.77.0.")).count(), 16, "{text}");
+    assert_eq!(text.lines().filter(|line| line.contains("10.90.0.")).count(), 16, "{text}");
     assert!(text.contains("up to 4 ports"), "{text}");
     let files = std::fs::read_dir(site.get_path("real/bundles/ws3/certificates")).unwrap().map(Result::unwrap);
     let keys: std::collections::BTreeMap<_, _> = files
