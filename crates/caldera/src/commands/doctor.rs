@@ -90,7 +90,14 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
             }
         }
     }
-    let available_disk = get_available_disk(&config.get_data_directory(rank)).map_err(|error| format!("{error:#}"));
+    let data_directory = config.get_data_directory(rank);
+    let existing_directory = data_directory.ancestors().find(|path| path.exists()).unwrap_or(&data_directory);
+    if let Err(error) = tempfile::tempfile_in(existing_directory) {
+        let path = data_directory.display();
+        let fix = format!("run `sudo install -d -o caldera -g caldera -m 700 {path}`");
+        findings.add_failure(name, format_args!("cannot write the data directory {path}: {}", error.kind()), &fix);
+    }
+    let available_disk = get_available_disk(&data_directory).map_err(|error| format!("{error:#}"));
     check_disk(name, &available_disk, findings);
     match NodePlan::new(config, rank) {
         Ok(plan) => findings.add_success(name, plan.describe()),

@@ -173,7 +173,7 @@ fn write_bundles(
         std::fs::remove_dir_all(&bundles_directory)
             .with_context(|| format!("cannot replace {}", bundles_directory.display()))?;
     }
-    for NodeConfig { name, api, control, .. } in &config.nodes {
+    for (rank, NodeConfig { name, api, control, .. }) in config.nodes.iter().enumerate() {
         let bundle = bundles_directory.join(name);
         let api_ip = if api.ip().is_unspecified() { control.ip() } else { api.ip() };
         let host_names: Vec<_> =
@@ -181,10 +181,21 @@ fn write_bundles(
         cluster_authority.issue_certificate(&bundle.join("certificates"), name, &[])?;
         api_authority.issue_certificate(&bundle.join("certificates"), name, &host_names)?;
         std::fs::copy(output.join(CLUSTER_FILE_NAME), bundle.join(CLUSTER_FILE_NAME))
-            .and_then(|_| std::fs::write(bundle.join(SERVICE_FILE_NAME), SERVICE_FILE))
+            .and_then(|_| std::fs::write(bundle.join(SERVICE_FILE_NAME), format_service_file(config, rank)))
             .with_context(|| format!("cannot write the bundle {}", bundle.display()))?;
     }
     Ok(())
+}
+
+/// The unit mounts the file system read-only, so it must list each absolute directory that the node writes.
+fn format_service_file(config: &ClusterConfig, rank: usize) -> String {
+    let settings = config.nodes[rank].settings.merge_defaults(&config.settings);
+    let directories = [settings.data_directory, settings.cache_directory].into_iter().flatten();
+    let lines: String = directories
+        .filter(|directory| directory.is_absolute())
+        .map(|directory| format!("ReadWritePaths=\"-{}\"\n", directory.to_string_lossy().replace('%', "%%")))
+        .collect();
+    SERVICE_FILE.replace("ProtectSystem=strict\n", &format!("ProtectSystem=strict\n{lines}"))
 }
 
 fn format_cabling_list(config: &ClusterConfig) -> String {

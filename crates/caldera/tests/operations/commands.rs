@@ -12,7 +12,7 @@ use crate::site::*;
 fn init_prints_the_cables_and_gives_each_machine_only_its_own_keys() {
     let site = Site::install(1, "mesh", "");
     let nodes: String = (1..=8).map(|number| format!(" --node WS{number}=192.0.2.{number}")).collect();
-    let command = format!("init --output real --model /srv/model.gguf --topology cliques{nodes}");
+    let command = format!("init --output real --model /srv/model.gguf --data-dir /data --topology cliques{nodes}");
     let text = get_text(site.run_command(&command), true);
     assert_eq!(text.lines().filter(|line| line.contains("10.90.0.")).count(), 16, "{text}");
     assert!(text.contains("up to 4 ports"), "{text}");
@@ -22,6 +22,8 @@ fn init_prints_the_cables_and_gives_each_machine_only_its_own_keys() {
         .filter(|(name, _)| name.ends_with(".key"))
         .collect();
     assert_eq!(keys, [("ws3.api.key".to_owned(), 0o600), ("ws3.cluster.key".to_owned(), 0o600)].into());
+    let service_file = std::fs::read_to_string(site.get_path("real/bundles/ws3/caldera@.service")).unwrap();
+    assert!(service_file.contains("\nReadWritePaths=\"-/data/ws3\"\n"), "{service_file}");
 
     let failures = [
         (command.as_str(), "exists; edit it"),
@@ -52,6 +54,12 @@ fn doctor_and_status_name_the_machine_and_the_fix() {
             .contains(&format!("FAIL  ws2: cannot listen on {cable_address}"))
     );
     drop(listener);
+    let data_directory = site.load_config(2).get_data_directory(2);
+    std::fs::create_dir_all(data_directory.parent().unwrap()).unwrap();
+    std::fs::write(&data_directory, "a file in place of the directory").unwrap();
+    let text = get_text(site.run_on_machine(2, "doctor --local"), false);
+    assert!(text.contains("FAIL  ws2: cannot write the data directory"), "{text}");
+    std::fs::remove_file(&data_directory).unwrap();
 
     (0..2).for_each(|index| site.start_node(index));
     (0..2).for_each(|index| site.wait_for_problem(index, TIMEOUT, "missing: ws2"));
