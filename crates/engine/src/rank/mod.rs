@@ -1,5 +1,6 @@
 //! One rank: its slices of the model, its KV cache and its compute threads. It outlives epochs.
 
+mod commitment;
 mod epoch;
 mod page_table;
 mod step;
@@ -17,6 +18,7 @@ use caldera_system::{PoolOptions, ThreadPool};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::commitment::KvCommitment;
 use self::epoch::LeaderStart;
 use self::page_table::PageTable;
 pub use self::step::GroupReducer;
@@ -68,6 +70,7 @@ pub struct Rank {
     shard: ModelShard,
     pool: ThreadPool,
     kv_cache: KvCache,
+    kv_commitment: KvCommitment,
     page_table: PageTable,
     forward_pass: ForwardPass,
     sampling_workers: Vec<SamplingWorker>,
@@ -127,8 +130,10 @@ impl Rank {
             sampler: Sampler::new(options.kernels),
             logits: vec![0.0; shard.config.vocabulary_size],
         };
+        let pool = ThreadPool::new(&options.pool);
         Ok(Self {
-            pool: ThreadPool::new(&options.pool),
+            kv_commitment: KvCommitment::new(&kv_cache, &pool),
+            pool,
             kv_cache,
             page_table: PageTable::new(page_count),
             forward_pass: ForwardPass::new(&shard, MAX_STEP_ROW_COUNT, thread_count),

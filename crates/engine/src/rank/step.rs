@@ -88,6 +88,10 @@ impl Rank {
         communicator: &mut Communicator,
         plan: &StepPlan,
     ) -> Result<Vec<SegmentOutcome>, EpochError> {
+        let used_page_count = plan.segments.iter().flat_map(|segment| &segment.pages).max().map_or(0, |&page| page + 1);
+        let is_decoding =
+            plan.segments.iter().flat_map(|segment| &segment.sampling).any(|sampling| sampling.first_token_index > 0);
+        self.kv_commitment.extend_headroom(&self.kv_cache, &self.pool, used_page_count as usize, is_decoding);
         self.timer.start_step();
         self.page_table.record_step(plan.segments.iter().flat_map(|segment| segment.pages.iter().copied()));
         let mut segments = Vec::with_capacity(plan.segments.len());

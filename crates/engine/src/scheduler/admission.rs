@@ -39,6 +39,7 @@ impl Scheduler<'_> {
             sequence.reserved_page_count = page_count;
             sequence.timing.start_ns = now_ns;
             sequence.adopt_cached_prefix(&mut self.pool, &mut self.page_operations);
+            sequence.timing.initial_pending_count = sequence.get_pending_count();
             self.statistics.cached_token_total += sequence.computed_count as u64;
             self.dequeued_count += usize::from(!std::mem::replace(&mut sequence.has_started, true));
             self.running.push(sequence);

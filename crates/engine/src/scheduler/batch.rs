@@ -16,6 +16,11 @@ const MIN_PREFILL_TIME_SHARE: f64 = 0.15;
 const PREFILL_ONLY_BUDGET_NS: f64 = 400e6;
 /// The oldest prompt gets this share of the prefill time, and the shortest prompts get the rest.
 const OLDEST_PROMPT_TIME_SHARE: f64 = 0.2;
+/// Once a prompt with at most this many uncached tokens has waited for the timeout, steps grow by the factor until it is
+/// done. On a group that cannot reach `min_tokens_per_s`, this keeps follow-up turns and recovery fast.
+const SHORT_PROMPT_TOKEN_COUNT: usize = 320;
+const SHORT_PROMPT_TIMEOUT_NS: u64 = 700_000_000;
+const OVERDUE_BUDGET_FACTOR: f64 = 1.6;
 const MAX_DRAFT_COUNT: usize = 16;
 /// A draft is verified if its expected gain exceeds its predicted cost by this factor, and is at least this likely.
 const DRAFT_COST_MARGIN: f64 = 1.5;
@@ -70,11 +75,19 @@ impl Scheduler<'_> {
     }
 
     /// `indexes` are the sequences that need prefill, oldest first.
-    fn add_prefill(&self, batch: &mut Batch, indexes: &[usize], _now_ns: u64) {
+    fn add_prefill(&self, batch: &mut Batch, indexes: &[usize], now_ns: u64) {
         let Some(&oldest_index) = indexes.first() else { return };
         let decode_ns = self.cost_model.predict_ns(&StepLoad { has_prefill: true, ..batch.load });
         let budget_ns = if batch.decode_count == 0 { PREFILL_ONLY_BUDGET_NS } else { self.get_step_budget_ns() };
-        let budget_ns = budget_ns.max((1.0 + MIN_PREFILL_TIME_SHARE) * decode_ns);
+        let mut budget_ns = budget_ns.max((1.0 + MIN_PREFILL_TIME_SHARE) * decode_ns);
+        let is_overdue = |&index: &usize| {
+            let sequence = &self.running[index];
+            sequence.timing.initial_pending_count <= SHORT_PROMPT_TOKEN_COUNT
+                && now_ns - sequence.timing.start_ns > SHORT_PROMPT_TIMEOUT_NS
+        };
+        if batch.decode_count > 0 && indexes.iter().any(is_overdue) {
+            budget_ns *= OVERDUE_BUDGET_FACTOR;
+        }
         let row_limit = MAX_STEP_ROW_COUNT.min(batch.load.row_count + self.options.max_prefill_row_count);
 
         let mut shortest_first = indexes.to_vec();

@@ -7,6 +7,8 @@ mod page_pool;
 mod replica_assignment;
 mod sequence;
 mod speculation;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 

@@ -37,6 +37,8 @@ pub struct Sequence {
 #[derive(Default)]
 pub struct SequenceTiming {
     pub start_ns: u64,
+    /// The tokens without KV at `start_ns`.
+    pub initial_pending_count: usize,
     /// When the last `Progress` event was sent, and its cached token count.
     pub last_progress: Option<(u64, usize)>,
     pub last_token_ns: Option<u64>,

@@ -166,15 +166,21 @@ pub struct KvCommitter {
 }
 
 impl KvCommitter {
-    /// Commits those of `pages` that exist, without changing their contents. Blocks while the kernel zeroes memory.
+    /// Returns the number of arenas: one for each layer and KV head.
+    pub fn get_arena_count(&self) -> usize {
+        self.map.shape.layer_count * self.map.shape.kv_head_count
+    }
+
+    /// Commits those of `pages` that exist in `arena`, without changing their contents.
     /// An error only affects speed: the pages are then committed on first access.
-    pub fn commit_pages(&self, pages: Range<usize>) -> io::Result<()> {
+    pub fn commit_pages(&self, arena: usize, pages: Range<usize>) -> io::Result<()> {
         let page_count = pages.end.min(self.map.page_count).saturating_sub(pages.start);
         if page_count == 0 {
             return Ok(());
         }
         let byte_count = page_count * self.map.page_stride;
-        let mut first_ranges = self.map.list_ranges(pages.start as u32);
-        first_ranges.try_for_each(|range| self.buffer.commit_range(range.start..range.start + byte_count))
+        let kv_head_count = self.map.shape.kv_head_count;
+        let start = self.map.get_range(arena / kv_head_count, arena % kv_head_count, pages.start as u32).start;
+        self.buffer.commit_range(start..start + byte_count)
     }
 }

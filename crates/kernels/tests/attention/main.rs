@@ -256,7 +256,7 @@ fn prefix_of_a_copied_or_imported_page_continues_with_other_tokens() {
         driver.cache.import_head_page(2, kv_head, &bytes).unwrap();
     }
     // Committing must preserve the contents. Kernels before Linux 5.14 do not support it.
-    let _ = driver.cache.get_committer().commit_pages(0..100);
+    let _ = driver.cache.get_committer().commit_pages(0, 0..100);
     for page in [0, 2] {
         assert_eq!(
             driver.run_batch(&[Chunk { qkv: &second, pages: &[page], positions: 21..64, heads: 0..4 }])[0],

@@ -1,0 +1,51 @@
+//! Commits the memory of KV pages ahead of their use. Otherwise one step takes a huge-page fault in every layer.
+
+use caldera_kernels::KvCache;
+use caldera_system::ThreadPool;
+
+const MAX_HEADROOM_PAGE_COUNT: usize = 512;
+const MAX_HEADROOM_BYTE_COUNT: usize = 256 << 20;
+
+/// The scheduler allocates the lowest free page, so the cache is committed from its start.
+pub struct KvCommitment {
+    headroom_page_count: usize,
+    committed_page_count: usize,
+    /// While an extension is in progress, the arenas before `next_arena` are committed up to `target_page_count`.
+    target_page_count: usize,
+    next_arena: usize,
+}
+
+impl KvCommitment {
+    pub fn new(cache: &KvCache, pool: &ThreadPool) -> Self {
+        let page_count = MAX_HEADROOM_BYTE_COUNT / cache.get_shape().get_page_byte_count().max(1);
+        let headroom_page_count = page_count.clamp(1, MAX_HEADROOM_PAGE_COUNT);
+        let mut commitment = Self { headroom_page_count, committed_page_count: 0, target_page_count: 0, next_arena: 0 };
+        commitment.extend_headroom(cache, pool, 0, false);
+        commitment
+    }
+
+    /// Keeps pages beyond `used_page_count` committed. While requests decode, it starts only when half of the headroom
+    /// is used, and each thread commits one arena per call.
+    pub fn extend_headroom(&mut self, cache: &KvCache, pool: &ThreadPool, used_page_count: usize, is_decoding: bool) {
+        if self.next_arena == 0 {
+            let min_headroom = if is_decoding { self.headroom_page_count / 2 } else { self.headroom_page_count };
+            if self.committed_page_count >= (used_page_count + min_headroom).min(cache.get_page_count()) {
+                return;
+            }
+            self.target_page_count = used_page_count + self.headroom_page_count;
+        }
+        let (committer, thread_count) = (cache.get_committer(), pool.get_thread_count());
+        let arena_count = committer.get_arena_count();
+        let end_arena = if is_decoding { arena_count.min(self.next_arena + thread_count) } else { arena_count };
+        pool.run(|thread_index| {
+            for arena in (self.next_arena + thread_index..end_arena).step_by(thread_count) {
+                // After an error, the pages are committed on first access.
+                let _ = committer.commit_pages(arena, self.committed_page_count..self.target_page_count);
+            }
+        });
+        self.next_arena = end_arena;
+        if end_arena == arena_count {
+            (self.committed_page_count, self.next_arena) = (self.target_page_count, 0);
+        }
+    }
+}
