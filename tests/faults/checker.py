@@ -1,0 +1,145 @@
+"""Checks a history against the rules in docs/fault-testing.md. reference.py checks the token values."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from history import Call, Fault, History
+from measurements import Timeline, group_calls, merge_tokens
+from node_group import RANKS
+
+HALT_LIMIT_S = 2.0
+SHORT_PAUSE_S = 0.2
+PAUSE_GAP_LIMIT_S = 0.3
+RESTART_LIMIT_S = 3.0
+
+
+class Violation(NamedTuple):
+    rule: str
+    description: str
+
+
+def describe_call(call: Call) -> str:
+    return f"{call.purpose} of {call.key} on rank {call.rank} at {call.sent_at:.3f}"
+
+
+def describe_fault(fault: Fault) -> str:
+    return f"{fault.kind} ({fault.description}) at {fault.started_at:.3f}"
+
+
+def list_live_ranks(fault: Fault) -> list[int]:
+    return [rank for rank in RANKS if rank not in fault.killed_ranks + fault.paused_ranks]
+
+
+def overlaps_fault(call: Call, fault: Fault) -> bool:
+    # Without `serving_at`, a further fault followed, and a restarted node was listening before it.
+    end = fault.serving_at or fault.healed_at + RESTART_LIMIT_S
+    return call.ended_at >= fault.started_at and call.sent_at <= end
+
+
+def check_call(call: Call, faults: list[Fault]) -> Iterator[Violation]:
+    name = describe_call(call)
+    for expected_index, token in enumerate(call.tokens, call.starting_after + 1):
+        if token.token_index != expected_index:
+            rule = "duplicate_index" if token.token_index < expected_index else "index_gap"
+            yield Violation(rule, f"{name} received index {token.token_index}, expected {expected_index}")
+            break
+    if call.ending == "broken" and not any(call.rank in f.killed_ranks and overlaps_fault(call, f) for f in faults):
+        yield Violation("no_explicit_error", f"{name} lost its connection to a live node")
+    if call.ending == "timeout" and not any(call.rank in f.paused_ranks and overlaps_fault(call, f) for f in faults):
+        yield Violation("no_explicit_error", f"{name} timed out on a running node")
+    if not call.error:
+        return
+    if call.status == 200:
+        last_index = call.starting_after + len(call.tokens)
+        if (call.error.get("request_id"), call.error.get("last_delivered_index")) != (call.request_id, last_index):
+            yield Violation("wrong_last_index", f"{name} received up to index {last_index}, and then {call.error}")
+    elif call.status in (429, 503) and not (call.has_retry_after and call.error.get("retryable")):
+        yield Violation("refusal_not_retryable", f"{name} received {call.status} without Retry-After or retryable")
+
+
+def check_request(calls: list[Call]) -> Iterator[Violation]:
+    """`calls` are sequential, and belong to one idempotency key."""
+    key = calls[0].key
+    request_ids = {call.request_id for call in calls if call.request_id}
+    if len(request_ids) > 1:
+        yield Violation("lost_request", f"{key} was acknowledged as {len(request_ids)} different requests")
+    tokens = merge_tokens(calls)
+    if tokens and tokens[-1].token_index != len(tokens) - 1:
+        yield Violation("index_gap", f"{key} has {len(tokens)} tokens, and its last index is {tokens[-1].token_index}")
+    first_deliveries = {token.token_index: token[:3] for token in tokens}
+    outcomes = set()
+    sent_purposes = set()
+    is_deleted = False
+    for call in calls:
+        name, code = describe_call(call), (call.error or {}).get("code")
+        if revised := [token.token_index for token in call.tokens if token[:3] != first_deliveries[token.token_index]]:
+            yield Violation("revised_token", f"{name} received another token at index {revised[0]}")
+        if call.status == 404:
+            if "delete" not in sent_purposes:
+                yield Violation("lost_request", f"{name} received 404 {code}")
+        elif call.status == 200 and is_deleted:
+            yield Violation("deletion_undone", f"{name} received 200 after a confirmed deletion")
+        elif code == "request_cancelled" and "cancel" in sent_purposes:
+            outcomes.add((code, call.starting_after + len(call.tokens) + 1))
+        elif call.error and not call.error.get("retryable"):
+            yield Violation("request_failed", f"{name} ended with {code}")
+        elif call.ending == "done" and call.purpose not in ("cancel", "delete"):
+            outcomes.add((call.finish_reason, call.starting_after + len(call.tokens) + 1))
+        sent_purposes.add(call.purpose)
+        is_deleted |= call.purpose == "delete" and call.status in (200, 204, 404)
+    if request_ids and not outcomes:
+        yield Violation("lost_request", f"{key} was acknowledged, and never ended")
+    if len(outcomes) > 1 or any(reason is None or count != len(tokens) for reason, count in outcomes):
+        yield Violation("revised_outcome", f"{key} has {len(tokens)} tokens, and ended as {outcomes}")
+
+
+def check_outage(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
+    name = describe_fault(fault)
+    if (halt_s := timeline.get_halt_s(fault)) > HALT_LIMIT_S:
+        yield Violation("late_halt", f"a token arrived {halt_s:.3f} s after {name}")
+    if (refusal_s := timeline.get_refusal_s(fault, list_live_ranks(fault))) > HALT_LIMIT_S:
+        yield Violation("late_refusal", f"the last node refused {refusal_s:.3f} s after {name}")
+    for call in timeline.calls:
+        if call.status != 503 and fault.started_at + HALT_LIMIT_S < (call.answered_at or 0) < fault.healed_at:
+            yield Violation("late_refusal", f"{describe_call(call)} received {call.status} during {name}")
+
+
+def check_harmless_fault(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
+    name = describe_fault(fault)
+    if fault.epoch_after != fault.epoch_before:
+        yield Violation("needless_outage", f"{name} changed the epoch from {fault.epoch_before} to {fault.epoch_after}")
+    for call in timeline.calls:
+        is_failure = call.ending in ("broken", "timeout") or (call.error or {}).get("retryable")
+        # A stream that outlives this fault may fail in the next one.
+        if is_failure and fault.started_at <= call.ended_at <= (fault.settled_at or float("inf")):
+            yield Violation("needless_outage", f"{describe_call(call)} failed during {name}")
+
+
+def check_speed(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
+    if fault.kind == "pause_200_ms":
+        gap_s = SHORT_PAUSE_S + timeline.get_pause_overhead_s(fault)
+        if gap_s > PAUSE_GAP_LIMIT_S:
+            yield Violation("long_gap", f"{describe_fault(fault)} caused a gap of {gap_s:.3f} s")
+    elif fault.effect == "restart" and fault.settled_at:
+        resume_s = fault.healed_at - fault.started_at + timeline.get_resume_s(fault)
+        if resume_s > RESTART_LIMIT_S:
+            yield Violation(
+                "slow_recovery", f"the last stream continued {resume_s:.3f} s after {describe_fault(fault)}"
+            )
+
+
+def check_history(history: History, has_speed_limits: bool = True) -> list[Violation]:
+    violations = [Violation("incident", incident.description) for incident in history.incidents]
+    for call in history.calls:
+        violations += check_call(call, history.faults)
+    for calls in group_calls(history).values():
+        violations += check_request(calls)
+    timeline = Timeline(history)
+    for fault in history.faults:
+        if fault.effect == "outage":
+            violations += check_outage(fault, timeline)
+        elif fault.effect == "harmless":
+            violations += check_harmless_fault(fault, timeline)
+        if has_speed_limits:
+            violations += check_speed(fault, timeline)
+    return violations

@@ -1,0 +1,253 @@
+"""The fault kinds. Each `inject_*` method starts a fault, probes the group during it, and heals it."""
+
+import asyncio
+import contextlib
+import functools
+import random
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from typing import Literal
+
+from checker import HALT_LIMIT_S, SHORT_PAUSE_S
+from client import Client
+from history import Fault, write_entry
+from load import TOKEN_IDS, Load, Request, create_body
+from node_group import RANKS, NodeGroup, kill_processes
+from proxy import Link
+
+# An outage lasts beyond the halt limit, so that a late token or acknowledgement would be recorded.
+OUTAGE_S = HALT_LIMIT_S + 0.4
+LONG_PAUSE_S = 10.0
+RECOVERY_TIMEOUT_S = 60.0
+LONG_PROMPT_TOKEN_COUNT = 1500
+
+
+@contextlib.asynccontextmanager
+async def limit_time(description: str) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+            yield
+    except TimeoutError:
+        raise TimeoutError(f"waited {RECOVERY_TIMEOUT_S} s until {description}") from None
+
+
+class Injector:
+    def __init__(
+        self, group: NodeGroup, client: Client, load: Load, tasks: asyncio.TaskGroup, surviving_rank: int | None
+    ) -> None:
+        self.group = group
+        self.client = client
+        self.load = load
+        self.tasks = tasks
+        self.killable_ranks = [rank for rank in RANKS if rank != surviving_rank]
+        self.generator = random.Random()
+        self.faults: list[Fault] = []
+        self.epoch: int | None = None
+        self.methods: dict[str, Callable[[], Awaitable[None]]] = {
+            "kill_worker": lambda: self.inject_kill([self.choose_worker()]),
+            "kill_leader": lambda: self.inject_kill([0]),
+            "kill_client_node": lambda: self.inject_kill([self.find_busiest_rank()]),
+            "kill_kv_replicas": self.inject_replica_loss,
+            "kill_all": lambda: self.inject_kill(self.killable_ranks),
+            "kill_and_restart": lambda: self.inject_restart(self.choose_rank()),
+            "kill_during_prefill": self.inject_kill_during_prefill,
+            "kill_during_recovery": self.inject_kill_during_recovery,
+            "pause_200_ms": self.inject_short_pause,
+            "pause_10_s": self.inject_long_pause,
+            "cut_cable_one_way": functools.partial(self.inject_cable_cut, 1),
+            "cut_cable_two_way": functools.partial(self.inject_cable_cut, 2),
+            "cut_control_one_way": functools.partial(self.inject_control_cut, 1),
+            "cut_control_two_way": functools.partial(self.inject_control_cut, 2),
+            "stall_inside_frame": functools.partial(self.inject_frame_cut, False),
+            "close_inside_frame": functools.partial(self.inject_frame_cut, True),
+            "empty_disk": self.inject_empty_disk,
+            "seven_empty_disks": self.inject_seven_empty_disks,
+            "old_disk": self.inject_old_disk,
+            "duplicate_process": self.inject_duplicate_process,
+        }
+        if surviving_rank == 0:
+            del self.methods["kill_leader"]
+
+    async def inject_fault(self, kind: str, seed: float) -> None:
+        self.kind, self.generator = kind, random.Random(seed)
+        await asyncio.sleep(self.generator.uniform(0.1, 0.7))
+        self.epoch = await self.fetch_epoch()
+        try:
+            await self.methods[kind]()
+            await self.wait_for_recovery()
+            fault = self.faults[-1]
+            await self.load.audit_requests(fault.killed_ranks + fault.paused_ranks, self.generator)
+        finally:
+            while self.faults:
+                write_entry(self.client.history_file, self.faults.pop(0))
+
+    async def fetch_epoch(self) -> int | None:
+        epoch: int | None = (await self.client.fetch_cluster_status(0)).get("epoch")
+        return epoch
+
+    async def wait_until_serving(self) -> None:
+        async with limit_time("all nodes serve"):
+            while not all(await asyncio.gather(*map(self.client.is_healthy, RANKS))):
+                await asyncio.sleep(0.02)
+
+    async def wait_until_requests_advance(self) -> None:
+        started_at, requests = time.monotonic(), list(self.load.open_requests.values())
+        async with limit_time("every open request advances"):
+            while any(max(request.advanced_at, request.ended_at) < started_at for request in requests):
+                await asyncio.sleep(0.01)
+
+    async def wait_for_recovery(self) -> None:
+        fault = self.faults[-1]
+        await self.wait_until_serving()
+        fault.serving_at = time.monotonic()
+        await self.wait_until_requests_advance()
+        fault.settled_at = time.monotonic()
+        fault.epoch_after = await self.fetch_epoch()
+
+    @contextlib.asynccontextmanager
+    async def record_fault(
+        self,
+        effect: Literal["outage", "restart", "harmless"],
+        description: str,
+        killed_ranks: Iterable[int] = (),
+        paused_ranks: Iterable[int] = (),
+    ) -> AsyncIterator[None]:
+        """The body starts the fault and waits. The caller must heal it directly after the body."""
+        fault = Fault(self.kind, effect, description, time.monotonic(), epoch_before=self.epoch)
+        fault.killed_ranks, fault.paused_ranks = list(killed_ranks), list(paused_ranks)
+        self.faults.append(fault)
+        try:
+            yield
+        finally:
+            fault.healed_at = time.monotonic()
+
+    async def probe_outage(self, duration_s: float = OUTAGE_S) -> None:
+        fault = self.faults[-1]
+        deadline = fault.started_at + duration_s
+        ranks = [rank for rank in RANKS if rank not in fault.killed_ranks + fault.paused_ranks]
+        probes = [self.load.probe_node(rank, deadline) for rank in ranks]
+        await asyncio.gather(asyncio.sleep(deadline - time.monotonic()), *probes)
+
+    def choose_rank(self) -> int:
+        return self.generator.choice(self.killable_ranks)
+
+    def choose_worker(self) -> int:
+        return self.generator.choice([rank for rank in self.killable_ranks if rank != 0])
+
+    def find_busiest_rank(self) -> int:
+        return max(self.killable_ranks, key=[request.rank for request in self.load.open_requests.values()].count)
+
+    async def inject_kill(self, ranks: list[int], *disk_changes: Callable[[], Awaitable[None]]) -> None:
+        async with self.record_fault("outage", f"ranks {ranks}", killed_ranks=ranks):
+            await asyncio.gather(self.group.kill_nodes(ranks), self.probe_outage())
+            for change_disk in disk_changes:
+                await change_disk()
+        self.group.start_nodes(self.generator.sample(ranks, len(ranks)))
+
+    async def inject_restart(self, rank: int, *disk_changes: Callable[[], Awaitable[None]]) -> None:
+        async with self.record_fault("restart", f"rank {rank}", killed_ranks=[rank]):
+            await self.group.kill_nodes([rank])
+            for change_disk in disk_changes:
+                await change_disk()
+        self.group.start_nodes([rank])
+
+    async def inject_replica_loss(self) -> None:
+        """With 4 KV heads on 8 ranks, ranks 2h and 2h + 1 hold head h."""
+        pairs = [[rank, rank + 1] for rank in RANKS[::2] if {rank, rank + 1} <= set(self.killable_ranks)]
+        await self.inject_kill(self.generator.choice(pairs))
+
+    async def inject_kill_during_prefill(self) -> None:
+        prompt = self.generator.choices(TOKEN_IDS, k=LONG_PROMPT_TOKEN_COUNT)
+        request = Request(self.load.create_key(), create_body(prompt, 16, self.generator))
+        self.tasks.create_task(self.load.run_request(request, random.Random(self.generator.random())))
+        async with limit_time("the long prompt is acknowledged"):
+            while request.request_id is None:
+                await asyncio.sleep(0.002)
+        await asyncio.sleep(self.generator.uniform(0.03, 0.08))
+        if request.token_ids:
+            self.kind = "kill_after_prefill"
+        await self.inject_kill([self.choose_rank()])
+
+    async def inject_kill_during_recovery(self) -> None:
+        """The second kill comes during formation, or within 50 ms of it."""
+        first_rank, second_rank = self.choose_rank(), self.choose_rank()
+        await self.inject_restart(first_rank)
+        async with limit_time("the restarted node joins an epoch"):
+            while True:
+                nodes = (await self.client.fetch_cluster_status(first_rank)).get("nodes")
+                if nodes and nodes[first_rank]["state"] in ("joining", "serving"):
+                    break
+                await asyncio.sleep(0.002)
+        await asyncio.sleep(self.generator.uniform(0, 0.05))
+        await self.inject_kill([second_rank])
+
+    async def inject_short_pause(self) -> None:
+        rank = self.generator.choice(RANKS)
+        with self.group.pause_node(rank):
+            async with self.record_fault("harmless", f"rank {rank}", paused_ranks=[rank]):
+                await asyncio.sleep(SHORT_PAUSE_S)
+        # A wrongly expired timeout would end the epoch within this time.
+        await asyncio.sleep(1.0)
+
+    async def inject_long_pause(self) -> None:
+        rank = self.generator.choice(RANKS)
+        with self.group.pause_node(rank):
+            async with self.record_fault("outage", f"rank {rank}", paused_ranks=[rank]):
+                await self.probe_outage(LONG_PAUSE_S)
+
+    async def cut_links(self, links: list[Link], source_ranks: Iterable[int]) -> None:
+        source_ranks = sorted(source_ranks)
+        async with self.record_fault("outage", f"from ranks {source_ranks} on {[link.ranks for link in links]}"):
+            for link in links:
+                link.cut(source_ranks)
+            await self.probe_outage()
+        for link in links:
+            link.heal()
+
+    async def inject_cable_cut(self, direction_count: int) -> None:
+        cable = self.generator.choice(self.group.cables)
+        await self.cut_links([cable], self.generator.sample(cable.ranks, direction_count))
+
+    async def inject_control_cut(self, direction_count: int) -> None:
+        """Cuts one pair, one node from the others, or one half from the other."""
+        ranks = self.generator.sample(RANKS, len(RANKS))
+        sides = self.generator.choice([(ranks[:1], ranks[1:2]), (ranks[:1], ranks[1:]), (ranks[:4], ranks[4:])])
+        links = [link for link in self.group.control_links if all(set(link.ranks) & set(side) for side in sides)]
+        await self.cut_links(links, [rank for side in self.generator.sample(sides, direction_count) for rank in side])
+
+    async def inject_frame_cut(self, closes_connection: bool) -> None:
+        # A schedule need not use every cable.
+        cables = sorted(self.group.cables, key=Link.get_traffic)[len(self.group.cables) // 2 :]
+        cable = self.generator.choice(cables)
+        async with limit_time(f"cable {cable.ranks} carries a frame"):
+            await cable.cut_inside_frame(closes_connection)
+        async with self.record_fault("outage", f"cable {cable.ranks}"):
+            await self.probe_outage()
+        cable.heal()
+
+    async def inject_empty_disk(self) -> None:
+        rank = self.choose_rank()
+        await self.inject_kill([rank], lambda: self.group.erase_disk(rank))
+
+    async def inject_seven_empty_disks(self) -> None:
+        ranks = self.generator.sample(self.killable_ranks, len(RANKS) - 1)
+        await self.inject_kill(self.killable_ranks, *(functools.partial(self.group.erase_disk, rank) for rank in ranks))
+
+    async def inject_old_disk(self) -> None:
+        """Restores the disk of a moment ago, or that of an earlier fault of this kind."""
+        rank = self.choose_rank()
+        if self.generator.random() < 0.5 or not self.group.get_snapshot_directory(rank).exists():
+            await self.inject_restart(rank, lambda: self.group.save_snapshot(rank))
+            await self.wait_for_recovery()
+            await asyncio.sleep(1.0)
+            self.epoch = await self.fetch_epoch()
+        await self.inject_kill([rank], lambda: self.group.restore_snapshot(rank))
+
+    async def inject_duplicate_process(self) -> None:
+        rank = self.generator.choice(RANKS)
+        async with self.record_fault("harmless", f"rank {rank}"):
+            processes = self.group.start_duplicates(rank)
+            try:
+                await asyncio.sleep(OUTAGE_S)
+            finally:
+                await kill_processes(processes)

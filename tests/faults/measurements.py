@@ -1,0 +1,79 @@
+"""Quantities that the checker and the report derive from a history."""
+
+import bisect
+import itertools
+from collections import defaultdict
+
+from history import Call, Fault, History, Token
+
+
+def group_calls(history: History) -> dict[str, list[Call]]:
+    """Returns the calls of each request in the order of sending, without probes."""
+    calls_by_key = defaultdict(list)
+    for call in history.calls:
+        if call.purpose != "probe":
+            calls_by_key[call.key].append(call)
+    return calls_by_key
+
+
+def merge_tokens(calls: list[Call]) -> list[Token]:
+    """Returns the first delivery of each index, in index order."""
+    tokens: dict[int, Token] = {}
+    for call in calls:
+        for token in call.tokens:
+            tokens.setdefault(token.token_index, token)
+    return sorted(tokens.values())
+
+
+class Timeline:
+    def __init__(self, history: History) -> None:
+        self.calls = history.calls
+        self.token_times = sorted(token.received_at for call in history.calls for token in call.tokens)
+        self.probes = [call for call in history.calls if call.purpose == "probe"]
+        requests = group_calls(history).values()
+        self.request_times = [[token.received_at for token in merge_tokens(calls)] for calls in requests]
+
+    def get_halt_s(self, fault: Fault) -> float:
+        """From the fault to the last token that any client received before it healed."""
+        index = bisect.bisect(self.token_times, fault.healed_at)
+        return max(self.token_times[index - 1] - fault.started_at, 0.0) if index else 0.0
+
+    def list_probes(self, fault: Fault, rank: int) -> list[Call]:
+        return [
+            call for call in self.probes if call.rank == rank and fault.started_at <= call.sent_at < fault.healed_at
+        ]
+
+    def get_refusal_s(self, fault: Fault, ranks: list[int]) -> float:
+        """From the fault until the last of `ranks` answered a new request with 503, and every later one too."""
+        times = []
+        for rank in ranks:
+            refusals = list(
+                itertools.takewhile(lambda call: call.status == 503, reversed(self.list_probes(fault, rank)))
+            )
+            times.append(refusals[-1].ended_at - fault.started_at if refusals else float("inf"))
+        return max(times, default=0.0)
+
+    def get_longest_gap(self, fault: Fault, time_lists: list[list[float]]) -> tuple[float, float]:
+        """Returns the longest interval between consecutive times that overlaps the fault or its recovery."""
+        end = fault.settled_at or fault.healed_at
+        gaps = [(fault.healed_at, fault.healed_at)]
+        for times in time_lists:
+            if times and times[0] < fault.healed_at and times[-1] > fault.started_at:
+                window = times[max(bisect.bisect(times, fault.started_at) - 1, 0) : bisect.bisect(times, end)]
+                gaps += itertools.pairwise(window)
+        return max(gaps, key=lambda gap: gap[1] - gap[0])
+
+    def get_resume_s(self, fault: Fault) -> float:
+        """From the healing until the last request that had delivered tokens continued, on any connection."""
+        return self.get_longest_gap(fault, self.request_times)[1] - fault.healed_at
+
+    def get_pause_overhead_s(self, fault: Fault) -> float:
+        """The longest gap in one connection's tokens during a pause, less the measured length of the pause."""
+        calls = [call for call in self.calls if call.sent_at < fault.healed_at and call.ended_at > fault.started_at]
+        gaps = [
+            later.received_at - earlier.received_at
+            for call in calls
+            for earlier, later in itertools.pairwise(call.tokens)
+            if earlier.received_at < fault.healed_at and later.received_at > fault.started_at
+        ]
+        return max(gaps, default=0.0) - (fault.healed_at - fault.started_at)

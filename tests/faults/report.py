@@ -1,0 +1,85 @@
+"""Summarizes histories in Markdown, and checks them again without the reference. Usage: report.py HISTORY..."""
+
+import statistics
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+from checker import SHORT_PAUSE_S, check_history, list_live_ranks
+from history import Fault, History, Sample, read_history
+from measurements import Timeline, group_calls
+
+TIME_COLUMNS = ["Last token", "Refusal", "Serving after healing", "Streams after healing", "Gap"]
+TREND_PART_COUNT = 6
+
+
+def measure_fault(fault: Fault, timeline: Timeline) -> Iterator[tuple[str, float]]:
+    if fault.kind == "pause_200_ms":
+        yield "Gap", SHORT_PAUSE_S + timeline.get_pause_overhead_s(fault)
+    if fault.effect == "outage":
+        yield "Last token", timeline.get_halt_s(fault)
+        if ranks := list_live_ranks(fault):
+            yield "Refusal", timeline.get_refusal_s(fault, ranks)
+    if fault.effect != "harmless" and fault.serving_at:
+        yield "Serving after healing", fault.serving_at - fault.healed_at
+        yield "Streams after healing", timeline.get_resume_s(fault)
+
+
+def format_distribution(values: list[float]) -> str:
+    if not values:
+        return ""
+    percentile_90 = sorted(values)[len(values) * 9 // 10]
+    return f"{statistics.median(values):.2f} / {percentile_90:.2f} / {max(values):.2f}"
+
+
+def render_times(histories: list[History]) -> Iterator[str]:
+    times: dict[tuple[str, str], list[float]] = defaultdict(list)
+    for history in histories:
+        timeline = Timeline(history)
+        for fault in history.faults:
+            for column, value in measure_fault(fault, timeline):
+                times[fault.kind, column].append(value)
+                times["all", column].append(value)
+    counts = Counter(fault.kind for history in histories for fault in history.faults)
+    yield "Seconds: median / 90th percentile / maximum\n"
+    yield f"| Fault | Count | {' | '.join(TIME_COLUMNS)} |"
+    yield "|---" * (len(TIME_COLUMNS) + 2) + "|"
+    for kind, count in [*sorted(counts.items()), ("all", counts.total())]:
+        yield f"| {kind} | {count} | {' | '.join(format_distribution(times[kind, name]) for name in TIME_COLUMNS)} |"
+
+
+def render_trend(samples: list[Sample]) -> Iterator[str]:
+    """Shows the medians in equal parts of the life of the process that lived longest."""
+    [(pid, count)] = Counter(sample.pid for sample in samples).most_common(1)
+    samples = [sample for sample in samples if sample.pid == pid]
+    if count < TREND_PART_COUNT:
+        return
+    yield f"\n| Rank {samples[0].rank}, until second | RSS, MiB | Descriptors | Store, MiB |\n|---|---|---|---|"
+    for index in range(TREND_PART_COUNT):
+        part = samples[index * count // TREND_PART_COUNT : (index + 1) * count // TREND_PART_COUNT]
+        resident_mib = statistics.median(sample.resident_byte_count for sample in part) / 2**20
+        descriptor_count = statistics.median(sample.descriptor_count for sample in part)
+        store_mib = statistics.median(sample.store_byte_count for sample in part) / 2**20
+        elapsed_s = part[-1].sampled_at - samples[0].sampled_at
+        yield f"| {elapsed_s:.0f} | {resident_mib:.1f} | {descriptor_count:.0f} | {store_mib:.1f} |"
+
+
+def render_report(histories: list[History]) -> str:
+    calls = [call for history in histories for call in history.calls]
+    request_count = sum(len(group_calls(history)) for history in histories)
+    lines = [f"{request_count} requests, {len(calls)} calls, {sum(len(call.tokens) for call in calls)} tokens received"]
+    answers = Counter(f"{call.purpose} {call.status} {(call.error or {}).get('code', call.ending)}" for call in calls)
+    lines.append(", ".join(f"{answer}: {count}" for answer, count in sorted(answers.items())) + "\n")
+    lines += render_times(histories)
+    if len(histories) == 1 and histories[0].samples:
+        lines += render_trend(histories[0].samples)
+    return "\n".join(lines)
+
+
+if __name__ == "__main__":
+    histories = [read_history(Path(path)) for path in sys.argv[1:]]
+    print(render_report(histories))
+    for path, history in zip(sys.argv[1:], histories, strict=True):
+        for violation in check_history(history):
+            print(f"VIOLATION {violation.rule} in {path}: {violation.description}")

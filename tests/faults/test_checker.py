@@ -1,0 +1,164 @@
+"""Plants one defect at a time in a history, and expects the checker to name it."""
+
+import dataclasses
+import os
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from checker import check_history
+from history import Call, Fault, History, Token, read_history
+from reference import check_reference
+
+BINARY = Path(os.environ.get("CALDERA_BINARY", Path(__file__).resolve().parents[2] / "target/release/caldera"))
+REFUSAL = {"code": "group_unavailable", "retryable": True}
+
+
+def create_tokens(indexes: range, first_time: float) -> list[Token]:
+    return [Token(index, 500 + index, "x", first_time + 0.02 * (index - indexes.start)) for index in indexes]
+
+
+def create_history() -> History:
+    """A stream on rank 1 ends with an error while rank 7 is dead, and is resumed on rank 2 and audited on rank 7."""
+    error = REFUSAL | {"request_id": "req-1", "last_delivered_index": 3}
+    submit = Call("submit", "key", 1, 9.8, {"temperature": 0}, -1, 200, 9.85, "req-1", error=error, ending="error")
+    submit.tokens, submit.ended_at = create_tokens(range(4), 9.9), 12.0
+    resume = Call("resume", "key", 2, 13.5, None, 3, 200, 13.5, "req-1", finish_reason="length", ending="done")
+    resume.tokens, resume.ended_at = create_tokens(range(4, 8), 13.6), 13.7
+    audit = dataclasses.replace(resume, purpose="audit", rank=7, sent_at=14.0, ended_at=14.2, starting_after=-1)
+    audit.tokens = create_tokens(range(8), 14.0)
+    probes = [
+        Call("probe", "probe", rank, time, {}, -1, 503, time, None, True, [], None, REFUSAL, "error", time)
+        for time in (10.1, 12.5)
+        for rank in range(7)
+    ]
+    fault = Fault("kill_worker", "outage", "", 10.0, 13.0, [7], [], 13.4, 13.6, 1, 2)
+    return History([submit, resume, audit, *probes], [fault])
+
+
+def plant_duplicate_index(history: History) -> None:
+    history.calls[1].tokens.insert(0, history.calls[0].tokens[-1])
+
+
+def plant_index_gap(history: History) -> None:
+    del history.calls[0].tokens[1]
+
+
+def plant_revised_token(history: History) -> None:
+    history.calls[2].tokens[2] = history.calls[2].tokens[2]._replace(token_id=7)
+
+
+def plant_unknown_request(history: History) -> None:
+    history.calls[2] = Call("audit", "key", 7, 14.0, status=404, error={"code": "request_not_found"}, ending="error")
+
+
+def plant_unfinished_request(history: History) -> None:
+    del history.calls[1:3]
+
+
+def plant_second_request_id(history: History) -> None:
+    history.calls[1].request_id = "req-2"
+
+
+def plant_wrong_last_index(history: History) -> None:
+    history.calls[0].error = REFUSAL | {"request_id": "req-1", "last_delivered_index": 2}
+
+
+def plant_broken_connection(history: History) -> None:
+    history.calls[0].error, history.calls[0].ending = None, "broken"
+
+
+def plant_truncated_replay(history: History) -> None:
+    history.calls[2].tokens.pop()
+
+
+def plant_undone_deletion(history: History) -> None:
+    history.calls.insert(2, Call("delete", "key", 0, 13.9, status=200, ending="done"))
+
+
+def plant_late_token(history: History) -> None:
+    history.calls[0].tokens[3] = history.calls[0].tokens[3]._replace(received_at=12.01)
+
+
+def plant_late_acknowledgement(history: History) -> None:
+    history.calls[-1].status = 200
+
+
+def plant_late_refusal(history: History) -> None:
+    history.calls[3].ended_at = 12.01
+
+
+def plant_missing_retry_after(history: History) -> None:
+    history.calls[-1].has_retry_after = False
+
+
+def plant_epoch_change_after_pause(history: History) -> None:
+    history.faults.append(Fault("pause_200_ms", "harmless", "", 20.0, 20.2, [], [1], 21.2, 21.3, 2, 3))
+
+
+def plant_error_during_pause(history: History) -> None:
+    history.faults[0] = Fault("pause_200_ms", "harmless", "", 11.0, 11.2, [], [7], 12.2, 12.3, 1, 1)
+    del history.calls[3:]
+
+
+def plant_long_gap(history: History) -> None:
+    history.faults.append(Fault("pause_200_ms", "harmless", "", 13.67, 13.87, [], [1], 14.9, 15.0, 2, 2))
+    history.calls[1].tokens[-1] = history.calls[1].tokens[-1]._replace(received_at=13.99)
+
+
+def plant_slow_recovery(history: History) -> None:
+    history.faults[0].effect = "restart"
+
+
+def test_correct_history_has_no_violations() -> None:
+    assert check_history(create_history()) == []
+
+
+@pytest.mark.parametrize(
+    ("plant_defect", "expected_rule"),
+    [
+        (plant_duplicate_index, "duplicate_index"),
+        (plant_index_gap, "index_gap"),
+        (plant_revised_token, "revised_token"),
+        (plant_unknown_request, "lost_request"),
+        (plant_unfinished_request, "lost_request"),
+        (plant_second_request_id, "lost_request"),
+        (plant_wrong_last_index, "wrong_last_index"),
+        (plant_broken_connection, "no_explicit_error"),
+        (plant_truncated_replay, "revised_outcome"),
+        (plant_undone_deletion, "deletion_undone"),
+        (plant_late_token, "late_halt"),
+        (plant_late_acknowledgement, "late_refusal"),
+        (plant_late_refusal, "late_refusal"),
+        (plant_missing_retry_after, "refusal_not_retryable"),
+        (plant_epoch_change_after_pause, "needless_outage"),
+        (plant_error_during_pause, "needless_outage"),
+        (plant_long_gap, "long_gap"),
+        (plant_slow_recovery, "slow_recovery"),
+    ],
+)
+def test_planted_defect_is_reported(plant_defect: Callable[[History], None], expected_rule: str) -> None:
+    history = create_history()
+    plant_defect(history)
+    assert expected_rule in {violation.rule for violation in check_history(history)}
+
+
+def test_token_from_partial_reduction_is_reported(tmp_path: Path) -> None:
+    """Replaces one token of a real history in every delivery, so that only the reference can detect it."""
+    directory = tmp_path / "run"
+    options = [f"--binary={BINARY}", f"--output-directory={directory}", "--kind=kill_worker", "--no-speed-limits"]
+    subprocess.run([sys.executable, Path(__file__).with_name("run_faults.py"), *options], check=True)
+    history = read_history(directory / "history.jsonl")
+    key = next(call.key for call in history.calls if call.body and "seed" in call.body and len(call.tokens) > 5)
+    for call in history.calls:
+        if call.key == key:
+            call.tokens = [
+                token._replace(token_id=token.token_id ^ 1) if token.token_index == 5 else token
+                for token in call.tokens
+            ]
+    assert check_history(history, has_speed_limits=False) == []
+    [violation] = check_reference(history, BINARY, directory / "model.gguf", tmp_path / "records.jsonl")
+    assert violation.rule == "wrong_token"
+    assert "the token at index 5 differs" in violation.description
