@@ -1,0 +1,170 @@
+//! Real ranks as threads of the test process, joined by loopback sockets.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use caldera_collective::{LinkEmulation, LinkMonitor, Topology, connect_local_group};
+use caldera_engine::{
+    EpochError, Generation, GenerationEvent, Rank, RankOptions, Refusal, SchedulerHandle, SchedulerOptions,
+    SchedulerStatistics, create_scheduler,
+};
+use caldera_kernels::{Kernels, KvShape, KvType};
+use caldera_system::{PoolOptions, WaitPolicy};
+
+use crate::model::{TestModel, Token};
+
+const EVENT_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// What one generation received in one epoch.
+#[derive(Clone, Default)]
+pub struct Stream {
+    pub tokens: Vec<Token>,
+    pub cached_token_count: u32,
+    pub is_finished: bool,
+    pub failure: Option<Refusal>,
+}
+
+pub struct Client {
+    pub scheduler: SchedulerHandle,
+    batches: Receiver<Vec<GenerationEvent>>,
+    events: VecDeque<GenerationEvent>,
+}
+
+impl Client {
+    /// Starts `generations` and reads events until each has ended or satisfies `is_complete`, or the epoch has ended.
+    pub fn run_until(&mut self, generations: &[Generation], is_complete: impl Fn(&Stream) -> bool) -> Vec<Stream> {
+        generations.iter().for_each(|generation| self.scheduler.submit(generation.clone()).unwrap());
+        let find_index = |id| generations.iter().position(|generation| generation.id == id).unwrap();
+        let mut streams = vec![Stream::default(); generations.len()];
+        while !streams.iter().all(|stream| stream.is_finished || stream.failure.is_some() || is_complete(stream)) {
+            match self.events.pop_front() {
+                Some(GenerationEvent::Progress { id, cached_token_count, .. }) => {
+                    streams[find_index(id)].cached_token_count = cached_token_count;
+                }
+                Some(GenerationEvent::Token { id, index, token_id, logprobs, finish }) => {
+                    let (generation, stream) = (&generations[find_index(id)], &mut streams[find_index(id)]);
+                    assert_eq!(index as usize, generation.generated.len() + stream.tokens.len());
+                    stream.tokens.push((token_id, logprobs));
+                    stream.is_finished = finish.is_some();
+                }
+                Some(GenerationEvent::Failed { id, cause }) => streams[find_index(id)].failure = Some(cause),
+                None => match self.batches.recv_timeout(EVENT_TIMEOUT) {
+                    Ok(batch) => self.events.extend(batch),
+                    Err(RecvTimeoutError::Disconnected) => break,
+                    Err(RecvTimeoutError::Timeout) => panic!("no event within {EVENT_TIMEOUT:?}"),
+                },
+            }
+        }
+        streams
+    }
+
+    pub fn run_generations(&mut self, generations: &[Generation]) -> Vec<Stream> {
+        self.run_until(generations, |_| false)
+    }
+}
+
+#[track_caller]
+pub fn assert_expected_tokens(streams: &[Stream], expected_tokens: &[Vec<Token>]) {
+    assert_eq!(streams.len(), expected_tokens.len());
+    for (index, (stream, tokens)) in streams.iter().zip(expected_tokens).enumerate() {
+        assert_eq!((&stream.failure, stream.is_finished), (&None, true), "stream {index}");
+        assert_eq!(&stream.tokens, tokens, "stream {index}");
+    }
+}
+
+/// Ends the epoch on every rank, also when the test panics.
+struct EpochGuard(Vec<std::sync::Arc<LinkMonitor>>);
+
+impl Drop for EpochGuard {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|monitor| monitor.abort());
+    }
+}
+
+pub struct Group {
+    topology: Topology,
+    /// For each KV head that a rank stores.
+    page_count: usize,
+    ranks: Vec<Rank>,
+    /// Why the last epoch ended, by rank.
+    pub epoch_errors: Vec<EpochError>,
+}
+
+impl Group {
+    /// Returns eight ranks, so that each KV head of the tiny models has two replicas.
+    pub fn load_mesh(model: &TestModel) -> Self {
+        Self::load(model, Topology::mesh(8).unwrap(), 64)
+    }
+
+    pub fn load(model: &TestModel, topology: Topology, page_count: usize) -> Self {
+        let mut group = Self { topology, page_count, ranks: Vec::new(), epoch_errors: Vec::new() };
+        group.ranks = (0..group.topology.get_rank_count()).map(|rank| group.load_rank(model, rank)).collect();
+        group
+    }
+
+    fn load_rank(&self, model: &TestModel, rank: usize) -> Rank {
+        let (config, rank_count) = (model.checkpoint.get_config(), self.topology.get_rank_count());
+        let partition = caldera_model::Partition::new(config, rank_count).unwrap();
+        let kv_shape = KvShape {
+            kv_type: KvType::default(),
+            layer_count: config.layer_count,
+            kv_head_count: partition.get_share(rank).kv_heads.len(),
+            head_size: config.head_size,
+        };
+        let options = RankOptions {
+            rank,
+            rank_count,
+            kernels: Kernels::detect(),
+            pool: PoolOptions { thread_count: 1, wait_policy: WaitPolicy::Park, cores: Vec::new() },
+            kv_type: kv_shape.kv_type,
+            kv_memory_byte_count: self.page_count * kv_shape.get_page_byte_count(),
+            cache_directory: None,
+            // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.
+            scheduler: SchedulerOptions { min_tokens_per_s: 0.001, ..SchedulerOptions::default() },
+        };
+        Rank::load(&model.checkpoint, options, &|_, _| {}).unwrap()
+    }
+
+    /// The new rank has an empty KV cache.
+    pub fn replace_rank(&mut self, model: &TestModel, rank: usize) {
+        self.ranks[rank] = self.load_rank(model, rank);
+    }
+
+    /// Runs an epoch over new connections, and aborts it as soon as `run_client` returns.
+    pub fn run_epoch<T>(&mut self, run_client: impl FnOnce(&mut Client) -> T) -> T {
+        let mut communicators = connect_local_group(&self.topology, LinkEmulation::default(), WaitPolicy::Park);
+        std::thread::scope(|scope| {
+            let guard = EpochGuard(communicators.iter().map(|communicator| communicator.get_monitor()).collect());
+            let ((scheduler_sender, schedulers), (batch_sender, batches)) = (mpsc::channel(), mpsc::channel());
+            let mut leader_senders = Some((scheduler_sender, batch_sender));
+            let mut threads = Vec::new();
+            for (rank, communicator) in self.ranks.iter_mut().zip(&mut communicators) {
+                let leader_senders = leader_senders.take();
+                threads.push(scope.spawn(move || {
+                    let limits = rank.join_epoch(communicator).unwrap();
+                    let port = leader_senders.map(|(scheduler_sender, batch_sender)| {
+                        let (scheduler, port) = create_scheduler(limits, move |batch| drop(batch_sender.send(batch)));
+                        scheduler_sender.send(scheduler).unwrap();
+                        port
+                    });
+                    rank.run_epoch(communicator, port)
+                }));
+            }
+            let result =
+                run_client(&mut Client { scheduler: schedulers.recv().unwrap(), batches, events: VecDeque::new() });
+            drop(guard);
+            self.epoch_errors = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
+            result
+        })
+    }
+
+    pub fn run_generations(&mut self, generations: &[Generation]) -> Vec<Stream> {
+        self.run_epoch(|client| client.run_generations(generations))
+    }
+
+    /// The totals cover the life of the current leader.
+    pub fn get_statistics(&self) -> SchedulerStatistics {
+        self.ranks[0].get_monitor().get_statistics().scheduler.unwrap_or_default()
+    }
+}

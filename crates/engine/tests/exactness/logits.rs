@@ -1,0 +1,302 @@
+//! The forward pass over real collectives gives the golden logits, however the work is divided.
+
+use std::time::Duration;
+
+use caldera_collective::{CollectiveError, Communicator, LinkEmulation, Topology, connect_local_group};
+use caldera_engine::{GroupReducer, RankMonitor};
+use caldera_kernels::{Kernels, KvCache, KvType, PAGE_TOKEN_COUNT};
+use caldera_model::{
+    AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelShard, Partition, RankWeights, Reducer, Segment,
+    StepContext, StepTimer,
+};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::model::{MODEL_NAMES, TestModel, create_token_ids};
+
+/// BLAKE3 of the little-endian logits, for `MODEL_NAMES`. A change requires a new `NUMERICS_VERSION`.
+const GOLDEN_HASHES: [&str; 2] = [
+    "acf83b96226488fe96b3ab5c6ac9334cb5ea0eea987aa1cea097a1f8c4879f97",
+    "8318601d92b8057673e07695d1ccb18ca601b0aaf699a2bdf133afc0d4ffe20c",
+];
+/// Sequence 0 exceeds a chunk of 512 tokens and two attention spans.
+const SEQUENCE_LENGTHS: [usize; 3] = [523, 270, 9];
+/// Sequences 0 and 1 have this many leading pages in common, which is one attention span.
+const COMMON_PAGE_COUNT: usize = 4;
+const PAGES_PER_SEQUENCE: usize = SEQUENCE_LENGTHS[0].div_ceil(PAGE_TOKEN_COUNT);
+/// Logits are compared at this many final positions of each sequence.
+const OUTPUT_ROW_COUNT: usize = 5;
+
+#[derive(Clone, Debug)]
+struct Scenario {
+    rank_count: usize,
+    /// Rank `r` uses entry `r % len`.
+    kernel_names: Vec<&'static str>,
+    thread_count: usize,
+    chunk_row_count: usize,
+    /// Whether a step takes a chunk of every sequence, or of one.
+    is_batched: bool,
+    /// Whether sequence 1 reads the common pages of sequence 0 instead of computing them.
+    is_prefix_cached: bool,
+    /// Shuffles the segments of each step, and delays each rank's partial sums by a random time.
+    shuffle_seed: Option<u64>,
+    /// Segments take these in turn, so a sequence changes its split between steps.
+    attention_splits: Vec<AttentionSplit>,
+    second_lane_row: Option<usize>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            rank_count: 1,
+            kernel_names: vec![Kernels::detect().get_name()],
+            thread_count: 1,
+            chunk_row_count: 100,
+            is_batched: true,
+            is_prefix_cached: false,
+            shuffle_seed: None,
+            attention_splits: vec![AttentionSplit::Heads],
+            second_lane_row: None,
+        }
+    }
+}
+
+struct Sequence {
+    token_ids: Vec<u32>,
+    pages: Vec<u32>,
+    cached_token_count: usize,
+}
+
+/// The segments of one step, each with the index of its sequence.
+type Step<'a> = Vec<(usize, Segment<'a>)>;
+
+fn create_sequences(is_prefix_cached: bool) -> [Sequence; 3] {
+    let mut sequences: [_; 3] = std::array::from_fn(|index| Sequence {
+        token_ids: create_token_ids(index as u64, SEQUENCE_LENGTHS[index]),
+        pages: (0..PAGES_PER_SEQUENCE).rev().map(|offset| (offset * SEQUENCE_LENGTHS.len() + index) as u32).collect(),
+        cached_token_count: 0,
+    });
+    let ([first, second, _], common_length) = (&mut sequences, COMMON_PAGE_COUNT * PAGE_TOKEN_COUNT);
+    second.token_ids[..common_length].copy_from_slice(&first.token_ids[..common_length]);
+    if is_prefix_cached {
+        second.pages[..COMMON_PAGE_COUNT].copy_from_slice(&first.pages[..COMMON_PAGE_COUNT]);
+        second.cached_token_count = common_length;
+    }
+    sequences
+}
+
+fn plan_steps<'a>(scenario: &Scenario, sequences: &'a [Sequence; 3]) -> Vec<Step<'a>> {
+    let mut positions = sequences.each_ref().map(|sequence| sequence.cached_token_count);
+    let mut rng = scenario.shuffle_seed.map(ChaCha8Rng::seed_from_u64);
+    let mut attention_splits = scenario.attention_splits.iter().copied().cycle();
+    let plan_step = || {
+        let is_ready = |&index: &usize| {
+            positions[index] < SEQUENCE_LENGTHS[index] && positions[0] >= sequences[index].cached_token_count
+        };
+        let mut indexes: Vec<_> = (0..sequences.len()).filter(is_ready).collect();
+        rng.iter_mut().for_each(|rng| indexes.shuffle(rng));
+        indexes.truncate(if scenario.is_batched { sequences.len() } else { 1 });
+        let plan_segment = |index: usize| {
+            let (Sequence { token_ids, pages, .. }, first_position) = (&sequences[index], positions[index]);
+            let end_position = token_ids.len().min(first_position + scenario.chunk_row_count);
+            positions[index] = end_position;
+            let segment = Segment {
+                token_ids: &token_ids[first_position..end_position],
+                first_position,
+                pages: &pages[..end_position.div_ceil(PAGE_TOKEN_COUNT)],
+                attention_split: attention_splits.next().unwrap(),
+                output_row_count: end_position.saturating_sub(first_position.max(token_ids.len() - OUTPUT_ROW_COUNT)),
+            };
+            (index, segment)
+        };
+        Some(indexes.into_iter().map(plan_segment).collect::<Step>()).filter(|step| !step.is_empty())
+    };
+    std::iter::from_fn(plan_step).collect()
+}
+
+/// Randomizes the order in which the ranks' partial sums arrive.
+struct DelayedReducer<'a> {
+    reducer: GroupReducer<'a>,
+    rng: Option<ChaCha8Rng>,
+}
+
+impl DelayedReducer<'_> {
+    fn apply_delay(&mut self) {
+        self.rng.iter_mut().for_each(|rng| std::thread::sleep(Duration::from_micros(rng.random_range(0..3000))));
+    }
+}
+
+impl Reducer for DelayedReducer<'_> {
+    type Error = CollectiveError;
+
+    fn reduce_sums(&mut self, pool: &ThreadPool, sums: &mut [i64], idle: IdleTask) -> Result<(), Self::Error> {
+        self.apply_delay();
+        self.reducer.reduce_sums(pool, sums, idle)
+    }
+
+    fn start_reduction(&mut self, pool: &ThreadPool, lane: usize, sums: &mut [i64]) -> Result<(), Self::Error> {
+        self.apply_delay();
+        self.reducer.start_reduction(pool, lane, sums)
+    }
+
+    fn finish_reduction(
+        &mut self,
+        pool: &ThreadPool,
+        lane: usize,
+        sums: &mut [i64],
+        idle: IdleTask,
+    ) -> Result<(), Self::Error> {
+        self.reducer.finish_reduction(pool, lane, sums, idle)
+    }
+}
+
+/// Returns the rank's share of each output row, ordered by sequence and position.
+fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicator: &mut Communicator) -> Vec<Vec<f32>> {
+    let (thread_count, page_count) = (scenario.thread_count, SEQUENCE_LENGTHS.len() * PAGES_PER_SEQUENCE);
+    let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Park, cores: Vec::new() });
+    let mut kv_cache = KvCache::new(shard.get_kv_shape(), page_count).unwrap();
+    (0..page_count as u32).for_each(|page| kv_cache.poison_page(page));
+    let mut context = StepContext { shard, pool: &pool, kv_cache: &mut kv_cache, timer: &mut StepTimer::default() };
+    let mut reducer = DelayedReducer {
+        reducer: GroupReducer { communicator, monitor: &RankMonitor::default() },
+        rng: scenario.shuffle_seed.map(|seed| ChaCha8Rng::seed_from_u64(seed << 8 | shard.share.rank as u64)),
+    };
+    let mut forward_pass = ForwardPass::new(shard, SEQUENCE_LENGTHS.iter().sum(), thread_count);
+    let mut rows_by_sequence = SEQUENCE_LENGTHS.map(|_| Vec::new());
+    for step in steps {
+        let segments: Vec<_> = step.iter().map(|&(_, segment)| segment).collect();
+        forward_pass.run_step(&mut context, &mut reducer, &segments, scenario.second_lane_row).unwrap();
+        assert!(!forward_pass.list_row_failures().any(|has_failed| has_failed));
+        let mut rows = forward_pass.list_logits().map(<[f32]>::to_vec);
+        for (index, segment) in step {
+            rows_by_sequence[*index].extend(rows.by_ref().take(segment.output_row_count));
+        }
+    }
+    rows_by_sequence.concat()
+}
+
+fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
+    let (config, sequences) = (model.checkpoint.get_config(), create_sequences(scenario.is_prefix_cached));
+    let (partition, steps) = (Partition::new(config, scenario.rank_count).unwrap(), plan_steps(scenario, &sequences));
+    let topology = Topology::mesh(scenario.rank_count).unwrap();
+    let communicators = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);
+    let load_and_run = |rank: usize, mut communicator| {
+        let share = partition.get_share(rank).clone();
+        let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
+        let weights = RankWeights::load(&model.checkpoint, &share, options).unwrap();
+        let kernels = Kernels::from_name(scenario.kernel_names[rank % scenario.kernel_names.len()]).unwrap();
+        let shard = ModelShard { config: config.clone(), share, weights, kernels, kv_type: KvType::default() };
+        // The communicator is returned, so its sockets stay open until every rank has finished.
+        (run_rank(&shard, scenario, &steps, &mut communicator), communicator)
+    };
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let spawn_rank = |(rank, communicator)| scope.spawn(move || load_and_run(rank, communicator));
+        let threads: Vec<_> = communicators.into_iter().enumerate().map(spawn_rank).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    let row_indexes = 0..SEQUENCE_LENGTHS.len() * OUTPUT_ROW_COUNT;
+    row_indexes.flat_map(|row| results.iter().flat_map(move |(rows, _)| &rows[row])).copied().collect()
+}
+
+fn compute_hash(logits: &[f32]) -> String {
+    assert!(logits.iter().all(|logit| logit.is_finite()));
+    blake3::hash(bytemuck::cast_slice(logits)).to_string()
+}
+
+fn assert_golden_logits(scenarios: impl IntoIterator<Item = Scenario>) {
+    let models = MODEL_NAMES.map(TestModel::generate);
+    for scenario in scenarios {
+        let hashes = models.each_ref().map(|model| compute_hash(&compute_group_logits(model, &scenario)));
+        assert_eq!(hashes, GOLDEN_HASHES, "{scenario:?}");
+    }
+}
+
+fn list_kernel_names() -> Vec<&'static str> {
+    Kernels::list_available().into_iter().map(Kernels::get_name).collect()
+}
+
+#[test]
+fn the_reference_gives_the_golden_logits() {
+    let hashes = MODEL_NAMES.map(TestModel::generate).map(|model| {
+        let compute_logits = |Sequence { token_ids, .. }| {
+            model.reference.compute_logits(&token_ids, token_ids.len() - OUTPUT_ROW_COUNT, 1).unwrap()
+        };
+        compute_hash(&create_sequences(false).map(compute_logits).concat())
+    });
+    assert_eq!(hashes, GOLDEN_HASHES);
+}
+
+#[test]
+fn logits_do_not_depend_on_the_rank_count() {
+    assert_golden_logits([1, 2, 3, 5, 7, 8, 16].map(|rank_count| Scenario { rank_count, ..Scenario::default() }));
+}
+
+#[test]
+fn logits_do_not_depend_on_the_kernel_set() {
+    let create_scenario = |name| Scenario { rank_count: 2, kernel_names: vec![name], ..Scenario::default() };
+    assert_golden_logits(list_kernel_names().into_iter().map(create_scenario));
+}
+
+#[test]
+fn logits_do_not_depend_on_the_thread_count() {
+    let create_scenario = |(rank_count, thread_count)| Scenario { rank_count, thread_count, ..Scenario::default() };
+    assert_golden_logits([(1, 2), (1, 7), (3, 3), (8, 4)].map(create_scenario));
+}
+
+#[test]
+fn logits_do_not_depend_on_the_chunk_size_or_the_batch() {
+    assert_golden_logits([1, 7, 512].into_iter().flat_map(|chunk_row_count| {
+        [false, true].map(|is_batched| Scenario { rank_count: 2, chunk_row_count, is_batched, ..Scenario::default() })
+    }));
+}
+
+#[test]
+fn logits_do_not_depend_on_a_cached_prefix() {
+    let scenario = Scenario { rank_count: 3, is_prefix_cached: true, ..Scenario::default() };
+    assert_golden_logits([1, 100].map(|chunk_row_count| Scenario { chunk_row_count, ..scenario.clone() }));
+}
+
+#[test]
+fn logits_do_not_depend_on_the_arrival_order() {
+    assert_golden_logits([1, 2, 3].map(|seed| Scenario {
+        rank_count: 8,
+        shuffle_seed: Some(seed),
+        ..Scenario::default()
+    }));
+}
+
+#[test]
+fn logits_do_not_depend_on_the_attention_split() {
+    use AttentionSplit::{Heads, Replica};
+    let cases =
+        [(8, vec![Replica(1)]), (8, vec![Replica(0), Heads, Replica(1), Heads]), (16, (0..4).map(Replica).collect())];
+    assert_golden_logits(cases.map(|(rank_count, attention_splits)| Scenario {
+        rank_count,
+        attention_splits,
+        ..Scenario::default()
+    }));
+}
+
+/// Row 100 is the end of a segment. Rows 1 and 37 are inside one, and rows 21 and 206 are among output rows.
+#[test]
+fn logits_do_not_depend_on_the_lanes() {
+    let create_scenario = |row| Scenario { rank_count: 3, second_lane_row: Some(row), ..Scenario::default() };
+    assert_golden_logits([1, 21, 37, 100, 206].map(create_scenario));
+}
+
+#[test]
+fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
+    assert_golden_logits([Scenario {
+        rank_count: 8,
+        kernel_names: list_kernel_names(),
+        thread_count: 2,
+        chunk_row_count: 23,
+        is_batched: true,
+        is_prefix_cached: true,
+        shuffle_seed: Some(4),
+        attention_splits: vec![AttentionSplit::Replica(0), AttentionSplit::Heads, AttentionSplit::Replica(1)],
+        second_lane_row: Some(11),
+    }]);
+}

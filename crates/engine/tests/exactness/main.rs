@@ -1,0 +1,8 @@
+//! A request's logits and tokens depend only on the model and the request.
+
+mod float_control;
+mod generation;
+mod group;
+mod logits;
+mod model;
+mod recovery;

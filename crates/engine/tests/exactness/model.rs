@@ -1,0 +1,92 @@
+//! Tiny generated models, requests for them, and the output that the reference gives.
+
+use std::io::BufReader;
+
+use caldera_checkpoint::gguf::parse_header;
+use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
+use caldera_engine::{Generation, Reference, SamplingParameters, TokenLogprobs};
+use caldera_kernels::{Kernels, KvType};
+use caldera_sampling::{Sampler, TokenCounts};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::NamedTempFile;
+
+pub const MODEL_NAMES: [&str; 2] = ["tiny", "tiny-moe"];
+pub const VOCABULARY_SIZE: usize = 2048;
+
+pub type Token = (u32, Option<TokenLogprobs>);
+
+pub struct TestModel {
+    pub checkpoint: Checkpoint,
+    pub reference: Reference,
+    _file: NamedTempFile,
+}
+
+impl TestModel {
+    pub fn generate(preset_name: &str) -> Self {
+        Self::open(generate_file(preset_name))
+    }
+
+    /// `edit_rows` receives the stored bytes of each row of `tensor_name`.
+    pub fn generate_edited(preset_name: &str, tensor_name: &str, edit_rows: impl FnOnce(&mut [&mut [u8]])) -> Self {
+        let file = generate_file(preset_name);
+        let mut bytes = std::fs::read(&file).unwrap();
+        let header = parse_header(BufReader::new(&bytes[..]), bytes.len() as u64).unwrap();
+        let entry = header.tensors.iter().find(|entry| entry.name == tensor_name).unwrap();
+        let tensor = &mut bytes[entry.offset as usize..][..entry.get_byte_count().unwrap() as usize];
+        edit_rows(&mut tensor.chunks_mut(tensor.len() / entry.shape[0]).collect::<Vec<_>>());
+        std::fs::write(&file, bytes).unwrap();
+        Self::open(file)
+    }
+
+    fn open(file: NamedTempFile) -> Self {
+        let checkpoint = Checkpoint::open(&file, OpenOptions::default()).unwrap();
+        let reference = Reference::load(&checkpoint, Kernels::detect(), KvType::default(), 1).unwrap();
+        Self { checkpoint, reference, _file: file }
+    }
+
+    /// Returns the reference's tokens for a new `generation`, with the log-probabilities of the reference's logits.
+    pub fn compute_expected_tokens(&self, generation: &Generation) -> Vec<Token> {
+        let token_ids = self.reference.generate(generation, 1).unwrap();
+        let context = [&generation.prompt[..], &token_ids[..token_ids.len() - 1]].concat();
+        let logits = self.reference.compute_logits(&context, generation.prompt.len() - 1, 1).unwrap();
+        let (mut sampler, mut token_counts) = (Sampler::new(Kernels::detect()), TokenCounts::default());
+        let add_logprobs = |(index, logits)| {
+            let parameters = token_counts.resolve_penalties(&generation.sampling, &token_ids[..index]);
+            let token = sampler.sample_token(logits, &parameters, index as u32).unwrap();
+            assert_eq!(token.token_id, token_ids[index], "the reference's prefill and decode disagree");
+            (token.token_id, token.logprobs)
+        };
+        logits.chunks(VOCABULARY_SIZE).enumerate().map(add_logprobs).collect()
+    }
+
+    pub fn list_expected_tokens(&self, generations: &[Generation]) -> Vec<Vec<Token>> {
+        generations.iter().map(|generation| self.compute_expected_tokens(generation)).collect()
+    }
+}
+
+fn generate_file(preset_name: &str) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    generate_model(&file, &GeneratedShape::from_name(preset_name).unwrap(), 1).unwrap();
+    file
+}
+
+/// Returns token IDs of at least 1, so that a test can give token 0 a special embedding.
+pub fn create_token_ids(seed: u64, token_count: usize) -> Vec<u32> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    (0..token_count).map(|_| rng.random::<u32>() % (VOCABULARY_SIZE as u32 - 1) + 1).collect()
+}
+
+/// Even IDs are greedy and odd IDs are seeded. All report log-probabilities, which expose any changed logit.
+pub fn create_generation(id: u64, prompt_length: usize, max_token_count: u32) -> Generation {
+    let temperature = if id.is_multiple_of(2) { 0.0 } else { 1.5 };
+    Generation {
+        id,
+        cache_scope: [0; 32],
+        prompt: create_token_ids(id, prompt_length).into(),
+        generated: Vec::new(),
+        sampling: SamplingParameters { temperature, seed: id, top_logprob_count: Some(3), ..Default::default() },
+        max_token_count: Some(max_token_count),
+        stop_token_ids: Vec::new(),
+    }
+}

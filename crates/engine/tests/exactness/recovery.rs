@@ -1,0 +1,81 @@
+//! Requests continue with the reference output in a new epoch, from whatever KV has survived.
+
+use caldera_engine::EpochError;
+use caldera_kernels::PAGE_TOKEN_COUNT;
+
+use crate::group::{Group, assert_expected_tokens};
+use crate::model::{MODEL_NAMES, TestModel, create_generation};
+
+const PROMPT_LENGTHS: [usize; 3] = [300, 192, 250];
+/// The tokens of each request that the second epoch starts from. The third request has crossed a page boundary.
+const RESUMED_TOKEN_COUNT: usize = 10;
+
+/// Aborts an epoch during decode, replaces `replaced_ranks` and finishes the requests.
+/// Returns the pages that the second epoch copied and the tokens that it recomputed.
+fn resume_after_replacing(model: &TestModel, replaced_ranks: &[usize]) -> (usize, usize) {
+    let mut generations: Vec<_> =
+        (0..).zip(PROMPT_LENGTHS).map(|(id, length)| create_generation(id, length, 60)).collect();
+    let mut expected_tokens = model.list_expected_tokens(&generations);
+    let mut group = Group::load_mesh(model);
+    let streams =
+        group.run_epoch(|client| client.run_until(&generations, |stream| stream.tokens.len() >= RESUMED_TOKEN_COUNT));
+    for ((generation, stream), tokens) in generations.iter_mut().zip(streams).zip(&mut expected_tokens) {
+        assert_eq!(stream.tokens[..RESUMED_TOKEN_COUNT], tokens[..RESUMED_TOKEN_COUNT]);
+        generation.generated = tokens.drain(..RESUMED_TOKEN_COUNT).map(|(token_id, _)| token_id).collect();
+    }
+    replaced_ranks.iter().for_each(|&rank| group.replace_rank(model, rank));
+    let previous_total = group.get_statistics().prefill_token_total;
+    assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
+    let statistics = group.get_statistics();
+    (statistics.copied_page_total as usize, (statistics.prefill_token_total - previous_total) as usize)
+}
+
+fn list_context_lengths() -> impl Iterator<Item = usize> {
+    PROMPT_LENGTHS.into_iter().map(|length| length + RESUMED_TOKEN_COUNT)
+}
+
+#[test]
+fn replaced_ranks_get_full_pages_from_their_replicas_and_only_the_last_page_is_recomputed() {
+    let full_page_count: usize = list_context_lengths().map(|length| length / PAGE_TOKEN_COUNT).sum();
+    let tail_token_count: usize = list_context_lengths().map(|length| length % PAGE_TOKEN_COUNT).sum();
+    for model in MODEL_NAMES.map(TestModel::generate) {
+        assert_eq!(resume_after_replacing(&model, &[]), (0, tail_token_count));
+        // A follower, the leader, and one replica of every KV head.
+        for replaced_ranks in [&[5][..], &[0], &[1, 2, 4, 7]] {
+            assert_eq!(resume_after_replacing(&model, replaced_ranks), (full_page_count, tail_token_count));
+        }
+    }
+}
+
+#[test]
+fn everything_is_recomputed_after_both_replicas_are_lost() {
+    for model in MODEL_NAMES.map(TestModel::generate) {
+        assert_eq!(resume_after_replacing(&model, &[2, 3]), (0, list_context_lengths().sum()));
+    }
+}
+
+#[test]
+fn a_diverged_rank_ends_the_epoch_before_any_token_and_cached_kv_is_discarded() {
+    let (cached, diverging) = ([create_generation(1, 140, 5)], [create_generation(2, 20, 5)]);
+    let changed_token_id = diverging[0].prompt[3];
+    assert!(!cached[0].prompt.contains(&changed_token_id));
+    let model = TestModel::generate("tiny");
+    // The lowest bit of one 4-bit weight, for a prompt token that yields no logits.
+    let changed_model =
+        TestModel::generate_edited("tiny", "token_embd.weight", |rows| rows[changed_token_id as usize][2] ^= 1);
+    for changed_rank in [6, 0] {
+        let mut group = Group::load_mesh(&model);
+        group.replace_rank(&changed_model, changed_rank);
+        let streams =
+            group.run_epoch(|client| [&cached, &diverging].map(|generations| client.run_generations(generations)));
+        assert_expected_tokens(&streams[0], &model.list_expected_tokens(&cached));
+        assert!(streams[1][0].tokens.is_empty() && streams[1][0].failure.is_none());
+        assert!(matches!(group.epoch_errors[0], EpochError::Diverged { rank } if rank == changed_rank.max(1)));
+
+        group.replace_rank(&model, changed_rank);
+        let generations = [cached.clone(), diverging.clone()].concat();
+        let streams = group.run_generations(&generations);
+        assert_expected_tokens(&streams, &model.list_expected_tokens(&generations));
+        assert_eq!(streams[0].cached_token_count, 0, "rank {changed_rank} had diverged");
+    }
+}
