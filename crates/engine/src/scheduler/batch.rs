@@ -14,6 +14,12 @@ const STEP_BUDGET_SHARE: f64 = 0.9;
 const MIN_PREFILL_TIME_SHARE: f64 = 0.15;
 /// The step budget while nothing decodes. It bounds the delay of a new request or a cancellation.
 const PREFILL_ONLY_BUDGET_NS: f64 = 400e6;
+/// On a slow group, that budget is this multiple of the time of a step without rows.
+const PREFILL_ONLY_BUDGET_FACTOR: f64 = 4.0;
+/// The least prefill in a step whose decode alone misses `min_tokens_per_s`. It also shows the cost model what rows cost.
+const MIN_SLOW_STEP_PREFILL_ROW_COUNT: usize = 16;
+/// Predictions hold only near measured loads, so beside decode, prefill starts at this size and at most doubles per step.
+const FIRST_PREFILL_ROW_COUNT: usize = 48;
 /// The oldest prompt gets this share of the prefill time, and the shortest prompts get the rest.
 const OLDEST_PROMPT_TIME_SHARE: f64 = 0.2;
 /// Once a prompt with at most this many uncached tokens has waited for the timeout, steps grow by the factor until it is
@@ -38,9 +44,17 @@ pub(super) struct Batch {
     /// Decode entries, then prefill entries.
     pub entries: Vec<BatchEntry>,
     decode_count: usize,
+    /// Prefill fills the step up to this row count, whatever the predicted time.
+    min_row_count: usize,
     pub load: StepLoad,
     /// Whether the duration of the step is a valid sample for the cost model.
     pub is_timed: bool,
+}
+
+impl Batch {
+    pub fn count_prefill_rows(&self) -> usize {
+        self.entries[self.decode_count..].iter().map(|entry| entry.row_count).sum()
+    }
 }
 
 impl Scheduler<'_> {
@@ -78,8 +92,12 @@ impl Scheduler<'_> {
     fn add_prefill(&self, batch: &mut Batch, indexes: &[usize], now_ns: u64) {
         let Some(&oldest_index) = indexes.first() else { return };
         let decode_ns = self.cost_model.predict_ns(&StepLoad { has_prefill: true, ..batch.load });
-        let budget_ns = if batch.decode_count == 0 { PREFILL_ONLY_BUDGET_NS } else { self.get_step_budget_ns() };
-        let mut budget_ns = budget_ns.max((1.0 + MIN_PREFILL_TIME_SHARE) * decode_ns);
+        let mut budget_ns = match batch.decode_count {
+            0 => PREFILL_ONLY_BUDGET_NS.max(PREFILL_ONLY_BUDGET_FACTOR * decode_ns),
+            _ => self.get_step_budget_ns().max((1.0 + MIN_PREFILL_TIME_SHARE) * decode_ns),
+        };
+        let is_floor_lost = decode_ns > 1e9 / self.options.min_tokens_per_s;
+        batch.min_row_count = batch.load.row_count + if is_floor_lost { MIN_SLOW_STEP_PREFILL_ROW_COUNT } else { 1 };
         let is_overdue = |&index: &usize| {
             let sequence = &self.running[index];
             sequence.timing.initial_pending_count <= SHORT_PROMPT_TOKEN_COUNT
@@ -88,7 +106,12 @@ impl Scheduler<'_> {
         if batch.decode_count > 0 && indexes.iter().any(is_overdue) {
             budget_ns *= OVERDUE_BUDGET_FACTOR;
         }
-        let row_limit = MAX_STEP_ROW_COUNT.min(batch.load.row_count + self.options.max_prefill_row_count);
+        let growth_limit = match batch.decode_count {
+            0 => MAX_STEP_ROW_COUNT,
+            _ => FIRST_PREFILL_ROW_COUNT.max(2 * self.last_prefill_row_count),
+        };
+        let prefill_row_limit = self.options.max_prefill_row_count.min(growth_limit);
+        let row_limit = MAX_STEP_ROW_COUNT.min(batch.load.row_count + prefill_row_limit);
 
         let mut shortest_first = indexes.to_vec();
         shortest_first.sort_by_key(|&index| self.running[index].get_pending_count());
@@ -122,8 +145,7 @@ impl Scheduler<'_> {
         };
         let pending_count = sequence.get_pending_count() - planned_count;
         let mut high = pending_count.min(row_limit - batch.load.row_count);
-        // The first chunk of a step has at least one row.
-        let mut low = usize::from(prefill_entries.is_empty()).min(high);
+        let mut low = batch.min_row_count.saturating_sub(batch.load.row_count).min(high);
         while low < high {
             let middle = (low + high).div_ceil(2);
             if self.cost_model.predict_ns(&get_load(middle)) <= budget_ns { low = middle } else { high = middle - 1 }

@@ -7,8 +7,10 @@ const FEATURE_COUNT: usize = 6;
 const FIT_DECAY: f64 = 0.999;
 const FIT_SWEEP_COUNT: usize = 8;
 const CORRECTION_SMOOTHING: f64 = 0.2;
-/// A step that takes longer than this multiple of its prediction, such as one with a paused rank, is clamped.
-const MAX_SURPRISE: f64 = 2.0;
+/// A step that takes longer than this multiple of its prediction, such as one with a paused rank, is an outlier.
+const OUTLIER_RATIO: f64 = 2.0;
+/// Consecutive outliers beyond this count are no longer ignored: the fit starts again from them.
+const MAX_OUTLIER_COUNT: u32 = 2;
 /// No core is faster than these rates, so they bound the coefficients from below.
 const PEAK_MULTIPLICATIONS_PER_NS: f64 = 400.0;
 const PEAK_BYTES_PER_NS: f64 = 60.0;
@@ -58,6 +60,7 @@ pub struct CostModel {
     normal_vector: [f64; FEATURE_COUNT],
     /// For steps without and with prefill.
     corrections: [f64; 2],
+    outlier_count: u32,
     /// The share of the experts that one row activates, or 0 for a dense model.
     active_expert_share: f64,
 }
@@ -91,6 +94,8 @@ impl CostModel {
             normal_matrix: Default::default(),
             normal_vector: Default::default(),
             corrections: [1.0; 2],
+            // The initial coefficients are a guess, so the first step is never ignored.
+            outlier_count: MAX_OUTLIER_COUNT,
             active_expert_share: config
                 .experts
                 .as_ref()
@@ -115,8 +120,22 @@ impl CostModel {
         self.corrections[usize::from(load.has_prefill)] * compute_dot(&self.coefficients, &self.compute_features(load))
     }
 
+    pub fn is_outlier(&self, load: &StepLoad, measured_ns: f64) -> bool {
+        measured_ns > OUTLIER_RATIO * self.predict_ns(load)
+    }
+
     pub fn record_step(&mut self, load: &StepLoad, measured_ns: f64) {
-        let measured_ns = measured_ns.clamp(1.0, MAX_SURPRISE * self.predict_ns(load));
+        let is_outlier = self.is_outlier(load, measured_ns);
+        self.outlier_count = if is_outlier { self.outlier_count + 1 } else { 0 };
+        if self.outlier_count > MAX_OUTLIER_COUNT {
+            (self.normal_matrix, self.normal_vector, self.outlier_count) = Default::default();
+            self.corrections = [1.0; 2];
+        } else if is_outlier {
+            let correction = &mut self.corrections[usize::from(load.has_prefill)];
+            *correction *= 1.0 + CORRECTION_SMOOTHING;
+            return;
+        }
+        let measured_ns = measured_ns.max(1.0);
         let features = self.compute_features(load).map(|feature| feature / measured_ns);
         for (row, feature) in features.iter().enumerate() {
             self.normal_vector[row] = FIT_DECAY * self.normal_vector[row] + feature;

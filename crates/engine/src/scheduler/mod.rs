@@ -74,6 +74,7 @@ pub struct Scheduler<'a> {
     running: Vec<Sequence>,
     /// The step between `plan_step` and `complete_step`.
     batch: Batch,
+    last_prefill_row_count: usize,
     page_operations: Vec<PageOperation>,
     events: Vec<GenerationEvent>,
     /// Generations that have left the queue for good since the last `take_dequeued_count`.
@@ -98,6 +99,7 @@ impl<'a> Scheduler<'a> {
             waiting: VecDeque::new(),
             running: Vec::new(),
             batch: Batch::default(),
+            last_prefill_row_count: 0,
             page_operations: Vec::new(),
             events: Vec::new(),
             dequeued_count: 0,
@@ -164,6 +166,8 @@ impl<'a> Scheduler<'a> {
     /// Applies `outcomes`, one for each segment of the plan, which ran from `start_ns` to `end_ns`.
     pub fn complete_step(&mut self, outcomes: Vec<SegmentOutcome>, start_ns: u64, end_ns: u64) {
         let batch = std::mem::take(&mut self.batch);
+        let is_outlier = self.cost_model.is_outlier(&batch.load, (end_ns - start_ns) as f64);
+        self.last_prefill_row_count = if is_outlier { 0 } else { batch.count_prefill_rows() };
         if batch.is_timed {
             self.cost_model.record_step(&batch.load, (end_ns - start_ns) as f64);
         }

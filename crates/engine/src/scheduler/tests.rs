@@ -50,6 +50,7 @@ struct Simulation<'a> {
     scheduler: Scheduler<'a>,
     pages: Vec<[u32; PAGE_TOKEN_COUNT]>,
     now_ns: u64,
+    fixed_step_ns: u64,
     records: HashMap<GenerationId, Record>,
 }
 
@@ -69,7 +70,7 @@ impl<'a> Simulation<'a> {
         let group = GroupShape { limits, rank_count: 8, page_count, replication, max_transfer_count: 8 };
         let scheduler = Scheduler::new(options, group, &[], cost_model, SchedulerStatistics::default());
         let pages = vec![[INVALID_TOKEN_ID; PAGE_TOKEN_COUNT]; page_count];
-        Self { scheduler, pages, now_ns: 0, records: HashMap::new() }
+        Self { scheduler, pages, now_ns: 0, fixed_step_ns: 14_000_000, records: HashMap::new() }
     }
 
     fn start(&mut self, id: GenerationId, scope: u8, prompt: &[u32], max_token_count: Option<u32>) {
@@ -119,7 +120,7 @@ impl<'a> Simulation<'a> {
                 PageOperation::Seal { .. } => {}
             }
         }
-        self.now_ns += 14_000_000;
+        self.now_ns += self.fixed_step_ns;
         for segment in &plan.segments {
             for (position, &token_id) in (segment.first_position..).zip(&segment.token_ids) {
                 self.pages[segment.pages[position / PAGE_TOKEN_COUNT] as usize][position % PAGE_TOKEN_COUNT] = token_id;
@@ -263,4 +264,16 @@ fn a_burst_queues_so_that_running_requests_keep_their_rate() {
     for times in simulation.records.values().map(|record| &record.token_times_ns) {
         assert!(times[599] - times[0] <= 599 * 40_000_000);
     }
+}
+
+#[test]
+fn a_group_bound_by_latency_starts_short_prompts_within_a_few_steps() {
+    let mut cost_model = create_cost_model();
+    let mut simulation = Simulation::new(&mut cost_model, 1000, disable_speculation());
+    simulation.fixed_step_ns = 500_000_000;
+    simulation.start(0, 0, &create_prompt(0, 8), Some(100));
+    (0..10).for_each(|_| _ = simulation.run_step());
+    (1..16).for_each(|id| simulation.start(id, 0, &create_prompt(id, 64), Some(50)));
+    (0..6).for_each(|_| _ = simulation.run_step());
+    assert!(simulation.records.values().all(|record| !record.token_ids.is_empty()));
 }
