@@ -1,6 +1,7 @@
 //! Real ranks as threads of the test process, joined by loopback sockets.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use caldera_engine::{
     SchedulerStatistics, create_scheduler,
 };
 use caldera_kernels::{Kernels, KvShape, KvType};
+use caldera_model::Partition;
 use caldera_system::{PoolOptions, WaitPolicy};
 
 use crate::model::{TestModel, Token};
@@ -29,6 +31,7 @@ pub struct Client {
     pub scheduler: SchedulerHandle,
     batches: Receiver<Vec<GenerationEvent>>,
     events: VecDeque<GenerationEvent>,
+    has_epoch_ended: bool,
 }
 
 impl Client {
@@ -51,7 +54,10 @@ impl Client {
                 Some(GenerationEvent::Failed { id, cause }) => streams[find_index(id)].failure = Some(cause),
                 None => match self.batches.recv_timeout(EVENT_TIMEOUT) {
                     Ok(batch) => self.events.extend(batch),
-                    Err(RecvTimeoutError::Disconnected) => break,
+                    Err(RecvTimeoutError::Disconnected) => {
+                        self.has_epoch_ended = true;
+                        break;
+                    }
                     Err(RecvTimeoutError::Timeout) => panic!("no event within {EVENT_TIMEOUT:?}"),
                 },
             }
@@ -74,7 +80,7 @@ pub fn assert_expected_tokens(streams: &[Stream], expected_tokens: &[Vec<Token>]
 }
 
 /// Ends the epoch on every rank, also when the test panics.
-struct EpochGuard(Vec<std::sync::Arc<LinkMonitor>>);
+struct EpochGuard(Vec<Arc<LinkMonitor>>);
 
 impl Drop for EpochGuard {
     fn drop(&mut self) {
@@ -105,7 +111,7 @@ impl Group {
 
     fn load_rank(&self, model: &TestModel, rank: usize) -> Rank {
         let (config, rank_count) = (model.checkpoint.get_config(), self.topology.get_rank_count());
-        let partition = caldera_model::Partition::new(config, rank_count).unwrap();
+        let partition = Partition::new(config, rank_count).unwrap();
         let kv_shape = KvShape {
             kv_type: KvType::default(),
             layer_count: config.layer_count,
@@ -151,9 +157,15 @@ impl Group {
                     rank.run_epoch(communicator, port)
                 }));
             }
-            let result =
-                run_client(&mut Client { scheduler: schedulers.recv().unwrap(), batches, events: VecDeque::new() });
-            drop(guard);
+            let mut client = Client {
+                scheduler: schedulers.recv().unwrap(),
+                batches,
+                events: VecDeque::new(),
+                has_epoch_ended: false,
+            };
+            let result = run_client(&mut client);
+            // If the leader ended the epoch, the links stay open so that its last message reaches every rank.
+            let _guard = client.has_epoch_ended.then_some(guard);
             self.epoch_errors = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
             result
         })

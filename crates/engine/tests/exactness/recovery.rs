@@ -71,6 +71,7 @@ fn a_diverged_rank_ends_the_epoch_before_any_token_and_cached_kv_is_discarded() 
         assert_expected_tokens(&streams[0], &model.list_expected_tokens(&cached));
         assert!(streams[1][0].tokens.is_empty() && streams[1][0].failure.is_none());
         assert!(matches!(group.epoch_errors[0], EpochError::Diverged { rank } if rank == changed_rank.max(1)));
+        assert!(group.epoch_errors.iter().all(|error| matches!(error, EpochError::Diverged { .. })));
 
         group.replace_rank(&model, changed_rank);
         let generations = [cached.clone(), diverging.clone()].concat();
