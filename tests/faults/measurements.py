@@ -3,8 +3,11 @@
 import bisect
 import itertools
 from collections import defaultdict
+from collections.abc import Iterator
 
 from history import Call, Fault, History, Token
+
+REPLAY_DURATION_S = 0.05
 
 
 def group_calls(history: History) -> dict[str, list[Call]]:
@@ -25,13 +28,27 @@ def merge_tokens(calls: list[Call]) -> list[Token]:
     return sorted(tokens.values())
 
 
+def list_stream_gaps(calls: list[Call]) -> Iterator[tuple[float, float]]:
+    """Yields the intervals between the tokens of each connection of one request.
+
+    A request that its client interrupted is replayed and then queued again. That wait is a first-token time, not a gap.
+    """
+    is_interrupted = False
+    for call in calls:
+        times = [token.received_at for token in call.tokens]
+        if is_interrupted and call.answered_at:
+            times = [time for time in times if time > call.answered_at + REPLAY_DURATION_S]
+        yield from itertools.pairwise(times)
+        is_interrupted = call.ending == "closed"
+
+
 class Timeline:
     def __init__(self, history: History) -> None:
         self.calls = history.calls
         self.token_times = sorted(token.received_at for call in history.calls for token in call.tokens)
         self.probes = [call for call in history.calls if call.purpose == "probe"]
-        requests = group_calls(history).values()
-        self.request_times = [[token.received_at for token in merge_tokens(calls)] for calls in requests]
+        self.requests = list(group_calls(history).values())
+        self.request_times = [[token.received_at for token in merge_tokens(calls)] for calls in self.requests]
 
     def get_halt_s(self, fault: Fault) -> float:
         """From the fault to the last token that any client received before it healed."""
@@ -69,11 +86,11 @@ class Timeline:
 
     def get_pause_overhead_s(self, fault: Fault) -> float:
         """The longest gap in one connection's tokens during a pause, less the measured length of the pause."""
-        calls = [call for call in self.calls if call.sent_at < fault.healed_at and call.ended_at > fault.started_at]
         gaps = [
-            later.received_at - earlier.received_at
-            for call in calls
-            for earlier, later in itertools.pairwise(call.tokens)
-            if earlier.received_at < fault.healed_at and later.received_at > fault.started_at
+            end - start
+            for calls in self.requests
+            if calls[0].sent_at < fault.healed_at and calls[-1].ended_at > fault.started_at
+            for start, end in list_stream_gaps(calls)
+            if start < fault.healed_at and end > fault.started_at
         ]
         return max(gaps, default=0.0) - (fault.healed_at - fault.started_at)

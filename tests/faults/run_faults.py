@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=1, help="determines the faults and the workload, but not their interleaving")
     add("--setting", action="append", default=[], metavar="KEY=TOML", help="a cluster file setting; repeatable")
     add("--surviving-rank", type=int, choices=range(8), help="never kill this rank, so that a leak would accumulate")
-    add("--first-port", type=int, default=18000, help=f"the first of {PORT_COUNT} free loopback ports")
+    add("--first-port", type=int, default=18000, help=f"the first of {PORT_COUNT} free, non-ephemeral ports")
     add(
         "--no-speed-limits",
         action="store_true",

@@ -74,6 +74,14 @@ def plant_truncated_replay(history: History) -> None:
     history.calls[2].tokens.pop()
 
 
+def plant_shortened_cancellation(history: History) -> None:
+    """The leader has not failed, so the replay must have the 4 delivered tokens."""
+    history.calls[1] = Call("cancel", "key", 2, 13.5, status=200, ending="done", ended_at=13.6)
+    audit = history.calls[2]
+    audit.tokens, audit.finish_reason, audit.ending = audit.tokens[:2], None, "error"
+    audit.error = {"code": "request_cancelled", "request_id": "req-1", "last_delivered_index": 1}
+
+
 def plant_undone_deletion(history: History) -> None:
     history.calls.insert(2, Call("delete", "key", 0, 13.9, status=200, ending="done"))
 
@@ -128,6 +136,7 @@ def test_correct_history_has_no_violations() -> None:
         (plant_wrong_last_index, "wrong_last_index"),
         (plant_broken_connection, "no_explicit_error"),
         (plant_truncated_replay, "revised_outcome"),
+        (plant_shortened_cancellation, "revised_outcome"),
         (plant_undone_deletion, "deletion_undone"),
         (plant_late_token, "late_halt"),
         (plant_late_acknowledgement, "late_refusal"),
