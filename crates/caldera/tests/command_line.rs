@@ -125,7 +125,7 @@ fn reference_detects_changed_missing_and_extra_tokens() {
 }
 
 #[test]
-fn bench_runs_a_workload_file_and_writes_records_for_the_reference() {
+fn bench_workload_runs_a_file_and_writes_records_for_the_reference() {
     let group = TestGroup::start(2, &[]);
     let turns = json!([{"new_tokens": 5, "max_tokens": 9}, {"new_tokens": 4, "max_tokens": 7, "temperature": 0.7}]);
     let session = json!({"document_id": 0, "document_tokens": 70, "start_s": null, "turns": turns});
