@@ -19,7 +19,7 @@ from proxy import Link
 OUTAGE_S = HALT_LIMIT_S + 0.4
 LONG_PAUSE_S = 10.0
 RECOVERY_TIMEOUT_S = 60.0
-LONG_PROMPT_TOKEN_COUNT = 1500
+LONG_PROMPT_TOKEN_COUNT = 4000
 
 
 @contextlib.asynccontextmanager
@@ -163,7 +163,7 @@ class Injector:
         async with limit_time("the long prompt is acknowledged"):
             while request.request_id is None:
                 await asyncio.sleep(0.002)
-        await asyncio.sleep(self.generator.uniform(0.03, 0.08))
+        await asyncio.sleep(self.generator.uniform(0.03, 0.1))
         if request.token_ids:
             self.kind = "kill_after_prefill"
         await self.inject_kill([self.choose_rank()])
