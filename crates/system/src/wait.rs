@@ -1,9 +1,12 @@
 //! Waiting for another compute thread.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+
+use crate::clock::get_monotonic_ns;
 
 /// How compute threads wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,16 +24,27 @@ const SPINS_PER_YIELD: u32 = 128;
 const YIELDS_BEFORE_SLEEP: u32 = 64;
 const SLEEP_DURATION: Duration = Duration::from_micros(50);
 
+/// A yield that takes longer than `SLOW_YIELD_NS` suspends this thread's yields for `YIELD_SUSPENSION_NS`, except in
+/// waits longer than `MAX_UNYIELDING_WAIT_NS`.
+const SLOW_YIELD_NS: u64 = 1_000_000;
+const YIELD_SUSPENSION_NS: u64 = 100_000_000;
+const MAX_UNYIELDING_WAIT_NS: u64 = 2_000_000;
+
+thread_local! {
+    static YIELD_RESUME_NS: Cell<u64> = const { Cell::new(0) };
+}
+
 /// The pause between two polls of a condition.
 pub struct Backoff {
     policy: WaitPolicy,
     wait_count: u32,
+    first_offer_ns: Option<u64>,
 }
 
 impl Backoff {
     #[inline]
     pub fn new(policy: WaitPolicy) -> Self {
-        Self { policy, wait_count: 0 }
+        Self { policy, wait_count: 0, first_offer_ns: None }
     }
 
     #[inline]
@@ -38,8 +52,24 @@ impl Backoff {
         self.wait_count = self.wait_count.wrapping_add(1);
         match self.policy {
             WaitPolicy::Spin if !self.wait_count.is_multiple_of(SPINS_PER_YIELD) => std::hint::spin_loop(),
+            WaitPolicy::Spin => self.offer_core(),
             WaitPolicy::Park if self.wait_count > YIELDS_BEFORE_SLEEP => std::thread::sleep(SLEEP_DURATION),
-            _ => std::thread::yield_now(),
+            WaitPolicy::Park => std::thread::yield_now(),
+        }
+    }
+
+    /// Yields, unless a recent yield gave the core to a CPU-bound thread for a whole time slice. Such a thread would
+    /// take a slice in every wait, whatever its priority.
+    fn offer_core(&mut self) {
+        let now_ns = get_monotonic_ns();
+        let wait_ns = now_ns - *self.first_offer_ns.get_or_insert(now_ns);
+        if now_ns < YIELD_RESUME_NS.get() && wait_ns < MAX_UNYIELDING_WAIT_NS {
+            return;
+        }
+        std::thread::yield_now();
+        let end_ns = get_monotonic_ns();
+        if end_ns - now_ns > SLOW_YIELD_NS {
+            YIELD_RESUME_NS.set(end_ns + YIELD_SUSPENSION_NS);
         }
     }
 
