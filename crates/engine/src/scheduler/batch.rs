@@ -226,7 +226,13 @@ impl Scheduler<'_> {
     }
 
     fn choose_second_lane_row(&self) -> Option<usize> {
-        let _ = self.group.rank_count;
-        None
+        let load = &self.batch.load;
+        let has_two_lanes =
+            self.can_overlap(load) && self.lane_selectors[usize::from(load.has_prefill)].should_use_two_lanes();
+        has_two_lanes.then_some(load.row_count / 2)
+    }
+
+    pub(super) fn can_overlap(&self, load: &StepLoad) -> bool {
+        self.group.rank_count > 1 && load.row_count > 1
     }
 }

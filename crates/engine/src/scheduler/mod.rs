@@ -3,6 +3,7 @@
 mod admission;
 mod batch;
 mod cost_model;
+mod lane_selector;
 mod page_pool;
 mod replica_assignment;
 mod sequence;
@@ -16,6 +17,7 @@ pub use cost_model::CostModel;
 pub use replica_assignment::Replication;
 
 use self::batch::Batch;
+use self::lane_selector::LaneSelector;
 use self::page_pool::{PagePool, compute_root_hash};
 use self::sequence::{Sequence, purge_pages};
 use crate::api::{GenerationEvent, GroupLimits, Refusal, SchedulerCommand};
@@ -75,6 +77,8 @@ pub struct Scheduler<'a> {
     /// The step between `plan_step` and `complete_step`.
     batch: Batch,
     last_prefill_row_count: usize,
+    /// For steps without and with prefill.
+    lane_selectors: [LaneSelector; 2],
     page_operations: Vec<PageOperation>,
     events: Vec<GenerationEvent>,
     /// Generations that have left the queue for good since the last `take_dequeued_count`.
@@ -100,6 +104,7 @@ impl<'a> Scheduler<'a> {
             running: Vec::new(),
             batch: Batch::default(),
             last_prefill_row_count: 0,
+            lane_selectors: Default::default(),
             page_operations: Vec::new(),
             events: Vec::new(),
             dequeued_count: 0,
@@ -166,10 +171,8 @@ impl<'a> Scheduler<'a> {
     /// Applies `outcomes`, one for each segment of the plan, which ran from `start_ns` to `end_ns`.
     pub fn complete_step(&mut self, outcomes: Vec<SegmentOutcome>, start_ns: u64, end_ns: u64) {
         let batch = std::mem::take(&mut self.batch);
-        let is_outlier = self.cost_model.is_outlier(&batch.load, (end_ns - start_ns) as f64);
-        self.last_prefill_row_count = if is_outlier { 0 } else { batch.count_prefill_rows() };
         if batch.is_timed {
-            self.cost_model.record_step(&batch.load, (end_ns - start_ns) as f64);
+            self.record_step_time(&batch, (end_ns - start_ns) as f64);
         }
         let mut ended_indexes = Vec::new();
         for (entry, outcome) in batch.entries.iter().zip(outcomes) {
@@ -181,6 +184,21 @@ impl<'a> Scheduler<'a> {
         for index in ended_indexes.into_iter().rev() {
             self.running.remove(index).release_pages(&mut self.pool);
         }
+    }
+
+    fn record_step_time(&mut self, batch: &Batch, measured_ns: f64) {
+        let load = &batch.load;
+        let is_outlier = self.cost_model.is_outlier(load, measured_ns);
+        self.last_prefill_row_count = if is_outlier { 0 } else { batch.count_prefill_rows() };
+        if self.can_overlap(load) {
+            let selector = &mut self.lane_selectors[usize::from(load.has_prefill)];
+            let is_trial = selector.is_trial_due();
+            selector.record_step(measured_ns / self.cost_model.predict_ns(load));
+            if is_trial {
+                return;
+            }
+        }
+        self.cost_model.record_step(load, measured_ns);
     }
 
     /// Returns whether the sequence has ended.
