@@ -95,8 +95,9 @@ impl Rank {
     }
 
     /// Executes steps until the epoch ends, and returns the cause. `port` is `Some` on rank 0 only.
-    pub fn run_epoch(&mut self, communicator: &mut Communicator, port: Option<SchedulerPort>) -> EpochError {
-        let Err(error) = match port {
+    pub fn run_epoch(&mut self, communicator: &mut Communicator, mut port: Option<SchedulerPort>) -> EpochError {
+        // Dropping `port` lets the caller close the links, so it outlives the notice of a divergence below.
+        let Err(error) = match &mut port {
             Some(port) => {
                 let core_count = self.options.rank_count * self.pool.get_thread_count();
                 let mut cost_model =
@@ -135,7 +136,7 @@ impl Rank {
     fn run_leader(
         &mut self,
         communicator: &mut Communicator,
-        mut port: SchedulerPort,
+        port: &mut SchedulerPort,
         cost_model: &mut CostModel,
     ) -> Result<Infallible, EpochError> {
         let LeaderStart { group, recovered_pages } = self.leader_start.take().expect("join_epoch precedes run_epoch");
@@ -148,7 +149,7 @@ impl Rank {
             port.commands.try_iter().for_each(|command| scheduler.handle_command(command));
             let start_ns = get_monotonic_ns();
             let Some(plan) = scheduler.plan_step(start_ns) else {
-                self.publish_state(&mut scheduler, &mut port);
+                self.publish_state(&mut scheduler, port);
                 self.monitor.set_in_step(false);
                 match port.commands.recv_timeout(IDLE_POLL_INTERVAL) {
                     Ok(command) => scheduler.handle_command(command),
@@ -160,7 +161,7 @@ impl Rank {
             let message = LeaderMessage::Step(plan);
             communicator.broadcast(&self.pool, &mut encode_message(&message))?;
             // The events of the previous step leave here, while the plan is on the wire and this rank has time to spare.
-            self.publish_state(&mut scheduler, &mut port);
+            self.publish_state(&mut scheduler, port);
             let LeaderMessage::Step(plan) = message else { unreachable!("the message was built from a plan") };
             let outcomes = self.execute_plan(communicator, &plan)?;
             scheduler.complete_step(outcomes, start_ns, get_monotonic_ns());

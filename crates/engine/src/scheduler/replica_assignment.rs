@@ -4,7 +4,7 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::AttentionSplit;
 
 /// The cost of the arithmetic for one row and one context token, relative to the cost of reading that token's KV.
-const ARITHMETIC_COST: f64 = 0.4;
+const ARITHMETIC_COST: f64 = 1.1;
 /// The fixed cost of a row (its query and output projections), in context tokens.
 const ROW_COST: f64 = 64.0;
 
