@@ -1,0 +1,60 @@
+# An independent check of the promises under faults
+
+## The problem
+
+The formation and store logic had simulations and a model, all written with that logic and sharing its assumptions. Nothing
+had recorded what HTTP clients of 8 real processes receive during cuts, pauses and lost disks. The checker in `tests/faults`
+was written by a model that had not written the engine, from the brief and the docs.
+
+## Design choices
+
+Only the chosen options were built, so the others have no numbers.
+
+| Question | Choice | Reason |
+|---|---|---|
+| Check live or afterwards | Record raw calls, check afterwards | The checker is a pure function, so defects can be planted, and a corrected rule runs on the same history |
+| How to cut | User-space proxies that buffer and deliver late | Packet filters need root. Dropping bytes from a TCP stream is not a network fault, and closing is detected at once, which hides the timeouts |
+| How to time a refusal | Real submissions to every live node | `/health` could say 503 while a submission hangs |
+| Cut inside a frame | Stall only the data connection | With the heartbeats intact, only the byte counts can detect it. This is the slowest detection |
+| Model | 2 layers | The reference checks 100,000 tokens in 2 s, so every greedy or seeded token is compared |
+
+## What failed
+
+The first run was on a63fb46: 724 faults in 7 groups (the 8th did not start), after 44 in a trial.
+
+**A cancelled request lost delivered tokens (product, 1 in 8,335 requests).** A client received 23 tokens, all nodes were
+killed, and its cancellation arrived 12 ms after the group served again. The request ended with 0 tokens, although api.md
+said that the output so far stays readable. No token was revised, and a cancellation is final, so the four promises hold.
+Two fixes were considered and not built: a sync before each token, which puts the disk in every step, and generating the lost
+tokens before cancelling, which makes a cancellation wait for a prefill of up to 64,000 tokens. The behaviour is unchanged.
+guarantees.md now states the limit, and the checker accepts a shorter replay only if the leader died between the submission
+and the cancellation.
+
+Three failures were errors of the checker. The engine's author reviewed the two changes of `needless_outage` and `long_gap`,
+and the exemption above. Each corrected rule was run on the same histories, not on new ones.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 25 `needless_outage` in the trial | Streams that outlived a harmless fault failed in the next one. All 25 failed after the next fault began | The time of the failure counts, not the life of the stream |
+| A gap of 461 ms at a 200 ms pause | A client had interrupted its request, and the resume queued behind 128 probes from the previous fault. The live streams' gaps were 210 ms | The wait between a replay and the first new token of an interrupted request is not a gap |
+| A recovery of 2.96 s in the trial report | The window included the next fault. The recovery took under 0.2 s | The window ends when all requests have advanced |
+
+Two more were errors of the setup:
+
+- Two groups ended with `Address already in use`. The machines' ephemeral ports were 16384-32767, and an outgoing connection
+  had taken the port of a node that was down. The runs moved to lower ports, and the soak was restarted after 8 minutes.
+- Only 11 of 33 kills meant for a prefill came during it, since 1,500 tokens took about 100 ms. The harness labels the
+  others `kill_after_prefill`, which is how this was noticed. With 4,000 tokens, 38 of 38 did.
+
+## Further runs, on 304b730
+
+| Settings | Faults | Violations |
+|---|---|---|
+| Defaults; cube and ring | 220 | 0 |
+| `kv_memory = "1MiB"`, about 100 pages for 16 sessions; no speed limits | 437 | 0 |
+| `link_latency_us = 2000` and 2 threads; no speed limits | 176 | 0 |
+
+On a63fb46, the CI schedule passed twice on 2 cores with the proxies and clients, in about 75 s each.
+
+Recomputation was measured once, apart from the checker, on 304b730: with 16 sessions of 300 to 3,300 prompt tokens, a kill of each rank in
+turn added 470 to 614 to `prefill_token_total`. That is 29 to 38 tokens per session on average, and a page has 64.
