@@ -54,6 +54,13 @@ Two more were errors of the setup:
 | `kv_memory = "1MiB"`, about 100 pages for 16 sessions; no speed limits | 437 | 0 |
 | `link_latency_us = 2000` and 2 threads; no speed limits | 176 | 0 |
 
+**Open: trials of queued requests pause all streams.** In the run with 2 ms links, two cable cuts came 0.4 s apart while
+about 128 probes were queued. From 2.1 s to 11.5 s after the second healed, no stream received a token, and the epoch did not
+change. That matches the isolation code: a request counts an epoch without progress even if it was never started, so the
+probes became suspects and had their trials back to back after the 2 s control period. No rule failed. Spacing the trials
+would bound the gap but delay the last suspect by minutes. The better fix is to count only epochs in which the request may
+have run, which needs that fact saved before it starts. Neither was built.
+
 On a63fb46, the CI schedule passed twice on 2 cores with the proxies and clients, in about 75 s each.
 
 Recomputation was measured once, apart from the checker, on 304b730: with 16 sessions of 300 to 3,300 prompt tokens, a kill of each rank in
