@@ -25,10 +25,11 @@ const YIELDS_BEFORE_SLEEP: u32 = 64;
 const SLEEP_DURATION: Duration = Duration::from_micros(50);
 
 /// A yield that takes longer than `SLOW_YIELD_NS` suspends this thread's yields for `YIELD_SUSPENSION_NS`, except in
-/// waits longer than `MAX_UNYIELDING_WAIT_NS`.
+/// waits longer than `MAX_UNYIELDING_WAIT_NS`. That exceeds a time slice, or two delayed ranks would keep making each
+/// other yield.
 const SLOW_YIELD_NS: u64 = 1_000_000;
 const YIELD_SUSPENSION_NS: u64 = 100_000_000;
-const MAX_UNYIELDING_WAIT_NS: u64 = 2_000_000;
+const MAX_UNYIELDING_WAIT_NS: u64 = 20_000_000;
 
 thread_local! {
     static YIELD_RESUME_NS: Cell<u64> = const { Cell::new(0) };

@@ -48,7 +48,7 @@ pub struct GroupArguments {
     /// The cable graph [default: mesh]
     #[arg(long, value_name = "mesh|cliques|cube|ring")]
     topology: Option<TopologyKind>,
-    /// Compute threads per rank [default: an equal share of the cores]
+    /// Compute threads per rank [default: an equal share of the cores, less one if none would be left]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// How compute threads wait [default: spin if each rank has 2 cores or more]
