@@ -86,7 +86,9 @@ def generate_texts() -> list[str]:
 
 @pytest.fixture(scope="module", params=REPOSITORIES)
 def directory(request: pytest.FixtureRequest) -> Path:
-    return Path(huggingface_hub.snapshot_download(request.param, allow_patterns=["tokenizer*", "*config.json"]))
+    file_names = ("tokenizer.json", "tokenizer_config.json", "config.json", "generation_config.json")
+    paths = [huggingface_hub.hf_hub_download(request.param, file_name) for file_name in file_names]
+    return Path(paths[0]).parent
 
 
 @pytest.fixture(scope="module")
