@@ -61,5 +61,6 @@ divergence were wrong:
   add alike, or the logits. The model hash at formation is what excludes such a rank. The test changes one bit of the embedding.
 - **"After a divergence, cached KV is always discarded."** The leader's notice to the other ranks can be lost if the links
   close first. The leader's own flag covers that, unless its process is also replaced. A first version of the test closed the
-  links at once and replaced the leader, and failed in one of its first five runs. The pages that survive were sealed in steps
+  links at once and replaced the leader, and failed in one of its first five runs. The leader now sends the notice before it
+  lets its node close the links. If the notice is lost anyway, the pages that survive were sealed in steps
   whose checksums agreed.
