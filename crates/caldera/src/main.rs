@@ -1,5 +1,6 @@
 //! The `caldera` command.
 
+mod capacity;
 mod client;
 mod commands;
 mod group;

@@ -156,3 +156,42 @@ fn tokenize_encodes_prompts_and_conversations() {
         output.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["text"].take()).collect();
     assert_eq!(texts, ["5 µm", "<|im_start|>user\na claim<|im_end|>\n<|im_start|>assistant\n"]);
 }
+
+#[test]
+fn plan_measures_this_machine_for_a_model_file() {
+    let directory = TempDir::new().unwrap();
+    let mut command = create_command();
+    command.args(["plan", "--json", "--ranks", "2", "--model"]).arg(generate_model(directory.path(), "tiny-moe"));
+    let prediction: Value = serde_json::from_str(&get_stdout(&mut command)).unwrap();
+    assert_eq!(prediction["memory"].as_array().unwrap().len(), 2);
+    for pointer in ["/hardware/memory_gb_per_s", "/hardware/int8_gmac_per_s", "/step_ms", "/recovery/one_rank_s"] {
+        assert!(prediction.pointer(pointer).and_then(Value::as_f64).is_some_and(|value| value > 0.0), "{pointer}");
+    }
+}
+
+#[test]
+fn plan_judges_a_described_model_on_stated_hardware() {
+    let create_plan_command = |options: &str| {
+        let mut command = create_command();
+        let model = "plan --shape wide-moe --layers 96 --hidden-size 7168 --experts 310";
+        command.args(format!("{model} --cores 32 --memory-gb-per-s 819 {options}").split(' '));
+        command
+    };
+    for (options, expected_text) in [
+        ("--memory 512GB --sessions 1", "1 sessions of 4096 tokens hold 25 tokens/s"),
+        ("--memory 512GB --context 64000", "16 sessions of 64000 tokens do NOT hold 25 tokens/s"),
+        ("--memory 96GB --context 64000", "do NOT fit in KV memory"),
+    ] {
+        let report = get_stdout(&mut create_plan_command(options));
+        assert!(report.contains(expected_text), "{report}");
+    }
+    for (options, expected_text) in [
+        ("--memory 64GB", "the model does not fit on rank 0"),
+        ("--context 70000", "the model supports 65536 tokens"),
+        ("--kv-heads 5", "not a multiple of KV head count 5"),
+        ("--active-experts 311", "active expert count 311"),
+        ("--ffn-size 1000", "not a multiple of 32"),
+    ] {
+        assert_fails_with_one_line(&mut create_plan_command(options), expected_text);
+    }
+}

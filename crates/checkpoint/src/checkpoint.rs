@@ -9,6 +9,7 @@ use crate::binding::ModelTensors;
 use crate::config::ModelConfig;
 use crate::error::Result;
 use crate::file::SourceFile;
+use crate::generate::{GeneratedShape, build_header};
 use crate::gguf::{self, Metadata};
 use crate::hash::get_file_digest;
 use crate::transformers;
@@ -52,6 +53,13 @@ impl Checkpoint {
             model.tensors.set_quantization(weight_type)?;
         }
         Ok(Self { path: path.to_owned(), options, model, content_hash: Mutex::new(None) })
+    }
+
+    /// Returns the configuration and tensor sizes of a model of `shape`. It has no weights, so every read fails.
+    pub fn from_shape(shape: &GeneratedShape) -> Result<Self> {
+        let path = Path::new("/dev/null");
+        let model = gguf::bind_header(build_header(shape), SourceFile::open(path)?)?;
+        Ok(Self { path: path.to_owned(), options: OpenOptions::default(), model, content_hash: Mutex::new(None) })
     }
 
     pub fn get_config(&self) -> &ModelConfig {

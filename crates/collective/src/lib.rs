@@ -31,5 +31,5 @@ pub use error::{CollectiveError, LinkError};
 pub use frame::{LinkKeys, MAX_PAYLOAD_BYTE_COUNT};
 pub use loopback::{connect_local_group, connect_local_links, connect_process_links, generate_key};
 pub use monitor::{LinkMonitor, LinkStatistics};
-pub use schedule::LinkModel;
+pub use schedule::{AllReduceEstimator, LinkModel};
 pub use topology::{MAX_RANK_COUNT, Topology, TopologyError, TopologyKind};

@@ -9,6 +9,7 @@ mod init;
 mod keys;
 mod logits;
 mod node;
+mod plan;
 mod reference;
 mod status;
 mod tokenize;
@@ -33,6 +34,8 @@ pub enum Command {
     /// Measure a workload or the collectives
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    /// Predict memory, step time, first-token time, recovery time and the load that holds a token rate
+    Plan(Box<plan::PlanArguments>),
     /// Create, list and revoke API keys
     Keys(keys::KeysArguments),
     /// Write a cluster file and a bundle of certificates for each machine, and print the cabling list
@@ -66,6 +69,7 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Reference(arguments) => reference::run(arguments),
             Self::Bench(command) => command.run(),
+            Self::Plan(arguments) => plan::run(&arguments),
             Self::Keys(arguments) => keys::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::Status(arguments) => block_on(status::run(arguments)),

@@ -20,6 +20,12 @@ use crate::parallel::{get_core_count, run_in_parallel};
 /// Each job has its own random stream, so this constant is part of the definition of a generated file.
 const JOB_ROW_COUNT: usize = 512;
 
+/// Returns the header of a model of `shape`, without a tokenizer.
+pub(crate) fn build_header(shape: &GeneratedShape) -> Header {
+    let tensors = tensors::list_tensors(shape).into_iter().map(|(entry, _)| entry).collect();
+    Header { metadata: shape.build_metadata(), tensors }
+}
+
 /// Writes the model to a temporary file and renames it to `path`, so `path` never holds a partial model.
 pub fn generate_model(path: impl AsRef<Path>, shape: &GeneratedShape, seed: u64) -> Result<()> {
     let path = path.as_ref();

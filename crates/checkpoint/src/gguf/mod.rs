@@ -8,6 +8,7 @@ mod types;
 mod writer;
 
 use std::path::Path;
+use std::sync::Arc;
 
 pub(crate) use config::get_tensor_names;
 pub use header::{Header, parse_header};
@@ -18,15 +19,23 @@ pub use writer::encode_header;
 use crate::binding::bind_tensors;
 use crate::checkpoint::ModelFiles;
 use crate::error::Result;
+use crate::file::SourceFile;
 pub use crate::tensor::{StoredType, TensorEntry};
 
 pub(crate) fn open_model(path: &Path) -> Result<ModelFiles> {
-    let split::Parts { stem, metadata, mut table, files } = split::open_parts(path)?;
-    let bind_model = move || {
-        let (config, schema) = config::read_config(&metadata, &mut table)?;
-        let tensors = bind_tensors(table, &config, &schema)?;
-        let name = metadata.get_string("general.name")?.map_or(stem, str::to_owned);
-        Ok(ModelFiles { name, config, tensors, files, metadata: Some(metadata) })
-    };
-    bind_model().map_err(|error: crate::CheckpointError| error.add_path(path))
+    bind_model(split::open_parts(path)?).map_err(|error| error.add_path(path))
+}
+
+/// Binds the tensors of `header` to `file`, without checking that the file contains them.
+pub(crate) fn bind_header(header: Header, file: Arc<SourceFile>) -> Result<ModelFiles> {
+    let mut parts = split::Parts::default();
+    parts.add_part(file, header)?;
+    bind_model(parts)
+}
+
+fn bind_model(split::Parts { stem, metadata, mut table, files }: split::Parts) -> Result<ModelFiles> {
+    let (config, schema) = config::read_config(&metadata, &mut table)?;
+    let tensors = bind_tensors(table, &config, &schema)?;
+    let name = metadata.get_string("general.name")?.map_or(stem, str::to_owned);
+    Ok(ModelFiles { name, config, tensors, files, metadata: Some(metadata) })
 }

@@ -74,7 +74,7 @@ fn validate_part(metadata: &Metadata, part_index: usize, first_metadata: &Metada
 }
 
 impl Parts {
-    fn add_part(&mut self, file: Arc<SourceFile>, header: Header) -> Result<()> {
+    pub(super) fn add_part(&mut self, file: Arc<SourceFile>, header: Header) -> Result<()> {
         if self.files.is_empty() {
             self.metadata = header.metadata;
         }

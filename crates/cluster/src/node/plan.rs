@@ -35,8 +35,7 @@ impl NodePlan {
         let partition = Partition::new(checkpoint.get_config(), rank_count)?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
-        let buffer_byte_count =
-            FIXED_BUFFER_BYTE_COUNT + checkpoint.get_config().hidden_size * BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL;
+        let buffer_byte_count = Self::predict_buffer_byte_count(checkpoint.get_config().hidden_size);
         let kv_memory = plan_kv_memory(
             ByteSize((weight_byte_count + buffer_byte_count) as u64),
             settings.kv_memory,
@@ -70,6 +69,11 @@ impl NodePlan {
             },
         };
         Ok(Self { settings, checkpoint, rank_options, weight_byte_count, buffer_byte_count })
+    }
+
+    /// Returns the memory that a node needs besides weights and KV.
+    pub fn predict_buffer_byte_count(hidden_size: usize) -> usize {
+        FIXED_BUFFER_BYTE_COUNT + hidden_size * BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL
     }
 
     pub fn describe(&self) -> String {

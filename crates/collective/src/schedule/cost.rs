@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{RankPlan, Schedule, Sum};
+use super::{RankPlan, Schedule, Sum, generate_schedules};
 use crate::communicator::MAX_VALUE_COUNT;
 use crate::frame::MAX_PAYLOAD_BYTE_COUNT;
 use crate::packing::BLOCK_VALUE_COUNT;
@@ -146,6 +146,25 @@ impl ScheduleCost {
             total_us += ROUND_OVERHEAD_US + transit_us + (send_us + receive_us).max(oversubscribed_us);
         }
         total_us
+    }
+}
+
+/// Estimates all-reduces on a group that need not exist.
+pub struct AllReduceEstimator {
+    costs: Vec<ScheduleCost>,
+    model: LinkModel,
+}
+
+impl AllReduceEstimator {
+    pub fn new(topology: &Topology, model: LinkModel) -> Self {
+        let costs = generate_schedules(topology).iter().map(|schedule| ScheduleCost::new(schedule, topology)).collect();
+        Self { costs, model }
+    }
+
+    /// Returns the duration of the fastest schedule for a blocking all-reduce of `value_count` values.
+    pub fn estimate_us(&self, value_count: usize) -> f64 {
+        let estimates = self.costs.iter().map(|cost| cost.estimate_us(&self.model, value_count, false));
+        estimates.fold(f64::INFINITY, f64::min)
     }
 }
 

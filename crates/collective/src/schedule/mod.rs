@@ -12,7 +12,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub use cost::LinkModel;
+pub use cost::{AllReduceEstimator, LinkModel};
 pub(crate) use cost::{ScheduleCost, ScheduleTable};
 pub(crate) use plan::{RankPlan, ReceivedSegment, RoundPlan, Sum};
 

@@ -5,7 +5,7 @@ use caldera_model::AttentionSplit;
 
 use super::cost_model::StepLoad;
 use super::replica_assignment::{AttentionWork, assign_replicas, count_kv_reads};
-use super::{MAX_STEP_ROW_COUNT, Scheduler};
+use super::{MAX_STEP_ROW_COUNT, Scheduler, SchedulerOptions};
 use crate::plan::{PlannedSampling, PlannedSegment};
 
 /// The share of `1 / min_tokens_per_s` that a step may take. The rest absorbs prediction error.
@@ -57,9 +57,26 @@ impl Batch {
     }
 }
 
+impl SchedulerOptions {
+    fn get_step_budget_ns(&self) -> f64 {
+        STEP_BUDGET_SHARE * 1e9 / self.min_tokens_per_s
+    }
+
+    /// Returns the time limit of a step with prefill, and the prefill rows that it gets regardless of that limit.
+    /// `decode_ns` is the duration of the step with only its `decode_count` decoding sequences.
+    pub fn get_prefill_budget(&self, decode_count: usize, decode_ns: f64) -> (f64, usize) {
+        let budget_ns = match decode_count {
+            0 => PREFILL_ONLY_BUDGET_NS.max(PREFILL_ONLY_BUDGET_FACTOR * decode_ns),
+            _ => self.get_step_budget_ns().max((1.0 + MIN_PREFILL_TIME_SHARE) * decode_ns),
+        };
+        let is_floor_lost = decode_ns > 1e9 / self.min_tokens_per_s;
+        (budget_ns, if is_floor_lost { MIN_SLOW_STEP_PREFILL_ROW_COUNT } else { 1 })
+    }
+}
+
 impl Scheduler<'_> {
     pub(super) fn get_step_budget_ns(&self) -> f64 {
-        STEP_BUDGET_SHARE * 1e9 / self.options.min_tokens_per_s
+        self.options.get_step_budget_ns()
     }
 
     pub(super) fn build_batch(&self, now_ns: u64) -> Batch {
@@ -92,12 +109,8 @@ impl Scheduler<'_> {
     fn add_prefill(&self, batch: &mut Batch, indexes: &[usize], now_ns: u64) {
         let Some(&oldest_index) = indexes.first() else { return };
         let decode_ns = self.cost_model.predict_ns(&StepLoad { has_prefill: true, ..batch.load });
-        let mut budget_ns = match batch.decode_count {
-            0 => PREFILL_ONLY_BUDGET_NS.max(PREFILL_ONLY_BUDGET_FACTOR * decode_ns),
-            _ => self.get_step_budget_ns().max((1.0 + MIN_PREFILL_TIME_SHARE) * decode_ns),
-        };
-        let is_floor_lost = decode_ns > 1e9 / self.options.min_tokens_per_s;
-        batch.min_row_count = batch.load.row_count + if is_floor_lost { MIN_SLOW_STEP_PREFILL_ROW_COUNT } else { 1 };
+        let (mut budget_ns, min_row_count) = self.options.get_prefill_budget(batch.decode_count, decode_ns);
+        batch.min_row_count = batch.load.row_count + min_row_count;
         let is_overdue = |&index: &usize| {
             let sequence = &self.running[index];
             sequence.timing.initial_pending_count <= SHORT_PROMPT_TOKEN_COUNT

@@ -1,0 +1,227 @@
+//! Memory, first-token time, recovery time and capacity, derived from the step time.
+
+use anyhow::{Context, Result};
+use caldera_checkpoint::Checkpoint;
+use caldera_cluster::resources::plan_kv_memory;
+use caldera_cluster::{ByteSize, NodePlan};
+use caldera_collective::Topology;
+use caldera_engine::SchedulerOptions;
+use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
+use caldera_model::RankWeights;
+use serde::Serialize;
+
+use super::hardware::Hardware;
+use super::step::{StepLoad, StepModel, StepParts};
+
+/// The new tokens of a request whose document is cached.
+const TURN_TOKEN_COUNT: usize = 64;
+/// Starting a node process, connecting it and forming the group, without loading weights.
+const RESTART_S: f64 = 0.3;
+/// KV pages are copied, hashed and encrypted by one thread at each end.
+const KV_COPY_GB_PER_S: f64 = 1.0;
+/// The capacity table has a row for each session count up to this one, or up to twice the target's.
+const MIN_CAPACITY_ROW_COUNT: usize = 32;
+
+/// The load that the group should serve.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Target {
+    pub session_count: usize,
+    /// The mean over the sessions, which share no prefix.
+    pub context_length: usize,
+    pub tokens_per_s: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RankMemory {
+    pub weight_byte_count: u64,
+    pub buffer_byte_count: u64,
+    /// The KV of the target.
+    pub kv_byte_count: u64,
+    /// The default size of the KV cache.
+    pub kv_capacity_byte_count: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FirstTokenTimes {
+    pub turn_token_count: usize,
+    pub cached_idle_s: f64,
+    /// `busy` means that the other sessions of the target decode meanwhile.
+    pub cached_busy_s: f64,
+    pub uncached_idle_s: f64,
+    pub uncached_busy_s: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RecoveryTimes {
+    /// Restarting a node and loading its weights.
+    pub restart_s: f64,
+    /// Whether every KV head has a second copy, so that one rank's KV is copied and not recomputed.
+    pub has_kv_replicas: bool,
+    /// From the crash of one node process until every session continues.
+    pub one_rank_s: f64,
+    pub all_ranks_s: f64,
+}
+
+/// What keeps the contexts from being longer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    StepTime,
+    KvMemory,
+    ModelContext,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Capacity {
+    pub session_count: usize,
+    /// The longest context that holds the target's rate, in whole KV pages, or 0.
+    pub max_context_length: usize,
+    pub limit: Limit,
+    pub short_context_tokens_per_s: f64,
+    pub target_context_tokens_per_s: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Prediction {
+    pub target: Target,
+    pub hardware: Hardware,
+    pub memory: Vec<RankMemory>,
+    pub step: StepParts,
+    pub step_ms: f64,
+    pub first_token: FirstTokenTimes,
+    pub recovery: RecoveryTimes,
+    /// Entry `i` is for `i + 1` sessions.
+    pub capacity: Vec<Capacity>,
+}
+
+pub struct Planner<'a> {
+    steps: StepModel<'a>,
+    target: Target,
+}
+
+/// Returns the greatest value in `low..=high` that `is_allowed`, or `low`. Allowed values precede the others.
+fn find_greatest(mut low: usize, mut high: usize, is_allowed: impl Fn(usize) -> bool) -> usize {
+    while low < high {
+        let middle = (low + high).div_ceil(2);
+        if is_allowed(middle) { low = middle } else { high = middle - 1 }
+    }
+    low
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(
+        checkpoint: &'a Checkpoint,
+        kv_type: KvType,
+        topology: &Topology,
+        hardware: Hardware,
+        target: Target,
+    ) -> Result<Self> {
+        Ok(Self { steps: StepModel::new(checkpoint, kv_type, topology, hardware)?, target })
+    }
+
+    /// Returns an error if the weights of a rank do not fit in its memory.
+    pub fn predict(&self) -> Result<Prediction> {
+        let Target { session_count, context_length, .. } = self.target;
+        let ranks = 0..self.steps.partition.get_rank_count();
+        let memory = ranks.map(|rank| self.predict_memory(rank)).collect::<Result<Vec<_>>>()?;
+        let step = self.steps.predict_step(StepLoad { session_count, context_length, ..StepLoad::default() });
+        let turn_position = context_length.saturating_sub(TURN_TOKEN_COUNT);
+        let first_token = FirstTokenTimes {
+            turn_token_count: context_length - turn_position,
+            cached_idle_s: self.predict_prefill_s(0, turn_position, context_length),
+            cached_busy_s: self.predict_prefill_s(session_count - 1, turn_position, context_length),
+            uncached_idle_s: self.predict_prefill_s(0, 0, context_length),
+            uncached_busy_s: self.predict_prefill_s(session_count - 1, 0, context_length),
+        };
+        let recovery = self.predict_recovery(&memory, first_token.uncached_idle_s);
+        let session_counts = 1..=MIN_CAPACITY_ROW_COUNT.max(2 * session_count);
+        let capacity = session_counts.map(|count| self.predict_capacity(&memory, count)).collect();
+        let (target, hardware, step_ms) = (self.target, self.steps.hardware, step.get_total_ms());
+        Ok(Prediction { target, hardware, memory, step, step_ms, first_token, recovery, capacity })
+    }
+
+    fn predict_memory(&self, rank: usize) -> Result<RankMemory> {
+        let share = self.steps.partition.get_share(rank);
+        let weight_byte_count = RankWeights::predict_byte_count(self.steps.checkpoint, share) as u64;
+        let buffer_byte_count = NodePlan::predict_buffer_byte_count(self.steps.get_config().hidden_size) as u64;
+        let available = ByteSize(self.steps.hardware.memory_byte_count);
+        let kv_capacity = plan_kv_memory(ByteSize(weight_byte_count + buffer_byte_count), None, available)
+            .with_context(|| format!("the model does not fit on rank {rank}"))?;
+        let token_count = self.target.session_count * self.target.context_length.next_multiple_of(PAGE_TOKEN_COUNT);
+        let kv_byte_count = (token_count * self.steps.get_kv_token_byte_count(share)) as u64;
+        Ok(RankMemory { weight_byte_count, buffer_byte_count, kv_byte_count, kv_capacity_byte_count: kv_capacity.0 })
+    }
+
+    fn predict_step_ms(&self, load: StepLoad) -> f64 {
+        self.steps.predict_step(load).get_total_ms()
+    }
+
+    /// Returns the time to compute positions `start..end` of one prompt while `session_count` sessions decode.
+    fn predict_prefill_s(&self, session_count: usize, start: usize, end: usize) -> f64 {
+        /// The chunk size is chosen at this many positions, which bounds the time of the prediction itself.
+        const INTERVAL_COUNT: usize = 16;
+        let decode = StepLoad { session_count, context_length: self.target.context_length, ..StepLoad::default() };
+        let decode_ms = self.predict_step_ms(StepLoad { prefill_row_count: usize::from(session_count == 0), ..decode });
+        let options = SchedulerOptions { min_tokens_per_s: self.target.tokens_per_s, ..SchedulerOptions::default() };
+        let (budget_ns, min_row_count) = options.get_prefill_budget(session_count, 1e6 * decode_ms);
+        let (budget_ms, max_row_count) = (budget_ns / 1e6, options.max_prefill_row_count);
+        let interval_length = (end - start).div_ceil(INTERVAL_COUNT).max(2 * max_row_count);
+        let predict_interval_ms = |first_position: usize| {
+            let token_count = interval_length.min(end - first_position);
+            let get_step_ms = |prefill_row_count: usize| {
+                let prefill_position = first_position + (token_count - prefill_row_count) / 2;
+                self.predict_step_ms(StepLoad { prefill_row_count, prefill_position, ..decode })
+            };
+            let row_count =
+                find_greatest(min_row_count, max_row_count.min(token_count), |count| get_step_ms(count) <= budget_ms);
+            let step_count = token_count.div_ceil(row_count);
+            step_count as f64 * get_step_ms(token_count.div_ceil(step_count))
+        };
+        (start..end).step_by(interval_length).map(predict_interval_ms).sum::<f64>() / 1e3
+    }
+
+    fn predict_recovery(&self, memory: &[RankMemory], context_prefill_s: f64) -> RecoveryTimes {
+        let (Target { session_count, context_length, .. }, hardware) = (self.target, &self.steps.hardware);
+        let find_max_gb =
+            |get_size: fn(&RankMemory) -> u64| memory.iter().map(get_size).max().unwrap_or(0) as f64 / 1e9;
+        let restart_s = RESTART_S + find_max_gb(|rank| rank.weight_byte_count) / hardware.disk_gb_per_s;
+        let all_ranks_s = restart_s + session_count as f64 * context_prefill_s;
+        let mut kv_heads = 0..self.steps.get_config().kv_head_count;
+        let has_kv_replicas = kv_heads.all(|kv_head| self.steps.partition.get_kv_replicas(kv_head).len() > 1);
+        let copy_s = find_max_gb(|rank| rank.kv_byte_count) / KV_COPY_GB_PER_S.min(hardware.link.gbps / 8.0);
+        // Only full pages are copied, so each session recomputes half a page on average.
+        let partial_page_s =
+            self.predict_prefill_s(0, context_length, context_length + session_count * PAGE_TOKEN_COUNT / 2);
+        let one_rank_s = if has_kv_replicas { restart_s + copy_s + partial_page_s } else { all_ranks_s };
+        RecoveryTimes { restart_s, has_kv_replicas, one_rank_s, all_ranks_s }
+    }
+
+    fn predict_capacity(&self, memory: &[RankMemory], session_count: usize) -> Capacity {
+        let count_kv_tokens = |(rank, memory): (usize, &RankMemory)| {
+            let token_byte_count = self.steps.get_kv_token_byte_count(self.steps.partition.get_share(rank));
+            (memory.kv_capacity_byte_count as usize).checked_div(token_byte_count)
+        };
+        let kv_token_count = memory.iter().enumerate().filter_map(count_kv_tokens).min().expect("a rank stores KV");
+        let memory_page_count = kv_token_count / PAGE_TOKEN_COUNT / session_count;
+        let model_context_length = self.steps.get_config().context_length;
+        let model_page_count = model_context_length.div_ceil(PAGE_TOKEN_COUNT);
+        let get_rate = |context_length| {
+            1e3 / self.predict_step_ms(StepLoad { session_count, context_length, ..StepLoad::default() })
+        };
+        let page_count = find_greatest(0, memory_page_count.min(model_page_count), |page_count| {
+            get_rate(page_count * PAGE_TOKEN_COUNT) >= self.target.tokens_per_s
+        });
+        let limit = match page_count {
+            _ if page_count == model_page_count => Limit::ModelContext,
+            _ if page_count == memory_page_count => Limit::KvMemory,
+            _ => Limit::StepTime,
+        };
+        Capacity {
+            session_count,
+            max_context_length: model_context_length.min(page_count * PAGE_TOKEN_COUNT),
+            limit,
+            short_context_tokens_per_s: get_rate(PAGE_TOKEN_COUNT),
+            target_context_tokens_per_s: get_rate(self.target.context_length),
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! The duration of one step. `journal/capacity-model.md` says which measurements each constant was fitted to.
+
+use std::ops::Add;
+
+use anyhow::Result;
+use caldera_checkpoint::{Checkpoint, LayerTensors, MlpTensors, ModelConfig, Tensor};
+use caldera_collective::{AllReduceEstimator, Topology};
+use caldera_kernels::{BLOCK_WIDTH, KvShape, KvType, PAGE_TOKEN_COUNT};
+use caldera_model::{Partition, RankShare};
+use serde::Serialize;
+
+use super::hardware::Hardware;
+
+/// The rates of float matrices and of attention's 16-bit products, relative to the int8 rate.
+const FLOAT_RATE_RATIO: f64 = 0.4;
+const ATTENTION_RATE_RATIO: f64 = 0.75;
+/// The softmax of one score costs as much as this many more channels of the head.
+const SOFTMAX_CHANNEL_COUNT: f64 = 22.0;
+/// The fork, the join and the first cache misses of one kernel call.
+const CALL_NS: f64 = 2500.0;
+/// One thread's time for one activation value that a kernel call writes and the next call reads.
+const ACTIVATION_VALUE_NS: f64 = 1.2;
+/// One thread's time to sample from one logit.
+const LOGIT_NS: f64 = 2.0;
+/// The weights that each thread loads into its L2 cache during the all-reduce before a stage.
+const PREFETCH_BYTE_COUNT: f64 = (256 << 10) as f64;
+/// The wait for the slowest rank, as a share of the compute time.
+const SKEW_SHARE: f64 = 0.15;
+
+/// The rows of one step: one for each decoding session, and a chunk of one prompt.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StepLoad {
+    pub session_count: usize,
+    pub context_length: usize,
+    pub prefill_row_count: usize,
+    pub prefill_position: usize,
+}
+
+/// Milliseconds per step, in the parts that `caldera bench workload` measures.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct StepParts {
+    pub norm_ms: f64,
+    pub projection_ms: f64,
+    pub attention_ms: f64,
+    pub mlp_ms: f64,
+    pub sampling_ms: f64,
+    pub wait_ms: f64,
+}
+
+impl StepParts {
+    pub fn get_total_ms(&self) -> f64 {
+        self.norm_ms + self.projection_ms + self.attention_ms + self.mlp_ms + self.sampling_ms + self.wait_ms
+    }
+}
+
+/// Bytes read from memory, and multiply-adds scaled to the int8 rate.
+#[derive(Clone, Copy, Default)]
+struct Work {
+    byte_count: f64,
+    mac_count: f64,
+}
+
+impl Add for Work {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { byte_count: self.byte_count + other.byte_count, mac_count: self.mac_count + other.mac_count }
+    }
+}
+
+impl Work {
+    /// Returns the work of multiplying the whole of `tensor` by one row.
+    fn from_tensor(tensor: &Tensor) -> Self {
+        let rate_ratio = if tensor.weight_type.is_quantized() { 1.0 } else { FLOAT_RATE_RATIO };
+        Self {
+            byte_count: (tensor.row_count * tensor.get_row_byte_count()) as f64,
+            mac_count: (tensor.row_count * tensor.column_count) as f64 / rate_ratio,
+        }
+    }
+
+    /// Returns the work of multiplying the channels that `share` owns of `mlp` by one row.
+    fn from_mlp(mlp: &MlpTensors, share: &RankShare) -> Self {
+        let owned_share = share.get_ffn_channels(mlp.gate.row_count).len() as f64 / mlp.gate.row_count as f64;
+        let whole = Self::from_tensor(&mlp.gate) + Self::from_tensor(&mlp.up) + Self::from_tensor(&mlp.down);
+        whole.scale(owned_share, owned_share)
+    }
+
+    fn scale(self, byte_factor: f64, mac_factor: f64) -> Self {
+        Self { byte_count: self.byte_count * byte_factor, mac_count: self.mac_count * mac_factor }
+    }
+}
+
+pub struct StepModel<'a> {
+    pub checkpoint: &'a Checkpoint,
+    pub partition: Partition,
+    pub hardware: Hardware,
+    kv_type: KvType,
+    all_reduces: AllReduceEstimator,
+    /// One rank for each distinct combination of share sizes.
+    distinct_ranks: Vec<usize>,
+}
+
+impl<'a> StepModel<'a> {
+    pub fn new(checkpoint: &'a Checkpoint, kv_type: KvType, topology: &Topology, hardware: Hardware) -> Result<Self> {
+        let config = checkpoint.get_config();
+        let partition = Partition::new(config, topology.get_rank_count())?;
+        let mut distinct_ranks: Vec<usize> = (0..topology.get_rank_count()).collect();
+        distinct_ranks.dedup_by_key(|&mut rank| {
+            let share = partition.get_share(rank);
+            let ffn_sizes = [config.ffn_size, config.experts.as_ref().map_or(0, |experts| experts.ffn_size)];
+            (share.owned_heads.len(), share.kv_heads.len(), ffn_sizes.map(|size| share.get_ffn_channels(size).len()))
+        });
+        let all_reduces = AllReduceEstimator::new(topology, hardware.link);
+        Ok(Self { checkpoint, partition, hardware, kv_type, all_reduces, distinct_ranks })
+    }
+
+    pub fn get_config(&self) -> &ModelConfig {
+        self.checkpoint.get_config()
+    }
+
+    /// Returns the KV bytes that `share` stores for one token, in all layers.
+    pub fn get_kv_token_byte_count(&self, share: &RankShare) -> usize {
+        let &ModelConfig { layer_count, head_size, .. } = self.get_config();
+        let shape = KvShape { kv_type: self.kv_type, layer_count, kv_head_count: share.kv_heads.len(), head_size };
+        shape.get_page_byte_count() / PAGE_TOKEN_COUNT
+    }
+
+    /// Returns the parts of the step on the slowest rank.
+    pub fn predict_step(&self, load: StepLoad) -> StepParts {
+        // The scheduler gives whole sessions to the replicas of a KV head where that is faster than splitting heads.
+        let replica_count = self.partition.get_replica_count().unwrap_or(1);
+        let get_parts = |assigned_count| {
+            let ranks = self.distinct_ranks.iter().map(|&rank| self.partition.get_share(rank));
+            let parts = ranks.map(|share| self.predict_rank_step(share, load, assigned_count));
+            parts.max_by(compare_totals).expect("a group has a rank")
+        };
+        std::cmp::min_by(get_parts(0), get_parts(load.session_count / replica_count), compare_totals)
+    }
+
+    /// Reading and arithmetic overlap only in part, so the duration is the Euclidean norm of their durations.
+    fn predict_work_ns(&self, work: Work) -> f64 {
+        libm::hypot(work.byte_count / self.hardware.memory_gb_per_s, work.mac_count / self.hardware.int8_gmac_per_s)
+    }
+
+    /// Returns the duration of a stage's matrix products, whose first weights the preceding all-reduce prefetched.
+    fn predict_stage_ns(&self, work: Work) -> f64 {
+        let has_all_reduce = self.partition.get_rank_count() > 1;
+        let thread_count = if has_all_reduce { self.hardware.link.thread_count as f64 } else { 0.0 };
+        self.predict_work_ns(Work {
+            byte_count: (work.byte_count - thread_count * PREFETCH_BYTE_COUNT).max(0.0),
+            ..work
+        })
+    }
+
+    /// Returns the time of one kernel call besides its weights and KV.
+    fn predict_call_ns(&self, row_count: usize, output_width: usize) -> f64 {
+        let thread_count = self.hardware.link.thread_count as f64;
+        CALL_NS + (row_count * output_width) as f64 * ACTIVATION_VALUE_NS / thread_count
+    }
+
+    /// Each replica computes all heads of `assigned_count` sessions. All other rows are split by heads.
+    fn predict_rank_step(&self, share: &RankShare, load: StepLoad, assigned_count: usize) -> StepParts {
+        let (config, tensors) = (self.get_config(), self.checkpoint.get_tensors());
+        let row_count = load.session_count + load.prefill_row_count;
+        let output_row_count = load.session_count.max(1);
+        let all_reduce_ns = [row_count, output_row_count].map(|row_count| self.predict_all_reduce_ns(row_count));
+        let mut parts = StepParts::default();
+        for (layer_index, layer) in tensors.layers.iter().enumerate() {
+            // After its last KV is stored, a row without logits is dropped.
+            let is_last = layer_index + 1 == config.layer_count;
+            let kept_row_count = if is_last { output_row_count } else { row_count };
+            let (projection_ns, attention_ns) =
+                self.predict_attention_ns(layer, share, load, assigned_count, kept_row_count);
+            let norm_ns = [row_count, kept_row_count].map(|count| self.predict_call_ns(count, config.hidden_size));
+            parts.norm_ms += (norm_ns[0] + norm_ns[1]) / 1e6;
+            parts.projection_ms += projection_ns / 1e6;
+            parts.attention_ms += attention_ns / 1e6;
+            parts.mlp_ms += self.predict_mlp_ns(layer, share, kept_row_count) / 1e6;
+            parts.wait_ms += 2.0 * all_reduce_ns[usize::from(is_last)] / 1e6;
+        }
+        let vocabulary_share = share.vocabulary.len() as f64 / config.vocabulary_size as f64;
+        let head =
+            Work::from_tensor(&tensors.output).scale(vocabulary_share, vocabulary_share * output_row_count as f64);
+        let logit_count = (output_row_count * share.vocabulary.len()) as f64;
+        let sampler_ns = logit_count * LOGIT_NS / self.hardware.link.thread_count as f64;
+        parts.sampling_ms = (self.predict_stage_ns(head) + sampler_ns) / 1e6;
+        if share.rank_count > 1 {
+            // The broadcast of the plan and the collection of the tokens each cost about one small all-reduce.
+            let compute_ms = parts.get_total_ms() - parts.wait_ms;
+            parts.wait_ms += SKEW_SHARE * compute_ms + 2.0 * self.predict_all_reduce_ns(1) / 1e6;
+        }
+        parts
+    }
+
+    fn predict_all_reduce_ns(&self, row_count: usize) -> f64 {
+        match self.partition.get_rank_count() {
+            1 => 0.0,
+            _ => 1e3 * self.all_reduces.estimate_us(row_count * self.get_config().hidden_size),
+        }
+    }
+
+    /// Returns the durations of one layer's projections and of its attention.
+    fn predict_attention_ns(
+        &self,
+        layer: &LayerTensors,
+        share: &RankShare,
+        load: StepLoad,
+        assigned_count: usize,
+        kept_row_count: usize,
+    ) -> (f64, f64) {
+        let (config, [query, key, value]) = (self.get_config(), &layer.qkv);
+        let row_count = load.session_count + load.prefill_row_count;
+        let read_heads = if assigned_count > 0 { &share.stored_heads } else { &share.owned_heads };
+        let read_share = read_heads.len() as f64 / config.head_count as f64;
+        let owned_share = share.owned_heads.len() as f64 / config.head_count as f64;
+        let kv_share = share.kv_heads.len() as f64 / config.kv_head_count as f64;
+        let projections = (Work::from_tensor(query) + Work::from_tensor(&layer.output))
+            .scale(read_share, owned_share * kept_row_count as f64)
+            + (Work::from_tensor(key) + Work::from_tensor(value)).scale(kv_share, kv_share * row_count as f64);
+        let qkv_width = (share.owned_heads.len() + 2 * share.kv_heads.len()) * config.head_size;
+        let projection_ns = self.predict_stage_ns(projections)
+            + self.predict_call_ns(row_count, qkv_width)
+            + self.predict_call_ns(kept_row_count, config.hidden_size);
+
+        let replica_count = self.partition.get_replica_count().unwrap_or(1);
+        let read_session_count = load.session_count - (replica_count - 1) * assigned_count;
+        let prefill_row_count = kept_row_count - load.session_count;
+        let channel_count = config.head_size.next_multiple_of(BLOCK_WIDTH) as f64 + SOFTMAX_CHANNEL_COUNT;
+        // The work of one row for one token of its context: two products for each head.
+        let token_work = Work {
+            byte_count: (self.get_kv_token_byte_count(share) / config.layer_count) as f64,
+            mac_count: share.owned_heads.len() as f64 * 2.0 * channel_count / ATTENTION_RATE_RATIO,
+        };
+        let context_length = load.context_length as f64;
+        let decode =
+            token_work.scale(read_session_count as f64 * context_length, load.session_count as f64 * context_length);
+        let prefill_length = (load.prefill_position + load.prefill_row_count / 2) as f64;
+        let prefill = token_work
+            .scale(prefill_row_count.min(1) as f64 * prefill_length, prefill_row_count as f64 * prefill_length);
+        let attention_ns =
+            self.predict_work_ns(decode) + self.predict_work_ns(prefill) + self.predict_call_ns(row_count, qkv_width);
+        (projection_ns, attention_ns)
+    }
+
+    fn predict_mlp_ns(&self, layer: &LayerTensors, share: &RankShare, row_count: usize) -> f64 {
+        let config = self.get_config();
+        let predict_calls_ns = |mlp: &MlpTensors, row_count| {
+            self.predict_call_ns(row_count, share.get_ffn_channels(mlp.gate.row_count).len())
+        };
+        let (mut work, mut call_ns) = (Work::default(), self.predict_call_ns(row_count, config.hidden_size));
+        if let Some(dense) = &layer.dense {
+            work = work + Work::from_mlp(dense, share).scale(1.0, row_count as f64);
+            call_ns += predict_calls_ns(dense, row_count);
+        }
+        if let (Some(router), Some(expert), Some(experts)) = (&layer.router, layer.experts.first(), &config.experts) {
+            // Rows choose their experts uniformly and independently, which touches the most weights.
+            let skip_probability = 1.0 - experts.active_count as f64 / experts.expert_count as f64;
+            let touched_count = experts.expert_count as f64 * (1.0 - libm::pow(skip_probability, row_count as f64));
+            let product_count = row_count * experts.active_count;
+            work = work + Work::from_mlp(expert, share).scale(touched_count, product_count as f64);
+            call_ns += self.predict_work_ns(Work::from_tensor(router).scale(1.0, row_count as f64));
+            call_ns += predict_calls_ns(expert, product_count);
+        }
+        self.predict_stage_ns(work) + call_ns
+    }
+}
+
+fn compare_totals(left: &StepParts, right: &StepParts) -> std::cmp::Ordering {
+    left.get_total_ms().total_cmp(&right.get_total_ms())
+}

@@ -1,0 +1,127 @@
+use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
+use caldera_collective::{LinkModel, TopologyKind};
+use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
+
+use super::*;
+
+/// One of 8 ranks on a shared machine with 32 cores.
+fn create_hardware() -> Hardware {
+    Hardware {
+        memory_byte_count: 16 << 30,
+        memory_gb_per_s: 25.0,
+        int8_gmac_per_s: 500.0,
+        disk_gb_per_s: 1.0,
+        link: LinkModel::default(),
+    }
+}
+
+fn create_checkpoint(shape_name: &str) -> Checkpoint {
+    Checkpoint::from_shape(&GeneratedShape::from_name(shape_name).unwrap()).unwrap()
+}
+
+#[derive(Clone, Copy)]
+struct Case {
+    rank_count: usize,
+    topology: TopologyKind,
+    hardware: Hardware,
+    target: Target,
+}
+
+impl Case {
+    fn new(session_count: usize, context_length: usize) -> Self {
+        let target = Target { session_count, context_length, tokens_per_s: 25.0 };
+        Self { rank_count: 8, topology: TopologyKind::Mesh, hardware: create_hardware(), target }
+    }
+
+    fn predict(self, checkpoint: &Checkpoint) -> Prediction {
+        let topology = self.topology.build_topology(self.rank_count).unwrap();
+        Planner::new(checkpoint, KvType::K12V8, &topology, self.hardware, self.target).unwrap().predict().unwrap()
+    }
+}
+
+fn assert_near(actual: f64, expected: f64, tolerance: f64) {
+    assert!((actual / expected - 1.0).abs() <= tolerance, "{actual} is not within {tolerance} of {expected}");
+}
+
+#[test]
+fn a_described_shape_gives_the_prediction_of_its_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("model.gguf");
+    generate_model(&path, &GeneratedShape::from_name("tiny-moe").unwrap(), 0).unwrap();
+    let checkpoints = [Checkpoint::open(&path, OpenOptions::default()).unwrap(), create_checkpoint("tiny-moe")];
+    let [from_file, from_shape] =
+        checkpoints.map(|checkpoint| serde_json::to_value(Case::new(4, 1000).predict(&checkpoint)).unwrap());
+    assert_eq!(from_file, from_shape);
+}
+
+#[test]
+fn each_hop_of_each_all_reduce_costs_the_link_latency() {
+    let checkpoint = create_checkpoint("narrow-96");
+    for (topology, hop_count) in [(TopologyKind::Mesh, 1.0), (TopologyKind::Cliques, 2.0), (TopologyKind::Cube, 3.0)] {
+        let [near_ms, far_ms] = [50.0, 100.0].map(|latency_us| {
+            let hardware = Hardware { link: LinkModel { latency_us, ..LinkModel::default() }, ..create_hardware() };
+            Case { topology, hardware, ..Case::new(1, 64) }.predict(&checkpoint).step_ms
+        });
+        assert_near(far_ms - near_ms, hop_count * 192.0 * 0.05, 0.03);
+    }
+    assert_eq!(Case { rank_count: 1, ..Case::new(1, 64) }.predict(&checkpoint).step.wait_ms, 0.0);
+}
+
+#[test]
+fn a_step_reads_only_the_selected_experts() {
+    let checkpoint = create_checkpoint("wide-moe");
+    let hardware = Hardware { memory_gb_per_s: 1.0, ..create_hardware() };
+    let expert_ms = 4.0 * 3.0 * 4096.0 * 192.0 * 18.0 / 32.0 / 1e6;
+    let router_ms = 4.0 * 128.0 * 4096.0 * 4.0 / 1e6;
+    // 16 rows that each select 8 of 128 experts touch 82.4 of them on average.
+    for (session_count, expert_count) in [(1, 8.0), (16, 82.4), (256, 128.0)] {
+        let step = Case { hardware, ..Case::new(session_count, 64) }.predict(&checkpoint).step;
+        assert_near(step.mlp_ms, expert_count * expert_ms + router_ms, 0.1);
+    }
+}
+
+#[test]
+fn both_replicas_store_each_session_and_one_reads_it() {
+    let hardware = Hardware { memory_gb_per_s: 1.0, ..create_hardware() };
+    let prediction = Case { hardware, ..Case::new(16, 64_000) }.predict(&create_checkpoint("narrow-96"));
+    let kv_byte_count = 16 * 64_000 * 96 * 84;
+    assert!(prediction.memory.iter().all(|rank| rank.kv_byte_count == kv_byte_count));
+    assert_near(prediction.step.attention_ms, kv_byte_count as f64 / 2.0 / 1e6, 0.01);
+}
+
+#[test]
+fn the_longest_context_holds_the_rate_and_one_more_page_does_not() {
+    let checkpoint = create_checkpoint("narrow-96");
+    let capacity = Case::new(16, 64).predict(&checkpoint).capacity;
+    assert!(capacity.is_sorted_by(|fewer, more| fewer.max_context_length >= more.max_context_length));
+    assert_eq!(capacity[15].limit, Limit::StepTime);
+    let get_step_ms = |context_length| Case::new(16, context_length).predict(&checkpoint).step_ms;
+    assert!(get_step_ms(capacity[15].max_context_length) <= 40.0);
+    assert!(get_step_ms(capacity[15].max_context_length + PAGE_TOKEN_COUNT) > 40.0);
+}
+
+#[test]
+fn kv_memory_and_the_model_also_limit_the_context() {
+    let hardware = Hardware { memory_byte_count: 110 << 20, ..create_hardware() };
+    let prediction = Case { hardware, ..Case::new(16, 64) }.predict(&create_checkpoint("tiny"));
+    let (alone, batched) = (&prediction.capacity[0], &prediction.capacity[15]);
+    assert_eq!((alone.limit, alone.max_context_length), (Limit::ModelContext, 65_536));
+    let page_count = prediction.memory[0].kv_capacity_byte_count as usize / (2 * 84 * PAGE_TOKEN_COUNT);
+    assert_eq!((batched.limit, batched.max_context_length), (Limit::KvMemory, page_count / 16 * PAGE_TOKEN_COUNT));
+}
+
+#[test]
+fn a_rank_without_a_replica_recomputes_every_context() {
+    let checkpoint = create_checkpoint("narrow-96");
+    let replicated = Case::new(16, 16_000).predict(&checkpoint).recovery;
+    assert!(replicated.has_kv_replicas && 10.0 * replicated.one_rank_s < replicated.all_ranks_s);
+    let unreplicated = Case { rank_count: 4, ..Case::new(16, 16_000) }.predict(&checkpoint).recovery;
+    assert!(!unreplicated.has_kv_replicas && unreplicated.one_rank_s == unreplicated.all_ranks_s);
+}
+
+#[test]
+fn a_cache_hit_shortens_the_first_token_time_and_other_sessions_lengthen_it() {
+    let times = Case::new(16, 4096).predict(&create_checkpoint("narrow-96")).first_token;
+    assert!(10.0 * times.cached_idle_s < times.uncached_idle_s);
+    assert!(times.cached_idle_s < times.cached_busy_s && times.uncached_idle_s < times.uncached_busy_s);
+}
