@@ -14,9 +14,17 @@ use serde::Serialize;
 const PROBE_MATRIX_WIDTH: usize = 2048;
 /// With this many rows, a product is bound by arithmetic.
 const PROBE_ROW_COUNT: usize = 256;
-/// The weights of one thread. They exceed a core's share of any L3 cache.
-const PROBE_BYTE_COUNT: usize = 32 << 20;
+/// The weights of one thread. They exceed a 32 MiB L3 cache even if a virtual core has one to itself.
+const PROBE_BYTE_COUNT: usize = 64 << 20;
 const PROBE_DURATION: Duration = Duration::from_millis(250);
+
+/// What the probe measures for one Zen 5 core with AVX-512. It is the default for stated hardware.
+pub const ZEN5_CORE_GMAC_PER_S: f64 = 195.0;
+
+/// Returns what `measure_link_costs` measures on Zen 5.
+pub fn get_zen5_link_costs() -> LinkModel {
+    LinkModel { message_cpu_us: 6.7, byte_cpu_ns: 0.2, value_cpu_ns: 0.27, ..LinkModel::default() }
+}
 
 /// The resources of one rank.
 #[derive(Clone, Copy, Debug, Serialize)]

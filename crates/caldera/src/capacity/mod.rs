@@ -6,5 +6,5 @@ mod step;
 #[cfg(test)]
 mod tests;
 
-pub use hardware::{Hardware, MachineRates, measure_link_costs};
+pub use hardware::{Hardware, MachineRates, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs, measure_link_costs};
 pub use prediction::{Limit, Planner, Prediction, Target};

@@ -11,6 +11,9 @@ use serde::Serialize;
 
 use super::hardware::Hardware;
 
+/// The share of the probed bandwidth and int8 rate that a step reaches. Its matrices are smaller than the probe's, its
+/// threads wait for each other, and row-parallel products also round each slice.
+const KERNEL_EFFICIENCY: f64 = 0.75;
 /// The rates of float matrices and of attention's 16-bit products, relative to the int8 rate.
 const FLOAT_RATE_RATIO: f64 = 0.4;
 const ATTENTION_RATE_RATIO: f64 = 0.75;
@@ -19,13 +22,15 @@ const SOFTMAX_CHANNEL_COUNT: f64 = 22.0;
 /// The fork, the join and the first cache misses of one kernel call.
 const CALL_NS: f64 = 2500.0;
 /// One thread's time for one activation value that a kernel call writes and the next call reads.
-const ACTIVATION_VALUE_NS: f64 = 1.2;
+const ACTIVATION_VALUE_NS: f64 = 1.6;
 /// One thread's time to sample from one logit.
 const LOGIT_NS: f64 = 2.0;
 /// The weights that each thread loads into its L2 cache during the all-reduce before a stage.
 const PREFETCH_BYTE_COUNT: f64 = (256 << 10) as f64;
+/// One thread's L2 cache. Activations that exceed it go through memory.
+const CACHE_BYTE_COUNT: f64 = (1 << 20) as f64;
 /// The wait for the slowest rank, as a share of the compute time.
-const SKEW_SHARE: f64 = 0.15;
+const SKEW_SHARE: f64 = 0.25;
 
 /// The rows of one step: one for each decoding session, and a chunk of one prompt.
 #[derive(Clone, Copy, Debug, Default)]
@@ -139,7 +144,8 @@ impl<'a> StepModel<'a> {
 
     /// Reading and arithmetic overlap only in part, so the duration is the Euclidean norm of their durations.
     fn predict_work_ns(&self, work: Work) -> f64 {
-        libm::hypot(work.byte_count / self.hardware.memory_gb_per_s, work.mac_count / self.hardware.int8_gmac_per_s)
+        let Hardware { memory_gb_per_s, int8_gmac_per_s, .. } = self.hardware;
+        libm::hypot(work.byte_count / memory_gb_per_s, work.mac_count / int8_gmac_per_s) / KERNEL_EFFICIENCY
     }
 
     /// Returns the duration of a stage's matrix products, whose first weights the preceding all-reduce prefetched.
@@ -158,6 +164,18 @@ impl<'a> StepModel<'a> {
         CALL_NS + (row_count * output_width) as f64 * ACTIVATION_VALUE_NS / thread_count
     }
 
+    /// Returns the time to read and write the part of the 64-bit sums of `row_count` rows that exceeds the L2 caches.
+    fn predict_spill_ns(&self, row_count: usize) -> f64 {
+        let byte_count = (row_count * self.get_config().hidden_size * size_of::<i64>()) as f64;
+        let cached_byte_count = self.hardware.link.thread_count as f64 * CACHE_BYTE_COUNT;
+        self.predict_work_ns(Work { byte_count: 2.0 * (byte_count - cached_byte_count).max(0.0), mac_count: 0.0 })
+    }
+
+    /// Returns the same time as `predict_call_ns` for a call that updates the sums.
+    fn predict_sum_call_ns(&self, row_count: usize) -> f64 {
+        self.predict_call_ns(row_count, self.get_config().hidden_size) + self.predict_spill_ns(row_count)
+    }
+
     /// Each replica computes all heads of `assigned_count` sessions. All other rows are split by heads.
     fn predict_rank_step(&self, share: &RankShare, load: StepLoad, assigned_count: usize) -> StepParts {
         let (config, tensors) = (self.get_config(), self.checkpoint.get_tensors());
@@ -171,7 +189,7 @@ impl<'a> StepModel<'a> {
             let kept_row_count = if is_last { output_row_count } else { row_count };
             let (projection_ns, attention_ns) =
                 self.predict_attention_ns(layer, share, load, assigned_count, kept_row_count);
-            let norm_ns = [row_count, kept_row_count].map(|count| self.predict_call_ns(count, config.hidden_size));
+            let norm_ns = [row_count, kept_row_count].map(|count| self.predict_sum_call_ns(count));
             parts.norm_ms += (norm_ns[0] + norm_ns[1]) / 1e6;
             parts.projection_ms += projection_ns / 1e6;
             parts.attention_ms += attention_ns / 1e6;
@@ -193,10 +211,10 @@ impl<'a> StepModel<'a> {
     }
 
     fn predict_all_reduce_ns(&self, row_count: usize) -> f64 {
-        match self.partition.get_rank_count() {
-            1 => 0.0,
-            _ => 1e3 * self.all_reduces.estimate_us(row_count * self.get_config().hidden_size),
+        if self.partition.get_rank_count() == 1 {
+            return 0.0;
         }
+        1e3 * self.all_reduces.estimate_us(row_count * self.get_config().hidden_size) + self.predict_spill_ns(row_count)
     }
 
     /// Returns the durations of one layer's projections and of its attention.
@@ -220,7 +238,7 @@ impl<'a> StepModel<'a> {
         let qkv_width = (share.owned_heads.len() + 2 * share.kv_heads.len()) * config.head_size;
         let projection_ns = self.predict_stage_ns(projections)
             + self.predict_call_ns(row_count, qkv_width)
-            + self.predict_call_ns(kept_row_count, config.hidden_size);
+            + self.predict_sum_call_ns(kept_row_count);
 
         let replica_count = self.partition.get_replica_count().unwrap_or(1);
         let read_session_count = load.session_count - (replica_count - 1) * assigned_count;
@@ -247,7 +265,7 @@ impl<'a> StepModel<'a> {
         let predict_calls_ns = |mlp: &MlpTensors, row_count| {
             self.predict_call_ns(row_count, share.get_ffn_channels(mlp.gate.row_count).len())
         };
-        let (mut work, mut call_ns) = (Work::default(), self.predict_call_ns(row_count, config.hidden_size));
+        let (mut work, mut call_ns) = (Work::default(), self.predict_sum_call_ns(row_count));
         if let Some(dense) = &layer.dense {
             work = work + Work::from_mlp(dense, share).scale(1.0, row_count as f64);
             call_ns += predict_calls_ns(dense, row_count);

@@ -10,12 +10,13 @@ use caldera_system::MAX_THREAD_COUNT;
 use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, Args};
 
-use crate::capacity::{Hardware, Limit, MachineRates, Planner, Prediction, Target, measure_link_costs};
+use crate::capacity::{
+    Hardware, Limit, MachineRates, Planner, Prediction, Target, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs,
+    measure_link_costs,
+};
 use crate::model_source::{KernelArguments, open_checkpoint, parse_weight_type, resolve_model};
 use crate::table::format_table;
 
-/// The Q4_0 rate of one Zen 5 core with AVX-512; see docs/kernels.md.
-const DEFAULT_CORE_GMAC_PER_S: f64 = 130.0;
 const DEFAULT_CONTEXT_LENGTH: usize = 4096;
 
 #[derive(Args)]
@@ -97,7 +98,7 @@ struct HardwareArguments {
     /// The cores of a machine [default: as many as here]
     #[arg(long, value_name = "N", requires = "memory_gb_per_s", value_parser = create_count_parser(4096))]
     cores: Option<usize>,
-    /// A machine's Q4_0 multiply-adds, in billions per second [default: measured here, or 130 for each thread]
+    /// A machine's Q4_0 multiply-adds, in billions per second [default: measured here, or 195 for each thread]
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     int8_gmac_per_s: Option<f64>,
     /// The read rate of a machine's disk
@@ -172,8 +173,8 @@ impl HardwareArguments {
         let machine_thread_count = thread_count * sharing_count;
         let (rates, link_costs) = match self.memory_gb_per_s {
             Some(memory_gb_per_s) => {
-                let int8_gmac_per_s = DEFAULT_CORE_GMAC_PER_S * machine_thread_count as f64;
-                (MachineRates { memory_gb_per_s, int8_gmac_per_s }, LinkModel::default())
+                let int8_gmac_per_s = ZEN5_CORE_GMAC_PER_S * machine_thread_count as f64;
+                (MachineRates { memory_gb_per_s, int8_gmac_per_s }, get_zen5_link_costs())
             }
             None => (MachineRates::measure(kernels.select_kernels()?, machine_thread_count)?, measure_link_costs()?),
         };
