@@ -13,7 +13,7 @@ use super::hardware::Hardware;
 
 /// The share of the probed bandwidth and int8 rate that a step reaches. Its matrices are smaller than the probe's, its
 /// threads wait for each other, and row-parallel products also round each slice.
-const KERNEL_EFFICIENCY: f64 = 0.75;
+pub(super) const KERNEL_EFFICIENCY: f64 = 0.75;
 /// The rates of float matrices and of attention's 16-bit products, relative to the int8 rate.
 const FLOAT_RATE_RATIO: f64 = 0.4;
 const ATTENTION_RATE_RATIO: f64 = 0.75;

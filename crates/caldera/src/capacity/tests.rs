@@ -15,6 +15,11 @@ fn create_hardware() -> Hardware {
     }
 }
 
+/// A step reads one byte per nanosecond, which takes far longer than its arithmetic.
+fn create_memory_bound_hardware() -> Hardware {
+    Hardware { memory_gb_per_s: 1.0 / step::KERNEL_EFFICIENCY, ..create_hardware() }
+}
+
 fn create_checkpoint(shape_name: &str) -> Checkpoint {
     Checkpoint::from_shape(&GeneratedShape::from_name(shape_name).unwrap()).unwrap()
 }
@@ -70,7 +75,7 @@ fn each_hop_of_each_all_reduce_costs_the_link_latency() {
 #[test]
 fn a_step_reads_only_the_selected_experts() {
     let checkpoint = create_checkpoint("wide-moe");
-    let hardware = Hardware { memory_gb_per_s: 1.0, ..create_hardware() };
+    let hardware = create_memory_bound_hardware();
     let expert_ms = 4.0 * 3.0 * 4096.0 * 192.0 * 18.0 / 32.0 / 1e6;
     let router_ms = 4.0 * 128.0 * 4096.0 * 4.0 / 1e6;
     // 16 rows that each select 8 of 128 experts touch 82.4 of them on average.
@@ -82,7 +87,7 @@ fn a_step_reads_only_the_selected_experts() {
 
 #[test]
 fn both_replicas_store_each_session_and_one_reads_it() {
-    let hardware = Hardware { memory_gb_per_s: 1.0, ..create_hardware() };
+    let hardware = create_memory_bound_hardware();
     let prediction = Case { hardware, ..Case::new(16, 64_000) }.predict(&create_checkpoint("narrow-96"));
     let kv_byte_count = 16 * 64_000 * 96 * 84;
     assert!(prediction.memory.iter().all(|rank| rank.kv_byte_count == kv_byte_count));

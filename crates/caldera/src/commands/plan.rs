@@ -268,7 +268,8 @@ fn print_prediction(prediction: &Prediction) {
         true => format!("do NOT hold {tokens_per_s} tokens/s"),
     };
     println!(
-        "{session_count} sessions of {context_length} tokens {verdict}: a step takes {step_ms:.1} ms, which is {:.1} tokens/s each.\n",
+        "{session_count} sessions of {context_length} tokens {verdict}: a step takes {step_ms:.1} ms, \
+         which is {:.1} tokens/s each.\n",
         1e3 / step_ms
     );
 

@@ -1,0 +1,69 @@
+# The capacity model
+
+## Problem
+
+An operator must learn what eight machines can sustain before copying 560 GB to them, and perhaps before buying them.
+The goal was an error of at most 20% on both stand-ins.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Reuse the scheduler's fitted cost model | Not built. Its coefficients exist only after the model has run |
+| Time one real layer of the shape | Not built. It cannot answer for stated hardware |
+| Pure roofline | On narrow-96, a layer of 256 rows would take 200 us, and the kernel benchmark measures 465-487 |
+| Roofline plus a cost per call and per activation | Chosen |
+
+A described shape becomes a `Checkpoint` with tensor sizes and no data. Memory then comes from the code that plans a real
+rank's arena. The partition, the all-reduce schedules and the prefill budget are also the engine's own.
+
+## Constants
+
+| Constant | Value | Source |
+|---|---|---|
+| Euclidean norm of read and arithmetic time | | wide-moe experts in docs/kernels.md. 64 rows: 6.3 ms predicted, 5.7-6.5 measured. 256 rows: 11.3 and 10.1-11.5, where the maximum gives 9.7 and the sum 15.6 |
+| `FLOAT_RATE_RATIO` | 0.4 | F32 against Q4_0 in docs/kernels.md |
+| `ATTENTION_RATE_RATIO`, `SOFTMAX_CHANNEL_COUNT` | 0.75, 22 | The attention benchmark: 1.1 ns per score at head size 32, and 3.0 ns at 128 |
+| `PREFETCH_BYTE_COUNT`, `CACHE_BYTE_COUNT` | 256 KiB, 1 MiB | The engine's prefetch limit, and Zen 5's L2 cache |
+| `CALL_NS` | 2,500 | The kernel benchmark on narrow-96 |
+| `ACTIVATION_VALUE_NS` | 1.6 | Fitted to the norm time of prefill on both stand-ins |
+| `KERNEL_EFFICIENCY` | 0.75 | Fitted to wide-moe's experts at 16 rows: about 215 GB/s, where the probe reads 285 |
+| `SKEW_SHARE` | 0.25 | Fitted to the wait of 16 sessions and of prefill on both stand-ins |
+| `LOGIT_NS`, `RESTART_S`, `KV_COPY_GB_PER_S` | 2, 0.3, 1 | Estimates. Sampling is underestimated by half on narrow-96, where it is 1% of a step |
+
+The constants were set by hand, in one revision. docs/capacity.md lists the runs, and which were held out.
+
+## Versions
+
+Both columns are for a shared machine of 32 cores. The first version was given 220 GB/s and 130 GMAC/s per core, from the
+kernel benchmark. The changes were made together, so their separate gains are unknown.
+
+| Case | Measured | First version | Final |
+|---|---|---|---|
+| narrow-96, 1 session | 15.1-16.0 ms | 14.5 | 15.5 |
+| narrow-96, 16 sessions | 24.1 ms | 20.5 | 22.6 |
+| narrow-96, prefill | 0.79-0.85 s | 0.62 | 0.71 |
+| wide-moe, 16 sessions | 27.3 ms | 23.1 | 25.6 |
+| wide-moe, prefill | 0.71-0.76 s | 0.54 | 0.65 |
+
+## Wrong guesses and failures
+
+- **Activations stay in the cache.** The 64-bit sums of 1,024 rows of wide-moe are 32 MiB. Norms took 64 ms of a prefill
+  against 18 predicted. Sums beyond the L2 cache are now charged as memory traffic.
+- **The probe's rates are the engine's.** It measures 280-300 GB/s and 6,300 GMAC/s, against 205-220 and 4,100-4,750 in the
+  kernel benchmark. Doubling its buffers to 64 MiB a thread changed little (304 GB/s before), so the L3 cache is not the main
+  cause. Its threads never wait for each other.
+- **The collectives' uncalibrated defaults describe Zen 5.** Calibration measures 6.7 us per frame and 0.27 ns per value,
+  against 5 and 0.1. Stated hardware now uses the measured values.
+- **A model of an idle machine predicts a shared one.** One held-out run took three times its prediction, all of it wait.
+  At another time the host took 13% of the virtual machine's CPU time, and wide-moe waited 111 ms per step instead of 9.
+- **Two runs of 32 sessions tested nothing.** They took 48 and 65 steps for 32 tokens, so the sessions did not decode at
+  once. `cold-prompts` (29-33 ms against 22 for its decode alone) is not comparable either, because its steps include prefill.
+
+## Open
+
+At 0 and 10 us, 16 short sessions on narrow-96 take 21 ms per token against a predicted 15.4. The cause was not found. The
+all-reduce alone measured 78 us there (docs/collectives.md, machine B), and this model allows 55 with all skew.
+
+`SKEW_SHARE` is 32 of the 214 ms in the 1T prediction. It was fitted on ranks that compete for one memory system, and may
+be lower on separate machines. The conclusion does not depend on it.
