@@ -109,6 +109,8 @@ pub struct NodeStatus {
     pub kernels: Option<String>,
     pub thread_count: Option<usize>,
     pub is_draining: bool,
+    /// The group refuses new requests while this is true of any node.
+    pub is_disk_nearly_full: bool,
     /// From 0 to 1, while loading.
     pub load_progress: Option<f64>,
     /// Moving averages over recent steps.

@@ -60,6 +60,8 @@ pub trait GroupView: Send + Sync {
     fn is_serving(&self) -> bool;
     /// Saved requests continue, and new ones are refused.
     fn is_draining(&self) -> bool;
+    /// Returns the name of a node whose disk is too full for new requests.
+    fn find_full_node(&self) -> Option<String>;
 }
 
 /// What the server calls.

@@ -25,6 +25,10 @@ impl GroupView for Node {
     fn is_draining(&self) -> bool {
         Node::is_draining(self)
     }
+
+    fn find_full_node(&self) -> Option<String> {
+        Node::find_full_node(self)
+    }
 }
 
 impl Server {

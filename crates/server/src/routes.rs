@@ -247,10 +247,16 @@ async fn delete_request(State(state): SharedState, Target { owner, id }: Target)
 
 /// Names what is missing only to a caller who may read `/v1/cluster`.
 async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>) -> Result<Json<Value>, ApiError> {
+    let is_authenticated = caller.is_some();
     state.check_readiness().map_err(|error| match caller.and_then(|_| state.services.group.get_status().problem) {
         Some(message) => ApiError { message, ..error },
         None => error,
     })?;
+    // Not part of `check_readiness`, since a retry with an idempotency key needs no disk space.
+    if let Some(node_name) = state.services.group.find_full_node() {
+        let node_name = if is_authenticated { node_name } else { "(hidden without a key)".to_owned() };
+        return Err(RequestError::DiskFull { node_name }.into());
+    }
     Ok(Json(json!({"status": "ok"})))
 }
 

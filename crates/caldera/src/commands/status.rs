@@ -89,7 +89,8 @@ fn print_nodes(status: &ClusterStatus) {
         let progress = node.load_progress.map(|progress| format!(" {:.0}%", progress * 100.0)).unwrap_or_default();
         let statistics = node.statistics.as_ref();
         let straggler_note = (status.straggler_rank == Some(node.rank)).then_some("straggler");
-        let notes = [straggler_note, node.is_draining.then_some("draining"), node.problem.as_deref()];
+        let disk_note = node.is_disk_nearly_full.then_some("disk full");
+        let notes = [straggler_note, disk_note, node.is_draining.then_some("draining"), node.problem.as_deref()];
         [
             node.rank.to_string(),
             node.name.clone(),

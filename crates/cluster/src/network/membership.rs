@@ -241,6 +241,17 @@ impl Membership {
         self.lock_state().reports[self.rank].as_ref().is_some_and(|report| report.is_draining)
     }
 
+    /// Returns the name of the first node that reports a nearly full disk.
+    pub fn find_full_node(&self) -> Option<String> {
+        let is_full = |report: &Option<NodeReport>| report.as_ref().is_some_and(|report| report.is_disk_nearly_full);
+        let rank = self.lock_state().reports.iter().position(is_full)?;
+        Some(self.config.nodes[rank].name.clone())
+    }
+
+    pub fn set_disk_nearly_full(&self, is_nearly_full: bool) {
+        self.get_own_report(&mut self.lock_state()).is_disk_nearly_full = is_nearly_full;
+    }
+
     pub fn set_draining(&self, is_draining: bool) {
         self.get_own_report(&mut self.lock_state()).is_draining = is_draining;
     }

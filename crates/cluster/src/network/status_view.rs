@@ -114,6 +114,7 @@ impl Membership {
             kernels: report.map(|report| report.kernels.clone()),
             thread_count: report.map(|report| report.thread_count),
             is_draining: report.is_some_and(|report| report.is_draining),
+            is_disk_nearly_full: report.is_some_and(|report| report.is_disk_nearly_full),
             load_progress: report.filter(|_| node_state == NodeState::Loading).map(|report| report.load_progress),
             compute_ms_per_step: report.and_then(|report| report.compute_ms_per_step),
             wait_ms_per_step: report.and_then(|report| report.wait_ms_per_step),

@@ -41,7 +41,7 @@ pub enum ConnectError {
     /// The peer proved its name, and one side refuses the other.
     #[error("{0}")]
     Refused(String),
-    #[error("{0:#}")]
+    #[error(transparent)]
     Failed(#[from] anyhow::Error),
 }
 

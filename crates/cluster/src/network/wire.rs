@@ -73,6 +73,7 @@ pub struct NodeReport {
     /// The (name, value) pairs that must be equal on all nodes. Empty until the model is hashed.
     pub identity: Vec<(String, String)>,
     pub is_draining: bool,
+    pub is_disk_nearly_full: bool,
     pub load_progress: f64,
     /// The rank is busy in one long unit of work, so neither it nor the ranks that wait for it are stalled.
     pub is_in_long_computation: bool,

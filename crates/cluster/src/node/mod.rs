@@ -7,6 +7,7 @@ mod plan;
 mod rank_thread;
 
 use std::fs::File;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ use self::rank_thread::RankThread;
 use crate::config::ClusterConfig;
 use crate::network::{Credentials, Membership};
 use crate::panic_guard::exit_on_panic;
-use crate::resources::lock_directory;
+use crate::resources::{get_available_disk, lock_directory};
 use crate::status::ClusterStatus;
 
 /// How long `shutdown` waits for the compute thread and the store. Nothing acknowledged depends on them.
@@ -88,10 +89,12 @@ impl Node {
         };
         observer.set_requests(requests.clone());
 
+        let disk_monitor = monitor_disk_space(config.get_data_directory(rank), Arc::clone(&membership));
         let (failure_sender, failure) = watch::channel(None);
         let runner =
             EpochRunner { config, plan, membership: Arc::clone(&membership), requests: requests.clone(), observer };
         let epoch_loop = tokio::spawn(exit_on_panic(async move {
+            let _disk_monitor = AbortOnDropHandle::new(tokio::spawn(disk_monitor));
             if let Err(error) = runner.run_epochs(rank_thread, sessions).await {
                 failure_sender.send_replace(Some(format!("{error:#}")));
                 runner.membership.shutdown().await;
@@ -120,6 +123,11 @@ impl Node {
     /// Returns whether this node is in a serving group, draining or not.
     pub fn is_serving(&self) -> bool {
         self.0.membership.is_serving() && self.0.requests.is_serving()
+    }
+
+    /// Returns the name of a node whose disk is too full for new requests.
+    pub fn find_full_node(&self) -> Option<String> {
+        self.0.membership.find_full_node()
     }
 
     /// Returns whether the operator has asked this node to refuse new requests.
@@ -192,4 +200,17 @@ async fn open_services(
     let requests =
         spawn_blocking(move || RequestService::open(&data_directory, store_text_model, fingerprint, options));
     Ok((text_model, requests.await??))
+}
+
+/// Reports low disk space to the status and to `/health`. The request store makes its own check for each submission.
+async fn monitor_disk_space(data_directory: PathBuf, membership: Arc<Membership>) {
+    const POLL_INTERVAL: Duration = Duration::from_millis(500);
+    let min_free_byte_count = RequestOptions::default().min_free_byte_count;
+    loop {
+        let directory = data_directory.clone();
+        if let Ok(Ok(free_byte_count)) = spawn_blocking(move || get_available_disk(&directory)).await {
+            membership.set_disk_nearly_full(free_byte_count < min_free_byte_count);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }

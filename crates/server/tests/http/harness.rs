@@ -52,6 +52,7 @@ pub struct Script {
 pub struct Group {
     service: RequestService,
     pub is_draining: AtomicBool,
+    pub is_disk_full: AtomicBool,
 }
 
 impl GroupView for Group {
@@ -68,6 +69,10 @@ impl GroupView for Group {
 
     fn is_draining(&self) -> bool {
         self.is_draining.load(Ordering::Relaxed)
+    }
+
+    fn find_full_node(&self) -> Option<String> {
+        self.is_disk_full.load(Ordering::Relaxed).then(|| "node-3".into())
     }
 }
 
@@ -93,7 +98,7 @@ impl TestServer {
         (setup.configure)(&mut options);
         let server = Server::bind(options).unwrap();
         let (address, vocabulary_size) = (server.get_address(), text.get_token_count());
-        let group = Arc::new(Group { service: service.clone(), is_draining: false.into() });
+        let group = Arc::new(Group { service: service.clone(), is_draining: false.into(), is_disk_full: false.into() });
         let services = Services {
             backend: Arc::new(service),
             text,

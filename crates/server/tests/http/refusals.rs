@@ -150,6 +150,15 @@ async fn draining_refuses_only_new_requests() {
 }
 
 #[tokio::test]
+async fn health_fails_while_a_disk_is_nearly_full() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    server.group.is_disk_full.store(true, Ordering::Relaxed);
+    fetch_error(server.get("/health"), 503, "disk_full").await;
+    server.group.is_disk_full.store(false, Ordering::Relaxed);
+    fetch_json(server.get("/health"), 200).await;
+}
+
+#[tokio::test]
 async fn every_documented_operation_exists() {
     let server = TestServer::start(Setup::new(&[])).await;
     let document = fetch_json(server.get("/openapi.json"), 200).await;
