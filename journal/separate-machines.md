@@ -23,7 +23,9 @@ leave few tokens between faults and make the halt time uncertain by a 500 ms ste
 
 For `/health`, the other option was to narrow the documented meaning to "a group is serving". That keeps resumes and
 deletions reachable through a load balancer while a disk is full. But draining already gives 503, and nothing else told
-the operator that the group accepted no work. The checker was not changed, and the same faults ran again with the same seed.
+the operator that the group accepted no work. The checker was not changed, and the same faults ran again with the same seed,
+and gave no violation. The first run had 4,440 requests and 285,446 tokens, all equal to the reference. Its slowest refusal
+took 1.37 s, under 20% loss. There, 2% loss cut the total rate from 873 to 309 tokens/s, with gaps of up to 0.45 s.
 
 The rates for 2 and 4 machines and the slower of the two runs on 8 predate the prefill change. They count from the
 first token to the last. The runs on 2 and 4 machines ran at the same time, on disjoint machines.
@@ -36,5 +38,5 @@ first token to the last. The runs on 2 and 4 machines ran at the same time, on d
 - `status --cables` showed 196 and 393 Gbps for two links of about 1 Gbps. The estimate is the difference between the times
   of a 48 KiB frame and an empty one, which jitter can erase. Schedules use the median of all links, so only the docs changed.
 - A leader that wakes from a pause logs that it heard nothing from a peer, which points at the wrong machine.
-- Under 20% loss, 11 epochs ended in 12 s, and no token was generated. Nothing was lost.
+- Under 20% loss in the first run, 11 epochs ended in 12 s, and no token was generated. Nothing was lost.
 - With no free space, the running requests had already finished, so the release of the disk reserve was not shown.
