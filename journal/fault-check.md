@@ -65,3 +65,9 @@ On a63fb46, the CI schedule passed twice on 2 cores with the proxies and clients
 
 Recomputation was measured once, apart from the checker, on 304b730: with 16 sessions of 300 to 3,300 prompt tokens, a kill of each rank in
 turn added 470 to 614 to `prefill_token_total`. That is 29 to 38 tokens per session on average, and a page has 64.
+
+## The soak and the repetition
+
+The soak (a63fb46) started before the `long_gap` rule was corrected. Under the earlier rule one of its two histories had a gap
+of 321 ms; under the corrected rule both have no violation. Its memory was not flat: see
+[fault-testing.md](../docs/fault-testing.md#soak). The repetition on 6ab5e04 had 702 faults and no violation.
