@@ -104,7 +104,7 @@ async fn peer_must_have_the_name_that_was_dialed() {
     let _nodes = start_group(&config).await;
     config.nodes[1].control_dial = Some(config.nodes[0].control);
     let error = OperatorClient::new(config).unwrap().get_status(1).await.unwrap_err();
-    assert!(error.to_string().contains("not valid for name"), "{error}");
+    assert!(format!("{error:#}").contains("not valid for name"), "{error:#}");
 }
 
 #[tokio::test]
