@@ -71,3 +71,9 @@ turn added 470 to 614 to `prefill_token_total`. That is 29 to 38 tokens per sess
 The soak (a63fb46) started before the `long_gap` rule was corrected. Under the earlier rule one of its two histories had a gap
 of 321 ms; under the corrected rule both have no violation. Its memory was not flat: see
 [fault-testing.md](../docs/fault-testing.md#soak). The repetition on 6ab5e04 had 702 faults and no violation.
+The last one, on 0d806a7, had 527 and none.
+
+**Open: the leader's RSS grows with epochs.** The first guess was fragmentation across glibc's arenas. With only
+`kill_and_restart` for 8 minutes on 6ab5e04, the leader grew from 51.9 to 67.8 MiB over 633 faults, and with
+`MALLOC_ARENA_MAX=1` from 48.0 to 65.2 MiB over 635, almost linearly. So the arenas are not the cause. That is about 30 KiB for
+each epoch, or 3 KiB for each request; these runs do not tell the two apart. A heap profile is the next step.
