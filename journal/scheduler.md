@@ -51,8 +51,8 @@ With it, the first token on a new group takes 0.11 s.
 ## Recovery
 
 Copying every cached page to a replaced rank would take time in proportion to the cache. Instead each page records which
-ranks lack it, and is copied when a request uses it, so recovery is a cache hit. SIGKILL during `drafting` (one run,
-8 ranks, 50 us):
+ranks lack it, and is copied when a request uses it, so recovery is a cache hit. SIGKILL during `drafting` (two runs with
+four kills each, 8 ranks, 50 us):
 
 | Rank killed | Sessions | All streams running again after | Pages copied | Tokens prefilled |
 |---|---|---|---|---|
@@ -60,5 +60,9 @@ ranks lack it, and is copied when a request uses it, so recovery is a cache hit.
 | 3 | 16 | 1.47 s | 388 | 502 |
 | 4 | 16 | 1.14 s | 404 | 435 |
 | 7 | 13 | 1.72 s | 403 | 612 |
+| 1 | 16 | 1.51 s | 376 | 512 |
+| 2 | 16 | 1.36 s | 392 | 472 |
+| 5 | 16 | 1.47 s | 411 | 444 |
+| 6 | 15 | 2.15 s | 432 | 790 |
 
-That is about half a page per request. The output equalled that of a run without faults.
+That is 27 to 53 tokens per request on average, against a page of 64. The output equalled that of a run without faults.
