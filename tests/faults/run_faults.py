@@ -118,8 +118,12 @@ def main() -> int:
 
     history = read_history(history_path)
     violations = check_history(history, has_speed_limits=not arguments.no_speed_limits)
-    kv_options = ["--kv-type", settings["kv_type"].strip("\"'")] if "kv_type" in settings else []
-    violations += check_reference(history, binary, model, directory / "records.jsonl", kv_options)
+    options = [
+        f"--{name.replace('_', '-')}=" + settings[name].strip("\"'")
+        for name in ("precision", "kv_type")
+        if name in settings
+    ]
+    violations += check_reference(history, binary, model, directory / "records.jsonl", options)
     print(render_report([history]))
     for violation in violations:
         print(f"VIOLATION {violation.rule}: {violation.description}")

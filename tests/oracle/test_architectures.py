@@ -8,10 +8,10 @@ import pytest
 from implementations import compute_caldera_logits, compute_relative_errors, compute_transformers_logits
 from tiny_models import MODEL_OPTIONS, create_model, generate_token_ids, save_model
 
-# Relative error of a position's logits. It applies to every position with 16-bit KV.
+# Relative error of a position's logits. It applies to every position with high precision, the default for floats.
 TOLERANCE = 2e-3
-# It applies to the median position with the default KV type, whose rounding can change an expert choice.
-DEFAULT_KV_TOLERANCE = 2e-2
+# It applies to the median position with standard precision, whose KV rounding can change an expert choice.
+STANDARD_TOLERANCE = 2e-2
 TOKEN_IDS = generate_token_ids(80)
 
 VARIANTS: dict[str, tuple[str, dict[str, Any]]] = {
@@ -30,12 +30,13 @@ def test_logits_match_transformers(variant: str, file_format: str, tmp_path: Pat
     model_type, options = VARIANTS[variant]
     model = create_model(model_type, **options)
     path, expected = save_model(model, file_format, tmp_path), compute_transformers_logits(model, TOKEN_IDS)
-    error = compute_relative_errors(compute_caldera_logits(path, [TOKEN_IDS], "--kv-type", "k16v16"), expected).max()
     logits = compute_caldera_logits(path, [TOKEN_IDS])
-    default_kv_error = np.median(compute_relative_errors(logits, expected))
-    print(f"maximum error {error:.1e}; median error with the default KV type {default_kv_error:.1e}")
+    error = compute_relative_errors(logits, expected).max()
+    standard_logits = compute_caldera_logits(path, [TOKEN_IDS], "--precision", "standard")
+    standard_error = np.median(compute_relative_errors(standard_logits, expected))
+    print(f"maximum error {error:.1e}; median error with standard precision {standard_error:.1e}")
     assert error < TOLERANCE
-    assert default_kv_error < DEFAULT_KV_TOLERANCE
+    assert standard_error < STANDARD_TOLERANCE
     for rank_count in (4, 7):
         assert compute_caldera_logits(path, [TOKEN_IDS], rank_count=rank_count).tobytes() == logits.tobytes()
 
@@ -44,7 +45,7 @@ def test_logits_match_transformers(variant: str, file_format: str, tmp_path: Pat
 def test_fused_expert_layout_matches_transformers(model_type: str, tmp_path: Path) -> None:
     model = create_model(model_type, norm_topk_prob=model_type == "granitemoe")
     model.save_pretrained(tmp_path, save_original_format=False)
-    logits = compute_caldera_logits(tmp_path, [TOKEN_IDS], "--kv-type", "k16v16")
+    logits = compute_caldera_logits(tmp_path, [TOKEN_IDS])
     assert compute_relative_errors(logits, compute_transformers_logits(model, TOKEN_IDS)).max() < TOLERANCE
 
 
@@ -53,7 +54,7 @@ def test_fused_expert_layout_matches_transformers(model_type: str, tmp_path: Pat
 )
 def test_tolerance_detects_a_skipped_vector(name: str, tmp_path: Path) -> None:
     model = create_model("glm4_moe")
-    logits = compute_caldera_logits(save_model(model, "gguf", tmp_path), [TOKEN_IDS], "--kv-type", "k16v16")
+    logits = compute_caldera_logits(save_model(model, "gguf", tmp_path), [TOKEN_IDS])
     vector = model.state_dict()[f"model.layers.1.{name}"]
     vector.fill_(vector.mean())
     assert compute_relative_errors(logits, compute_transformers_logits(model, TOKEN_IDS)).max() > 10 * TOLERANCE

@@ -65,7 +65,7 @@ def create_long_model(model_type: str, rope_type: str) -> Any:
 @pytest.mark.parametrize(("model_type", "file_format", "rope_type"), CASES)
 def test_logits_match_transformers(model_type: str, file_format: str, rope_type: str, tmp_path: Path) -> None:
     model = create_long_model(model_type, rope_type)
-    options = ("--kv-type", "k16v16", "--positions", ",".join(map(str, POSITIONS)))
+    options = ("--positions", ",".join(map(str, POSITIONS)))
     logits = compute_caldera_logits(save_model(model, file_format, tmp_path), [TOKEN_IDS], *options)
     errors = compute_relative_errors(logits, compute_transformers_logits(model, TOKEN_IDS)[POSITIONS])
     print(f"errors at positions {POSITIONS}: {np.array2string(errors, precision=5, suppress_small=True)}")

@@ -12,9 +12,9 @@ from gguf import GGMLQuantizationType
 from implementations import compute_caldera_logits, compute_relative_errors, compute_transformers_logits
 from tiny_models import create_model, generate_token_ids, save_model
 
-# Median relative error. Unlike Transformers, quantized matrices read 8-bit activations. Each of the 9 roundings on the
-# path through 2 layers adds 0.5% to 0.9%, which gives about 2% in all.
-TOLERANCE = 3e-2
+# Median relative error, by precision. With standard precision, quantized matrices read 8-bit activations. Each of the 9
+# roundings on the path through 2 layers adds 0.5% to 0.9%, which gives about 2% in all.
+TOLERANCES = {"standard": 3e-2, "high": 5e-4}
 TOKEN_IDS = generate_token_ids(40)
 TYPE_NAMES = ["Q4_0", "Q5_0", "Q8_0", "Q4_K", "Q5_K", "Q6_K", "F16", "BF16"]
 # The `gguf` package cannot encode K-quants. These are their f16 fields, by index in the block, for a mean near zero.
@@ -59,11 +59,14 @@ def create_overwriting_encoder(type_names: list[str]) -> MatrixEncoder:
 def test_logits_match_transformers(model_type: str, type_name: str, tmp_path: Path) -> None:
     model, path = create_model(model_type, query_key_gain=LOW_QUERY_KEY_GAIN, **SHAPE), tmp_path / "model.gguf"
     write_gguf(model, path, create_overwriting_encoder(TYPE_NAMES if type_name == "mixed" else [type_name]))
-    logits = compute_caldera_logits(path, [TOKEN_IDS], "--kv-type", "k16v16")
-    error = np.median(compute_relative_errors(logits, compute_transformers_logits(model, TOKEN_IDS)))
-    print(f"median error {error:.1e}")
-    assert error < TOLERANCE
-    assert compute_caldera_logits(path, [TOKEN_IDS], "--kv-type", "k16v16", rank_count=8).tobytes() == logits.tobytes()
+    expected = compute_transformers_logits(model, TOKEN_IDS)
+    for precision, tolerance in TOLERANCES.items():
+        options = ("--precision", precision, "--kv-type", "k16v16")
+        logits = compute_caldera_logits(path, [TOKEN_IDS], *options)
+        error = np.median(compute_relative_errors(logits, expected))
+        print(f"median error with {precision} precision {error:.1e}")
+        assert error < tolerance
+        assert compute_caldera_logits(path, [TOKEN_IDS], *options, rank_count=8).tobytes() == logits.tobytes()
 
 
 @pytest.mark.parametrize("type_name", ["Q8_0", "Q4_0"])

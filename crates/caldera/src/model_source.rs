@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow};
 use caldera_checkpoint::{Checkpoint, OpenOptions};
 use caldera_kernels::{Kernels, KvType, WeightType};
+use caldera_model::{Numerics, Precision};
 use clap::Args;
 
 #[derive(Args, Clone)]
@@ -34,15 +35,24 @@ pub fn open_checkpoint(path: &Path, quantize: Option<WeightType>) -> Result<Chec
 
 #[derive(Args, Clone, Default)]
 pub struct KernelArguments {
-    /// The format of the KV cache: k12v8, k8v8 or k16v16. It affects the output
-    #[arg(long, value_name = "TYPE", default_value_t)]
-    pub kv_type: KvType,
+    /// The rounding of activations and sums: standard or high. It affects the output [default: high if most weights
+    /// have at least 8 bits]
+    #[arg(long, value_name = "LEVEL")]
+    pub precision: Option<Precision>,
+    /// The format of the KV cache: k12v8, k8v8 or k16v16. It affects the output [default: k12v8, or k16v16 with high
+    /// precision]
+    #[arg(long, value_name = "TYPE")]
+    pub kv_type: Option<KvType>,
     /// portable, avx2, avx512 or neon. All give the same output [default: the fastest that the CPU supports]
     #[arg(long, value_name = "NAME")]
     pub kernels: Option<String>,
 }
 
 impl KernelArguments {
+    pub fn resolve_numerics(&self, checkpoint: &Checkpoint) -> Numerics {
+        Numerics::resolve(checkpoint, self.precision, self.kv_type)
+    }
+
     pub fn select_kernels(&self) -> Result<Kernels> {
         self.kernels.as_deref().map_or(Ok(Kernels::detect()), Kernels::from_name).map_err(|error| anyhow!("{error}"))
     }

@@ -45,7 +45,8 @@ pub fn verify_records(
         .collect::<Result<Vec<_>>>()?;
     jobs.sort_by(|left, right| right.cost.total_cmp(&left.cost));
     let core_count = thread_count.unwrap_or_else(get_core_count);
-    let reference = Reference::load(checkpoint, kernels.select_kernels()?, kernels.kv_type, core_count)?;
+    let reference =
+        Reference::load(checkpoint, kernels.select_kernels()?, kernels.resolve_numerics(checkpoint), core_count)?;
 
     let progress = ProgressBar::new(jobs.len() as u64);
     let differences = Mutex::new(Vec::new());

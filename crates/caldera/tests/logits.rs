@@ -5,7 +5,7 @@ use std::process::{Command, Output};
 
 use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
 use caldera_engine::Reference;
-use caldera_kernels::{Kernels, KvType};
+use caldera_kernels::Kernels;
 
 fn run_logits(directory: &Path, tokens: &str, options: &[&str]) -> Output {
     generate_model(directory.join("model.gguf"), &GeneratedShape::from_name("tiny-moe").unwrap(), 1).unwrap();
@@ -22,7 +22,7 @@ fn output_equals_the_reference() {
     let options = ["--ranks", "3", "--positions", "298,299"];
     assert!(run_logits(directory.path(), &format!("[{token_ids:?}]"), &options).status.success());
     let checkpoint = Checkpoint::open(directory.path().join("model.gguf"), OpenOptions::default()).unwrap();
-    let reference = Reference::load(&checkpoint, Kernels::detect(), KvType::default(), 1).unwrap();
+    let reference = Reference::load(&checkpoint, Kernels::detect(), caldera_engine::Numerics::default(), 1).unwrap();
     let expected = reference.compute_logits(&token_ids, 298, 1).unwrap();
     let bytes = std::fs::read(directory.path().join("logits.npy")).unwrap();
     assert!(String::from_utf8_lossy(&bytes[..128]).contains("'shape': (2, 2048)"));

@@ -152,6 +152,20 @@ fn changed_model_ends_a_saved_request_explicitly() {
 }
 
 #[test]
+fn changed_precision_replays_a_completed_request_and_continues_no_other() {
+    let mut group = TestGroup::start(2, &SLOW_LINKS);
+    let (mut completed_stream, mut token_ids) = (group.open_stream(0, &create_body(1, 20, 30)), Vec::new());
+    completed_stream.read_tokens(&mut token_ids, usize::MAX);
+    let running_stream = group.open_stream(1, &create_body(2, 20, LONG_TOKEN_COUNT));
+    group.restart(2, &["--precision", "high", "--kv-type", "k12v8"]);
+    let mut replayed_ids = Vec::new();
+    group.resume_stream(1, &completed_stream.request_id, -1).read_tokens(&mut replayed_ids, usize::MAX);
+    assert_eq!((replayed_ids.len(), &replayed_ids), (30, &token_ids));
+    let last_event = group.resume_stream(0, &running_stream.request_id, -1).last().unwrap();
+    assert_eq!(last_event["error"]["code"], "model_changed");
+}
+
+#[test]
 fn permanent_loss_ends_the_stream_with_an_error_that_names_its_last_index() {
     let mut group = TestGroup::start(3, &[&SLOW_LINKS[..], &["--no-restart", "--outage-grace-s", "3"]].concat());
     let body = create_body(1, 50, 600);

@@ -220,6 +220,20 @@ impl LayerBinder<'_> {
 }
 
 impl ModelTensors {
+    /// Returns whether more than half of the weights of the attention and MLP matrices have at least 8 bits.
+    pub fn is_mostly_8_bit_or_wider(&self) -> bool {
+        let (mut wide_count, mut total_count) = (0, 0);
+        for layer in &self.layers {
+            let mlp_tensors = layer.dense.iter().chain(&layer.experts).flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
+            for tensor in layer.qkv.iter().chain([&layer.output]).chain(mlp_tensors) {
+                let weight_count = tensor.row_count * tensor.column_count;
+                wide_count += if tensor.is_8_bit_or_wider() { weight_count } else { 0 };
+                total_count += weight_count;
+            }
+        }
+        wide_count > total_count / 2
+    }
+
     /// Quantizes the float matrices of every layer, except routers, to `weight_type`. The embedding and output
     /// matrices become Q8_0, because their error reaches the logits directly.
     pub(crate) fn set_quantization(&mut self, weight_type: WeightType) -> Result<()> {

@@ -149,6 +149,11 @@ impl Tensor {
         self.stored_type.count_bytes(self.column_count)
     }
 
+    /// Returns whether the weights have at least 8 bits both in the file and after quantization at load.
+    pub(crate) fn is_8_bit_or_wider(&self) -> bool {
+        self.get_stored_row_byte_count().min(self.get_row_byte_count()) >= self.column_count
+    }
+
     pub fn get_file_offset(&self) -> u64 {
         self.offset
     }

@@ -63,7 +63,9 @@ define_settings! {
     wait: WaitMode,
     /// `portable`, `avx2`, `avx512` or `neon`. Default: the fastest that the CPU supports.
     kernels: String,
-    /// Must be equal on all nodes.
+    /// `standard` or `high`, equal on all nodes. Default: `high` if most weights have at least 8 bits.
+    precision: String,
+    /// Must be equal on all nodes. Default: `k12v8` with standard precision, `k16v16` with high precision.
     kv_type: String,
     /// Default: a share of what the weights leave of `memory_limit`.
     #[serde(default, serialize_with = "serialize_exact_size")]

@@ -1,9 +1,10 @@
 //! The single-machine reference: one request at a time, without sockets, batching, cache reuse or speculation.
 
 use caldera_checkpoint::Checkpoint;
-use caldera_kernels::{Kernels, KvCache, KvType, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, ForwardPass, LoadOptions, ModelShard, Partition, Segment, SingleRank, StepContext, StepTimer,
+    AttentionSplit, ForwardPass, LoadOptions, ModelShard, Numerics, Partition, Segment, SingleRank, StepContext,
+    StepTimer,
 };
 use caldera_sampling::{Sampler, TokenCounts};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
@@ -71,12 +72,12 @@ impl Reference {
     pub fn load(
         checkpoint: &Checkpoint,
         kernels: Kernels,
-        kv_type: KvType,
+        numerics: Numerics,
         thread_count: usize,
     ) -> Result<Self, LoadError> {
         let partition = Partition::new(checkpoint.get_config(), 1)?;
         let options = LoadOptions { cache_directory: None, thread_count, progress: &|_, _| {} };
-        Ok(Self { shard: load_shard(checkpoint, &partition, 0, (kernels, kv_type), options)? })
+        Ok(Self { shard: load_shard(checkpoint, &partition, 0, (kernels, numerics), options)? })
     }
 
     /// Returns the tokens that follow `generation.generated`.

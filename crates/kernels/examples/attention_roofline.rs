@@ -159,7 +159,7 @@ impl Rank<'_> {
             (0..512 * (group_size + 2) * head_size).map(|_| rand::rng().random_range(-2.0..2.0)).collect();
         let input = AttentionInput { qkv: &qkv, bias: None, query_norm: None, key_norm: None, epsilon: 0.0 };
         let mut output =
-            Activations::new(512, group_size * head_size, ActivationForms { float: false, quantized: true });
+            Activations::new(512, group_size * head_size, ActivationForms { float: false, ..ActivationForms::ALL });
 
         // Fill page 0 of each layer, and copy it to all other pages.
         let first_page =

@@ -5,6 +5,7 @@ use caldera_system::SharedSlice;
 
 use crate::kernel_set::{Kernels, dispatch};
 use crate::simd::{LANE_COUNT, Simd};
+use crate::weight_type::WeightType;
 
 /// The number of consecutive values that share a quantization scale. All widths are multiples of it.
 pub const BLOCK_WIDTH: usize = 32;
@@ -18,17 +19,25 @@ pub struct ActivationForms {
     pub float: bool,
     /// Read by quantized matrices.
     pub quantized: bool,
+    /// The rounding error of the quantized form, itself quantized. Quantized matrices then read both, which gives about
+    /// 16 bits for twice the arithmetic. Requires `quantized`.
+    pub remainder: bool,
 }
 
 impl ActivationForms {
-    pub const ALL: Self = Self { float: true, quantized: true };
+    /// The forms that every matrix can read.
+    pub const ALL: Self = Self { float: true, quantized: true, remainder: false };
 }
 
 impl std::ops::BitOr for ActivationForms {
     type Output = Self;
 
     fn bitor(self, other: Self) -> Self {
-        Self { float: self.float || other.float, quantized: self.quantized || other.quantized }
+        Self {
+            float: self.float || other.float,
+            quantized: self.quantized || other.quantized,
+            remainder: self.remainder || other.remainder,
+        }
     }
 }
 
@@ -59,6 +68,7 @@ pub struct Activations {
     width: usize,
     forms: ActivationForms,
     /// Blocks from one row to the next. It is odd, which spreads the rows of a tile over the cache sets.
+    /// The remainder blocks of a row follow its quantized blocks.
     row_stride: usize,
     float_blocks: Vec<FloatBlock>,
     quantized_blocks: Vec<QuantizedBlock>,
@@ -68,7 +78,8 @@ impl Activations {
     /// Panics if `width` is not a multiple of 32.
     pub fn new(row_capacity: usize, width: usize, forms: ActivationForms) -> Self {
         assert!(width.is_multiple_of(BLOCK_WIDTH), "width {width} is not a multiple of {BLOCK_WIDTH}");
-        let row_stride = (width / BLOCK_WIDTH) | 1;
+        assert!(forms.quantized || !forms.remainder, "{forms:?} has a remainder but no quantized form");
+        let row_stride = ((1 + usize::from(forms.remainder)) * width / BLOCK_WIDTH) | 1;
         let block_count = row_capacity * row_stride;
         Self {
             row_capacity,
@@ -97,13 +108,25 @@ impl Activations {
         bytemuck::cast_slice(&self.float_blocks[row * self.row_stride..][..self.width / BLOCK_WIDTH])
     }
 
-    /// Returns the values that the quantized form of `row` represents. Panics if the buffer has no quantized form.
+    /// Returns the values that quantized matrices read for `row`. Panics if the buffer has no quantized form.
     pub fn dequantize_row(&self, row: usize) -> Vec<f32> {
-        let blocks = &self.quantized_blocks[row * self.row_stride..][..self.width / BLOCK_WIDTH];
         let dequantize = |block: &QuantizedBlock| {
             bytemuck::cast::<_, [i8; BLOCK_WIDTH]>(block.groups).map(|value| f32::from(value) * block.scale)
         };
-        blocks.iter().flat_map(dequantize).collect()
+        let parts = self.list_part_offsets(WeightType::Q8_0).map(|offset| {
+            let blocks = &self.quantized_blocks[row * self.row_stride + offset..][..self.width / BLOCK_WIDTH];
+            blocks.iter().flat_map(dequantize).collect::<Vec<_>>()
+        });
+        parts
+            .reduce(|left, right| left.iter().zip(right).map(|(left, right)| left + right).collect())
+            .unwrap_or_default()
+    }
+
+    /// Returns the first block, in a row, of each part that a `weight_type` matrix multiplies. The parts sum to the row.
+    #[inline(always)]
+    pub(crate) fn list_part_offsets(&self, weight_type: WeightType) -> impl ExactSizeIterator<Item = usize> + Clone {
+        let part_count = 1 + usize::from(self.forms.remainder && weight_type.is_quantized());
+        (0..part_count).map(|part_index| part_index * (self.width / BLOCK_WIDTH))
     }
 
     pub(crate) fn get_row_stride(&self) -> usize {
@@ -121,6 +144,7 @@ impl Activations {
     pub(crate) fn get_writer(&mut self) -> ActivationWriter<'_> {
         ActivationWriter {
             forms: self.forms,
+            row_block_count: self.width / BLOCK_WIDTH,
             row_stride: self.row_stride,
             float_blocks: SharedSlice::new(&mut self.float_blocks),
             quantized_blocks: SharedSlice::new(&mut self.quantized_blocks),
@@ -131,6 +155,7 @@ impl Activations {
 /// Lets several threads write distinct blocks of an `Activations` buffer.
 pub(crate) struct ActivationWriter<'a> {
     forms: ActivationForms,
+    row_block_count: usize,
     row_stride: usize,
     float_blocks: SharedSlice<'a, FloatBlock>,
     quantized_blocks: SharedSlice<'a, QuantizedBlock>,
@@ -143,7 +168,7 @@ impl ActivationWriter<'_> {
     /// No other thread may write the same block concurrently.
     #[inline(always)]
     pub(crate) unsafe fn write_block<S: Simd>(&self, simd: S, row: usize, block_index: usize, values: [S::F32; 2]) {
-        assert!(block_index < self.row_stride);
+        assert!(block_index < self.row_block_count);
         let index = row * self.row_stride + block_index;
         if self.forms.float {
             // SAFETY: the caller guarantees exclusive access to this block.
@@ -155,8 +180,23 @@ impl ActivationWriter<'_> {
             // SAFETY: as above.
             let target = unsafe { &mut self.quantized_blocks.get_mut(index..index + 1)[0] };
             *target = quantize_block(simd, values);
+            if self.forms.remainder {
+                let (remainder, index) = (subtract_block(simd, values, target), index + self.row_block_count);
+                // SAFETY: as above. Each block has its own remainder block.
+                unsafe { self.quantized_blocks.get_mut(index..index + 1)[0] = quantize_block(simd, remainder) };
+            }
         }
     }
+}
+
+/// Returns `values` minus the values that `block` represents.
+#[inline(always)]
+fn subtract_block<S: Simd>(simd: S, mut values: [S::F32; 2], block: &QuantizedBlock) -> [S::F32; 2] {
+    let halves: &[[i8; LANE_COUNT]; 2] = bytemuck::cast_ref(&block.groups);
+    for (vector, half) in values.iter_mut().zip(halves) {
+        *vector = simd.fma_f32(simd.convert_to_f32(simd.widen_i8(half)), simd.splat_f32(-block.scale), *vector);
+    }
+    values
 }
 
 #[inline(always)]

@@ -62,7 +62,7 @@ impl WeightType {
 
     /// Returns the form of the input rows that a matrix of this type reads.
     pub const fn get_activation_forms(self) -> ActivationForms {
-        ActivationForms { float: !self.is_quantized(), quantized: self.is_quantized() }
+        ActivationForms { float: !self.is_quantized(), quantized: self.is_quantized(), remainder: false }
     }
 
     /// Returns the value of `DecodedBlock::quants` that represents zero, before a minimum is subtracted.

@@ -3,11 +3,13 @@
 mod error;
 mod forward;
 mod local_group;
+mod numerics;
 mod partition;
 mod weights;
 
 pub use error::ModelError;
 pub use forward::*;
 pub use local_group::LocalGroup;
+pub use numerics::{Numerics, Precision, PrecisionError};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
 pub use weights::{Embedding, HeadGroup, LayerWeights, LoadOptions, Mlp, RankWeights, Router};

@@ -4,12 +4,12 @@ use std::convert::Infallible;
 use std::sync::{Barrier, Mutex};
 
 use caldera_checkpoint::Checkpoint;
-use caldera_kernels::{Kernels, KvCache, KvType, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
 use crate::{
-    AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelError, ModelShard, Partition, RankWeights, Reducer,
-    Segment, StepContext, StepTimer,
+    AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelError, ModelShard, Numerics, Partition, RankWeights,
+    Reducer, Segment, StepContext, StepTimer,
 };
 
 const CHUNK_ROW_COUNT: usize = 256;
@@ -79,7 +79,7 @@ impl LocalGroup {
         rank_count: usize,
         threads_per_rank: usize,
         kernels: Kernels,
-        kv_type: KvType,
+        numerics: Numerics,
     ) -> Result<Self, ModelError> {
         let partition = Partition::new(checkpoint.get_config(), rank_count)?;
         let load_shard = |rank| {
@@ -90,7 +90,7 @@ impl LocalGroup {
                 progress: &|_, _| {},
             };
             let weights = RankWeights::load(checkpoint, &share, options)?;
-            Ok(ModelShard { config: checkpoint.get_config().clone(), share, weights, kernels, kv_type })
+            Ok(ModelShard { config: checkpoint.get_config().clone(), share, weights, kernels, numerics })
         };
         Ok(Self { shards: (0..rank_count).map(load_shard).collect::<Result<_, ModelError>>()?, threads_per_rank })
     }

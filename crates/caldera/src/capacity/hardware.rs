@@ -5,9 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use caldera_collective::{LinkEmulation, LinkModel, Topology, connect_local_group};
-use caldera_kernels::{
-    ActivationForms, Activations, Kernels, Matrix, MatrixLayout, MatrixSource, Projection, WeightType, pack_matrix,
-};
+use caldera_kernels::{Activations, Kernels, Matrix, MatrixLayout, MatrixSource, Projection, WeightType, pack_matrix};
 use caldera_system::{HugeBuffer, PoolOptions, ThreadPool, WaitPolicy};
 use serde::Serialize;
 
@@ -79,7 +77,7 @@ fn measure_thread_rates(kernels: Kernels, mut buffer: HugeBuffer, barrier: &Barr
     let matrices: Vec<_> = (0..matrix_count).map(create_matrix).collect();
 
     let pool = create_single_thread_pool();
-    let input = Activations::new(PROBE_ROW_COUNT, width, ActivationForms { float: false, quantized: true });
+    let input = Activations::new(PROBE_ROW_COUNT, width, WeightType::Q4_0.get_activation_forms());
     let mut output = vec![1.0; PROBE_ROW_COUNT * width];
     let mut measure_products_per_ns = |row_count: usize| {
         let rows: Vec<u32> = (0..row_count as u32).collect();

@@ -6,7 +6,8 @@ use caldera_cluster::resources::plan_kv_memory;
 use caldera_cluster::{ByteSize, NodePlan};
 use caldera_collective::Topology;
 use caldera_engine::SchedulerOptions;
-use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_model::Numerics;
 use caldera_model::RankWeights;
 use serde::Serialize;
 
@@ -111,12 +112,12 @@ fn find_greatest(mut low: usize, mut high: usize, is_allowed: impl Fn(usize) -> 
 impl<'a> Planner<'a> {
     pub fn new(
         checkpoint: &'a Checkpoint,
-        kv_type: KvType,
+        numerics: Numerics,
         topology: &Topology,
         hardware: Hardware,
         target: Target,
     ) -> Result<Self> {
-        Ok(Self { steps: StepModel::new(checkpoint, kv_type, topology, hardware)?, target })
+        Ok(Self { steps: StepModel::new(checkpoint, numerics, topology, hardware)?, target })
     }
 
     /// Returns an error if the weights of a rank do not fit in its memory.

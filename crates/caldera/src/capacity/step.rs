@@ -5,8 +5,8 @@ use std::ops::Add;
 use anyhow::Result;
 use caldera_checkpoint::{Checkpoint, LayerTensors, MlpTensors, ModelConfig, Tensor};
 use caldera_collective::{AllReduceEstimator, Topology};
-use caldera_kernels::{BLOCK_WIDTH, KvShape, KvType, PAGE_TOKEN_COUNT};
-use caldera_model::{Partition, RankShare};
+use caldera_kernels::{ActivationForms, BLOCK_WIDTH, KvShape, PAGE_TOKEN_COUNT};
+use caldera_model::{Numerics, Partition, RankShare};
 use serde::Serialize;
 
 use super::hardware::Hardware;
@@ -73,23 +73,29 @@ impl Add for Work {
     }
 }
 
-impl Work {
+impl StepModel<'_> {
     /// Returns the work of multiplying the whole of `tensor` by one row.
-    fn from_tensor(tensor: &Tensor) -> Self {
-        let rate_ratio = if tensor.weight_type.is_quantized() { 1.0 } else { FLOAT_RATE_RATIO };
-        Self {
+    fn get_tensor_work(&self, tensor: &Tensor) -> Work {
+        let rate_ratio = match self.numerics.precision.extend_forms(tensor.weight_type.get_activation_forms()) {
+            ActivationForms { float: true, .. } => FLOAT_RATE_RATIO,
+            ActivationForms { remainder: true, .. } => 0.5,
+            _ => 1.0,
+        };
+        Work {
             byte_count: (tensor.row_count * tensor.get_row_byte_count()) as f64,
             mac_count: (tensor.row_count * tensor.column_count) as f64 / rate_ratio,
         }
     }
 
     /// Returns the work of multiplying the channels that `share` owns of `mlp` by one row.
-    fn from_mlp(mlp: &MlpTensors, share: &RankShare) -> Self {
+    fn get_mlp_work(&self, mlp: &MlpTensors, share: &RankShare) -> Work {
         let owned_share = share.get_ffn_channels(mlp.gate.row_count).len() as f64 / mlp.gate.row_count as f64;
-        let whole = Self::from_tensor(&mlp.gate) + Self::from_tensor(&mlp.up) + Self::from_tensor(&mlp.down);
+        let whole = self.get_tensor_work(&mlp.gate) + self.get_tensor_work(&mlp.up) + self.get_tensor_work(&mlp.down);
         whole.scale(owned_share, owned_share)
     }
+}
 
+impl Work {
     fn scale(self, byte_factor: f64, mac_factor: f64) -> Self {
         Self { byte_count: self.byte_count * byte_factor, mac_count: self.mac_count * mac_factor }
     }
@@ -99,14 +105,19 @@ pub struct StepModel<'a> {
     pub checkpoint: &'a Checkpoint,
     pub partition: Partition,
     pub hardware: Hardware,
-    kv_type: KvType,
+    numerics: Numerics,
     all_reduces: AllReduceEstimator,
     /// One rank for each distinct combination of share sizes.
     distinct_ranks: Vec<usize>,
 }
 
 impl<'a> StepModel<'a> {
-    pub fn new(checkpoint: &'a Checkpoint, kv_type: KvType, topology: &Topology, hardware: Hardware) -> Result<Self> {
+    pub fn new(
+        checkpoint: &'a Checkpoint,
+        numerics: Numerics,
+        topology: &Topology,
+        hardware: Hardware,
+    ) -> Result<Self> {
         let config = checkpoint.get_config();
         let partition = Partition::new(config, topology.get_rank_count())?;
         let mut distinct_ranks: Vec<usize> = (0..topology.get_rank_count()).collect();
@@ -116,7 +127,7 @@ impl<'a> StepModel<'a> {
             (share.owned_heads.len(), share.kv_heads.len(), ffn_sizes.map(|size| share.get_ffn_channels(size).len()))
         });
         let all_reduces = AllReduceEstimator::new(topology, hardware.link);
-        Ok(Self { checkpoint, partition, hardware, kv_type, all_reduces, distinct_ranks })
+        Ok(Self { checkpoint, partition, hardware, numerics, all_reduces, distinct_ranks })
     }
 
     pub fn get_config(&self) -> &ModelConfig {
@@ -126,7 +137,8 @@ impl<'a> StepModel<'a> {
     /// Returns the KV bytes that `share` stores for one token, in all layers.
     pub fn get_kv_token_byte_count(&self, share: &RankShare) -> usize {
         let &ModelConfig { layer_count, head_size, .. } = self.get_config();
-        let shape = KvShape { kv_type: self.kv_type, layer_count, kv_head_count: share.kv_heads.len(), head_size };
+        let shape =
+            KvShape { kv_type: self.numerics.kv_type, layer_count, kv_head_count: share.kv_heads.len(), head_size };
         shape.get_page_byte_count() / PAGE_TOKEN_COUNT
     }
 
@@ -198,7 +210,7 @@ impl<'a> StepModel<'a> {
         }
         let vocabulary_share = share.vocabulary.len() as f64 / config.vocabulary_size as f64;
         let head =
-            Work::from_tensor(&tensors.output).scale(vocabulary_share, vocabulary_share * output_row_count as f64);
+            self.get_tensor_work(&tensors.output).scale(vocabulary_share, vocabulary_share * output_row_count as f64);
         let logit_count = (output_row_count * share.vocabulary.len()) as f64;
         let sampler_ns = logit_count * LOGIT_NS / self.hardware.link.thread_count as f64;
         parts.sampling_ms = (self.predict_stage_ns(head) + sampler_ns) / 1e6;
@@ -232,9 +244,9 @@ impl<'a> StepModel<'a> {
         let read_share = read_heads.len() as f64 / config.head_count as f64;
         let owned_share = share.owned_heads.len() as f64 / config.head_count as f64;
         let kv_share = share.kv_heads.len() as f64 / config.kv_head_count as f64;
-        let projections = (Work::from_tensor(query) + Work::from_tensor(&layer.output))
+        let projections = (self.get_tensor_work(query) + self.get_tensor_work(&layer.output))
             .scale(read_share, owned_share * kept_row_count as f64)
-            + (Work::from_tensor(key) + Work::from_tensor(value)).scale(kv_share, kv_share * row_count as f64);
+            + (self.get_tensor_work(key) + self.get_tensor_work(value)).scale(kv_share, kv_share * row_count as f64);
         let qkv_width = (share.owned_heads.len() + 2 * share.kv_heads.len()) * config.head_size;
         let projection_ns = self.predict_stage_ns(projections)
             + self.predict_call_ns(row_count, qkv_width)
@@ -267,7 +279,7 @@ impl<'a> StepModel<'a> {
         };
         let (mut work, mut call_ns) = (Work::default(), self.predict_sum_call_ns(row_count));
         if let Some(dense) = &layer.dense {
-            work = work + Work::from_mlp(dense, share).scale(1.0, row_count as f64);
+            work = work + self.get_mlp_work(dense, share).scale(1.0, row_count as f64);
             call_ns += predict_calls_ns(dense, row_count);
         }
         if let (Some(router), Some(expert), Some(experts)) = (&layer.router, layer.experts.first(), &config.experts) {
@@ -275,8 +287,8 @@ impl<'a> StepModel<'a> {
             let skip_probability = 1.0 - experts.active_count as f64 / experts.expert_count as f64;
             let touched_count = experts.expert_count as f64 * (1.0 - libm::pow(skip_probability, row_count as f64));
             let product_count = row_count * experts.active_count;
-            work = work + Work::from_mlp(expert, share).scale(touched_count, product_count as f64);
-            call_ns += self.predict_work_ns(Work::from_tensor(router).scale(1.0, row_count as f64));
+            work = work + self.get_mlp_work(expert, share).scale(touched_count, product_count as f64);
+            call_ns += self.predict_work_ns(self.get_tensor_work(router).scale(1.0, row_count as f64));
             call_ns += predict_calls_ns(expert, product_count);
         }
         self.predict_stage_ns(work) + call_ns

@@ -1,6 +1,7 @@
 use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
 use caldera_collective::{LinkModel, TopologyKind};
-use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_model::Numerics;
 
 use super::*;
 
@@ -40,7 +41,7 @@ impl Case {
 
     fn predict(self, checkpoint: &Checkpoint) -> Prediction {
         let topology = self.topology.build_topology(self.rank_count).unwrap();
-        Planner::new(checkpoint, KvType::K12V8, &topology, self.hardware, self.target).unwrap().predict().unwrap()
+        Planner::new(checkpoint, Numerics::default(), &topology, self.hardware, self.target).unwrap().predict().unwrap()
     }
 }
 

@@ -71,7 +71,13 @@ pub fn run(arguments: LogitsArguments) -> Result<()> {
     let thread_count =
         arguments.threads.map_or(default_thread_count, usize::from).clamp(1, caldera_system::MAX_THREAD_COUNT);
     let kernels = arguments.kernels.select_kernels()?;
-    let group = LocalGroup::load(&checkpoint, arguments.ranks, thread_count, kernels, arguments.kernels.kv_type)?;
+    let group = LocalGroup::load(
+        &checkpoint,
+        arguments.ranks,
+        thread_count,
+        kernels,
+        arguments.kernels.resolve_numerics(&checkpoint),
+    )?;
     let is_output = |position: usize| arguments.positions.is_empty() || arguments.positions.contains(&position);
     let row_count =
         sequences.iter().flat_map(|token_ids| 0..token_ids.len()).filter(|&position| is_output(position)).count();

@@ -206,7 +206,9 @@ pub fn run(arguments: &PlanArguments) -> Result<()> {
     let target = Target { session_count: arguments.sessions, context_length, tokens_per_s: arguments.min_tokens_per_s };
     let topology = arguments.hardware.topology.build_topology(arguments.hardware.ranks)?;
     let hardware = arguments.hardware.resolve_hardware(&arguments.kernels)?;
-    let prediction = Planner::new(&checkpoint, arguments.kernels.kv_type, &topology, hardware, target)?.predict()?;
+    let prediction =
+        Planner::new(&checkpoint, arguments.kernels.resolve_numerics(&checkpoint), &topology, hardware, target)?
+            .predict()?;
     if arguments.json {
         println!("{}", serde_json::to_string(&prediction)?);
     } else {

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use caldera_engine::{NUMERICS_VERSION, compute_fingerprint};
+use caldera_engine::compute_fingerprint;
 use caldera_requests::{RequestOptions, RequestService};
 use caldera_text::{TextModel, TextOptions};
 use tokio::sync::{broadcast, watch};
@@ -181,11 +181,11 @@ async fn open_services(
         )
     });
     let text_model = Arc::new(text_task.await??);
-    let (content_hash, kv_type) = (hash_task.await??, plan.rank_options.kv_type);
+    let (content_hash, numerics) = (hash_task.await??, plan.rank_options.numerics);
     let format_hash = |hash: [u8; 32]| blake3::Hash::from_bytes(hash).to_hex()[..32].to_owned();
     let identity = [
-        ("numerics version", NUMERICS_VERSION.to_string()),
-        ("KV type", kv_type.to_string()),
+        ("numerics version", numerics.precision.describe_version()),
+        ("KV type", numerics.kv_type.to_string()),
         ("model hash", format_hash(content_hash)),
         ("tokenizer hash", format_hash(text_model.get_fingerprint())),
     ];
@@ -196,7 +196,7 @@ async fn open_services(
     options.grace_period = plan.settings.outage_grace_s.map_or(options.grace_period, Duration::from_secs);
     let (data_directory, store_text_model) =
         (config.get_data_directory(plan.rank_options.rank), Arc::clone(&text_model));
-    let fingerprint = compute_fingerprint(&content_hash, kv_type);
+    let fingerprint = compute_fingerprint(&content_hash, numerics);
     let requests =
         spawn_blocking(move || RequestService::open(&data_directory, store_text_model, fingerprint, options));
     Ok((text_model, requests.await??))

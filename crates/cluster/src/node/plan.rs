@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
 use caldera_checkpoint::{Checkpoint, OpenOptions};
-use caldera_engine::{RankOptions, SchedulerOptions};
+use caldera_engine::{Numerics, RankOptions, SchedulerOptions};
 use caldera_kernels::{Kernels, KvType, WeightType};
 use caldera_model::{Partition, RankWeights};
 use caldera_system::{PoolOptions, WaitPolicy};
@@ -51,13 +51,14 @@ impl NodePlan {
             Some(WaitMode::Park) | None => WaitPolicy::Park,
         };
         let defaults = SchedulerOptions::default();
+        let precision = settings.precision.as_deref().map(str::parse).transpose()?;
         let kv_type = settings.kv_type.as_deref().map(str::parse::<KvType>).transpose();
         let rank_options = RankOptions {
             rank,
             rank_count,
             kernels: settings.kernels.as_deref().map(Kernels::from_name).transpose()?.unwrap_or_else(Kernels::detect),
             pool: PoolOptions { thread_count, wait_policy, cores },
-            kv_type: kv_type.map_err(|error| anyhow!("kv_type: {error}"))?.unwrap_or_default(),
+            numerics: Numerics::resolve(&checkpoint, precision, kv_type.map_err(|error| anyhow!("kv_type: {error}"))?),
             kv_memory_byte_count: kv_memory.0.try_into()?,
             cache_directory: settings.cache_directory.clone(),
             scheduler: SchedulerOptions {
@@ -77,14 +78,17 @@ impl NodePlan {
     }
 
     pub fn describe(&self) -> String {
-        let RankOptions { rank, rank_count, kernels, pool, kv_memory_byte_count, .. } = &self.rank_options;
+        let RankOptions { rank, rank_count, kernels, pool, numerics, kv_memory_byte_count, .. } = &self.rank_options;
         format!(
-            "rank {rank} of {rank_count}: {} of weights, about {} of buffers, up to {} of KV, {} threads, {} kernels",
+            "rank {rank} of {rank_count}: {} of weights, about {} of buffers, up to {} of KV, {} threads, {} kernels, \
+             {} precision, KV type {}",
             ByteSize(self.weight_byte_count as u64),
             ByteSize(self.buffer_byte_count as u64),
             ByteSize(*kv_memory_byte_count as u64),
             pool.thread_count,
-            kernels.get_name()
+            kernels.get_name(),
+            numerics.precision,
+            numerics.kv_type
         )
     }
 }

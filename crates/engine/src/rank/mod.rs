@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::CollectiveError;
-use caldera_kernels::{Kernels, KvCache, KvType};
-use caldera_model::{ForwardPass, LoadOptions, ModelShard, Partition, RankWeights, StepTimer};
+use caldera_kernels::{Kernels, KvCache};
+use caldera_model::{ForwardPass, LoadOptions, ModelShard, Numerics, Partition, RankWeights, StepTimer};
 use caldera_sampling::Sampler;
 use caldera_system::{PoolOptions, ThreadPool};
 use serde::Serialize;
@@ -32,7 +32,7 @@ pub struct RankOptions {
     pub rank_count: usize,
     pub kernels: Kernels,
     pub pool: PoolOptions,
-    pub kv_type: KvType,
+    pub numerics: Numerics,
     /// The KV cache never exceeds it.
     pub kv_memory_byte_count: usize,
     /// Where the packed weights are kept between runs.
@@ -89,12 +89,12 @@ pub(crate) fn load_shard(
     checkpoint: &Checkpoint,
     partition: &Partition,
     rank: usize,
-    (kernels, kv_type): (Kernels, KvType),
+    (kernels, numerics): (Kernels, Numerics),
     options: LoadOptions,
 ) -> Result<ModelShard, LoadError> {
     let share = partition.get_share(rank).clone();
     let weights = RankWeights::load(checkpoint, &share, options)?;
-    Ok(ModelShard { config: checkpoint.get_config().clone(), share, weights, kernels, kv_type })
+    Ok(ModelShard { config: checkpoint.get_config().clone(), share, weights, kernels, numerics })
 }
 
 impl Rank {
@@ -107,7 +107,8 @@ impl Rank {
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
         let partition = Partition::new(checkpoint.get_config(), options.rank_count)?;
         let load_options = LoadOptions { cache_directory: options.cache_directory.clone(), thread_count, progress };
-        let shard = load_shard(checkpoint, &partition, options.rank, (options.kernels, options.kv_type), load_options)?;
+        let shard =
+            load_shard(checkpoint, &partition, options.rank, (options.kernels, options.numerics), load_options)?;
 
         let kv_shape = shard.get_kv_shape();
         // A rank without heads stores no KV. It reports the page count of a rank with one head, which is no limit.

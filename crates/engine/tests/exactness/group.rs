@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use caldera_collective::{LinkEmulation, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{
-    EpochError, Generation, GenerationEvent, Rank, RankOptions, Refusal, SchedulerHandle, SchedulerOptions,
+    EpochError, Generation, GenerationEvent, Numerics, Rank, RankOptions, Refusal, SchedulerHandle, SchedulerOptions,
     SchedulerStatistics, create_scheduler,
 };
 use caldera_kernels::{Kernels, KvShape, KvType};
@@ -123,7 +123,7 @@ impl Group {
             rank_count,
             kernels: Kernels::detect(),
             pool: PoolOptions { thread_count: 1, wait_policy: WaitPolicy::Park, cores: Vec::new() },
-            kv_type: kv_shape.kv_type,
+            numerics: Numerics::default(),
             kv_memory_byte_count: self.page_count * kv_shape.get_page_byte_count(),
             cache_directory: None,
             // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use caldera_collective::{CollectiveError, Communicator, LinkEmulation, Topology, connect_local_group};
-use caldera_engine::{GroupReducer, RankMonitor};
-use caldera_kernels::{Kernels, KvCache, KvType, PAGE_TOKEN_COUNT};
+use caldera_engine::{GroupReducer, Numerics, Precision, RankMonitor, compute_fingerprint};
+use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
     AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelShard, Partition, RankWeights, Reducer, Segment,
     StepContext, StepTimer,
@@ -16,10 +16,16 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::model::{MODEL_NAMES, TestModel, create_token_ids};
 
-/// BLAKE3 of the little-endian logits, for `MODEL_NAMES`. A change requires a new `NUMERICS_VERSION`.
-const GOLDEN_HASHES: [&str; 2] = [
-    "acf83b96226488fe96b3ab5c6ac9334cb5ea0eea987aa1cea097a1f8c4879f97",
-    "8318601d92b8057673e07695d1ccb18ca601b0aaf699a2bdf133afc0d4ffe20c",
+/// BLAKE3 of the little-endian logits, for `Precision::ALL` and `MODEL_NAMES`. A change requires a new numerics version.
+const GOLDEN_HASHES: [[&str; 2]; 2] = [
+    [
+        "acf83b96226488fe96b3ab5c6ac9334cb5ea0eea987aa1cea097a1f8c4879f97",
+        "8318601d92b8057673e07695d1ccb18ca601b0aaf699a2bdf133afc0d4ffe20c",
+    ],
+    [
+        "13ac6d8d2aff9f8713da71a96b4e174b7981e522019e4b2bf1dde427a1ac3458",
+        "89e44f0520487f064a393d4080c2d411461e064125ed8d8e6226826788b097a5",
+    ],
 ];
 /// Sequence 0 exceeds a chunk of 512 tokens and two attention spans.
 const SEQUENCE_LENGTHS: [usize; 3] = [523, 270, 9];
@@ -31,6 +37,7 @@ const OUTPUT_ROW_COUNT: usize = 5;
 
 #[derive(Clone, Debug)]
 struct Scenario {
+    precision: Precision,
     rank_count: usize,
     /// Rank `r` uses entry `r % len`.
     kernel_names: Vec<&'static str>,
@@ -50,6 +57,7 @@ struct Scenario {
 impl Default for Scenario {
     fn default() -> Self {
         Self {
+            precision: Precision::Standard,
             rank_count: 1,
             kernel_names: vec![Kernels::detect().get_name()],
             thread_count: 1,
@@ -187,7 +195,8 @@ fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
         let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
         let weights = RankWeights::load(&model.checkpoint, &share, options).unwrap();
         let kernels = Kernels::from_name(scenario.kernel_names[rank % scenario.kernel_names.len()]).unwrap();
-        let shard = ModelShard { config: config.clone(), share, weights, kernels, kv_type: KvType::default() };
+        let numerics = Numerics::resolve(&model.checkpoint, Some(scenario.precision), None);
+        let shard = ModelShard { config: config.clone(), share, weights, kernels, numerics };
         // The communicator is returned, so its sockets stay open until every rank has finished.
         (run_rank(&shard, scenario, &steps, &mut communicator), communicator)
     };
@@ -209,7 +218,7 @@ fn assert_golden_logits(scenarios: impl IntoIterator<Item = Scenario>) {
     let models = MODEL_NAMES.map(TestModel::generate);
     for scenario in scenarios {
         let hashes = models.each_ref().map(|model| compute_hash(&compute_group_logits(model, &scenario)));
-        assert_eq!(hashes, GOLDEN_HASHES, "{scenario:?}");
+        assert_eq!(hashes, GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
     }
 }
 
@@ -225,7 +234,16 @@ fn the_reference_gives_the_golden_logits() {
         };
         compute_hash(&create_sequences(false).map(compute_logits).concat())
     });
-    assert_eq!(hashes, GOLDEN_HASHES);
+    assert_eq!(hashes, GOLDEN_HASHES[Precision::Standard as usize]);
+}
+
+/// Saved requests hold this hash, and continue only if it is unchanged.
+#[test]
+fn standard_precision_keeps_the_fingerprint_of_the_first_release() {
+    let released = *blake3::hash(&[&[7; 32][..], b"\x01\0\0\0k12v8"].concat()).as_bytes();
+    let is_released =
+        |precision| compute_fingerprint(&[7; 32], Numerics { precision, ..Numerics::default() }) == released;
+    assert_eq!(Precision::ALL.map(is_released), [true, false]);
 }
 
 #[test]
@@ -287,8 +305,15 @@ fn logits_do_not_depend_on_the_lanes() {
 }
 
 #[test]
+fn high_precision_logits_do_not_depend_on_the_rank_count() {
+    let scenario = Scenario { precision: Precision::High, ..Scenario::default() };
+    assert_golden_logits([1, 3, 7].map(|rank_count| Scenario { rank_count, ..scenario.clone() }));
+}
+
+#[test]
 fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
-    assert_golden_logits([Scenario {
+    assert_golden_logits(Precision::ALL.map(|precision| Scenario {
+        precision,
         rank_count: 8,
         kernel_names: list_kernel_names(),
         thread_count: 2,
@@ -298,5 +323,5 @@ fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
         shuffle_seed: Some(4),
         attention_splits: vec![AttentionSplit::Replica(0), AttentionSplit::Heads, AttentionSplit::Replica(1)],
         second_lane_row: Some(11),
-    }]);
+    }));
 }

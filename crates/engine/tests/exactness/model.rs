@@ -4,8 +4,8 @@ use std::io::BufReader;
 
 use caldera_checkpoint::gguf::parse_header;
 use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
-use caldera_engine::{Generation, Reference, SamplingParameters, TokenLogprobs};
-use caldera_kernels::{Kernels, KvType};
+use caldera_engine::{Generation, Numerics, Reference, SamplingParameters, TokenLogprobs};
+use caldera_kernels::Kernels;
 use caldera_sampling::{Sampler, TokenCounts};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -41,7 +41,7 @@ impl TestModel {
 
     fn open(file: NamedTempFile) -> Self {
         let checkpoint = Checkpoint::open(&file, OpenOptions::default()).unwrap();
-        let reference = Reference::load(&checkpoint, Kernels::detect(), KvType::default(), 1).unwrap();
+        let reference = Reference::load(&checkpoint, Kernels::detect(), Numerics::default(), 1).unwrap();
         Self { checkpoint, reference, _file: file }
     }
 

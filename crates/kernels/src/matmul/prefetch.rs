@@ -12,12 +12,12 @@ pub(super) struct Prefetcher {
 }
 
 impl Prefetcher {
-    /// Returns a cursor that covers `next` while `tile_count` tiles pass over `current`.
+    /// Returns a cursor that covers `next` while kernels make `pass_count` passes over `current`.
     #[inline(always)]
-    pub(super) fn new(current: Panels<'_>, tile_count: usize, next: Option<Panels<'_>>) -> Self {
+    pub(super) fn new(current: Panels<'_>, pass_count: usize, next: Option<Panels<'_>>) -> Self {
         let Some(next) = next else { return Self::default() };
         let block_byte_count = current.weight_type.get_block_line_count() * CACHE_LINE_BYTE_COUNT;
-        Self { address: next.lines.as_ptr().addr(), step_byte_count: block_byte_count.div_ceil(tile_count) }
+        Self { address: next.lines.as_ptr().addr(), step_byte_count: block_byte_count.div_ceil(pass_count) }
     }
 
     #[inline(always)]

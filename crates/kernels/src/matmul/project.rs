@@ -241,6 +241,7 @@ fn multiply_tasks<'a, S: Simd, const N: usize>(
     store: impl Fn(&Task<'_, 'a, N>, usize, [&PanelRow; N]),
 ) {
     let mut products = [[PanelRow::default(); MAX_TILE_HEIGHT]; N];
+    let mut remainder_products = [PanelRow::default(); MAX_TILE_HEIGHT];
     let mut row_plan = ColumnPlan::default();
     let (jobs, costs, share_end) = if piece.rows.is_some() {
         row_plan.add_selected_rows(jobs, &piece);
@@ -260,18 +261,32 @@ fn multiply_tasks<'a, S: Simd, const N: usize>(
                 .iter()
                 .fold(MAX_TILE_HEIGHT, |height, &panels| height.min(get_tile_height::<S>(panels)));
             let mut prefetchers: [Prefetcher; N] = std::array::from_fn(|index| {
-                Prefetcher::new(
-                    task.get_panel(index),
-                    rows.len().div_ceil(height),
-                    next.map(|next| next.get_panel(index)),
-                )
+                let panel = task.get_panel(index);
+                let pass_count = rows.len().div_ceil(height) * input.list_part_offsets(panel.weight_type).len();
+                Prefetcher::new(panel, pass_count, next.map(|next| next.get_panel(index)))
             });
             for tile in split_into_tiles(rows.len(), height) {
                 for (matrix_index, (outputs, prefetcher)) in products.iter_mut().zip(&mut prefetchers).enumerate() {
                     let panel = task.get_panel(matrix_index);
-                    let (blocks, rows) = (0..panel.block_count as usize, &rows[tile.clone()]);
-                    PanelProduct { panel, blocks, activations: input, rows, first_input_block: 0, prefetcher, outputs }
+                    for (part_index, first_input_block) in input.list_part_offsets(panel.weight_type).enumerate() {
+                        let (blocks, rows) = (0..panel.block_count as usize, &rows[tile.clone()]);
+                        let target = if part_index == 0 { &mut *outputs } else { &mut remainder_products };
+                        PanelProduct {
+                            panel,
+                            blocks,
+                            activations: input,
+                            rows,
+                            first_input_block,
+                            prefetcher,
+                            outputs: target,
+                        }
                         .compute(simd);
+                        if part_index > 0 {
+                            for (output, remainder) in outputs.iter_mut().zip(&remainder_products[..rows.len()]) {
+                                output.add_row(remainder);
+                            }
+                        }
+                    }
                 }
                 for offset in 0..tile.len() {
                     store(task, task.rows.start + tile.start + offset, products.each_ref().map(|rows| &rows[offset]));

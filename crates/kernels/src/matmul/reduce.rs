@@ -28,7 +28,8 @@ const FLUSH_PREFETCH_ROW_COUNT: usize = 4;
 const GROUP_LINE_COUNT: usize = 256;
 
 /// For each `i` and each slice of `matrix`: `sums[output_rows[i]] += round_ties_even(dot * multipliers[i])`, where
-/// `dot` is the product of the slice and the matching columns of input row `input_rows[i]`.
+/// `dot` is the product of the slice and the matching columns of input row `input_rows[i]`. The remainder form of
+/// the input, if a quantized matrix reads one, makes contributions of its own.
 #[derive(Clone, Copy)]
 pub struct ReducedProjection<'a> {
     /// Its `output_count` is a multiple of 32, equal for all jobs, and is the row length of the sums.
@@ -99,7 +100,7 @@ impl<'a> ReducedPlan<'a> {
     /// Returns whether the jobs should add to a compact buffer of 32-bit sums, and provably cannot overflow it.
     ///
     /// With experts, each row occurs in several jobs, and the rows of 64-bit sums compete for the same cache sets.
-    fn is_buffered(&self) -> bool {
+    fn is_buffered(&self, input: &Activations) -> bool {
         thread_local!(static SLICE_COUNTS: RefCell<Vec<usize>> = const { RefCell::new(Vec::new()) });
         let total_row_count: usize = self.jobs.iter().map(|job| job.output_rows.len()).sum();
         total_row_count >= MIN_BUFFERED_JOBS_PER_ROW * self.workload.row_count
@@ -107,7 +108,8 @@ impl<'a> ReducedPlan<'a> {
                 slice_counts.clear();
                 slice_counts.resize(self.workload.row_count, 0);
                 for job in &self.jobs {
-                    let slice_count = (job.panels.block_count as usize).div_ceil(job.slice_block_count);
+                    let slice_count = (job.panels.block_count as usize).div_ceil(job.slice_block_count)
+                        * input.list_part_offsets(job.panels.weight_type).len();
                     job.output_rows.iter().for_each(|&row| slice_counts[row as usize] += slice_count);
                 }
                 slice_counts.iter().all(|&count| count <= MAX_NARROW_SLICE_COUNT)
@@ -177,7 +179,7 @@ fn run_reduced_projections(
         failures.len()
     );
     let output = Output { sums: SharedSlice::new(sums), failures: SharedSlice::new(failures), row_length };
-    let (jobs, is_buffered) = (plan.jobs.as_slice(), plan.is_buffered());
+    let (jobs, is_buffered) = (plan.jobs.as_slice(), plan.is_buffered(input));
     plan.workload.run_pieces(pool, plan.panel_count, move |piece| {
         let reducer = Reducer { input, jobs, output: &output, piece };
         if is_buffered {
@@ -262,9 +264,10 @@ impl Reducer<'_> {
         let (rows, height) = (self.piece.select_rows(job.output_rows), get_tile_height::<S>(job.panels));
         let group_length = (GROUP_LINE_COUNT / job.panels.panel_line_count as usize).max(1);
         let chunk_row_count = get_chunk_row_count(job.panels, rows.len()).max(1);
+        let part_offsets = input.list_part_offsets(job.panels.weight_type);
         for chunk_start in rows.clone().step_by(chunk_row_count) {
             let chunk = job.select_rows(chunk_start..rows.end.min(chunk_start + chunk_row_count));
-            let tile_count = chunk.input_rows.len().div_ceil(height);
+            let pass_count = chunk.input_rows.len().div_ceil(height) * part_offsets.len();
             for first_panel in panels.clone().step_by(group_length) {
                 let end_panel = panels.end.min(first_panel + group_length);
                 let group = job.panels.select(first_panel..end_panel);
@@ -275,13 +278,16 @@ impl Reducer<'_> {
                 } else {
                     jobs.get(job_index + 1).map(|next| next.panels.select(panels.clone()))
                 };
-                let prefetcher = &mut Prefetcher::new(group, tile_count, next.filter(|_| self.piece.is_prefetching));
+                let prefetcher = &mut Prefetcher::new(group, pass_count, next.filter(|_| self.piece.is_prefetching));
                 let narrow_sums = &mut narrow_sums[(first_panel - panels.start) * narrow_stride..];
                 for tile in split_into_tiles(chunk.input_rows.len(), height) {
-                    let job = ReducedJob { panels: group, ..chunk.select_rows(tile.clone()) };
-                    let mut kernel =
-                        ReducedTile { job, first_panel, input, output, prefetcher, narrow_sums, narrow_stride };
-                    run_tile(simd, group.weight_type, tile.len(), &mut kernel);
+                    for part_offset in part_offsets.clone() {
+                        let first_input_block = job.first_input_block + part_offset;
+                        let job = ReducedJob { panels: group, first_input_block, ..chunk.select_rows(tile.clone()) };
+                        let mut kernel =
+                            ReducedTile { job, first_panel, input, output, prefetcher, narrow_sums, narrow_stride };
+                        run_tile(simd, group.weight_type, tile.len(), &mut kernel);
+                    }
                 }
             }
         }

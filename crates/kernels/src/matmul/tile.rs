@@ -21,6 +21,13 @@ impl PanelRow {
     pub(super) fn load<S: Simd>(&self, simd: S) -> [S::F32; 2] {
         [simd.load_f32(&self.0), simd.load_f32(&self.0[LANE_COUNT..])]
     }
+
+    #[inline(always)]
+    pub(super) fn add_row(&mut self, other: &Self) {
+        for (sum, value) in self.0.iter_mut().zip(other.0) {
+            *sum += value;
+        }
+    }
 }
 
 /// Returns the greatest row count whose accumulators fit in registers. Quantized types need two sets of them.

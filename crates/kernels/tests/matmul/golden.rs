@@ -1,9 +1,11 @@
-//! The golden values of numerics version 1. They are read from the specification, so that it cannot become stale.
+//! The golden values of numerics versions 1 and 2. They are read from the specification, so that it cannot become stale.
 
 use caldera_kernels::{ActivationForms, Activations, GatedProjection, Projection, ReducedProjection, WeightType};
 
 use crate::residual::advance_rows;
-use crate::support::{Configurations, Random, Tensor, create_activations, read_activations, to_bits};
+use crate::support::{
+    Configurations, REMAINDER_FORMS, Random, Tensor, create_activations_with_forms, read_activations, to_bits,
+};
 
 const SPECIFICATION: &str = include_str!("../../../../docs/numerics.md");
 
@@ -13,13 +15,17 @@ fn compute_hash<T: bytemuck::Pod>(values: &[T]) -> String {
     format!("`{:016x}`", bytemuck::cast_slice(values).iter().fold(0xcbf2_9ce4_8422_2325, mix))
 }
 
-fn compute_product_hashes(configurations: &Configurations, weight_type: WeightType) -> [String; 3] {
+fn compute_product_hashes(
+    configurations: &Configurations,
+    weight_type: WeightType,
+    forms: ActivationForms,
+) -> [String; 3] {
     let mut random = Random::new(100);
     let [gate, up] = [(); 2].map(|()| Tensor::generate(&mut random, weight_type, 64, 512).pack(96..448));
     let (values, rows) = (random.draw_values(11 * 352), Vec::from_iter(0..11));
     let multipliers: Vec<f32> = rows.iter().map(|&row| random.draw_value() * (1u64 << (3 * row)) as f32).collect();
     configurations.compute_everywhere(weight_type.get_name(), |kernels, pool| {
-        let input = create_activations(kernels, &values, 352);
+        let input = create_activations_with_forms(kernels, &values, 352, forms);
         let mut plain = vec![0.0; 11 * 64];
         kernels.project(
             pool,
@@ -29,7 +35,7 @@ fn compute_product_hashes(configurations: &Configurations, weight_type: WeightTy
             &mut plain,
             64,
         );
-        let mut gated = Activations::new(11, 64, ActivationForms::ALL);
+        let mut gated = Activations::new(11, 64, forms);
         let job = GatedProjection { gate: &gate, up: &up, rows: &rows, first_output_row: 0 };
         kernels.project_gated(pool, &input, 1, |_| job, &mut gated);
         let mut sums = vec![0; 11 * 64];
@@ -70,10 +76,18 @@ fn compute_vector_rows(configurations: &Configurations) -> Vec<String> {
 #[test]
 fn results_equal_the_golden_values_in_the_specification() {
     let configurations = Configurations::new();
-    let format_row = |weight_type| {
-        format!("| {weight_type} | {} |", compute_product_hashes(&configurations, weight_type).join(" | "))
+    let format_row = |weight_type, forms: ActivationForms| {
+        let (suffix, hashes) = (
+            if forms.remainder { " with remainder" } else { "" },
+            compute_product_hashes(&configurations, weight_type, forms),
+        );
+        format!("| {weight_type}{suffix} | {} |", hashes.join(" | "))
     };
-    let mut table_rows = [WeightType::ALL.map(format_row).to_vec(), compute_vector_rows(&configurations)].concat();
+    let mut table_rows = compute_vector_rows(&configurations);
+    for weight_type in WeightType::ALL {
+        table_rows.push(format_row(weight_type, ActivationForms::ALL));
+        table_rows.extend(weight_type.is_quantized().then(|| format_row(weight_type, REMAINDER_FORMS)));
+    }
     table_rows.retain(|row| !SPECIFICATION.contains(row));
     assert!(
         table_rows.is_empty(),

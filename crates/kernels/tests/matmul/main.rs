@@ -3,6 +3,7 @@
 mod golden;
 mod project;
 mod reduce;
+mod remainder;
 mod residual;
 mod support;
 mod vector_math;

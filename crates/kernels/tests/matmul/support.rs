@@ -10,6 +10,8 @@ use half::{bf16, f16};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub const REMAINDER_FORMS: ActivationForms = ActivationForms { remainder: true, ..ActivationForms::ALL };
+
 /// Derives all values from the raw ChaCha stream, which is stable across versions, as the golden hashes require.
 pub struct Random(ChaCha8Rng);
 
@@ -114,7 +116,16 @@ impl Tensor {
 }
 
 pub fn create_activations(kernels: Kernels, values: &[f32], width: usize) -> Activations {
-    let mut activations = Activations::new(values.len() / width, width, ActivationForms::ALL);
+    create_activations_with_forms(kernels, values, width, ActivationForms::ALL)
+}
+
+pub fn create_activations_with_forms(
+    kernels: Kernels,
+    values: &[f32],
+    width: usize,
+    forms: ActivationForms,
+) -> Activations {
+    let mut activations = Activations::new(values.len() / width, width, forms);
     for (row, values) in values.chunks_exact(width).enumerate() {
         kernels.write_row(&mut activations, row, values);
     }

@@ -61,7 +61,7 @@ impl AttentionStage {
                     .map(|head| head / group_size - share.kv_heads.start)
                     .collect(),
                 kv_head_count: share.kv_heads.len(),
-                kv_type: shard.kv_type,
+                kv_type: shard.numerics.kv_type,
                 score_scale: config.attention_scale,
                 rope: config.rope.clone(),
             }),
@@ -70,7 +70,7 @@ impl AttentionStage {
             query_width,
             kv_width,
             qkv: vec![0.0; row_capacity * (query_width + 2 * kv_width)],
-            attended: Activations::new(row_capacity, attended_width, weights.get_activation_forms()),
+            attended: Activations::new(row_capacity, attended_width, shard.get_activation_forms()),
         }
     }
 

@@ -7,9 +7,6 @@ use super::mlp::MlpStage;
 use super::prefetch::UpcomingReads;
 use super::{ModelShard, Segment, StepContext};
 
-/// The quantum of a row's reduction is `2^(floor(log2(rms(residual))) - FRACTION_BIT_COUNT)`.
-const FRACTION_BIT_COUNT: u32 = 14;
-
 /// The input and the output of a stage.
 pub struct StageBuffers {
     /// `0..row_count`.
@@ -58,7 +55,7 @@ pub struct Lane {
 impl Lane {
     pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
         let hidden_size = shard.config.hidden_size;
-        let forms = shard.weights.get_activation_forms();
+        let forms = shard.get_activation_forms();
         Self {
             buffers: StageBuffers {
                 rows: Vec::with_capacity(row_capacity),
@@ -177,7 +174,7 @@ impl Lane {
             bias,
             quanta: &mut self.quanta,
             failed: &mut self.failures,
-            fraction_bits: FRACTION_BIT_COUNT,
+            fraction_bits: context.shard.numerics.precision.get_fraction_bits(),
             norm_weight,
             epsilon: config.norm_epsilon,
         };

@@ -41,7 +41,7 @@ pub fn describe_down_job<'a>(
 
 impl MlpStage {
     pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
-        let (layers, forms) = (&shard.weights.layers, shard.weights.get_activation_forms());
+        let (layers, forms) = (&shard.weights.layers, shard.get_activation_forms());
         let get_width = |mlp: &Mlp| mlp.gate.get_layout().output_count;
         let dense_width = layers.iter().flat_map(|layer| &layer.dense).map(get_width).max().unwrap_or(0);
         let expert_width = layers.iter().flat_map(|layer| layer.experts.first()).map(get_width).max().unwrap_or(0);

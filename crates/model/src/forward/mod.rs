@@ -10,13 +10,13 @@ mod prefetch;
 mod routing;
 
 use caldera_checkpoint::ModelConfig;
-use caldera_kernels::{Kernels, KvCache, KvShape, KvType};
+use caldera_kernels::{ActivationForms, Kernels, KvCache, KvShape};
 use caldera_system::{ThreadPool, get_monotonic_ns};
 use serde::{Deserialize, Serialize};
 
 use self::lane::Lane;
 use self::prefetch::Prefetcher;
-use crate::{RankShare, RankWeights};
+use crate::{Numerics, RankShare, RankWeights};
 
 /// Which ranks compute the attention of a segment. The choice never changes the result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,13 +139,17 @@ pub struct ModelShard {
     pub share: RankShare,
     pub weights: RankWeights,
     pub kernels: Kernels,
-    pub kv_type: KvType,
+    pub numerics: Numerics,
 }
 
 impl ModelShard {
+    pub fn get_activation_forms(&self) -> ActivationForms {
+        self.numerics.precision.extend_forms(self.weights.get_activation_forms())
+    }
+
     pub fn get_kv_shape(&self) -> KvShape {
         KvShape {
-            kv_type: self.kv_type,
+            kv_type: self.numerics.kv_type,
             layer_count: self.config.layer_count,
             kv_head_count: self.share.kv_heads.len(),
             head_size: self.config.head_size,
