@@ -10,11 +10,17 @@ mod cache;
 mod execute;
 mod format;
 mod head;
+mod partial;
 mod plan;
 mod prefetch;
+mod queue;
 mod rope;
+#[allow(unsafe_code)]
+mod rows;
 mod schedule;
 mod span;
+#[allow(unsafe_code)]
+mod worker;
 
 pub use cache::{KvCache, KvCommitter, KvPageSizeError, KvShape};
 pub use execute::AttentionInput;
@@ -38,3 +44,11 @@ const GROUP_TOKEN_COUNT: usize = 32;
 #[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(64))]
 struct Line([f32; LANE_COUNT]);
+
+/// Extends `lines` to at least `line_count` elements.
+#[inline(always)]
+fn grow_lines(lines: &mut Vec<Line>, line_count: usize) {
+    if lines.len() < line_count {
+        lines.resize(line_count, Line::default());
+    }
+}

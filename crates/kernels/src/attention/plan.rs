@@ -1,15 +1,19 @@
 //! What all layers of one step share: the batch, its RoPE table, its schedule and the scratch memory.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+
+use crossbeam_utils::CachePadded;
 
 use super::cache::KvCache;
-use super::execute::ThreadScratch;
 use super::format::{GroupLayout, KvType};
 use super::head::get_hadamard_order;
+use super::partial::get_partial_line_count;
+use super::queue::JobQueues;
 use super::rope::Rope;
 use super::schedule::{Batch, Schedule, Sequence, StoreJob};
-use super::span::get_partial_line_count;
-use super::{Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT};
+use super::worker::ThreadScratch;
+use super::{Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, grow_lines};
 use crate::simd::LANE_COUNT;
 
 /// The attention heads of one rank. All head indexes are local to it.
@@ -67,7 +71,13 @@ impl StepData {
 /// Reusable state of `Kernels::attend`. Its buffers only grow, so there is no allocation in steady state.
 pub struct AttentionPlan {
     pub(super) step: StepData,
-    pub(super) partials: Vec<Line>,
+    /// The calls since `prepare`. Padded, because it is the only field that each call writes.
+    pub(super) call_count: CachePadded<u64>,
+    pub(super) queues: JobQueues,
+    /// For each node: the last call that merged any of its spans, and the end of the spans in `shared_states`.
+    pub(super) merge_positions: Vec<CachePadded<AtomicU64>>,
+    /// For each query: the merged result of its first spans, which one segment passes to the next.
+    pub(super) shared_states: Vec<Line>,
     /// One entry per thread of the pool.
     pub(super) scratches: Vec<ThreadScratch>,
     head_groups: Vec<Range<usize>>,
@@ -101,7 +111,10 @@ impl AttentionPlan {
         };
         Self {
             step,
-            partials: Vec::new(),
+            call_count: CachePadded::default(),
+            queues: JobQueues::default(),
+            merge_positions: Vec::new(),
+            shared_states: Vec::new(),
             scratches: Vec::new(),
             head_groups,
             sequences: Vec::new(),
@@ -126,7 +139,7 @@ impl AttentionPlan {
         let step = &mut self.step;
         step.row_count = self.sequences.last().map_or(0, |sequence| sequence.first_row + sequence.row_count);
         let rope_line_count = step.get_rope_range(step.row_count).start;
-        step.rope_tables.resize(rope_line_count.max(step.rope_tables.len()), Line::default());
+        grow_lines(&mut step.rope_tables, rope_line_count);
         for sequence in self.sequences.iter().filter(|_| step.shape.kv_head_count > 0) {
             for row_index in 0..sequence.row_count {
                 let range = step.get_rope_range(sequence.first_row + row_index);
@@ -141,11 +154,13 @@ impl AttentionPlan {
             head_groups: &self.head_groups,
         };
         step.schedule.assign_jobs(&batch, thread_count);
-        let partial_line_count = step.schedule.partial_count * get_partial_line_count(&step.layout);
-        self.partials.resize(partial_line_count.max(self.partials.len()), Line::default());
-        self.scratches.resize_with(thread_count, || ThreadScratch::new(&step.layout));
-        let max_query_count = step.schedule.span_jobs.iter().map(|job| job.query_count).max().unwrap_or(0);
-        self.scratches.iter_mut().for_each(|scratch| scratch.reserve_queries(max_query_count));
+        let schedule = &step.schedule;
+        *self.call_count = 0;
+        self.queues.reset_queues(schedule.active_thread_count, schedule.span_jobs.len());
+        self.merge_positions.clear();
+        self.merge_positions.resize_with(schedule.nodes.len(), CachePadded::default);
+        grow_lines(&mut self.shared_states, schedule.queries.len() * get_partial_line_count(&step.layout));
+        self.scratches.resize_with(thread_count, ThreadScratch::new);
     }
 
     fn copy_sequences(&mut self, sequences: &[AttentionSequence]) {
@@ -180,8 +195,8 @@ impl AttentionPlan {
         );
     }
 
-    /// Calls `visit` with the KV bytes that `thread_index` accesses in `layer_index`, in the order of access, until
-    /// it returns false. Each slice is at most one page of one head.
+    /// Calls `visit` with the KV bytes of the initial jobs of `thread_index` in `layer_index`, in the order of access,
+    /// until it returns false. Each slice is at most one page of one head.
     pub fn visit_kv_bytes<'a>(
         &self,
         cache: &'a KvCache,

@@ -1,12 +1,13 @@
-//! The static assignment of one step's attention work to threads.
+//! The jobs of one step's attention, and their initial assignment to threads.
 //!
-//! The queries of a sequence and KV head are cut into blocks of rows. A job is one span of one block, or of several
-//! blocks whose sequences share that span. The jobs form one list, in which the spans of each block ascend, and each
-//! thread takes a contiguous part of about equal cost.
+//! The queries of a sequence and KV head are cut into blocks of rows. The blocks are the leaves of prefix trees, whose
+//! inner nodes are the spans that several sequences share. A job is one span of one node. The jobs form one list in
+//! depth-first order, and each thread starts with a contiguous part of about equal cost.
 
 use std::ops::Range;
 
 use super::format::GroupLayout;
+use super::queue::MIN_STOLEN_COST;
 use super::span::MAX_TILE_SIZE;
 use super::{GROUP_TOKEN_COUNT, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, SPAN_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
@@ -18,15 +19,15 @@ const LARGE_BLOCK_MIN_POSITION: usize = 4096;
 
 // The cost model, in nanoseconds on one Zen 5 thread of a busy machine. Only the balance depends on it, never a result.
 /// Per KV byte: reading it from memory, which overlaps with the other costs, and prefetching and loading it.
-const MEMORY_COST: f32 = 0.09;
-const LOAD_COST: f32 = 0.03;
+const MEMORY_COST: f64 = 0.09;
+const LOAD_COST: f64 = 0.03;
 /// Per query and token: the softmax, and the dot products of 32 channels.
-const SOFTMAX_COST: f32 = 0.45;
-const DOT_COST: f32 = 0.65;
+const SOFTMAX_COST: f64 = 0.45;
+const DOT_COST: f64 = 0.65;
 /// Per 32 channels of a head: preparing a query and writing its output, or storing a key and a value.
-const HEAD_COST: f32 = 70.0;
+const HEAD_COST: f64 = 70.0;
 /// A call with a lower cost runs on the calling thread.
-const MIN_PARALLEL_COST: f32 = 5000.0;
+const MIN_PARALLEL_COST: f64 = 5000.0;
 /// The imbalance that is cheaper than splitting a block between threads: a constant plus a part of a thread's share.
 const SPLIT_COST: f64 = 1500.0;
 const SPLIT_COST_FRACTION: f64 = 0.03;
@@ -41,77 +42,42 @@ pub(super) struct Sequence {
     pub(super) query_heads: Range<usize>,
 }
 
-/// The queries of consecutive rows of one sequence that use one KV head, ordered by row and then by head.
-pub(super) struct Block {
-    sequence_index: usize,
-    pub(super) first_position: usize,
-    pub(super) first_row: usize,
-    pub(super) row_count: usize,
-    pub(super) heads: Range<usize>,
-    /// The first spans run on one thread, which merges them at once into slot 0. Each later span has its own slot.
-    pub(super) merged_span_count: usize,
-    first_thread: usize,
-    shares_spans: bool,
-    /// The index of the partial result of query 0 in slot 0.
-    first_partial: usize,
+#[derive(Clone, Copy)]
+pub(super) struct Query {
+    pub(super) row: usize,
+    pub(super) head: usize,
+    pub(super) position: usize,
 }
 
-impl Block {
-    #[inline(always)]
-    pub(super) fn get_query_count(&self) -> usize {
-        self.row_count * self.heads.len()
-    }
+/// The queries of consecutive rows of one sequence that use one KV head, ordered by row and then by head.
+struct Block {
+    sequence_index: usize,
+    /// Indexes into `Schedule::queries`.
+    queries: Range<usize>,
+}
 
-    #[inline(always)]
-    pub(super) fn get_end_position(&self) -> usize {
-        self.first_position + self.row_count
-    }
-
-    #[inline(always)]
-    pub(super) fn get_span_count(&self) -> usize {
-        self.get_end_position().div_ceil(SPAN_TOKEN_COUNT)
-    }
-
-    /// Returns the first query that has a token in the span `span_index`.
-    #[inline(always)]
-    pub(super) fn find_first_query(&self, span_index: usize) -> usize {
-        (span_index * SPAN_TOKEN_COUNT).saturating_sub(self.first_position) * self.heads.len()
-    }
-
-    /// Returns the row and the head of each query from `first_query` on, without end.
-    #[inline(always)]
-    pub(super) fn list_queries(&self, first_query: usize) -> impl Iterator<Item = (usize, usize)> + use<> {
-        let heads = self.heads.clone();
-        let mut next = (self.first_row + first_query / heads.len(), heads.start + first_query % heads.len());
-        std::iter::repeat_with(move || {
-            let (row, head) = next;
-            next = if head + 1 < heads.end { (row, head + 1) } else { (row + 1, heads.start) };
-            (row, head)
-        })
-    }
-
-    /// Returns whether several threads compute the spans of this block.
-    #[inline(always)]
-    pub(super) fn is_split(&self) -> bool {
-        self.merged_span_count < self.get_span_count()
-    }
-
-    /// Returns the index of the partial result of query 0 in the slot of `span_index`.
-    #[inline(always)]
-    pub(super) fn get_partial_index(&self, span_index: usize) -> usize {
-        self.first_partial + (span_index + 1).saturating_sub(self.merged_span_count) * self.get_query_count()
-    }
+/// Consecutive spans, and all queries that read them.
+pub(super) struct Node {
+    /// The node that has the preceding spans of these queries.
+    pub(super) parent: Option<usize>,
+    /// Whether `spans` contains the last span of the queries.
+    pub(super) is_leaf: bool,
+    /// Indexes into `Schedule::queries`.
+    pub(super) queries: Range<usize>,
+    pub(super) spans: Range<usize>,
+    /// One of the sequences that the queries belong to.
+    sequence_index: usize,
 }
 
 pub(super) struct SpanJob {
-    pub(super) blocks: Range<usize>,
+    pub(super) node_index: usize,
     pub(super) kv_head: usize,
     pub(super) span_index: usize,
     /// The index of the span's first page number in the plan.
-    pub(super) page_offset: usize,
-    pub(super) token_count: usize,
-    pub(super) query_count: usize,
-    cost: f32,
+    page_offset: usize,
+    token_count: usize,
+    /// Whether the span has tokens that this call stores.
+    pub(super) has_new_tokens: bool,
 }
 
 impl SpanJob {
@@ -142,6 +108,7 @@ pub(super) struct ThreadJobs {
     pub(super) stores: Vec<StoreJob>,
     /// Indexes into `Schedule::span_jobs`.
     pub(super) spans: Range<usize>,
+    cost: f64,
 }
 
 /// The threads that read the new tokens of one sequence and KV head.
@@ -174,212 +141,225 @@ impl Batch<'_> {
         pairs.take_while(|(left, right)| left == right).count() / SPAN_PAGE_COUNT
     }
 
-    fn get_head_cost(&self) -> f32 {
-        HEAD_COST * (self.layout.padded_size / BLOCK_WIDTH) as f32
+    fn get_head_cost(&self) -> f64 {
+        HEAD_COST * (self.layout.padded_size / BLOCK_WIDTH) as f64
     }
 }
 
 /// All vectors keep their capacity between steps.
 #[derive(Default)]
 pub(super) struct Schedule {
-    pub(super) blocks: Vec<Block>,
+    pub(super) queries: Vec<Query>,
+    /// A parent precedes its children.
+    pub(super) nodes: Vec<Node>,
     pub(super) span_jobs: Vec<SpanJob>,
+    /// Element `i` is the cost of `span_jobs[..i]`.
+    pub(super) cumulative_costs: Vec<f64>,
     threads: Vec<ThreadJobs>,
     /// 1 if the call is too small for a fork-join.
     pub(super) active_thread_count: usize,
-    /// Whether a thread reads tokens that another thread stores.
-    pub(super) needs_store_barrier: bool,
-    pub(super) has_split_blocks: bool,
-    pub(super) partial_count: usize,
+    /// Whether the initial jobs of a thread read tokens that another thread stores.
+    pub(super) has_shared_stores: bool,
+    /// False if the call is so small that a search for jobs to steal would only delay it.
+    pub(super) allows_stealing: bool,
+    blocks: Vec<Block>,
     /// Indexed `[sequence][KV head]`.
     readers: Vec<Readers>,
     sorted_sequences: Vec<usize>,
 }
 
 impl Schedule {
-    /// Returns the jobs of each active thread.
+    /// Returns the initial jobs of each active thread.
     pub(super) fn get_threads(&self) -> &[ThreadJobs] {
         &self.threads[..self.active_thread_count]
     }
 
     pub(super) fn assign_jobs(&mut self, batch: &Batch, thread_count: usize) {
         self.create_span_jobs(batch);
-        let span_cost: f32 = self.span_jobs.iter().map(|job| job.cost).sum();
+        let span_cost = self.cumulative_costs[self.span_jobs.len()];
         let row_count: usize = batch.sequences.iter().map(|sequence| sequence.row_count).sum();
-        let store_cost = (row_count * batch.head_groups.len()) as f32 * batch.get_head_cost();
+        let store_cost = (row_count * batch.head_groups.len()) as f64 * batch.get_head_cost();
         self.active_thread_count = if span_cost + store_cost < MIN_PARALLEL_COST { 1 } else { thread_count };
+        let thread_cost = span_cost / self.active_thread_count as f64;
+        self.allows_stealing = self.active_thread_count > 1 && thread_cost > 4.0 * MIN_STOLEN_COST;
         self.threads.resize_with(thread_count, ThreadJobs::default);
         for thread in &mut self.threads {
             thread.stores.clear();
-            thread.spans = 0..0;
+            (thread.spans, thread.cost) = (0..0, 0.0);
         }
-        self.split_span_jobs(span_cost);
-        self.record_block_threads(batch);
-        self.allocate_partials();
+        self.split_span_jobs(thread_cost);
+        self.record_readers(batch);
         self.assign_store_jobs(batch);
     }
 
     fn create_span_jobs(&mut self, batch: &Batch) {
+        self.queries.clear();
         self.blocks.clear();
+        self.nodes.clear();
         self.span_jobs.clear();
+        self.cumulative_costs.clear();
+        self.cumulative_costs.push(0.0);
         // In this order, sequences with a common prefix are adjacent.
         self.sorted_sequences.clear();
         self.sorted_sequences.extend(0..batch.sequences.len());
         self.sorted_sequences.sort_unstable_by_key(|&index| (batch.get_shareable_pages(index), index));
-        for (kv_head, head_group) in batch.head_groups.iter().enumerate() {
+        for kv_head in 0..batch.head_groups.len() {
             // Sequences of one block come first, and share prefixes. Those of several blocks are bound by arithmetic.
-            for is_single_block in [true, false] {
-                let first_block = self.blocks.len();
-                for &sequence_index in &self.sorted_sequences {
-                    let sequence = &batch.sequences[sequence_index];
-                    let heads =
-                        sequence.query_heads.start.max(head_group.start)..sequence.query_heads.end.min(head_group.end);
-                    if heads.is_empty() {
-                        continue;
-                    }
-                    let block_row_count = get_block_row_count(sequence, heads.len());
-                    if (sequence.row_count <= block_row_count) != is_single_block {
-                        continue;
-                    }
-                    self.blocks.extend((0..sequence.row_count).step_by(block_row_count).map(|row_index| Block {
-                        sequence_index,
-                        first_position: sequence.first_position + row_index,
-                        first_row: sequence.first_row + row_index,
-                        row_count: block_row_count.min(sequence.row_count - row_index),
-                        heads: heads.clone(),
-                        merged_span_count: 0,
-                        first_thread: 0,
-                        shares_spans: false,
-                        first_partial: 0,
-                    }));
-                }
-                let blocks = first_block..self.blocks.len();
-                if !is_single_block {
-                    blocks.for_each(|index| self.push_prefix_tree(batch, kv_head, index..index + 1, 0));
-                } else if !blocks.is_empty() {
-                    self.push_prefix_tree(batch, kv_head, blocks, 0);
-                }
+            let blocks = self.push_blocks(batch, kv_head, true);
+            if !blocks.is_empty() {
+                self.push_prefix_tree(batch, kv_head, blocks, None);
+            }
+            for index in self.push_blocks(batch, kv_head, false) {
+                self.push_prefix_tree(batch, kv_head, index..index + 1, None);
             }
         }
     }
 
-    /// Pushes the jobs of `blocks` from `first_span` on: first the spans that all share, then those of each subtree.
-    fn push_prefix_tree(&mut self, batch: &Batch, kv_head: usize, blocks: Range<usize>, first_span: usize) {
-        let (first, last) = (&self.blocks[blocks.start], &self.blocks[blocks.end - 1]);
-        let end_span = if blocks.len() == 1 { first.get_span_count() } else { batch.count_common_spans(first, last) };
-        let query_count: usize = self.blocks[blocks.clone()].iter().map(Block::get_query_count).sum();
-        let byte_count = (batch.layout.byte_count / GROUP_TOKEN_COUNT) as f32;
-        let query_cost = SOFTMAX_COST + DOT_COST * (batch.layout.padded_size / BLOCK_WIDTH) as f32;
-        let token_cost = (byte_count * MEMORY_COST).max(byte_count * LOAD_COST + query_count as f32 * query_cost);
-        for span_index in first_span..end_span {
-            let token_count = (first.get_end_position() - span_index * SPAN_TOKEN_COUNT).min(SPAN_TOKEN_COUNT);
-            let head_count = if span_index == first_span { query_count } else { 0 };
-            self.span_jobs.push(SpanJob {
-                blocks: blocks.clone(),
-                kv_head,
-                span_index,
-                page_offset: batch.sequences[first.sequence_index].page_offset + span_index * SPAN_PAGE_COUNT,
-                token_count,
-                query_count,
-                cost: token_count as f32 * token_cost + head_count as f32 * batch.get_head_cost(),
-            });
+    /// Pushes the blocks of the sequences that have either one block or several, and returns their indexes.
+    fn push_blocks(&mut self, batch: &Batch, kv_head: usize, is_single_block: bool) -> Range<usize> {
+        let (first_block, head_group) = (self.blocks.len(), &batch.head_groups[kv_head]);
+        for &sequence_index in &self.sorted_sequences {
+            let sequence = &batch.sequences[sequence_index];
+            let heads = sequence.query_heads.start.max(head_group.start)..sequence.query_heads.end.min(head_group.end);
+            if heads.is_empty() {
+                continue;
+            }
+            let block_row_count = get_block_row_count(sequence, heads.len());
+            if (sequence.row_count <= block_row_count) != is_single_block {
+                continue;
+            }
+            for first_row_index in (0..sequence.row_count).step_by(block_row_count) {
+                let first_query = self.queries.len();
+                for row_index in first_row_index..sequence.row_count.min(first_row_index + block_row_count) {
+                    let (row, position) = (sequence.first_row + row_index, sequence.first_position + row_index);
+                    self.queries.extend(heads.clone().map(|head| Query { row, head, position }));
+                }
+                self.blocks.push(Block { sequence_index, queries: first_query..self.queries.len() });
+            }
         }
-        if blocks.len() == 1 {
+        first_block..self.blocks.len()
+    }
+
+    /// Pushes the nodes of `blocks` below `parent`: first the spans that all share, then those of each subtree.
+    fn push_prefix_tree(&mut self, batch: &Batch, kv_head: usize, blocks: Range<usize>, mut parent: Option<usize>) {
+        let (first, last) = (&self.blocks[blocks.start], &self.blocks[blocks.end - 1]);
+        let (queries, is_leaf) = (first.queries.start..last.queries.end, blocks.len() == 1);
+        let first_span = parent.map_or(0, |index| self.nodes[index].spans.end);
+        let end_span = if is_leaf {
+            self.queries[queries.end - 1].position / SPAN_TOKEN_COUNT + 1
+        } else {
+            batch.count_common_spans(first, last)
+        };
+        if first_span < end_span {
+            let node =
+                Node { parent, is_leaf, queries, spans: first_span..end_span, sequence_index: first.sequence_index };
+            parent = Some(self.nodes.len());
+            self.push_node(batch, kv_head, node);
+        }
+        if is_leaf {
             return;
         }
         let mut subtree_start = blocks.start;
         for end in blocks.start + 1..=blocks.end {
             if end == blocks.end || batch.count_common_spans(&self.blocks[end - 1], &self.blocks[end]) == end_span {
-                self.push_prefix_tree(batch, kv_head, subtree_start..end, end_span);
+                self.push_prefix_tree(batch, kv_head, subtree_start..end, parent);
                 subtree_start = end;
             }
         }
     }
 
-    /// Gives each job to the thread whose share of `total_cost` contains the job's midpoint. Consecutive jobs of the
-    /// same blocks count as one if they lie almost entirely within one share.
-    fn split_span_jobs(&mut self, total_cost: f32) {
-        let thread_cost = f64::from(total_cost) / self.active_thread_count as f64;
+    fn push_node(&mut self, batch: &Batch, kv_head: usize, node: Node) {
+        let sequence = &batch.sequences[node.sequence_index];
+        let end_position = self.queries[node.queries.end - 1].position + 1;
+        let query_count = node.queries.len() as f64;
+        let byte_count = (batch.layout.byte_count / GROUP_TOKEN_COUNT) as f64;
+        let query_cost = SOFTMAX_COST + DOT_COST * (batch.layout.padded_size / BLOCK_WIDTH) as f64;
+        let token_cost = (byte_count * MEMORY_COST).max(byte_count * LOAD_COST + query_count * query_cost);
+        let mut total_cost = self.cumulative_costs[self.span_jobs.len()] + query_count * batch.get_head_cost();
+        for span_index in node.spans.clone() {
+            let token_count = (end_position - span_index * SPAN_TOKEN_COUNT).min(SPAN_TOKEN_COUNT);
+            self.span_jobs.push(SpanJob {
+                node_index: self.nodes.len(),
+                kv_head,
+                span_index,
+                page_offset: sequence.page_offset + span_index * SPAN_PAGE_COUNT,
+                token_count,
+                has_new_tokens: span_index >= sequence.first_position / SPAN_TOKEN_COUNT,
+            });
+            total_cost += token_count as f64 * token_cost;
+            self.cumulative_costs.push(total_cost);
+        }
+        self.nodes.push(node);
+    }
+
+    /// Gives each job to the thread whose share of `thread_cost` contains the job's midpoint. The jobs of a node count
+    /// as one if they lie almost entirely within one share.
+    fn split_span_jobs(&mut self, thread_cost: f64) {
         let tolerance = SPLIT_COST + SPLIT_COST_FRACTION * thread_cost;
-        let (mut preceding_cost, mut job_index, mut thread_index) = (0.0, 0, 0);
-        for run in self.span_jobs.chunk_by(|left, right| left.blocks == right.blocks) {
-            let run_cost = f64::from(run.iter().map(|job| job.cost).sum::<f32>());
-            let next_boundary = ((preceding_cost + tolerance) / thread_cost).ceil() * thread_cost;
-            let is_split = next_boundary < preceding_cost + run_cost - tolerance;
-            for jobs in run.chunks(if is_split { 1 } else { run.len() }) {
-                let cost = f64::from(jobs.iter().map(|job| job.cost).sum::<f32>());
-                let owner = (((preceding_cost + cost / 2.0) / thread_cost) as usize).min(self.active_thread_count - 1);
+        let (costs, mut job_index, mut thread_index) = (&self.cumulative_costs, 0, 0);
+        for node in &self.nodes {
+            let end_job = job_index + node.spans.len();
+            let next_boundary = ((costs[job_index] + tolerance) / thread_cost).ceil() * thread_cost;
+            let job_count = if next_boundary < costs[end_job] - tolerance { 1 } else { node.spans.len() };
+            while job_index < end_job {
+                let (start_cost, end_cost) = (costs[job_index], costs[job_index + job_count]);
+                let owner = ((start_cost.midpoint(end_cost) / thread_cost) as usize).min(self.active_thread_count - 1);
                 if owner > thread_index {
                     thread_index = owner;
                     self.threads[owner].spans.start = job_index;
                 }
-                preceding_cost += cost;
-                job_index += jobs.len();
+                job_index += job_count;
                 self.threads[thread_index].spans.end = job_index;
+                self.threads[thread_index].cost += end_cost - start_cost;
             }
         }
     }
 
-    fn record_block_threads(&mut self, batch: &Batch) {
+    fn record_readers(&mut self, batch: &Batch) {
         self.readers.clear();
         self.readers.resize(batch.sequences.len() * batch.head_groups.len(), Readers::None);
         for (thread_index, thread) in self.threads.iter().enumerate() {
-            for job in &self.span_jobs[thread.spans.clone()] {
-                for block in &mut self.blocks[job.blocks.clone()] {
-                    if job.span_index == 0 {
-                        block.first_thread = thread_index;
-                    }
-                    block.merged_span_count += usize::from(block.first_thread == thread_index);
-                    block.shares_spans |= job.blocks.len() > 1;
-                    if job.span_index >= batch.sequences[block.sequence_index].first_position / SPAN_TOKEN_COUNT {
-                        let readers = &mut self.readers[block.sequence_index * batch.head_groups.len() + job.kv_head];
-                        let is_only_reader = [Readers::None, Readers::One(thread_index)].contains(readers);
-                        *readers = if is_only_reader { Readers::One(thread_index) } else { Readers::Several };
-                    }
-                }
+            for job in self.span_jobs[thread.spans.clone()].iter().filter(|job| job.has_new_tokens) {
+                let sequence_index = self.nodes[job.node_index].sequence_index;
+                let readers = &mut self.readers[sequence_index * batch.head_groups.len() + job.kv_head];
+                let is_only_reader = [Readers::None, Readers::One(thread_index)].contains(readers);
+                *readers = if is_only_reader { Readers::One(thread_index) } else { Readers::Several };
             }
         }
-        self.needs_store_barrier = self.readers.contains(&Readers::Several);
-        self.has_split_blocks = self.blocks.iter().any(Block::is_split);
+        self.has_shared_stores = self.readers.contains(&Readers::Several);
     }
 
-    /// Blocks whose jobs are consecutive on one thread reuse one slot per thread, which stays in its cache.
-    fn allocate_partials(&mut self) {
-        let slot_size = self.blocks.iter().map(Block::get_query_count).max().unwrap_or(0);
-        self.partial_count = self.active_thread_count * slot_size;
-        for block in &mut self.blocks {
-            if block.is_split() || block.shares_spans {
-                block.first_partial = self.partial_count;
-                self.partial_count = block.get_partial_index(block.get_span_count() - 1) + block.get_query_count();
-            } else {
-                block.first_partial = block.first_thread * slot_size;
-            }
-        }
-    }
-
-    /// The only reader of a sequence's new tokens also stores them. Other groups go to the threads in turn.
+    /// The only reader of a sequence's new tokens also stores them. Groups with several readers, who wait for them, go
+    /// to the threads in turn. Groups without a reader go to the thread with the least work.
     fn assign_store_jobs(&mut self, batch: &Batch) {
-        let mut next_thread = 0;
-        for (index, &readers) in self.readers.iter().enumerate() {
-            let sequence = &batch.sequences[index / batch.head_groups.len()];
-            for row_index in 0..sequence.row_count {
-                let position = sequence.first_position + row_index;
-                let token = position % GROUP_TOKEN_COUNT;
-                let thread_index = match readers {
-                    Readers::One(thread_index) => thread_index,
-                    _ if row_index > 0 && token > 0 => next_thread,
-                    _ => {
-                        next_thread = (next_thread + 1) % self.active_thread_count;
-                        next_thread
-                    }
-                };
-                self.threads[thread_index].stores.push(StoreJob {
-                    kv_head: index % batch.head_groups.len(),
-                    page: batch.pages[sequence.page_offset + position / PAGE_TOKEN_COUNT],
-                    group_index: position % PAGE_TOKEN_COUNT / GROUP_TOKEN_COUNT,
-                    token,
-                    row: sequence.first_row + row_index,
-                });
+        let threads = &mut self.threads[..self.active_thread_count];
+        let mut thread_index = 0;
+        for is_read in [true, false] {
+            for (index, &readers) in self.readers.iter().enumerate() {
+                if (readers != Readers::None) != is_read {
+                    continue;
+                }
+                let sequence = &batch.sequences[index / batch.head_groups.len()];
+                for row_index in 0..sequence.row_count {
+                    let position = sequence.first_position + row_index;
+                    let token = position % GROUP_TOKEN_COUNT;
+                    thread_index = match readers {
+                        _ if row_index > 0 && token > 0 => thread_index,
+                        Readers::One(reader_index) => reader_index,
+                        Readers::Several => (thread_index + 1) % threads.len(),
+                        Readers::None => (0..threads.len())
+                            .min_by(|&left, &right| threads[left].cost.total_cmp(&threads[right].cost))
+                            .expect("active_thread_count is positive"),
+                    };
+                    threads[thread_index].cost += batch.get_head_cost();
+                    threads[thread_index].stores.push(StoreJob {
+                        kv_head: index % batch.head_groups.len(),
+                        page: batch.pages[sequence.page_offset + position / PAGE_TOKEN_COUNT],
+                        group_index: position % PAGE_TOKEN_COUNT / GROUP_TOKEN_COUNT,
+                        token,
+                        row: sequence.first_row + row_index,
+                    });
+                }
             }
         }
     }

@@ -1,7 +1,4 @@
-//! The partial results of a tile of queries over one span, and their merge.
-//!
-//! A partial result is `padded_size / 16` lines of unnormalized output, followed by one line that holds the exponent
-//! (the ceiling of the greatest base-2 score) and the softmax sum.
+//! The partial results of a tile of queries over one span.
 
 use bytemuck::Zeroable;
 
@@ -9,6 +6,7 @@ use super::format::{
     GroupLayout, KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, VALUE_QUAD_TOKEN_COUNT, get_quad_byte_count,
     get_storage_bias, unpack_quad,
 };
+use super::partial::{EXPONENT_LANE, MIN_EXPONENT, SUM_LANE, get_partial_line_count};
 use super::prefetch::SpanPrefetcher;
 use super::{GROUP_TOKEN_COUNT, Line, SPAN_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
@@ -19,11 +17,6 @@ pub(super) const MAX_TILE_SIZE: usize = 8;
 pub(super) const SPAN_GROUP_COUNT: usize = SPAN_TOKEN_COUNT / GROUP_TOKEN_COUNT;
 const SPAN_LINE_COUNT: usize = SPAN_TOKEN_COUNT / LANE_COUNT;
 const LANE_INDEXES: [f32; LANE_COUNT] = [0., 1., 2., 3., 4., 5., 6., 7., 8., 9., 10., 11., 12., 13., 14., 15.];
-const EXPONENT_LANE: usize = 0;
-const SUM_LANE: usize = 1;
-
-/// Base-2 exponents are clamped to this value, so that probabilities are never subnormal.
-const MIN_EXPONENT: f32 = -64.0;
 /// The minimax polynomial of 2^x on [-0.5, 0.5], from degree 3 down. Its relative error is below 7.5e-5.
 const EXP2_COEFFICIENTS: [f32; 4] = [0.055_171_672, 0.242_611_14, 0.693_260_97, 0.999_928_06];
 /// 2^-100: the lower bound of the greatest weight, which keeps the inverse of the weight scale finite.
@@ -123,11 +116,6 @@ pub(super) fn get_tile_size<S: Simd>(query_count: usize) -> usize {
 pub(super) fn count_prefetch_steps<S: Simd>(layout: &GroupLayout, group_count: usize, query_count: usize) -> usize {
     let tile_count = query_count >> get_tile_size::<S>(query_count).ilog2();
     tile_count * group_count * 2 * (layout.padded_size / BLOCK_WIDTH) + query_count
-}
-
-#[inline(always)]
-pub(super) fn get_partial_line_count(layout: &GroupLayout) -> usize {
-    layout.padded_size / LANE_COUNT + 1
 }
 
 impl Tile<'_> {
@@ -410,29 +398,4 @@ fn compute_probabilities<S: Simd, const COUNT: usize>(
         *result = simd.mul_f32(*result, power);
     }
     results
-}
-
-/// Merges `partial`, the result of the next span, into `state`, the result of all earlier spans.
-#[inline(always)]
-pub(super) fn merge_partial<S: Simd>(simd: S, state: &mut [Line], partial: &[Line]) {
-    let (Line(statistics), outputs) = state.split_last_mut().expect("a partial result has statistics");
-    let Line(next_statistics) = &partial[outputs.len()];
-    let exponent = statistics[EXPONENT_LANE].max(next_statistics[EXPONENT_LANE]);
-    let [factor, next_factor] = [statistics[EXPONENT_LANE], next_statistics[EXPONENT_LANE]]
-        .map(|own| f32::from_bits((((own - exponent).max(MIN_EXPONENT) as i32 + 127) as u32) << 23));
-    statistics[EXPONENT_LANE] = exponent;
-    statistics[SUM_LANE] = next_statistics[SUM_LANE].mul_add(next_factor, statistics[SUM_LANE] * factor);
-    for (output, next) in outputs.iter_mut().zip(partial) {
-        let scaled = simd.mul_f32(simd.load_f32(&output.0), simd.splat_f32(factor));
-        output.0 = simd.to_array_f32(simd.fma_f32(simd.load_f32(&next.0), simd.splat_f32(next_factor), scaled));
-    }
-}
-
-/// Writes the output of `state`, divided by its softmax sum and by `divisor`, to `outputs`.
-#[inline(always)]
-pub(super) fn normalize_partial<S: Simd>(simd: S, state: &[Line], divisor: f32, outputs: &mut [Line]) {
-    let factor = simd.splat_f32(1.0 / (state[outputs.len()].0[SUM_LANE] * divisor));
-    for (output, line) in outputs.iter_mut().zip(state) {
-        output.0 = simd.to_array_f32(simd.mul_f32(simd.load_f32(&line.0), factor));
-    }
 }

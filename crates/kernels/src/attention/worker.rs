@@ -1,0 +1,327 @@
+//! What one thread does in a call: store its tokens, compute its spans and those that it steals, and merge them.
+//!
+//! A segment is a run of consecutive spans of one node on one thread. Spans must merge in position order, so a segment
+//! whose preceding spans are still being computed keeps its partial results, and merges them when the thread has no jobs
+//! left. Only the merged state passes from thread to thread, and the partial results stay in their thread's cache.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+
+use bytemuck::Zeroable;
+use caldera_system::Backoff;
+
+use super::execute::Call;
+use super::format::QuantizedHead;
+use super::head::BATCH_HEAD_COUNT;
+use super::partial::{get_partial_line_count, merge_partials};
+use super::prefetch::SpanPrefetcher;
+use super::rows::RowScratch;
+use super::schedule::{Node, Query, Schedule, SpanJob};
+use super::span::{MAX_TILE_SIZE, SPAN_GROUP_COUNT, Tile, TileScratch, count_prefetch_steps, get_tile_size};
+use super::{GROUP_TOKEN_COUNT, Line, SPAN_TOKEN_COUNT, grow_lines};
+use crate::simd::Simd;
+
+/// The bits of a merge position that hold a span index. The others hold the call index.
+const SPAN_BIT_COUNT: u32 = 24;
+
+pub(super) struct ThreadScratch {
+    rows: RowScratch,
+    tile: TileScratch,
+    /// The queries of `Worker::prepared_queries`.
+    queries: Vec<QuantizedHead>,
+    /// The states of `finished_queries`, followed by those of the segment that is being merged.
+    states: Vec<Line>,
+    /// Queries whose outputs are written together.
+    finished_queries: Vec<Query>,
+    /// The results of the deferred segments, indexed `[span][query]` for each, followed by those of the current span.
+    partials: Vec<Line>,
+    deferred_segments: Vec<Segment>,
+}
+
+impl ThreadScratch {
+    pub(super) fn new() -> Self {
+        Self {
+            rows: Zeroable::zeroed(),
+            tile: Zeroable::zeroed(),
+            queries: Vec::new(),
+            states: Vec::new(),
+            finished_queries: Vec::new(),
+            partials: Vec::new(),
+            deferred_segments: Vec::new(),
+        }
+    }
+}
+
+struct Segment {
+    node_index: usize,
+    spans: Range<usize>,
+    /// The index of its first line in `ThreadScratch::partials`.
+    first_line: usize,
+}
+
+struct Worker<'a, S> {
+    simd: S,
+    call: &'a Call<'a>,
+    schedule: &'a Schedule,
+    scratch: &'a mut ThreadScratch,
+    thread_index: usize,
+    /// The lines of one partial result.
+    line_count: usize,
+    /// Indexes into `Schedule::queries`.
+    prepared_queries: Range<usize>,
+    /// The lines of `ThreadScratch::partials` that deferred segments use.
+    deferred_line_count: usize,
+    /// Whether every store that the jobs of this thread read is known to have ended.
+    are_stores_visible: bool,
+}
+
+#[inline(always)]
+pub(super) fn run_worker<S: Simd>(simd: S, call: &Call, thread_index: usize, scratch: &mut ThreadScratch) {
+    let schedule = &call.step.schedule;
+    let thread = &schedule.get_threads()[thread_index];
+    let first_queries = &schedule.queries[select_queries(schedule, thread.spans.clone())];
+    call.prefetch_heads(&thread.stores[..thread.stores.len().min(BATCH_HEAD_COUNT)], first_queries);
+    for jobs in thread.stores.chunks(BATCH_HEAD_COUNT) {
+        call.store_tokens(simd, jobs, &mut scratch.rows);
+    }
+    call.queues.publish_jobs(thread_index, call.call_index, thread.spans.clone());
+
+    let mut worker = Worker {
+        simd,
+        call,
+        schedule,
+        scratch,
+        thread_index,
+        line_count: get_partial_line_count(&call.step.layout),
+        prepared_queries: 0..0,
+        deferred_line_count: 0,
+        are_stores_visible: !schedule.has_shared_stores,
+    };
+    loop {
+        let mut remaining_jobs = call.queues.pop_job(thread_index);
+        while let Some(jobs) = remaining_jobs {
+            remaining_jobs = worker.compute_segment(jobs);
+        }
+        if !schedule.allows_stealing {
+            break;
+        }
+        call.queues.wait_for_all_threads(call.call_index, call.wait_policy);
+        worker.are_stores_visible = true;
+        if !call.queues.steal_jobs(thread_index, &schedule.cumulative_costs) {
+            break;
+        }
+    }
+    worker.merge_deferred_segments();
+    worker.write_finished_queries();
+}
+
+/// Returns the queries to prepare for `jobs`: those of the first job, and enough of the next to fill a batch.
+#[inline(always)]
+fn select_queries(schedule: &Schedule, jobs: Range<usize>) -> Range<usize> {
+    let jobs = &schedule.span_jobs[jobs];
+    let Some((first, last)) = jobs.first().zip(jobs.last()) else { return 0..0 };
+    let (first, last) = (&schedule.nodes[first.node_index].queries, &schedule.nodes[last.node_index].queries);
+    first.start..last.end.min(first.start + BATCH_HEAD_COUNT).max(first.end)
+}
+
+impl<'a, S: Simd> Worker<'a, S> {
+    /// Computes the first of `jobs`, which this thread has popped, and its successors in the same node until the queue
+    /// is empty. Returns the result of the last pop.
+    #[inline(always)]
+    fn compute_segment(&mut self, mut jobs: Range<usize>) -> Option<Range<usize>> {
+        let span_jobs = &self.schedule.span_jobs;
+        let &SpanJob { node_index, span_index, .. } = &span_jobs[jobs.start];
+        let node = &self.schedule.nodes[node_index];
+        self.prepare_queries(node, jobs.clone());
+        let mut segment = Segment { node_index, spans: span_index..span_index, first_line: self.deferred_line_count };
+        let is_deferred = !self.try_load_states(&segment);
+        let mut groups = self.get_groups(&span_jobs[jobs.start]);
+        let remaining_jobs = loop {
+            let next_groups =
+                if jobs.len() > 1 { self.get_groups(&span_jobs[jobs.start + 1]) } else { Default::default() };
+            self.compute_span(node, segment.spans.end, &groups, &next_groups);
+            if is_deferred {
+                self.deferred_line_count += node.queries.len() * self.line_count;
+            } else {
+                self.merge_span(node, segment.spans.end, self.deferred_line_count);
+            }
+            segment.spans.end += 1;
+            match self.call.queues.pop_job(self.thread_index) {
+                Some(remaining) if segment.spans.end < node.spans.end => (jobs, groups) = (remaining, next_groups),
+                remaining_jobs => break remaining_jobs,
+            }
+        };
+        if is_deferred {
+            self.scratch.deferred_segments.push(segment);
+        } else {
+            self.finish_segment(&segment);
+        }
+        remaining_jobs
+    }
+
+    #[inline(always)]
+    fn prepare_queries(&mut self, node: &Node, jobs: Range<usize>) {
+        if self.prepared_queries.start <= node.queries.start && node.queries.end <= self.prepared_queries.end {
+            return;
+        }
+        self.prepared_queries = select_queries(self.schedule, jobs);
+        let queries = &self.schedule.queries[self.prepared_queries.clone()];
+        if self.scratch.queries.len() < queries.len() {
+            self.scratch.queries.resize(queries.len(), Zeroable::zeroed());
+        }
+        self.call.prepare_queries(self.simd, queries, &mut self.scratch.rows, &mut self.scratch.queries);
+    }
+
+    /// Returns the groups that `job` reads, followed by empty slices.
+    #[inline(always)]
+    fn get_groups(&mut self, job: &SpanJob) -> [&'a [u8]; SPAN_GROUP_COUNT] {
+        let (call, layout) = (self.call, &self.call.step.layout);
+        if job.has_new_tokens && !std::mem::replace(&mut self.are_stores_visible, true) {
+            call.queues.wait_for_all_threads(call.call_index, call.wait_policy);
+        }
+        let mut groups = [&[][..]; SPAN_GROUP_COUNT];
+        for (pair, (page, byte_count)) in
+            groups.as_chunks_mut().0.iter_mut().zip(job.list_pages(&call.step.pages, layout))
+        {
+            let start = call.page_map.get_range(call.layer_index, job.kv_head, page).start;
+            // SAFETY: any store to this page has ended, either on this thread or before `wait_for_all_threads`.
+            *pair = unsafe { call.cache.get(start..start + byte_count) }.split_at(layout.byte_count).into();
+        }
+        groups
+    }
+
+    /// Returns how many queries of `node` have no token in the span `span_index`. They precede the others.
+    #[inline(always)]
+    fn count_skipped_queries(&self, node: &Node, span_index: usize) -> usize {
+        let queries = &self.schedule.queries[node.queries.clone()];
+        queries.iter().take_while(|query| query.position < span_index * SPAN_TOKEN_COUNT).count()
+    }
+
+    /// Writes the partial results of the queries of `node` after those of the deferred segments.
+    #[inline(always)]
+    fn compute_span(
+        &mut self,
+        node: &Node,
+        span_index: usize,
+        groups: &[&[u8]; SPAN_GROUP_COUNT],
+        next_groups: &[&[u8]; SPAN_GROUP_COUNT],
+    ) {
+        let (layout, queries) = (&self.call.step.layout, &self.schedule.queries[node.queries.clone()]);
+        let mut query_index = self.count_skipped_queries(node, span_index);
+        let ThreadScratch { tile: tile_scratch, queries: heads, partials, .. } = self.scratch;
+        grow_lines(partials, self.deferred_line_count + queries.len() * self.line_count);
+        let heads = &heads[node.queries.start - self.prepared_queries.start..];
+        let step_count = count_prefetch_steps::<S>(layout, SPAN_GROUP_COUNT, queries.len());
+        let mut prefetcher = SpanPrefetcher::new(next_groups, step_count);
+        while query_index < queries.len() {
+            let tile_size = get_tile_size::<S>(queries.len() - query_index);
+            let mut token_counts = [0; MAX_TILE_SIZE];
+            for (token_count, query) in token_counts.iter_mut().zip(&queries[query_index..][..tile_size]) {
+                *token_count = (query.position + 1 - span_index * SPAN_TOKEN_COUNT).min(SPAN_TOKEN_COUNT);
+            }
+            let tile = Tile {
+                layout,
+                groups: &groups[..token_counts[tile_size - 1].div_ceil(GROUP_TOKEN_COUNT)],
+                queries: &heads[query_index..][..tile_size],
+                token_counts: &token_counts[..tile_size],
+            };
+            let targets = &mut partials[self.deferred_line_count + query_index * self.line_count..];
+            tile.compute_partials(self.simd, tile_scratch, &mut prefetcher, targets);
+            query_index += tile_size;
+        }
+        prefetcher.prefetch_rest();
+    }
+
+    /// Returns the lines of `ThreadScratch::states` for the queries of `node`, and those of `Call::shared_states`.
+    #[inline(always)]
+    fn get_state_ranges(&self, node: &Node) -> (Range<usize>, Range<usize>) {
+        let (first_line, line_count) = (self.scratch.finished_queries.len() * self.line_count, self.line_count);
+        (
+            first_line..first_line + node.queries.len() * line_count,
+            node.queries.start * line_count..node.queries.end * line_count,
+        )
+    }
+
+    #[inline(always)]
+    fn encode_merge_position(&self, end_span: usize) -> u64 {
+        self.call.call_index << SPAN_BIT_COUNT | end_span as u64
+    }
+
+    /// Loads the merged results of the spans before `segment`. Returns false if they are not complete yet.
+    #[inline(always)]
+    fn try_load_states(&mut self, segment: &Segment) -> bool {
+        let node = &self.schedule.nodes[segment.node_index];
+        let (lines, shared_lines) = self.get_state_ranges(node);
+        grow_lines(&mut self.scratch.states, lines.end);
+        let predecessor = if segment.spans.start == node.spans.start { node.parent } else { Some(segment.node_index) };
+        let Some(predecessor) = predecessor else { return true };
+        let position = self.call.merge_positions[predecessor].load(Ordering::Acquire);
+        let is_complete = position == self.encode_merge_position(segment.spans.start);
+        if is_complete {
+            // SAFETY: the preceding segment has written these lines, and later ones wait for `finish_segment`.
+            self.scratch.states[lines].copy_from_slice(unsafe { self.call.shared_states.get(shared_lines) });
+        }
+        is_complete
+    }
+
+    /// Merges the partial results that start at `ThreadScratch::partials[first_line]` into the states of `node`.
+    #[inline(always)]
+    fn merge_span(&mut self, node: &Node, span_index: usize, first_line: usize) {
+        let skipped_line_count = self.count_skipped_queries(node, span_index) * self.line_count;
+        let (lines, _) = self.get_state_ranges(node);
+        let states = &mut self.scratch.states[lines][skipped_line_count..];
+        let partials = &self.scratch.partials[first_line + skipped_line_count..][..states.len()];
+        if span_index == 0 {
+            states.copy_from_slice(partials);
+        } else {
+            merge_partials(self.simd, self.line_count, states, partials);
+        }
+    }
+
+    /// Passes the states of `segment`, which has been merged, to the next segments or to the output.
+    #[inline(always)]
+    fn finish_segment(&mut self, segment: &Segment) {
+        let node = &self.schedule.nodes[segment.node_index];
+        if node.is_leaf && segment.spans.end == node.spans.end {
+            self.scratch.finished_queries.extend(&self.schedule.queries[node.queries.clone()]);
+            if self.scratch.finished_queries.len() >= BATCH_HEAD_COUNT {
+                self.write_finished_queries();
+            }
+            return;
+        }
+        let (lines, shared_lines) = self.get_state_ranges(node);
+        // SAFETY: the segments of these queries access the lines in position order, and the next waits for this store.
+        unsafe { self.call.shared_states.get_mut(shared_lines) }.copy_from_slice(&self.scratch.states[lines]);
+        let position = self.encode_merge_position(segment.spans.end);
+        self.call.merge_positions[segment.node_index].store(position, Ordering::Release);
+    }
+
+    /// A segment waits only for earlier jobs, and each thread merges in job order, so the waits cannot form a cycle.
+    #[inline(always)]
+    fn merge_deferred_segments(&mut self) {
+        let segments = &mut self.scratch.deferred_segments;
+        segments.sort_unstable_by_key(|segment| std::cmp::Reverse((segment.node_index, segment.spans.start)));
+        while let Some(segment) = self.scratch.deferred_segments.pop() {
+            let mut backoff = Backoff::new(self.call.wait_policy);
+            while !self.try_load_states(&segment) {
+                self.write_finished_queries();
+                backoff.wait();
+            }
+            let node = &self.schedule.nodes[segment.node_index];
+            for (index, span_index) in segment.spans.clone().enumerate() {
+                self.merge_span(node, span_index, segment.first_line + index * node.queries.len() * self.line_count);
+            }
+            self.finish_segment(&segment);
+        }
+    }
+
+    #[inline(always)]
+    fn write_finished_queries(&mut self) {
+        let ThreadScratch { rows, states, finished_queries, .. } = self.scratch;
+        if !finished_queries.is_empty() {
+            // SAFETY: only the thread that merges the last span of a query finishes it.
+            unsafe { self.call.write_outputs(self.simd, finished_queries, states, rows) };
+            finished_queries.clear();
+        }
+    }
+}
