@@ -16,6 +16,10 @@ use crate::topology::{RankSet, Topology};
 use crate::wait::{WaitContext, Waiter};
 
 const LARGE_BYTE_COUNT: usize = 48 << 10;
+/// The largest frame with which a link's reported throughput is measured.
+const MAX_PROBE_BYTE_COUNT: usize = 256 << 10;
+/// A slow link gets a smaller probe, which takes about this long.
+const PROBE_DURATION_NS: f64 = 2e6;
 /// Round trips per link and size. The first ones include the arrival of the peer, page faults and TCP slow start.
 const ROUND_TRIP_COUNT: usize = 4;
 
@@ -31,6 +35,8 @@ struct Timing {
     one_way_ns: f64,
     encrypt_ns: f64,
     send_ns: f64,
+    /// The mean of the payload sizes of the two ends.
+    byte_count: f64,
 }
 
 /// Returns the neighbors of `rank` in the order of a greedy edge coloring, so that disjoint pairs measure concurrently.
@@ -60,7 +66,7 @@ fn time_swaps(
     sequence: u64,
     payload: &[u8],
 ) -> Result<Timing, CollectiveError> {
-    let mut timing = Timing { one_way_ns: f64::MAX, encrypt_ns: f64::MAX, send_ns: f64::MAX };
+    let mut timing = Timing { one_way_ns: f64::MAX, encrypt_ns: f64::MAX, send_ns: f64::MAX, byte_count: 0.0 };
     let mut frame = Frame::default();
     for round_trip in 0..ROUND_TRIP_COUNT {
         let round_trip_start_ns = get_monotonic_ns();
@@ -78,7 +84,19 @@ fn time_swaps(
         }
         timing.one_way_ns = timing.one_way_ns.min((get_monotonic_ns() - round_trip_start_ns) as f64 / 2.0);
     }
+    timing.byte_count = (payload.len() + frame.get_payload().len()) as f64 / 2.0;
     Ok(timing)
+}
+
+/// Returns the time that the link needs for the payload of `large`, without latency, encryption and decryption. Jitter
+/// can make it zero or negative.
+fn compute_wire_ns(small: &Timing, large: &Timing) -> f64 {
+    large.one_way_ns - small.one_way_ns - 2.0 * (large.encrypt_ns - small.encrypt_ns)
+}
+
+/// Returns at most twice the rate at which `probe` was really delivered, however much `small` was delayed.
+fn compute_throughput_gbps(small: &Timing, probe: &Timing) -> f64 {
+    probe.byte_count * 8.0 / compute_wire_ns(small, probe).max(probe.one_way_ns / 2.0)
 }
 
 /// Returns the mean of the times to pack one value and to add one packed value.
@@ -107,15 +125,18 @@ pub(crate) fn measure_links(
     let value_cpu_ns = time_packing();
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let shared_core_count = (context.policy == WaitPolicy::Park).then_some(core_count);
-    let payload = vec![1; LARGE_BYTE_COUNT];
+    let payload = vec![1; MAX_PROBE_BYTE_COUNT];
     let mut links = Vec::new();
     for peer_rank in order_peers(topology, rank) {
         let connection = connections.iter_mut().find(|connection| connection.peer_rank == peer_rank);
         let connection = connection.expect("every neighbor has a connection");
         let small = time_swaps(connection, context, sequence, &[])?;
-        let large = time_swaps(connection, context, sequence, &payload)?;
-        // Encryption and decryption are not part of the link. Noise can make the difference negative.
-        let wire_ns = (large.one_way_ns - small.one_way_ns - 2.0 * (large.encrypt_ns - small.encrypt_ns)).max(1e3);
+        let large = time_swaps(connection, context, sequence, &payload[..LARGE_BYTE_COUNT])?;
+        // Only the median over all links is used, which discards a difference that jitter has erased.
+        let wire_ns = compute_wire_ns(&small, &large).max(1e3);
+        let probe_byte_count = (LARGE_BYTE_COUNT as f64 * PROBE_DURATION_NS / wire_ns) as usize;
+        let probe_payload = &payload[..probe_byte_count.min(MAX_PROBE_BYTE_COUNT)];
+        let probe = time_swaps(connection, context, sequence, probe_payload)?;
         let link = LinkModel {
             latency_us: small.one_way_ns / 1e3,
             gbps: LARGE_BYTE_COUNT as f64 * 8.0 / wire_ns,
@@ -125,7 +146,7 @@ pub(crate) fn measure_links(
             thread_count,
             shared_core_count,
         };
-        connection.counters.measurement.get_or_init(|| (link.latency_us, link.gbps));
+        connection.counters.measurement.get_or_init(|| (link.latency_us, compute_throughput_gbps(&small, &probe)));
         links.push(link);
     }
     Ok(Measurements { links })
@@ -150,5 +171,21 @@ pub(crate) fn combine_measurements(measurements: &[Measurements]) -> LinkModel {
         value_cpu_ns: compute_median(|link| link.value_cpu_ns),
         thread_count,
         shared_core_count: links.iter().filter_map(|link| link.shared_core_count).min(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn throughput_excludes_latency_and_is_bounded_if_the_empty_frames_were_delayed() {
+        let create_timing = |one_way_ns, byte_count| Timing { one_way_ns, encrypt_ns: 0.0, send_ns: 0.0, byte_count };
+        // 2 ms at 1 Gbps, and 0.5 ms of latency.
+        let probe = create_timing(2.5e6, 250_000.0);
+        assert_eq!(compute_throughput_gbps(&create_timing(0.5e6, 0.0), &probe), 1.0);
+        for delayed_ns in [2.499e6, 2.5e6, 9e6] {
+            assert_eq!(compute_throughput_gbps(&create_timing(delayed_ns, 0.0), &probe), 1.6);
+        }
     }
 }

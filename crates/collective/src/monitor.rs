@@ -25,7 +25,7 @@ pub struct LinkStatistics {
     pub wait_ns: u64,
     /// One-way latency. It is 0 before calibration.
     pub latency_us: f64,
-    /// Throughput of one connection. It is 0 before calibration.
+    /// Throughput of one connection: at most twice a rate that it has delivered. It is 0 before calibration.
     pub gbps: f64,
 }
 

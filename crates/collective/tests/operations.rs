@@ -152,6 +152,16 @@ fn calibration_gives_all_ranks_one_model_that_includes_the_emulated_latency() {
 }
 
 #[test]
+fn reported_throughput_is_at_most_twice_the_emulated_bandwidth() {
+    let emulation = LinkEmulation { latency_us: 500.0, gbps: Some(1.0) };
+    run_ranks(connect_local_group(&Topology::mesh(4).unwrap(), emulation, WaitPolicy::Park), |communicator, pool| {
+        communicator.calibrate(pool).unwrap();
+        let links = communicator.get_monitor().get_links();
+        assert!(links.iter().all(|link| link.gbps > 0.0 && link.gbps <= 2.0), "{links:?}");
+    });
+}
+
+#[test]
 fn no_frame_is_used_before_its_due_time() {
     // 20 ms of latency, and 40 ms for two frames of 250,000 bytes that queue on one link.
     let emulation = LinkEmulation { latency_us: 20_000.0, gbps: Some(0.1) };
