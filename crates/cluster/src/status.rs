@@ -75,7 +75,7 @@ pub struct ClusterStatus {
     pub last_formation_ms: Option<f64>,
     /// Ranks whose state is `missing` or `refused`.
     pub missing_ranks: Vec<usize>,
-    /// The rank whose compute time per step is well above the median.
+    /// The rank that has delayed the latest steps for 3 s or more, by computing more slowly than the others.
     pub straggler_rank: Option<usize>,
     /// In rank order.
     pub nodes: Vec<NodeStatus>,
@@ -139,5 +139,6 @@ pub struct LinkStatus {
     pub round_trip_us: Option<f64>,
     /// One-way, as the collectives measured it at formation. It includes emulated latency.
     pub latency_us: Option<f64>,
+    /// Of one connection, at formation. It understates a link whose latency exceeds the time to transfer 256 KiB.
     pub bandwidth_gbps: Option<f64>,
 }

@@ -16,6 +16,7 @@ use super::acceptor::run_acceptor;
 use super::channel::{ChannelHandle, run_dialer};
 use super::links::LinkInbox;
 use super::status_view::describe_end;
+use super::straggler::StragglerDetector;
 use super::tls::Credentials;
 use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, Hello, LinkReport, NodeReport, Purpose, encode_frame};
 use crate::config::ClusterConfig;
@@ -76,6 +77,7 @@ pub(super) struct State {
     pub last_formation_ns: Option<u64>,
     /// The latest published keys, encoded.
     pub api_key_frame: Option<Vec<u8>>,
+    pub straggler_detector: StragglerDetector,
     first_api_key_receiver: Option<broadcast::Receiver<Vec<u8>>>,
     is_shutting_down: bool,
     ticks_without_epoch: u64,
@@ -140,6 +142,7 @@ impl Membership {
             last_end_ns: 0,
             last_formation_ns: None,
             api_key_frame: None,
+            straggler_detector: StragglerDetector::default(),
             first_api_key_receiver: Some(first_api_key_receiver),
             is_shutting_down: false,
             ticks_without_epoch: 0,
@@ -389,6 +392,7 @@ impl Membership {
         if let Some(cause) = state.detect_stall(self.rank, progress) {
             self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
         }
+        state.update_straggler();
         self.log_new_problem(&mut state);
     }
 
@@ -416,6 +420,15 @@ impl State {
             // The receiver is closed only if the epoch is about to end.
             let _ = epoch.inbox.send((peer_rank, message));
         }
+    }
+
+    fn update_straggler(&mut self) {
+        let get_totals = |report: &Option<NodeReport>| {
+            let report = report.as_ref().filter(|report| report.epoch_id.is_some_and(|id| self.is_in_epoch(id)))?;
+            report.statistics.as_ref().map(Into::into)
+        };
+        let totals = self.reports.iter().map(get_totals).collect();
+        self.straggler_detector.record_totals(totals, get_monotonic_ns());
     }
 
     fn detect_stall(&mut self, rank: usize, progress: LocalProgress) -> Option<EndCause> {

@@ -6,6 +6,7 @@ mod links;
 mod membership;
 pub mod operator;
 mod status_view;
+mod straggler;
 mod tls;
 mod wire;
 

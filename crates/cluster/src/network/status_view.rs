@@ -10,9 +10,6 @@ use crate::status::{ClusterStatus, EpochEnd, GroupState, LinkState, LinkStatus, 
 
 /// A refused peer retries several times a second, so an older refusal is of a process that has stopped.
 const REFUSAL_LIFETIME_NS: u64 = 2_000_000_000;
-/// A straggler computes this much longer per step than the median rank, both as a ratio and in milliseconds.
-const STRAGGLER_RATIO: f64 = 1.25;
-const STRAGGLER_EXCESS_MS: f64 = 0.5;
 
 impl Membership {
     pub fn get_status(&self) -> ClusterStatus {
@@ -40,7 +37,7 @@ impl Membership {
             }),
             last_formation_ms: state.last_formation_ns.map(|formation_ns| formation_ns as f64 / 1e6),
             missing_ranks: nodes.iter().filter(is_absent).map(|node| node.rank).collect(),
-            straggler_rank: find_straggler(&nodes.iter().map(|node| node.compute_ms_per_step).collect::<Vec<_>>()),
+            straggler_rank: state.straggler_detector.get_straggler_rank(),
             links: self.list_link_statuses(&state),
             scheduler: leader_statistics.and_then(|statistics| statistics.scheduler.clone()),
             nodes,
@@ -184,27 +181,4 @@ pub fn describe_end(config: &ClusterConfig, reason: &EndReason) -> String {
         EndCause::Failed(message) => format!("failed: {message}"),
     };
     format!("{} {observation}", describe_node(reason.rank))
-}
-
-fn find_straggler(compute_ms_by_rank: &[Option<f64>]) -> Option<usize> {
-    let mut times: Vec<(usize, f64)> =
-        compute_ms_by_rank.iter().copied().collect::<Option<Vec<_>>>()?.into_iter().enumerate().collect();
-    times.sort_by(|(_, first), (_, second)| first.total_cmp(second));
-    let (&(slowest_rank, slowest_ms), (_, median_ms)) = (times.last()?, times[(times.len() - 1) / 2]);
-    (slowest_ms > median_ms * STRAGGLER_RATIO && slowest_ms > median_ms + STRAGGLER_EXCESS_MS).then_some(slowest_rank)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::find_straggler;
-
-    #[test]
-    fn straggler_is_well_above_the_median() {
-        assert_eq!(find_straggler(&[Some(10.0), Some(14.0), Some(10.5), Some(9.0)]), Some(1));
-        assert_eq!(find_straggler(&[Some(10.0), Some(20.0)]), Some(1));
-        assert_eq!(find_straggler(&[Some(10.0), Some(11.0), Some(10.5)]), None);
-        assert_eq!(find_straggler(&[Some(0.1), Some(0.3), Some(0.1)]), None);
-        assert_eq!(find_straggler(&[Some(10.0), None, Some(30.0)]), None);
-        assert_eq!(find_straggler(&[Some(10.0)]), None);
-    }
 }
