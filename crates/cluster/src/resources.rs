@@ -29,7 +29,22 @@ pub fn get_available_memory() -> u64 {
     system.refresh_memory();
     // The free memory of a control group excludes its page cache, which is reclaimable.
     let group_memory = system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
-    system.available_memory().min(group_memory.unwrap_or(u64::MAX))
+    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let nested_memory = get_nested_group_memory(Path::new("/sys/fs/cgroup"), &membership);
+    group_memory.into_iter().chain(nested_memory).fold(system.available_memory(), u64::min)
+}
+
+/// Returns the least unused memory of the cgroup v2 in `membership` and its ancestors, such as under systemd's
+/// `MemoryMax`. `sysinfo` reads only the root of the hierarchy, which has a limit only in a container.
+fn get_nested_group_memory(root: &Path, membership: &str) -> Option<u64> {
+    let read_unused_memory = |group: &Path| {
+        let read_file = |name: &str| std::fs::read_to_string(root.join(group).join(name)).ok();
+        let limit: u64 = read_file("memory.max")?.trim().parse().ok()?;
+        let used = read_file("memory.stat")?.lines().find_map(|line| line.strip_prefix("anon ")?.parse().ok())?;
+        Some(limit.saturating_sub(used))
+    };
+    let group = membership.lines().find_map(|line| line.strip_prefix("0::/"))?;
+    Path::new(group).ancestors().filter_map(read_unused_memory).min()
 }
 
 pub fn get_available_disk(directory: &Path) -> Result<u64> {
@@ -67,5 +82,24 @@ pub fn lock_directory(directory: &Path) -> Result<File> {
             directory.display()
         ),
         Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tightest_ancestor_of_the_control_group_limits_the_memory() {
+        let root = tempfile::tempdir().unwrap();
+        for (group, limit, used) in [("a", "1000", 700), ("a/b", "max", 10), ("a/b/c", "500", 10), ("d", "max", 0)] {
+            let directory = root.path().join(group);
+            std::fs::create_dir(&directory).unwrap();
+            std::fs::write(directory.join("memory.max"), format!("{limit}\n")).unwrap();
+            std::fs::write(directory.join("memory.stat"), format!("anon {used}\nfile 200\nanon_thp 0\n")).unwrap();
+        }
+        assert_eq!(get_nested_group_memory(root.path(), "1:cpu:/d\n0::/a/b/c\n"), Some(300));
+        assert_eq!(get_nested_group_memory(root.path(), "0::/d\n"), None);
+        assert_eq!(get_nested_group_memory(root.path(), ""), None);
     }
 }
