@@ -13,6 +13,9 @@ use clap::Args;
 
 use crate::table::format_table;
 
+const API_NAMES_FILE_NAME: &str = "api-names.txt";
+/// Where the unit expects the bundle.
+const BUNDLE_DIRECTORY: &str = "/etc/caldera";
 const SERVICE_FILE_NAME: &str = "caldera@.service";
 const SERVICE_FILE: &str = include_str!("../../../../packaging/caldera@.service");
 /// Each cable gets a subnet of its own with this prefix length: a network address, two ends and a broadcast address.
@@ -51,7 +54,8 @@ pub struct InitArguments {
     /// The data directory on the machines. Each node uses a subdirectory with its name
     #[arg(long, value_name = "DIR", default_value = "/var/lib/caldera", requires = "nodes")]
     data_dir: PathBuf,
-    /// A further DNS name or IP address for every API certificate, such as that of a load balancer
+    /// A further DNS name or IP address for every API certificate, such as that of a load balancer. Later runs keep
+    /// the names, unless they give others
     #[arg(long = "api-name", value_name = "HOST")]
     api_names: Vec<String>,
     /// Remove a machine and its cables from the cluster file
@@ -104,13 +108,23 @@ pub fn run(arguments: InitArguments) -> Result<()> {
         let path = CertificateUse::Cluster.get_authority_path(&authority_directory);
         std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
-    write_bundles(&config, output, &authority_directory, api_names)?;
+    write_bundles(&config, output, &authority_directory, &update_api_names(output, api_names)?)?;
 
     println!("{}", format_cabling_list(&config));
-    println!("Copy {}/NAME/ to /etc/caldera/ on each machine.", output.join("bundles").display());
+    println!("Copy {}/NAME/ to {BUNDLE_DIRECTORY}/ on each machine.", output.join("bundles").display());
     println!("Give {} to clients.", CertificateUse::Api.get_authority_path(&authority_directory).display());
     println!("Keep {} private: its keys can admit a machine to the group.", authority_directory.display());
     Ok(())
+}
+
+/// Stores `given_names` if there are any, and returns the stored names.
+fn update_api_names(output: &Path, given_names: &[String]) -> Result<Vec<String>> {
+    let path = output.join(API_NAMES_FILE_NAME);
+    if !given_names.is_empty() || !path.exists() {
+        std::fs::write(&path, given_names.join("\n")).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').split_whitespace().map(str::to_owned).collect())
 }
 
 fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
@@ -187,12 +201,13 @@ fn write_bundles(
     Ok(())
 }
 
-/// The unit mounts the file system read-only, so it must list each absolute directory that the node writes.
+/// The unit mounts the file system read-only, so it must list each directory that the node writes.
 fn format_service_file(config: &ClusterConfig, rank: usize) -> String {
-    let settings = config.nodes[rank].settings.merge_defaults(&config.settings);
-    let directories = [settings.data_directory, settings.cache_directory].into_iter().flatten();
+    let installed_config = ClusterConfig { directory: BUNDLE_DIRECTORY.into(), ..config.clone() };
+    let cache_directory = config.nodes[rank].settings.merge_defaults(&config.settings).cache_directory;
+    let cache_directory = cache_directory.map(|directory| installed_config.directory.join(directory));
+    let directories = [installed_config.get_data_directory(rank)].into_iter().chain(cache_directory);
     let lines: String = directories
-        .filter(|directory| directory.is_absolute())
         .map(|directory| format!("ReadWritePaths=\"-{}\"\n", directory.to_string_lossy().replace('%', "%%")))
         .collect();
     SERVICE_FILE.replace("ProtectSystem=strict\n", &format!("ProtectSystem=strict\n{lines}"))

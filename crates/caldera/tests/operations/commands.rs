@@ -2,7 +2,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
 use caldera_cluster::GroupState;
+use caldera_kernels::Kernels;
 use rustix::process::Signal;
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
 use serde_json::json;
 
 use crate::faults::SLOW_LINKS;
@@ -12,7 +15,9 @@ use crate::site::*;
 fn init_prints_the_cables_and_gives_each_machine_only_its_own_keys() {
     let site = Site::install(1, "mesh", "");
     let nodes: String = (1..=8).map(|number| format!(" --node WS{number}=192.0.2.{number}")).collect();
-    let command = format!("init --output real --model /srv/model.gguf --data-dir /data --topology cliques{nodes}");
+    let command = format!(
+        "init --output real --model /srv/model.gguf --data-dir /data --topology cliques --api-name llm.example{nodes}"
+    );
     let text = get_text(site.run_command(&command), true);
     assert_eq!(text.lines().filter(|line| line.contains("10.90.0.")).count(), 16, "{text}");
     assert!(text.contains("up to 4 ports"), "{text}");
@@ -24,6 +29,10 @@ fn init_prints_the_cables_and_gives_each_machine_only_its_own_keys() {
     assert_eq!(keys, [("ws3.api.key".to_owned(), 0o600), ("ws3.cluster.key".to_owned(), 0o600)].into());
     let service_file = std::fs::read_to_string(site.get_path("real/bundles/ws3/caldera@.service")).unwrap();
     assert!(service_file.contains("\nReadWritePaths=\"-/data/ws3\"\n"), "{service_file}");
+    get_text(site.run_command("init --output real --rotate"), true);
+    let certificate = std::fs::read(site.get_path("real/bundles/ws3/certificates/ws3.api.crt")).unwrap();
+    let certificate = CertificateDer::from_pem_slice(&certificate).unwrap();
+    assert!(certificate.windows(11).any(|bytes| bytes == b"llm.example"), "--api-name is kept");
 
     let failures = [
         (command.as_str(), "exists; edit it"),
@@ -76,6 +85,24 @@ fn doctor_and_status_name_the_machine_and_the_fix() {
             && text.contains(&cable_address.to_string()),
         "{text}"
     );
+}
+
+#[test]
+fn status_names_the_rank_with_slow_kernels_and_shows_that_the_others_wait() {
+    if Kernels::detect().get_name() == "portable" {
+        return;
+    }
+    let mut site = Site::install_with_shape("narrow-96", 2, "mesh", "");
+    site.edit_config(1, |config| config.settings.kernels = Some("portable".to_owned()));
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+    let _stream = site.open_stream(0, 1, 1000);
+    wait_until(TIMEOUT, "ws1 is the straggler", || site.get_status(0).straggler_rank == Some(1));
+    let nodes = site.get_status(0).nodes;
+    assert!(nodes[1].compute_ms_per_step > nodes[0].compute_ms_per_step, "{nodes:?}");
+    assert!(nodes[1].wait_ms_per_step < nodes[0].wait_ms_per_step, "{nodes:?}");
+    let text = get_text(site.run_on_machine(0, "status"), true);
+    assert!(text.lines().any(|line| line.contains("ws1") && line.contains("straggler")), "{text}");
 }
 
 #[test]

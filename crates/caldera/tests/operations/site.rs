@@ -46,6 +46,10 @@ pub fn get_text(output: Output, is_success_expected: bool) -> String {
 impl Site {
     /// Each machine gets `settings` in its `[settings]` table.
     pub fn install(machine_count: usize, topology: &str, settings: &str) -> Self {
+        Self::install_with_shape("tiny", machine_count, topology, settings)
+    }
+
+    pub fn install_with_shape(shape: &str, machine_count: usize, topology: &str, settings: &str) -> Self {
         static NEXT_SITE_INDEX: AtomicU32 = AtomicU32::new(0);
         // With few cores, the groups take turns.
         static TURN: Mutex<()> = Mutex::new(());
@@ -67,7 +71,7 @@ impl Site {
             _turn,
         };
         let root = site.directory.path().display();
-        get_text(site.run_command("generate-model model.gguf --shape tiny"), true);
+        get_text(site.run_command(&format!("generate-model model.gguf --shape {shape}")), true);
         let nodes: String =
             (0..machine_count).map(|index| format!(" --node ws{index}={}.{}", site.network, index + 1)).collect();
         let addresses =
