@@ -46,7 +46,32 @@ fn slow_node_is_loading_and_not_missing() {
 }
 
 #[test]
-fn node_stays_within_its_memory_plan_and_refuses_less_memory_or_a_directory_in_use() {
+fn eight_ranks_with_less_memory_than_the_model_load_within_ten_percent_of_the_printed_plan() {
+    let mut site = Site::install_with_shape("narrow-96", 8, "mesh", "");
+    let memory_limit = ByteSize(std::fs::metadata(site.get_path("model.gguf")).unwrap().len() * 19 / 20);
+    let kv_memory = ByteSize::mib(8);
+    for index in 0..8 {
+        site.edit_config(index, |config| {
+            (config.settings.memory_limit, config.settings.kv_memory) = (Some(memory_limit), Some(kv_memory));
+        });
+        site.start_node(index);
+    }
+    site.wait_until_serving();
+    for index in 0..8 {
+        let plan = NodePlan::new(&site.load_config(index), index).unwrap();
+        let log = std::fs::read_to_string(site.get_path(&format!("ws{index}.log"))).unwrap();
+        assert!(log.contains(&plan.describe()), "{log}");
+        let process_status = std::fs::read_to_string(format!("/proc/{}/status", site.get_pid(index))).unwrap();
+        let peak_kib = process_status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+        let peak = ByteSize::kib(peak_kib.unwrap().parse().unwrap());
+        let planned = ByteSize((plan.weight_byte_count + plan.buffer_byte_count) as u64) + kv_memory;
+        assert!(peak.0.abs_diff(planned.0) <= planned.0 / 10, "ws{index} used {peak}, and planned {planned}");
+        assert!(peak <= memory_limit, "ws{index} used {peak} of {memory_limit}");
+    }
+}
+
+#[test]
+fn node_refuses_less_memory_than_its_plan_or_a_directory_in_use() {
     let site = Site::start(2, "mesh", "");
     site.edit_config(1, |config| config.nodes[1].api.set_port(16902));
     assert!(
@@ -60,9 +85,6 @@ fn node_stays_within_its_memory_plan_and_refuses_less_memory_or_a_directory_in_u
     let planned_byte_count = plan.weight_byte_count + plan.buffer_byte_count;
     let text = get_text(site.run_on_machine(1, "node --name ws1"), false);
     assert!(text.contains(&format!("needs {planned_byte_count} bytes")) && text.contains("1000 bytes"), "{text}");
-    let process_status = std::fs::read_to_string(format!("/proc/{}/status", site.get_pid(1))).unwrap();
-    let peak_kib = process_status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-    assert!(peak_kib.unwrap().parse::<usize>().unwrap() << 10 <= planned_byte_count * 11 / 10, "{peak_kib:?}");
     assert_eq!(site.get_status(0).ended_epoch_count, 0);
 }
 

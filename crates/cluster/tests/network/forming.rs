@@ -106,6 +106,30 @@ async fn cable_uses_only_its_configured_path_and_reports_its_round_trip() {
 }
 
 #[tokio::test]
+async fn cable_on_the_fast_path_never_uses_the_slow_one() {
+    let (mut config, _directory) = create_config(2);
+    let (slow_path, fast_path) =
+        (Proxy::start(config.nodes[0].control).await, Proxy::start(config.cables[0].a.address).await);
+    slow_path.conditions.send_modify(|conditions| conditions.delay = Duration::from_millis(5));
+    (config.nodes[0].control_dial, config.cables[0].a.dial) = (Some(slow_path.address), Some(fast_path.address));
+    let nodes = start_group(&config).await;
+    assert_eq!(nodes[1].rank.0.lock().unwrap().links[0].stream.peer_addr().unwrap(), fast_path.address);
+    wait_until(TIMEOUT, "the status shows the round trip of each path", || {
+        let status = nodes[0].get_status();
+        status.nodes[1].control_round_trip_us.is_some_and(|round_trip_us| round_trip_us >= 10_000.0)
+            && status.links[0].round_trip_us.is_some_and(|round_trip_us| round_trip_us < 10_000.0)
+    })
+    .await;
+    assert_eq!(nodes[0].get_status().links[0].addresses, [config.cables[0].a.address, config.cables[0].b.address]);
+
+    fast_path.set_blocked([true; 2]);
+    wait_until(TIMEOUT, "both nodes name the cable", || {
+        nodes.iter().all(|node| node.get_status().problem.is_some_and(|problem| problem.starts_with("cable down")))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn operator_reads_status_and_drains() {
     let (config, _directory) = create_config(2);
     let nodes = start_group(&config).await;
