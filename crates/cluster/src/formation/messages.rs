@@ -89,6 +89,10 @@ pub enum EndCause {
     Shutdown,
     /// An error of the engine, a data connection or the request store.
     Failed(String),
+    /// This process did not run, so its peers have left, and what it observes about them on waking means nothing.
+    Paused {
+        duration_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

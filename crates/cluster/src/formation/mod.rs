@@ -19,6 +19,9 @@ pub const SILENCE_TIMEOUT_NS: u64 = 1_000_000_000;
 /// Counted from when the latest echoed heartbeat was sent. An echo can be two intervals old without any fault.
 pub const LEASE_DURATION_NS: u64 = SILENCE_TIMEOUT_NS + 2 * HEARTBEAT_INTERVAL_NS;
 
+/// A longer gap between two ticks can expire a channel, whose latest heartbeat was already up to one interval old.
+const MIN_PAUSE_NS: u64 = SILENCE_TIMEOUT_NS - HEARTBEAT_INTERVAL_NS * 3 / 2;
+
 /// Work for the caller, to be done in order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
@@ -52,6 +55,9 @@ pub struct Formation {
     own: Announcement,
     last_announced: Option<Announcement>,
     actions: Vec<Action>,
+    last_tick_ns: Option<u64>,
+    /// The gap before the latest tick.
+    last_tick_gap_ns: u64,
 }
 
 impl Formation {
@@ -69,7 +75,16 @@ impl Formation {
             last_end: None,
         };
         let channels = channel_ids.map(|id| (id, None)).collect();
-        Self { rank, rank_count, channels, own, last_announced: None, actions: Vec::new() }
+        Self {
+            rank,
+            rank_count,
+            channels,
+            own,
+            last_announced: None,
+            actions: Vec::new(),
+            last_tick_ns: None,
+            last_tick_gap_ns: 0,
+        }
     }
 
     /// Must be called after each `handle_` method.
@@ -123,7 +138,7 @@ impl Formation {
             return false;
         }
         if self.get_channel(id).is_some() {
-            self.leave_epoch(EndCause::Closed(id));
+            self.leave_epoch(EndCause::Closed(id), now_ns);
         }
         let channel = Channel {
             peer_incarnation,
@@ -139,7 +154,7 @@ impl Formation {
     }
 
     pub fn handle_closed(&mut self, id: ChannelId, now_ns: u64) {
-        self.close_channel(id, EndCause::Closed(id));
+        self.close_channel(id, EndCause::Closed(id), now_ns);
         self.advance(now_ns, |_| false);
     }
 
@@ -156,7 +171,7 @@ impl Formation {
             }
             if let Some(announcement) = heartbeat.announcement {
                 channel.announcement = Some(announcement.clone());
-                self.apply_announcement(id.peer_rank, announcement);
+                self.apply_announcement(id.peer_rank, announcement, now_ns);
             }
         }
         self.advance(now_ns, |other_id| needs_first_echo && other_id == id);
@@ -164,6 +179,7 @@ impl Formation {
 
     /// Must be called about every `HEARTBEAT_INTERVAL_NS`.
     pub fn handle_tick(&mut self, now_ns: u64) {
+        self.last_tick_gap_ns = self.last_tick_ns.replace(now_ns).map_or(0, |tick_ns| now_ns - tick_ns);
         self.close_expired_channels(now_ns);
         self.advance(now_ns, |_| true);
     }
@@ -193,7 +209,7 @@ impl Formation {
 
     /// Ends the current epoch, if there is one.
     pub fn handle_failure(&mut self, cause: EndCause, now_ns: u64) {
-        self.leave_epoch(cause);
+        self.leave_epoch(cause, now_ns);
         self.advance(now_ns, |_| false);
     }
 
@@ -201,10 +217,10 @@ impl Formation {
         self.channels.get(&id)?.as_ref()
     }
 
-    fn close_channel(&mut self, id: ChannelId, cause: EndCause) {
+    fn close_channel(&mut self, id: ChannelId, cause: EndCause, now_ns: u64) {
         if self.channels.get_mut(&id).and_then(Option::take).is_some() {
             self.actions.push(Action::Close(id));
-            self.leave_epoch(cause);
+            self.leave_epoch(cause, now_ns);
         }
     }
 
@@ -219,11 +235,15 @@ impl Formation {
             _ => None,
         };
         for (id, cause) in self.channels.iter().filter_map(find_cause).collect::<Vec<_>>() {
-            self.close_channel(id, cause);
+            self.close_channel(id, cause, now_ns);
         }
     }
 
-    fn leave_epoch(&mut self, cause: EndCause) {
+    fn leave_epoch(&mut self, mut cause: EndCause, now_ns: u64) {
+        let gap_ns = self.last_tick_ns.map_or(0, |tick_ns| now_ns - tick_ns).max(self.last_tick_gap_ns);
+        if gap_ns >= MIN_PAUSE_NS && cause != EndCause::Shutdown {
+            cause = EndCause::Paused { duration_ms: gap_ns / 1_000_000 };
+        }
         self.leave_epoch_with(EndReason { epoch_counter: self.own.last_epoch_counter, rank: self.rank, cause });
     }
 
@@ -236,12 +256,12 @@ impl Formation {
         }
     }
 
-    fn apply_announcement(&mut self, peer_rank: usize, announcement: Announcement) {
+    fn apply_announcement(&mut self, peer_rank: usize, announcement: Announcement, now_ns: u64) {
         let peer_end = announcement.last_end.filter(|end| end.epoch_counter == self.own.last_epoch_counter);
         if self.own.epoch.as_ref().is_some_and(|epoch| self.is_obsolete(epoch)) {
             match peer_end {
                 Some(reason) => self.leave_epoch_with(reason),
-                None => self.leave_epoch(EndCause::PeerLeft { peer_rank }),
+                None => self.leave_epoch(EndCause::PeerLeft { peer_rank }, now_ns),
             }
         } else if let (Some(own_end), Some(peer_end)) = (&mut self.own.last_end, peer_end) {
             // A data connection often fails only because a peer has left, so prefer that peer's observation.

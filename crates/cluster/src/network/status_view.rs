@@ -177,6 +177,7 @@ pub fn describe_end(config: &ClusterConfig, reason: &EndReason) -> String {
         }
         EndCause::ComputeStalled => "saw no progress in a step".to_owned(),
         EndCause::StoreStalled => "saw no progress in a write to its request store".to_owned(),
+        EndCause::Paused { duration_ms } => format!("did not run for {duration_ms} ms"),
         EndCause::Shutdown => "shut down".to_owned(),
         EndCause::Failed(message) => format!("failed: {message}"),
     };

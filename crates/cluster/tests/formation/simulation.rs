@@ -1,5 +1,6 @@
 //! Seeded schedules of crashes, pauses and cuts on groups of up to 8 nodes, with virtual time.
 
+use caldera_cluster::formation::EndCause;
 use caldera_cluster::formation::HEARTBEAT_INTERVAL_NS;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -214,5 +215,21 @@ fn pauses_of_half_a_second_end_no_epoch() {
         }
         simulation.run_until(6000);
         assert_eq!(simulation.world.get_epoch(0), epoch.as_ref(), "seed {seed}: {:?}", simulation.faults);
+    });
+}
+
+#[test]
+fn node_that_wakes_from_a_pause_blames_no_peer() {
+    run_seeds(300, |seed| {
+        let mut simulation = Simulation::new(seed);
+        let rank = seed as usize % 2;
+        let end_ms = 1000 + simulation.random.random_range(750..3000);
+        simulation.faults.push(Fault { kind: FaultKind::Pause { rank }, start_ms: 1000, end_ms });
+        simulation.run_until(end_ms + RECOVERY_LIMIT_MS);
+        let last_end = &simulation.world.processes[rank].formation.get_own_announcement().last_end;
+        assert!(last_end.is_some() || end_ms < 2400, "seed {seed}: the pause ended no epoch");
+        if let Some(end) = last_end.as_ref().filter(|end| end.rank == rank) {
+            assert!(matches!(end.cause, EndCause::Paused { .. }), "seed {seed}: {end:?}");
+        }
     });
 }
