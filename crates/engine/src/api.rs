@@ -94,6 +94,14 @@ pub enum GenerationEvent {
         id: GenerationId,
         cause: Refusal,
     },
+    /// A generation of `restore_with_permit` has left the queue. The next step waits for `permit_start`.
+    PermitRequest {
+        id: GenerationId,
+    },
+    /// Every rank has completed the next `purge_count` calls of `purge_cache`.
+    Purged {
+        purge_count: usize,
+    },
 }
 
 /// What the group of one epoch can hold.
@@ -134,6 +142,8 @@ impl GroupLimits {
 
 pub enum SchedulerCommand {
     Start(Generation),
+    StartWithPermit(Generation),
+    PermitStart(GenerationId),
     Cancel(GenerationId),
     PurgeCache { cache_scope: CacheScope, token_ids: Vec<u32> },
 }
@@ -187,12 +197,23 @@ impl SchedulerHandle {
         self.send_command(SchedulerCommand::Start(generation));
     }
 
+    /// Like `restore`, but none of its tokens is computed before a `PermitRequest` event and `permit_start`.
+    pub fn restore_with_permit(&self, generation: Generation) {
+        self.waiting_count.fetch_add(1, Ordering::Relaxed);
+        self.send_command(SchedulerCommand::StartWithPermit(generation));
+    }
+
+    pub fn permit_start(&self, id: GenerationId) {
+        self.send_command(SchedulerCommand::PermitStart(id));
+    }
+
     /// Stops the generation without an event, and keeps its KV in the prefix cache. An unknown `id` is ignored.
     pub fn cancel(&self, id: GenerationId) {
         self.send_command(SchedulerCommand::Cancel(id));
     }
 
     /// Erases the cached KV of `token_ids` (prompt, then output) on every rank, except what a running request uses.
+    /// The following steps also erase all KV that no request can read.
     pub fn purge_cache(&self, cache_scope: CacheScope, token_ids: Vec<u32>) {
         self.send_command(SchedulerCommand::PurgeCache { cache_scope, token_ids });
     }

@@ -57,6 +57,8 @@ pub struct RankStatistics {
 pub struct RankMonitor {
     progress_count: AtomicU64,
     is_in_step: AtomicBool,
+    /// 0 stands for no bound.
+    cpu_time_bound_ns: AtomicU64,
     statistics: Mutex<RankStatistics>,
 }
 
@@ -68,6 +70,16 @@ impl RankMonitor {
 
     pub fn is_in_step(&self) -> bool {
         self.is_in_step.load(Ordering::Relaxed)
+    }
+
+    /// Returns the most CPU time that the rank's thread can need until the progress count changes, if that is known.
+    pub fn get_cpu_time_bound(&self) -> Option<u64> {
+        Some(self.cpu_time_bound_ns.load(Ordering::Relaxed)).filter(|&bound_ns| bound_ns > 0)
+    }
+
+    pub(crate) fn set_cpu_time_bound(&self, bound_ns: Option<u64>) {
+        self.record_progress();
+        self.cpu_time_bound_ns.store(bound_ns.unwrap_or(0), Ordering::Relaxed);
     }
 
     /// Returns the state at the end of the last step.

@@ -38,8 +38,11 @@ pub enum PageOperation {
         source: u32,
         target: u32,
     },
+    /// Overwrites the token slots from `first_token` on, on `ranks`.
     Erase {
         page: u32,
+        first_token: usize,
+        ranks: RankMask,
     },
 }
 

@@ -44,7 +44,7 @@ pub(crate) struct Suspicion {
     pub token_count: u32,
     /// The furthest that prefill got in any epoch.
     pub prefill_token_count: u32,
-    /// Consecutive epochs that ended without exceeding either count.
+    /// Consecutive epochs in which it may have run without exceeding either count.
     pub stalled_epoch_count: u8,
     pub failed_trial_count: u8,
     /// The trial window is the shortest one times 2 to this power.

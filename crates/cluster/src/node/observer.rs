@@ -101,7 +101,8 @@ impl LocalNode for Observer {
         if let Some((monitor, meter)) = rank_monitor {
             progress.compute.is_busy |= monitor.is_in_step();
             progress.compute.progress_count = monitor.get_progress_count();
-            report.is_in_long_computation = meter.detect_long_computation(progress.compute.progress_count);
+            report.is_in_long_computation =
+                meter.detect_long_computation(progress.compute.progress_count, monitor.get_cpu_time_bound());
             let statistics = monitor.get_statistics();
             averages.add_steps(&report.statistics.take().unwrap_or_default(), &statistics);
             let get_ms_per_step =

@@ -26,6 +26,7 @@ const MIN_REPLICA_SAVING_RATIO: usize = 2;
 #[derive(Serialize, Deserialize)]
 struct RankReport {
     page_count: usize,
+    unused_start: usize,
     sealed_pages: Vec<SealedPage>,
     has_diverged: bool,
 }
@@ -49,6 +50,7 @@ impl Rank {
         communicator.calibrate(&self.pool)?;
         let report = RankReport {
             page_count: self.page_table.get_page_count(),
+            unused_start: self.page_table.find_unused_start(),
             sealed_pages: self.page_table.list_sealed_pages(),
             has_diverged: self.has_diverged,
         };
@@ -89,7 +91,9 @@ impl Rank {
                 / head_page_byte_count,
         };
         let max_transfer_count = (STEP_TRANSFER_BYTE_COUNT / head_page_byte_count).max(1);
-        let group = GroupShape { limits, rank_count: reports.len(), page_count, replication, max_transfer_count };
+        let unused_start = reports.iter().map(|report| report.unused_start.min(page_count)).max().unwrap_or(0);
+        let group =
+            GroupShape { limits, rank_count: reports.len(), page_count, unused_start, replication, max_transfer_count };
         self.leader_start = Some(LeaderStart { group, recovered_pages });
         Ok(EpochStart { limits, has_diverged })
     }

@@ -4,6 +4,7 @@ mod commitment;
 mod epoch;
 mod page_table;
 mod step;
+mod step_bound;
 mod transfer;
 
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ use self::epoch::LeaderStart;
 use self::page_table::PageTable;
 pub use self::step::GroupReducer;
 use self::step::SamplingWorker;
+use self::step_bound::StepBound;
 use crate::monitor::RankMonitor;
 use crate::scheduler::{CostModel, MAX_STEP_ROW_COUNT, SchedulerOptions};
 
@@ -78,6 +80,7 @@ pub struct Rank {
     outgoing: Vec<Vec<u8>>,
     incoming: Vec<Vec<u8>>,
     timer: StepTimer,
+    step_bound: StepBound,
     monitor: Arc<RankMonitor>,
     has_diverged: bool,
     leader_start: Option<LeaderStart>,
@@ -142,6 +145,7 @@ impl Rank {
             outgoing: vec![Vec::new(); options.rank_count],
             incoming: vec![Vec::new(); options.rank_count],
             timer: StepTimer::default(),
+            step_bound: StepBound::default(),
             monitor,
             has_diverged: false,
             leader_start: None,

@@ -42,6 +42,15 @@ impl PageTable {
         self.used_count
     }
 
+    pub fn is_used(&self, page: u32) -> bool {
+        self.pages[page as usize].is_used
+    }
+
+    /// Returns the first page from which no page was ever written.
+    pub fn find_unused_start(&self) -> usize {
+        self.pages.iter().rposition(|state| state.is_used).map_or(0, |page| page + 1)
+    }
+
     pub fn set_hash(&mut self, page: u32, hash: Option<PageHash>) {
         let state = &mut self.pages[page as usize];
         self.used_count += usize::from(!state.is_used);

@@ -4,7 +4,7 @@ use caldera_collective::{CollectiveError, Communicator};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::{IdleTask, Reducer, Segment, StepContext};
 use caldera_sampling::{SampledToken, Sampler};
-use caldera_system::{ThreadPool, split_evenly};
+use caldera_system::{ThreadPool, get_monotonic_ns, split_evenly};
 
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::monitor::RankMonitor;
@@ -59,7 +59,13 @@ impl Rank {
         self.monitor.set_in_step(true);
         plan.page_operations.iter().for_each(|&operation| self.apply_page_operation(operation));
         self.transfer_pages(communicator, &plan.transfers)?;
-        let outcomes = if plan.segments.is_empty() { Vec::new() } else { self.run_segments(communicator, plan)? };
+        let outcomes = if plan.segments.is_empty() {
+            // Tells the leader that every rank has applied the page operations.
+            communicator.gather(&self.pool, &[], &mut self.incoming)?;
+            Vec::new()
+        } else {
+            self.run_segments(communicator, plan)?
+        };
         let mut statistics = self.monitor.lock_statistics();
         statistics.step_count += u64::from(!plan.segments.is_empty());
         statistics.times = self.timer.times;
@@ -76,10 +82,13 @@ impl Rank {
                 self.page_table.set_hash(target, None);
                 self.kv_cache.copy_page(source, target);
             }
-            PageOperation::Erase { page } => {
+            PageOperation::Erase { page, ranks, .. }
+                if ranks >> self.options.rank & 1 == 0 || !self.page_table.is_used(page) => {}
+            PageOperation::Erase { page, first_token: 0, .. } => {
                 self.page_table.set_hash(page, None);
                 self.kv_cache.poison_page(page);
             }
+            PageOperation::Erase { page, first_token, .. } => self.kv_cache.erase_slots(page, first_token),
         }
     }
 
@@ -91,7 +100,9 @@ impl Rank {
         let used_page_count = plan.segments.iter().flat_map(|segment| &segment.pages).max().map_or(0, |&page| page + 1);
         let is_decoding =
             plan.segments.iter().flat_map(|segment| &segment.sampling).any(|sampling| sampling.first_token_index > 0);
+        self.monitor.set_cpu_time_bound(None);
         self.kv_commitment.extend_headroom(&self.kv_cache, &self.pool, used_page_count as usize, is_decoding);
+        self.monitor.set_cpu_time_bound(self.step_bound.start_step(plan, get_monotonic_ns()));
         self.timer.start_step();
         self.page_table.record_step(plan.segments.iter().flat_map(|segment| segment.pages.iter().copied()));
         let mut segments = Vec::with_capacity(plan.segments.len());
@@ -116,6 +127,7 @@ impl Rank {
         let report = StepReport { hidden_state_checksum: self.forward_pass.get_checksum(), tokens };
         communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
+        self.step_bound.finish_step(get_monotonic_ns());
         if self.options.rank == 0 { self.collect_outcomes(plan) } else { Ok(Vec::new()) }
     }
 

@@ -42,6 +42,9 @@ impl Scheduler<'_> {
             sequence.timing.initial_pending_count = sequence.get_pending_count();
             self.statistics.cached_token_total += sequence.computed_count as u64;
             self.dequeued_count += usize::from(!std::mem::replace(&mut sequence.has_started, true));
+            if sequence.needs_permit {
+                self.events.push(GenerationEvent::PermitRequest { id: sequence.generation.id });
+            }
             self.running.push(sequence);
         }
     }

@@ -3,6 +3,7 @@
 mod admission;
 mod batch;
 mod cost_model;
+mod erasure;
 mod lane_selector;
 mod page_pool;
 mod replica_assignment;
@@ -11,16 +12,16 @@ mod speculation;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 pub use cost_model::CostModel;
 pub use replica_assignment::Replication;
 
 use self::batch::Batch;
 use self::lane_selector::LaneSelector;
-use self::page_pool::{PagePool, compute_root_hash};
-use self::sequence::{Sequence, purge_pages};
-use crate::api::{GenerationEvent, GroupLimits, Refusal, SchedulerCommand};
+use self::page_pool::PagePool;
+use self::sequence::Sequence;
+use crate::api::{Generation, GenerationEvent, GroupLimits, Refusal, SchedulerCommand};
 use crate::monitor::{SchedulerStatistics, SessionStatistics};
 use crate::plan::{PageOperation, PageTransfer, SegmentOutcome, StepPlan};
 
@@ -60,8 +61,10 @@ pub struct GroupShape {
     pub limits: GroupLimits,
     pub rank_count: usize,
     pub page_count: usize,
+    /// No rank has written this page or a later one.
+    pub unused_start: usize,
     pub replication: Replication,
-    /// The most pages that one step copies between replicas.
+    /// The most pages that one step copies between replicas, and the most stale pages that it erases.
     pub max_transfer_count: usize,
 }
 
@@ -80,6 +83,9 @@ pub struct Scheduler<'a> {
     /// For steps without and with prefill.
     lane_selectors: [LaneSelector; 2],
     page_operations: Vec<PageOperation>,
+    /// Pages that a purge still has to check for stale KV.
+    erasure_queue: BTreeSet<u32>,
+    unreported_purge_count: usize,
     events: Vec<GenerationEvent>,
     /// Generations that have left the queue for good since the last `take_dequeued_count`.
     dequeued_count: usize,
@@ -99,13 +105,15 @@ impl<'a> Scheduler<'a> {
             options,
             group,
             cost_model,
-            pool: PagePool::new(group.page_count, recovered_pages),
+            pool: PagePool::new(group.page_count, group.unused_start, recovered_pages),
             waiting: VecDeque::new(),
             running: Vec::new(),
             batch: Batch::default(),
             last_prefill_row_count: 0,
             lane_selectors: Default::default(),
             page_operations: Vec::new(),
+            erasure_queue: BTreeSet::new(),
+            unreported_purge_count: 0,
             events: Vec::new(),
             dequeued_count: 0,
             statistics,
@@ -114,13 +122,8 @@ impl<'a> Scheduler<'a> {
 
     pub fn handle_command(&mut self, command: SchedulerCommand) {
         match command {
-            SchedulerCommand::Start(generation) => match self.group.limits.validate_generation(&generation) {
-                Ok(()) => self.waiting.push_back(Sequence::new(generation)),
-                Err(cause) => {
-                    self.dequeued_count += 1;
-                    self.events.push(GenerationEvent::Failed { id: generation.id, cause });
-                }
-            },
+            SchedulerCommand::Start(generation) => self.enqueue_generation(generation, false),
+            SchedulerCommand::StartWithPermit(generation) => self.enqueue_generation(generation, true),
             SchedulerCommand::Cancel(id) => {
                 if let Some(index) = self.running.iter().position(|sequence| sequence.generation.id == id) {
                     self.running.remove(index).release_pages(&mut self.pool);
@@ -129,16 +132,32 @@ impl<'a> Scheduler<'a> {
                     self.dequeued_count += usize::from(!is_preempted);
                 }
             }
-            SchedulerCommand::PurgeCache { cache_scope, token_ids } => {
-                purge_pages(&mut self.pool, compute_root_hash(&cache_scope), &token_ids, &mut self.page_operations);
+            SchedulerCommand::PermitStart(id) => {
+                let sequences = self.running.iter_mut().filter(|sequence| sequence.generation.id == id);
+                sequences.for_each(|sequence| sequence.needs_permit = false);
+            }
+            SchedulerCommand::PurgeCache { cache_scope, token_ids } => self.purge_cache(&cache_scope, &token_ids),
+        }
+    }
+
+    fn enqueue_generation(&mut self, generation: Generation, needs_permit: bool) {
+        match self.group.limits.validate_generation(&generation) {
+            Ok(()) => self.waiting.push_back(Sequence::new(generation, needs_permit)),
+            Err(cause) => {
+                self.dequeued_count += 1;
+                self.events.push(GenerationEvent::Failed { id: generation.id, cause });
             }
         }
     }
 
     /// Returns `None` if there is nothing to do. Otherwise `complete_step` must be the next call.
     pub fn plan_step(&mut self, now_ns: u64) -> Option<StepPlan> {
+        self.report_purges();
         self.extend_reservations();
         self.admit_waiting(now_ns);
+        if self.running.iter().any(|sequence| sequence.needs_permit) {
+            return None;
+        }
         for sequence in self.running.iter_mut().filter(|sequence| sequence.timing.last_token_ns.is_none()) {
             let previous_count = sequence.computed_count;
             sequence.adopt_cached_prefix(&mut self.pool, &mut self.page_operations);
@@ -148,6 +167,7 @@ impl<'a> Scheduler<'a> {
         self.batch = self.build_batch(now_ns);
         let (segments, second_lane_row) = self.plan_segments();
         let transfers = self.plan_transfers();
+        self.plan_erasures();
         self.batch.is_timed = transfers.is_empty() && !segments.is_empty();
         let page_operations = std::mem::take(&mut self.page_operations);
         let has_work = !(page_operations.is_empty() && transfers.is_empty() && segments.is_empty());

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use caldera_kernels::PAGE_TOKEN_COUNT;
+
 use crate::api::CacheScope;
 use crate::plan::{PageHash, PageTransfer, RankMask};
 
@@ -35,18 +37,22 @@ pub struct PagePool {
     /// Ordered, so that a prompt gets consecutive pages and memory is committed from the start of the cache.
     free_pages: BTreeSet<u32>,
     evictable_pages: BTreeSet<(u64, u32)>,
+    /// Pages that may have gained stale token slots since `take_dirty_pages`.
+    dirty_pages: BTreeSet<u32>,
     pages_by_hash: HashMap<PageHash, u32>,
     children_by_hash: HashMap<PageHash, Vec<u32>>,
     release_count: u64,
 }
 
 impl PagePool {
-    /// `recovered_pages` survive from earlier epochs, least recently used first.
-    pub fn new(page_count: usize, recovered_pages: &[PageTransfer]) -> Self {
+    /// `recovered_pages` survive from earlier epochs, least recently used first. Any page before `unused_start` may hold
+    /// stale KV.
+    pub fn new(page_count: usize, unused_start: usize, recovered_pages: &[PageTransfer]) -> Self {
         let mut pool = Self {
             pages: (0..page_count).map(|_| Page::default()).collect(),
             free_pages: (0..page_count as u32).collect(),
             evictable_pages: BTreeSet::new(),
+            dirty_pages: (0..unused_start as u32).collect(),
             pages_by_hash: HashMap::new(),
             children_by_hash: HashMap::new(),
             release_count: 0,
@@ -83,6 +89,7 @@ impl PagePool {
         }
         let page = self.free_pages.pop_first().expect("a page is free");
         self.pages[page as usize].reference_count = 1;
+        self.dirty_pages.insert(page);
         page
     }
 
@@ -114,6 +121,7 @@ impl PagePool {
             self.evictable_pages.insert((state.release_order, page));
         } else {
             self.free_pages.insert(page);
+            self.dirty_pages.insert(page);
         }
     }
 
@@ -144,8 +152,25 @@ impl PagePool {
         })
     }
 
+    pub fn get_missing_ranks(&self, page: u32) -> RankMask {
+        self.pages[page as usize].missing_ranks
+    }
+
     pub fn is_on_all_ranks(&self, page: u32) -> bool {
-        self.pages[page as usize].missing_ranks == 0
+        self.get_missing_ranks(page) == 0
+    }
+
+    pub fn take_dirty_pages(&mut self) -> BTreeSet<u32> {
+        std::mem::take(&mut self.dirty_pages)
+    }
+
+    /// Returns the leading tokens of `page` that a request can read, unless a running sequence is still filling it.
+    pub fn count_kept_tokens(&self, page: u32) -> usize {
+        match &self.pages[page as usize] {
+            Page { lineage: Some((_, token_ids)), .. } => token_ids.len(),
+            Page { hash: None, reference_count: 0, .. } => 0,
+            _ => PAGE_TOKEN_COUNT,
+        }
     }
 
     /// Returns the transfer that `page` needs, if any, and regards it as done.

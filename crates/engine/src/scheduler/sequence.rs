@@ -29,6 +29,8 @@ pub struct Sequence {
     /// Set when a page is adopted that some rank lacks.
     pub needs_transfer: bool,
     pub has_started: bool,
+    /// No step is planned while such a sequence is running.
+    pub needs_permit: bool,
     pub token_counts: TokenCounts,
     pub draft_predictor: DraftPredictor,
     pub timing: SequenceTiming,
@@ -46,7 +48,7 @@ pub struct SequenceTiming {
 }
 
 impl Sequence {
-    pub fn new(generation: Generation) -> Self {
+    pub fn new(generation: Generation, needs_permit: bool) -> Self {
         let mut sequence = Self {
             token_ids: [&generation.prompt[..], &generation.generated].concat(),
             hash_chain: vec![compute_root_hash(&generation.cache_scope)],
@@ -58,6 +60,7 @@ impl Sequence {
             cached_token_count: 0,
             needs_transfer: false,
             has_started: false,
+            needs_permit,
             token_counts: TokenCounts::default(),
             draft_predictor: DraftPredictor::default(),
             timing: SequenceTiming::default(),
@@ -200,22 +203,4 @@ impl Sequence {
 
 fn get_page_positions(page_index: usize) -> Range<usize> {
     page_index * PAGE_TOKEN_COUNT..(page_index + 1) * PAGE_TOKEN_COUNT
-}
-
-/// Erases the unreferenced pages that hold a prefix of `token_ids`, or its last partial page.
-pub fn purge_pages(pool: &mut PagePool, root: PageHash, token_ids: &[u32], operations: &mut Vec<PageOperation>) {
-    let mut parent = root;
-    for chunk in token_ids.chunks(PAGE_TOKEN_COUNT) {
-        let hash = compute_page_hash(&parent, chunk);
-        let mut pages: Vec<u32> = pool.find_page(&hash).into_iter().collect();
-        pages.extend(pool.list_overlapping_pages(&parent, chunk));
-        pages.sort_unstable();
-        pages.dedup();
-        pages.retain(|&page| !pool.is_referenced(page));
-        for page in pages {
-            pool.evict_page(page);
-            operations.push(PageOperation::Erase { page });
-        }
-        parent = hash;
-    }
 }

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::api::{Generation, GenerationId};
+use crate::api::GenerationId;
 
 const INVALID_TOKEN_ID: u32 = u32::MAX;
 const FAILING_TOKEN_ID: u32 = 999;
@@ -38,6 +38,7 @@ struct Record {
     cached_token_count: u32,
     failure: Option<Refusal>,
     is_finished: bool,
+    permit_request_count: usize,
 }
 
 impl Record {
@@ -51,6 +52,7 @@ struct Simulation<'a> {
     pages: Vec<[u32; PAGE_TOKEN_COUNT]>,
     now_ns: u64,
     fixed_step_ns: u64,
+    purged_count: usize,
     records: HashMap<GenerationId, Record>,
 }
 
@@ -67,15 +69,27 @@ impl<'a> Simulation<'a> {
         let kv_token_capacity = page_count * PAGE_TOKEN_COUNT;
         let limits = GroupLimits { context_length: 65_536, vocabulary_size: 1000, kv_token_capacity, queue_limit: 128 };
         let replication = Replication { replica_count: 2, min_kv_token_count: 0 };
-        let group = GroupShape { limits, rank_count: 8, page_count, replication, max_transfer_count: 8 };
+        let group =
+            GroupShape { limits, rank_count: 8, page_count, unused_start: 0, replication, max_transfer_count: 8 };
         let scheduler = Scheduler::new(options, group, &[], cost_model, SchedulerStatistics::default());
         let pages = vec![[INVALID_TOKEN_ID; PAGE_TOKEN_COUNT]; page_count];
-        Self { scheduler, pages, now_ns: 0, fixed_step_ns: 14_000_000, records: HashMap::new() }
+        Self { scheduler, pages, now_ns: 0, fixed_step_ns: 14_000_000, purged_count: 0, records: HashMap::new() }
     }
 
     fn start(&mut self, id: GenerationId, scope: u8, prompt: &[u32], max_token_count: Option<u32>) {
+        let generation = self.register_generation(id, scope, prompt, max_token_count);
+        self.scheduler.handle_command(SchedulerCommand::Start(generation));
+    }
+
+    fn register_generation(
+        &mut self,
+        id: GenerationId,
+        scope: u8,
+        prompt: &[u32],
+        max_token_count: Option<u32>,
+    ) -> Generation {
         self.records.insert(id, Record::default());
-        self.scheduler.handle_command(SchedulerCommand::Start(Generation {
+        Generation {
             id,
             cache_scope: [scope; 32],
             prompt: prompt.into(),
@@ -83,7 +97,7 @@ impl<'a> Simulation<'a> {
             sampling: Default::default(),
             max_token_count,
             stop_token_ids: Vec::new(),
-        }));
+        }
     }
 
     /// Returns false if the scheduler is idle.
@@ -107,6 +121,8 @@ impl<'a> Simulation<'a> {
                     record.is_finished = finish.is_some();
                 }
                 GenerationEvent::Failed { id, cause } => self.records.get_mut(&id).unwrap().failure = Some(cause),
+                GenerationEvent::PermitRequest { id } => self.records.get_mut(&id).unwrap().permit_request_count += 1,
+                GenerationEvent::Purged { purge_count } => self.purged_count += purge_count,
             }
         }
         plan.is_some()
@@ -116,7 +132,9 @@ impl<'a> Simulation<'a> {
         for &operation in &plan.page_operations {
             match operation {
                 PageOperation::Copy { source, target } => self.pages[target as usize] = self.pages[source as usize],
-                PageOperation::Erase { page } => self.pages[page as usize].fill(INVALID_TOKEN_ID),
+                PageOperation::Erase { page, first_token, .. } => {
+                    self.pages[page as usize][first_token..].fill(INVALID_TOKEN_ID)
+                }
                 PageOperation::Seal { .. } => {}
             }
         }
@@ -276,4 +294,58 @@ fn a_group_bound_by_latency_starts_short_prompts_within_a_few_steps() {
     (1..16).for_each(|id| simulation.start(id, 0, &create_prompt(id, 64), Some(50)));
     (0..6).for_each(|_| _ = simulation.run_step());
     assert!(simulation.records.values().all(|record| !record.token_ids.is_empty()));
+}
+
+#[test]
+fn a_permit_is_requested_once_and_only_when_the_request_can_start() {
+    let mut cost_model = create_cost_model();
+    let mut simulation = Simulation::new(&mut cost_model, 10, disable_speculation());
+    simulation.start(0, 0, &create_prompt(0, 500), Some(50));
+    let generation = simulation.register_generation(1, 0, &create_prompt(1, 500), Some(5));
+    simulation.scheduler.handle_command(SchedulerCommand::StartWithPermit(generation));
+    while !simulation.records[&0].is_finished {
+        assert_eq!(simulation.records[&1].permit_request_count, 0);
+        simulation.run_step();
+    }
+    (0..3).for_each(|_| simulation.run_until_idle());
+    assert_eq!((simulation.records[&1].permit_request_count, simulation.scheduler.running[0].computed_count), (1, 0));
+    simulation.scheduler.handle_command(SchedulerCommand::PermitStart(1));
+    simulation.run_until_idle();
+    assert!(simulation.records[&1].is_finished);
+}
+
+/// The deleted request's pages are duplicated, copied in part, reused by others, and left over from an earlier epoch.
+#[test]
+fn a_purge_leaves_no_slot_with_a_token_of_the_deleted_request() {
+    const SECRET_TOKEN_ID: u32 = 950;
+    let mut cost_model = create_cost_model();
+    for seed in 0..200 {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        let mut simulation = Simulation::new(&mut cost_model, 24, disable_speculation());
+        simulation.pages[..20].fill([SECRET_TOKEN_ID; PAGE_TOKEN_COUNT]);
+        simulation.scheduler.pool = PagePool::new(24, 20, &[]);
+        let shared_prefix = create_prompt(seed, generator.random_range(1..200));
+        let secret = [&shared_prefix[..], &vec![SECRET_TOKEN_ID; generator.random_range(1..300)]].concat();
+        (0..2).for_each(|id| simulation.start(id, 0, &secret, Some(20)));
+        simulation.run_until_idle();
+        let mut prompts = Vec::new();
+        for id in 2..generator.random_range(3..9) {
+            prompts.push([&shared_prefix[..], &create_prompt(1000 + id, generator.random_range(1..150))].concat());
+            simulation.start(id, generator.random_range(0..2), &prompts[prompts.len() - 1], Some(30));
+            (0..generator.random_range(0..40)).for_each(|_| _ = simulation.run_step());
+        }
+        let token_ids = [&secret[..], &simulation.records[&0].token_ids].concat();
+        simulation.scheduler.handle_command(SchedulerCommand::PurgeCache { cache_scope: [0; 32], token_ids });
+        for _ in 0..5 {
+            if simulation.purged_count == 0 {
+                simulation.run_step();
+            }
+        }
+        assert_eq!(simulation.purged_count, 1);
+        assert!(!simulation.pages.as_flattened().contains(&SECRET_TOKEN_ID), "seed {seed}");
+        simulation.run_until_idle();
+        for (id, prompt) in (2..).zip(&prompts) {
+            assert_eq!(simulation.records[&id].token_ids, compute_expected_tokens(prompt, 30), "seed {seed}");
+        }
+    }
 }

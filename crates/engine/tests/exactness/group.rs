@@ -52,6 +52,8 @@ impl Client {
                     stream.is_finished = finish.is_some();
                 }
                 Some(GenerationEvent::Failed { id, cause }) => streams[find_index(id)].failure = Some(cause),
+                Some(GenerationEvent::PermitRequest { id }) => self.scheduler.permit_start(id),
+                Some(GenerationEvent::Purged { .. }) => {}
                 None => match self.batches.recv_timeout(EVENT_TIMEOUT) {
                     Ok(batch) => self.events.extend(batch),
                     Err(RecvTimeoutError::Disconnected) => {

@@ -80,3 +80,24 @@ fn a_diverged_rank_ends_the_epoch_before_any_token_and_cached_kv_is_discarded() 
         assert_eq!(streams[0].cached_token_count, 0, "rank {changed_rank} had diverged");
     }
 }
+
+#[test]
+fn erasing_stale_slots_keeps_the_kv_of_running_and_cached_requests() {
+    for model in MODEL_NAMES.map(TestModel::generate) {
+        let generations = [create_generation(1, 150, 40), create_generation(2, 77, 40)];
+        let mut group = Group::load_mesh(&model);
+        group.run_generations(&generations);
+        group.replace_rank(&model, 5);
+        let streams = group.run_epoch(|client| {
+            let scheduler = client.scheduler.clone();
+            let purge_other_scope = |_: &_| {
+                scheduler.purge_cache([7; 32], vec![1]);
+                false
+            };
+            scheduler.purge_cache([7; 32], vec![1]);
+            [(); 2].map(|()| client.run_until(&generations, purge_other_scope))
+        });
+        streams.iter().for_each(|streams| assert_expected_tokens(streams, &model.list_expected_tokens(&generations)));
+        assert_eq!([streams[0][0].cached_token_count, streams[1][0].cached_token_count], [128, 149]);
+    }
+}

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use caldera_system::HugeBuffer;
 
-use super::format::{GroupLayout, KvType};
+use super::format::{GroupLayout, KvType, QuantizedHead};
+use super::{GROUP_TOKEN_COUNT, PAGE_TOKEN_COUNT};
+use crate::simd::portable::Portable;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KvShape {
@@ -135,6 +137,18 @@ impl KvCache {
     pub fn poison_page(&mut self, page: u32) {
         for range in self.map.list_ranges(page) {
             self.get_bytes_mut()[range].fill(0xff);
+        }
+    }
+
+    /// Overwrites the token slots of `page` from `first_token` on, and keeps the earlier ones.
+    pub fn erase_slots(&mut self, page: u32, first_token: usize) {
+        let (layout, zeros) = (self.map.shape.get_group_layout(), <QuantizedHead as bytemuck::Zeroable>::zeroed());
+        for range in self.map.list_ranges(page) {
+            let bytes = &mut self.get_bytes_mut()[range];
+            for token in first_token..PAGE_TOKEN_COUNT {
+                let group = &mut bytes[token / GROUP_TOKEN_COUNT * layout.byte_count..];
+                layout.store_token(Portable, group, token % GROUP_TOKEN_COUNT, [&zeros; 2], layout.padded_size);
+            }
         }
     }
 

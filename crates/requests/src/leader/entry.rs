@@ -15,6 +15,10 @@ use crate::record::{Body, Phase, State, Update, Version};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Isolation {
     None,
+    /// It made no progress in the previous epoch, so its start is written before its first step.
+    AwaitingStart,
+    /// That write is not yet confirmed.
+    Starting,
     AwaitingTrial,
     /// A suspect that started at this time and has made no progress since.
     Started(Duration),

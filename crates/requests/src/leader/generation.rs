@@ -61,7 +61,11 @@ impl Leader {
         for (may_run, _, id) in changes {
             if may_run {
                 let generation = self.register_generation(id);
-                self.scheduler.restore(generation);
+                if self.entries[&id].isolation == Isolation::AwaitingStart {
+                    self.scheduler.restore_with_permit(generation);
+                } else {
+                    self.scheduler.restore(generation);
+                }
             } else {
                 self.stop_generation(id);
             }
@@ -71,9 +75,16 @@ impl Leader {
     /// Handles the events of one step.
     pub fn handle_generation_events(&mut self, events: Vec<GenerationEvent>) {
         for event in events {
-            let (GenerationEvent::Progress { id: generation_id, .. }
-            | GenerationEvent::Token { id: generation_id, .. }
-            | GenerationEvent::Failed { id: generation_id, .. }) = event;
+            let generation_id = match event {
+                GenerationEvent::Progress { id, .. }
+                | GenerationEvent::Token { id, .. }
+                | GenerationEvent::PermitRequest { id }
+                | GenerationEvent::Failed { id, .. } => id,
+                GenerationEvent::Purged { purge_count } => {
+                    self.purges.drain(..purge_count);
+                    continue;
+                }
+            };
             let Some(&id) = self.generations.get(&generation_id) else { continue };
             match event {
                 GenerationEvent::Progress { cached_token_count, processed_token_count, .. } => {
@@ -90,6 +101,8 @@ impl Leader {
                 GenerationEvent::Token { index, token_id, logprobs, finish, .. } => {
                     self.release_token(id, index, Token { id: token_id, logprobs, finish });
                 }
+                GenerationEvent::PermitRequest { .. } => self.record_start(id),
+                GenerationEvent::Purged { .. } => {}
                 GenerationEvent::Failed { cause, .. } => {
                     self.write_phase(id, Phase::Failed(RequestError::Refused(cause)))
                 }
@@ -108,7 +121,7 @@ impl Leader {
         if entry.stop_detector.as_mut().is_some_and(|is_stopped| is_stopped(token.id, token.finish.is_some())) {
             token.finish = Some(FinishReason::Stop);
         }
-        let (finish, is_suspect) = (token.finish, entry.isolation != Isolation::None);
+        let (finish, is_suspect) = (token.finish, entry.is_suspect());
         entry.tokens.push(token.clone());
         self.publish_event(id, &Event::Token { index, token });
         match finish {

@@ -1,7 +1,8 @@
 //! Finds a request that crashes the group each time it runs, without failing one that only met unrelated faults.
 //!
-//! A request is a suspect after several epochs without progress. It is then held back for a control period, and
-//! afterwards runs alone for a much shorter trial window. A trial fails if the epoch ends inside the window. Unrelated
+//! After an epoch without progress, a request runs only once its start is saved. It is a suspect after
+//! several such starts. It is then held back for a control period, and afterwards runs alone
+//! for a much shorter trial window. A trial fails if the epoch ends inside the window. Unrelated
 //! faults mostly fall into the control periods, which double with each failed trial, and each such fault resets the
 //! count. See journal/crashing-requests.md.
 
@@ -41,6 +42,10 @@ impl Entry {
         }
     }
 
+    pub(super) fn is_suspect(&self) -> bool {
+        !matches!(self.isolation, Isolation::None | Isolation::AwaitingStart | Isolation::Starting)
+    }
+
     pub(super) fn create_clear_phase(&self, prefill_token_count: u32) -> Phase {
         Phase::Running(Suspicion { token_count: self.tokens.len() as u32, prefill_token_count, ..Suspicion::default() })
     }
@@ -54,7 +59,8 @@ impl Leader {
             self.entries.values().filter_map(Entry::get_current_suspicion).any(|suspicion| suspicion.is_on_trial);
         let assess_entry = |entry: &Entry| {
             let Some(mut suspicion) = entry.get_current_suspicion() else { return entry.create_clear_phase(0) };
-            suspicion.stalled_epoch_count = suspicion.stalled_epoch_count.saturating_add(1);
+            // Whether it ran is unknown for its first stalled epoch. `record_start` counts the later ones.
+            suspicion.stalled_epoch_count = suspicion.stalled_epoch_count.max(1);
             if std::mem::take(&mut suspicion.is_on_trial) {
                 suspicion.failed_trial_count += 1;
             } else if !has_failed_trial {
@@ -70,11 +76,32 @@ impl Leader {
             .map(|entry| (entry.id, self.check_fingerprint(entry).unwrap_or_else(|| assess_entry(entry))))
             .collect();
         for (id, phase) in &phases {
-            if matches!(phase, Phase::Running(suspicion) if suspicion.stalled_epoch_count >= SUSPECT_EPOCH_COUNT) {
-                self.get_entry(*id).isolation = Isolation::AwaitingTrial;
+            if let Phase::Running(Suspicion { stalled_epoch_count: count @ 1.., .. }) = *phase {
+                self.get_entry(*id).isolation =
+                    if count < SUSPECT_EPOCH_COUNT { Isolation::AwaitingStart } else { Isolation::AwaitingTrial };
             }
         }
         phases
+    }
+
+    /// Counts this epoch against a request that has left the queue, until it makes progress.
+    pub(super) fn record_start(&mut self, id: RequestId) {
+        let entry = self.get_entry(id);
+        let mut suspicion = entry.get_current_suspicion().expect("a request that awaits its start has no new token");
+        suspicion.stalled_epoch_count += 1;
+        entry.isolation = Isolation::Starting;
+        self.write_phase(id, Phase::Running(suspicion));
+    }
+
+    /// Called when the writes of `id` are confirmed.
+    pub(super) fn confirm_start(&mut self, id: RequestId) {
+        let entry = self.get_entry(id);
+        if entry.isolation == Isolation::Starting {
+            entry.isolation = Isolation::None;
+            if let Some(generation_id) = entry.generation_id {
+                self.scheduler.permit_start(generation_id);
+            }
+        }
     }
 
     /// Returns the request that runs alone.
@@ -129,7 +156,7 @@ impl Leader {
         let suspicion = entry.get_current_suspicion().filter(|_| entry.tokens.is_empty());
         if suspicion.is_some_and(|suspicion| processed_token_count > suspicion.prefill_token_count) {
             let phase = entry.create_clear_phase(processed_token_count);
-            if entry.isolation == Isolation::None {
+            if !entry.is_suspect() {
                 entry.state.phase = phase;
                 entry.state.increment_version(counter);
             } else {

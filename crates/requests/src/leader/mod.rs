@@ -31,9 +31,6 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 
-/// A purge is repeated in the next epoch unless this one lasts this much longer, since the ranks may have missed it.
-const PURGE_RETRY_INTERVAL: Duration = Duration::from_secs(3);
-
 const MERGE_TICKET: u64 = 0;
 
 /// The reply to a command with this ticket is ignored.
@@ -44,11 +41,10 @@ struct RankCall {
     call: Call,
 }
 
-/// The cached KV of a deleted request.
+/// The cached KV of a deleted request. Each epoch repeats the purge until the scheduler has reported it.
 pub(crate) struct Purge {
     cache_scope: CacheScope,
     token_ids: Vec<u32>,
-    sent_at: Duration,
 }
 
 /// What a store command was sent for.
@@ -146,7 +142,11 @@ impl Leader {
     /// Returns the number of records, calls and commands in memory.
     #[cfg(test)]
     pub fn get_item_count(&self) -> usize {
-        self.entries.len() + self.generations.len() + self.loading_calls.len() + self.key_calls.len()
+        self.entries.len()
+            + self.generations.len()
+            + self.loading_calls.len()
+            + self.key_calls.len()
+            + self.purges.len()
     }
 
     pub fn take_messages(&mut self) -> Vec<(usize, Message)> {
@@ -157,15 +157,16 @@ impl Leader {
 
     /// Returns when `handle_timeout` is due.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let is_idle = self.entries.is_empty() && self.purges.is_empty();
+        let is_idle = self.entries.is_empty();
         self.serving_since.map(|_| if is_idle { self.next_expiry_at } else { self.next_backup_at })
     }
 
     pub fn handle_timeout(&mut self) {
-        let Some(serving_since) = self.serving_since else { return };
+        if self.serving_since.is_none() {
+            return;
+        }
         let now = self.now;
         self.next_backup_at = now + BACKUP_INTERVAL;
-        self.purges.retain(|purge| now < purge.sent_at.max(serving_since) + PURGE_RETRY_INTERVAL);
         self.advance_trials();
         if now >= self.next_save_at {
             self.next_save_at = now + SAVE_INTERVAL;
@@ -330,6 +331,7 @@ impl Leader {
         if self.trial_id == Some(id) {
             self.start_trial(id);
         }
+        self.confirm_start(id);
         let entry = self.get_entry(id);
         let calls = std::mem::take(&mut entry.deferred_calls);
         if entry.state.is_deleted() {
@@ -354,6 +356,6 @@ impl Leader {
 
     fn purge_cache(&mut self, cache_scope: CacheScope, token_ids: Vec<u32>) {
         self.scheduler.purge_cache(cache_scope, token_ids.clone());
-        self.purges.push(Purge { cache_scope, token_ids, sent_at: self.now });
+        self.purges.push(Purge { cache_scope, token_ids });
     }
 }

@@ -1,10 +1,11 @@
 //! A scripted engine behind the real scheduler interface. A token is a hash of the prompt's first token and its index.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 
 use caldera_engine::{
-    FinishReason, Generation, GenerationEvent, GroupLimits, SamplingParameters, SchedulerCommand, SchedulerPort,
-    TokenLogprobs,
+    FinishReason, Generation, GenerationEvent, GenerationId, GroupLimits, SamplingParameters, SchedulerCommand,
+    SchedulerPort, TokenLogprobs,
 };
 
 use crate::api::{NewRequest, Owner, Token};
@@ -65,6 +66,10 @@ pub struct ScriptedEngine {
     pub port: SchedulerPort,
     /// Each with its number of steps.
     pub generations: Vec<(Generation, u32)>,
+    /// Each with whether it needs a permit.
+    queue: VecDeque<(Generation, bool)>,
+    unpermitted_ids: Vec<GenerationId>,
+    pub max_running_count: usize,
     /// The prompt's first token of each started generation.
     pub started_tags: Vec<u32>,
     pub purged_token_ids: Vec<Vec<u32>>,
@@ -74,24 +79,54 @@ pub struct ScriptedEngine {
 
 impl ScriptedEngine {
     pub fn new(port: SchedulerPort) -> Self {
-        Self { port, generations: Vec::new(), started_tags: Vec::new(), purged_token_ids: Vec::new(), token_offset: 0 }
+        Self {
+            port,
+            generations: Vec::new(),
+            queue: VecDeque::new(),
+            unpermitted_ids: Vec::new(),
+            max_running_count: usize::MAX,
+            started_tags: Vec::new(),
+            purged_token_ids: Vec::new(),
+            token_offset: 0,
+        }
     }
 
     /// Prefill takes one step per prompt token, and starts again at 0 in each epoch.
     pub fn run_step(&mut self) -> Vec<GenerationEvent> {
+        let mut events = Vec::new();
         for command in self.port.commands.try_iter() {
             match command {
-                SchedulerCommand::Start(generation) => {
-                    assert_eq!(LIMITS.validate_generation(&generation), Ok(()));
-                    self.port.waiting_count.fetch_sub(1, Ordering::Relaxed);
-                    self.started_tags.push(generation.prompt[0]);
-                    self.generations.push((generation, 0));
+                SchedulerCommand::Start(generation) => self.queue.push_back((generation, false)),
+                SchedulerCommand::StartWithPermit(generation) => self.queue.push_back((generation, true)),
+                SchedulerCommand::PermitStart(id) => self.unpermitted_ids.retain(|&other| other != id),
+                SchedulerCommand::Cancel(id) => {
+                    self.unpermitted_ids.retain(|&other| other != id);
+                    let previous_count = self.queue.len();
+                    self.queue.retain(|(generation, ..)| generation.id != id);
+                    self.port.waiting_count.fetch_sub(previous_count - self.queue.len(), Ordering::Relaxed);
+                    self.generations.retain(|(generation, _)| generation.id != id);
                 }
-                SchedulerCommand::Cancel(id) => self.generations.retain(|(generation, _)| generation.id != id),
-                SchedulerCommand::PurgeCache { token_ids, .. } => self.purged_token_ids.push(token_ids),
+                SchedulerCommand::PurgeCache { token_ids, .. } => {
+                    self.purged_token_ids.push(token_ids);
+                    events.push(GenerationEvent::Purged { purge_count: 1 });
+                }
             }
         }
-        let mut events = Vec::new();
+        while self.generations.len() < self.max_running_count
+            && let Some((generation, needs_permit)) = self.queue.pop_front()
+        {
+            assert_eq!(LIMITS.validate_generation(&generation), Ok(()));
+            if needs_permit {
+                events.push(GenerationEvent::PermitRequest { id: generation.id });
+                self.unpermitted_ids.push(generation.id);
+            }
+            self.port.waiting_count.fetch_sub(1, Ordering::Relaxed);
+            self.started_tags.push(generation.prompt[0]);
+            self.generations.push((generation, 0));
+        }
+        if !self.unpermitted_ids.is_empty() {
+            return events;
+        }
         self.generations.retain_mut(|(generation, step_count)| {
             let (id, index) = (generation.id, generation.generated.len() as u32);
             *step_count += 1;

@@ -391,3 +391,38 @@ fn unrelated_faults_fail_no_request() {
         }
     }
 }
+
+#[test]
+fn requests_that_only_wait_in_the_queue_get_no_trial() {
+    let mut group = Group::start(3);
+    let (_, call) = group.submit_request(1, create_request(1, 1000)).unwrap();
+    let queued_ids: Vec<_> = (2..12).map(|tag| group.submit_request(1, create_request(tag, 2)).unwrap().0).collect();
+    for _ in 0..10 {
+        group.engine.as_mut().unwrap().max_running_count = 1;
+        group.run_steps(5);
+        group.restart_node(0, None);
+        group.form_epoch();
+        group.engine.as_mut().unwrap().max_running_count = 1;
+        // Long enough for a backup of the running request's tokens.
+        group.run_steps(15);
+    }
+    group.run_steps(10);
+    while read_stream(&mut group, call).1.is_none() {
+        assert_eq!(get_running_tags(&group), [1], "the stream was paused at {:?}", group.now);
+        group.run_steps(1);
+    }
+    group.run_steps(40);
+    assert!(queued_ids.into_iter().all(|id| get_status(&mut group, id) == Ok(COMPLETED)));
+}
+
+#[test]
+fn completed_purge_is_not_kept_for_later_epochs() {
+    let mut group = Group::start(2);
+    for tag in 0..5 {
+        let (id, _) = group.submit_request(1, create_request(tag, 100)).unwrap();
+        group.call_operation(id, Operation::Delete).unwrap();
+        group.run_steps(1);
+        assert_eq!(group.engine.as_ref().unwrap().purged_token_ids, [[tag]]);
+        group.form_epoch();
+    }
+}
