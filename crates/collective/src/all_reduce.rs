@@ -157,8 +157,12 @@ impl Execution<'_> {
                     self.wait_for_threads(&Waiter::new(self.call.context, None), thread_index)?;
                     self.prefetch_pieces(round);
                 }
-                for (connection, sum_indexes) in connections.iter_mut().zip(&round.sends[links.clone()]) {
-                    self.send_frame(connection, round_index, sum_indexes, is_shared)?;
+                for is_peer_slow in [true, false] {
+                    for (connection, sum_indexes) in connections.iter_mut().zip(&round.sends[links.clone()]) {
+                        if connection.is_peer_slow == is_peer_slow {
+                            self.send_frame(connection, round_index, sum_indexes, is_shared)?;
+                        }
+                    }
                 }
                 continue;
             }

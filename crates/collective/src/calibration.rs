@@ -30,6 +30,12 @@ pub(crate) struct Measurements {
     links: Vec<LinkModel>,
 }
 
+impl Measurements {
+    pub(crate) fn get_thread_count(&self) -> Option<usize> {
+        self.links.first().map(|link| link.thread_count)
+    }
+}
+
 /// The shortest durations for one frame size, in nanoseconds.
 struct Timing {
     one_way_ns: f64,

@@ -163,8 +163,12 @@ impl Communicator {
             let error = CollectiveError::Link { peer_rank, error: LinkError::Malformed("invalid calibration report") };
             postcard::from_bytes::<Measurements>(report).map_err(|_| self.monitor.record_error(error))
         };
-        self.link_model =
-            combine_measurements(&reports.iter().enumerate().map(parse_report).collect::<Result<Vec<_>, _>>()?);
+        let measurements = reports.iter().enumerate().map(parse_report).collect::<Result<Vec<_>, _>>()?;
+        let max_thread_count = measurements.iter().filter_map(Measurements::get_thread_count).max();
+        for connection in &mut self.connections {
+            connection.is_peer_slow = measurements[connection.peer_rank].get_thread_count() < max_thread_count;
+        }
+        self.link_model = combine_measurements(&measurements);
         self.schedule_table = ScheduleTable::new(&self.costs, &self.link_model);
         Ok(())
     }

@@ -47,6 +47,8 @@ impl LinkEmulation {
 
 pub(crate) struct Connection {
     pub(crate) peer_rank: usize,
+    /// Whether the peer has fewer threads than another rank. It then needs longer for its own sends, so it is sent to first.
+    pub(crate) is_peer_slow: bool,
     pub(crate) counters: Arc<CachePadded<LinkCounters>>,
     stream: Arc<TcpStream>,
     writer: FrameWriter,
@@ -67,6 +69,7 @@ impl Connection {
         configure_socket(&stream).map_err(|error| CollectiveError::Link { peer_rank, error: error.into() })?;
         Ok(Self {
             peer_rank,
+            is_peer_slow: false,
             counters: Arc::default(),
             stream: Arc::new(stream),
             writer: FrameWriter::new(keys.as_ref().map(|keys| &keys.send), options.epoch),

@@ -131,7 +131,6 @@ impl GroupArguments {
             model: Some(model_path),
             quantize: self.quantize.map(|weight_type| weight_type.to_string()),
             chat_template: self.chat_template.clone(),
-            threads: Some(placement.thread_count),
             wait: Some(wait_mode),
             kernels: self.kernels.kernels.clone(),
             precision: self.kernels.precision.map(|precision| precision.to_string()),
@@ -159,11 +158,12 @@ impl GroupArguments {
         let pins_threads = wait_mode == WaitMode::Spin && exclusive_cores.is_some() && !self.no_pin;
         let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;
         for (rank, node) in cluster.config.nodes.iter_mut().enumerate() {
+            node.settings.threads = Some(placement.thread_counts[rank]);
             node.settings.cores = placement.rank_cores.get(rank).filter(|_| pins_threads).cloned();
             node.settings.cache_directory = cache_directory.as_ref().map(|directory| directory.join(&node.name));
         }
         cluster.config.save(&cluster.config.directory)?;
-        let description = format!("{rank_count} ranks x {} {wait_name} threads", placement.thread_count);
+        let description = format!("{rank_count} ranks x {} {wait_name} threads", placement.describe_thread_counts());
         Ok(PreparedGroup { cluster, checkpoint, description })
     }
 }

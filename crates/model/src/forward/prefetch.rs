@@ -91,6 +91,7 @@ impl Prefetcher {
         move |thread_index| {
             let mut queues = threads[thread_index].lock().expect("a panic in a compute thread aborts");
             if std::mem::replace(&mut queues.reduction_index, *reduction_index) != *reduction_index {
+                load_into_cache(bytemuck::cast_slice(reads.get_norm_weight()));
                 reads.list_weights(thread_index, threads.len(), &mut queues.weights);
                 reads.list_kv(thread_index, &mut queues);
                 return true;
@@ -102,6 +103,14 @@ impl Prefetcher {
 }
 
 impl UpcomingReads<'_> {
+    fn get_norm_weight(&self) -> &[f32] {
+        match self.shard.weights.layers.get(self.stage_index / 2) {
+            None => &self.shard.weights.output_norm,
+            Some(layer) if self.stage_index.is_multiple_of(2) => &layer.attention_norm,
+            Some(layer) => &layer.ffn_norm,
+        }
+    }
+
     fn list_weights(&self, thread_index: usize, thread_count: usize, queue: &mut RangeQueue) {
         let ModelShard { kernels, weights, .. } = self.shard;
         queue.clear();
