@@ -103,6 +103,8 @@ fn every_tool_call_format_gives_the_same_calls() {
         (r#"{"name": "find", "arguments": {"number": "42", "limit": 3}}"#, r#"{"name": "list", "arguments": {}}"#);
     let replies = [
         (ToolCallFormat::Hermes, format!("<tool_call>\n{first}\n</tool_call>\n<tool_call>\n{second}\n</tool_call>\n")),
+        (ToolCallFormat::Hermes, format!("<tool_call>[{first}, {second}]")),
+        (ToolCallFormat::Hermes, format!("<|tool_call|>[{first}, {second}]")),
         (ToolCallFormat::Granite, format!("<|tool_call|>[{first}, {second}]")),
         (ToolCallFormat::Llama3, format!("{first}; {second}").replace("arguments", "parameters")),
         (ToolCallFormat::Llama3, format!("<|python_tag|>{first}\n{second}")),
@@ -132,6 +134,8 @@ fn a_call_cut_by_the_limit_is_dropped_and_a_malformed_one_is_content() {
     assert_eq!(parse_reply("Wait.<tool_call>{\"name\": \"fi", None, ToolCallFormat::Hermes).0, "Wait.");
     for (reply, format) in [
         ("a <tool_call>{broken}</tool_call> b", ToolCallFormat::Hermes),
+        ("a <|tool_call|>{broken}", ToolCallFormat::Hermes),
+        (r#"<tool_call>[{"name": "f", "arguments": {}}]"#, ToolCallFormat::Granite),
         (r#"{"name": "Ada", "age": 36}"#, ToolCallFormat::Llama3),
     ] {
         assert_eq!(parse_reply(reply, Some(PLAIN_EOS_ID), format), (reply.to_owned(), Vec::new()));

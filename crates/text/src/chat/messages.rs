@@ -80,7 +80,8 @@ pub(super) fn normalize_messages(
             } else if template.tool_call_format == Some(ToolCallFormat::Granite) {
                 // Granite's template expects the calls in the content, as the model wrote them.
                 let functions: Value = calls.iter().map(|call| escape_value(&call["function"], escaper)).collect();
-                content = format!("{content}{}{}", ToolCallFormat::Granite.get_start_marker(), format_json(&functions));
+                content =
+                    format!("{content}{}{}", ToolCallFormat::Granite.get_start_markers()[0], format_json(&functions));
             } else {
                 let problem = "is not supported by the model's chat template";
                 return Err(TextError::for_parameter(format!("{path}.tool_calls"), problem));

@@ -94,7 +94,7 @@ impl ChatTemplate {
         let options = ChatOutputOptions {
             parses_reasoning: self.source.contains(REASONING_START) || self.source.contains(REASONING_END),
             starts_in_reasoning: text.trim_end().ends_with(REASONING_START),
-            tool_call_format: self.tool_call_format.filter(|_| has_tools),
+            tool_call_format: self.tool_call_format.filter(|_| has_tools).map(ToolCallFormat::get_reply_format),
             string_parameters: list_string_parameters(input.tools),
         };
         Ok((text, options))

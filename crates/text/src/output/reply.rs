@@ -48,13 +48,17 @@ impl ReplyParser {
 
     /// Returns whether a special token with these bytes is markup that the parser must see.
     pub(super) fn is_marker(&self, bytes: &[u8]) -> bool {
-        let marker = match self.section {
+        let markers = match self.section {
             Section::Opening if self.options.parses_reasoning && bytes == REASONING_START.as_bytes() => return true,
-            Section::Opening | Section::Content => self.options.tool_call_format.map(ToolCallFormat::get_start_marker),
-            Section::Reasoning => Some(REASONING_END),
+            Section::Opening | Section::Content => self.get_start_markers(),
+            Section::Reasoning => &[REASONING_END],
             Section::ToolCall { .. } => return true,
         };
-        marker.is_some_and(|marker| marker.as_bytes() == bytes)
+        markers.iter().any(|marker| marker.as_bytes() == bytes)
+    }
+
+    fn get_start_markers(&self) -> &'static [&'static str] {
+        self.options.tool_call_format.map_or(&[], ToolCallFormat::get_start_markers)
     }
 
     pub(super) fn parse_text(&mut self, text: String, ending: Option<Ending>, delta: &mut OutputDelta) {
@@ -105,14 +109,12 @@ impl ReplyParser {
     }
 
     fn parse_content(&mut self, text: &str, is_last: bool, delta: &mut OutputDelta) -> Option<String> {
-        let format = self.options.tool_call_format;
-        let scan = self.scanner.scan_text(text, format.map(ToolCallFormat::get_start_marker).as_slice(), is_last);
+        let markers = self.get_start_markers();
+        let scan = self.scanner.scan_text(text, markers, is_last);
         self.trimmer.write_text(&scan.before, &mut delta.text);
-        match format {
-            Some(format) if scan.after.is_some() => {
-                self.section = Section::ToolCall { format, start_marker: format.get_start_marker() };
-            }
-            Some(_) if !is_last => {}
+        match (self.options.tool_call_format, scan.marker_index) {
+            (Some(format), Some(index)) => self.section = Section::ToolCall { format, start_marker: markers[index] },
+            (Some(_), None) if !is_last => {}
             _ => self.trimmer.flush_whitespace(&mut delta.text),
         }
         scan.after

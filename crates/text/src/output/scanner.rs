@@ -12,6 +12,8 @@ pub(super) struct Scan {
     pub before: String,
     /// The text after the marker, if one is complete.
     pub after: Option<String>,
+    /// The index of that marker.
+    pub marker_index: Option<usize>,
 }
 
 impl MarkerScanner {
@@ -20,11 +22,13 @@ impl MarkerScanner {
         let mut before = std::mem::take(&mut self.held_text) + text;
         let markers = || markers.iter().map(AsRef::as_ref);
         // The marker that ends first wins, so that the result does not depend on where tokens split the text.
-        let first_match = markers().filter_map(|marker| before.find(marker).map(|start| (start + marker.len(), start)));
-        if let Some((end, start)) = first_match.min() {
+        let first_match = markers()
+            .enumerate()
+            .filter_map(|(index, marker)| before.find(marker).map(|start| (start + marker.len(), start, index)));
+        if let Some((end, start, index)) = first_match.min() {
             let after = before.split_off(end);
             before.truncate(start);
-            return Scan { before, after: Some(after) };
+            return Scan { before, after: Some(after), marker_index: Some(index) };
         }
         if !is_last {
             let mut offsets = before.char_indices().map(|(offset, _)| offset);
@@ -33,7 +37,7 @@ impl MarkerScanner {
                 self.held_text = before.split_off(offset);
             }
         }
-        Scan { before, after: None }
+        Scan { before, after: None, marker_index: None }
     }
 }
 

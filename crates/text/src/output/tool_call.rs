@@ -5,7 +5,8 @@ use serde_json::{Map, Value};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToolCallFormat {
-    /// `<tool_call>{"name": "f", "arguments": {"k": "v"}}</tool_call>`, also used by Qwen.
+    /// `<tool_call>{"name": "f", "arguments": {"k": "v"}}</tool_call>`, also used by Qwen. It may also start with
+    /// `<|tool_call|>`, hold an array, and end with the turn.
     Hermes,
     /// `<tool_call>f<arg_key>k</arg_key><arg_value>v</arg_value></tool_call>`
     Glm,
@@ -33,11 +34,21 @@ impl ToolCallFormat {
         signatures.into_iter().find(|(markup, _)| template_source.contains(markup)).map(|(_, format)| format)
     }
 
-    pub(crate) fn get_start_marker(self) -> &'static str {
+    /// Returns the format in which to parse a new reply, for a template that teaches this one.
+    ///
+    /// Granite 3.1 writes `<tool_call>`, although its template asks for `<|tool_call|>`. `Granite` itself does not accept
+    /// that, because saved requests of version 0.1.0 must replay as they were sent.
+    pub(crate) fn get_reply_format(self) -> Self {
+        if self == Self::Granite { Self::Hermes } else { self }
+    }
+
+    /// The first marker is the one that the template teaches.
+    pub(crate) fn get_start_markers(self) -> &'static [&'static str] {
         match self {
-            Self::Hermes | Self::Glm | Self::QwenCoder => "<tool_call>",
-            Self::Granite => "<|tool_call|>",
-            Self::Llama3 => "<|python_tag|>",
+            Self::Hermes => &["<tool_call>", "<|tool_call|>"],
+            Self::Glm | Self::QwenCoder => &["<tool_call>"],
+            Self::Granite => &["<|tool_call|>"],
+            Self::Llama3 => &["<|python_tag|>"],
         }
     }
 
