@@ -1,6 +1,7 @@
 //! An opened model: its configuration, tensor locations and content hash.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use caldera_kernels::WeightType;
@@ -42,6 +43,7 @@ pub struct Checkpoint {
     options: OpenOptions,
     model: ModelFiles,
     content_hash: Mutex<Option<[u8; 32]>>,
+    hashed_byte_count: AtomicU64,
 }
 
 impl Checkpoint {
@@ -52,14 +54,18 @@ impl Checkpoint {
         if let Some(weight_type) = options.quantize {
             model.tensors.set_quantization(weight_type)?;
         }
-        Ok(Self { path: path.to_owned(), options, model, content_hash: Mutex::new(None) })
+        Ok(Self::new(path, options, model))
+    }
+
+    fn new(path: &Path, options: OpenOptions, model: ModelFiles) -> Self {
+        Self { path: path.to_owned(), options, model, content_hash: Mutex::new(None), hashed_byte_count: 0.into() }
     }
 
     /// Returns the configuration and tensor sizes of a model of `shape`. It has no weights, so every read fails.
     pub fn from_shape(shape: &GeneratedShape) -> Result<Self> {
         let path = Path::new("/dev/null");
         let model = gguf::bind_header(build_header(shape), SourceFile::open(path)?)?;
-        Ok(Self { path: path.to_owned(), options: OpenOptions::default(), model, content_hash: Mutex::new(None) })
+        Ok(Self::new(path, OpenOptions::default(), model))
     }
 
     pub fn get_config(&self) -> &ModelConfig {
@@ -93,10 +99,16 @@ impl Checkpoint {
         }
         let mut hasher = blake3::Hasher::new_derive_key("caldera model content v1");
         hasher.update(&self.options.quantize.map_or(u32::MAX, gguf::get_type_id).to_le_bytes());
+        self.hashed_byte_count.store(0, Ordering::Relaxed);
         for file in &self.model.files {
-            hasher.update(&get_file_digest(file, cache_directory)?);
+            hasher.update(&get_file_digest(file, cache_directory, &self.hashed_byte_count)?);
         }
         Ok(*content_hash.insert(hasher.finalize().into()))
+    }
+
+    /// Returns the share of the files' bytes that [`Self::get_content_hash`] has covered, from 0 to 1. Never blocks.
+    pub fn get_hash_progress(&self) -> f64 {
+        self.hashed_byte_count.load(Ordering::Relaxed) as f64 / self.get_file_byte_count().max(1) as f64
     }
 
     /// Fails if a file was written after [`Self::open`], in which case weights and content hash may disagree.

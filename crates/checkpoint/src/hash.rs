@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::error::Result;
@@ -15,9 +16,14 @@ const PROGRESS_BYTE_COUNT: u64 = 8 << 30;
 
 type Digest = [u8; 32];
 
-pub(crate) fn get_file_digest(file: &SourceFile, cache_directory: Option<&Path>) -> Result<Digest> {
+/// Adds the bytes that the digest covers to `hashed_byte_count` as it proceeds.
+pub(crate) fn get_file_digest(
+    file: &SourceFile,
+    cache_directory: Option<&Path>,
+    hashed_byte_count: &AtomicU64,
+) -> Result<Digest> {
     let Some(cache_directory) = cache_directory else {
-        return compute_file_digest(file);
+        return compute_file_digest(file, hashed_byte_count);
     };
     let absolute_path = file.path.canonicalize().unwrap_or_else(|_| file.path.clone());
     let path_hash = blake3::hash(absolute_path.as_os_str().as_encoded_bytes()).to_hex();
@@ -26,17 +32,18 @@ pub(crate) fn get_file_digest(file: &SourceFile, cache_directory: Option<&Path>)
         && let Some(digest) = entry.first_chunk()
         && entry == encode_entry(digest, &file.identity)
     {
+        hashed_byte_count.fetch_add(file.identity.byte_count, Ordering::Relaxed);
         return Ok(*digest);
     }
     wait_for_timestamp_tick(&file.identity);
-    let digest = compute_file_digest(file)?;
+    let digest = compute_file_digest(file, hashed_byte_count)?;
     if let Err(error) = write_entry(cache_directory, &entry_path, &encode_entry(&digest, &file.identity)) {
         tracing::warn!("cannot cache the model hash in {}: {error}", cache_directory.display());
     }
     Ok(digest)
 }
 
-fn compute_file_digest(file: &SourceFile) -> Result<Digest> {
+fn compute_file_digest(file: &SourceFile, hashed_byte_count: &AtomicU64) -> Result<Digest> {
     let byte_count = file.identity.byte_count;
     let mut digests = vec![[0; 32]; byte_count.div_ceil(CHUNK_BYTE_COUNT) as usize];
     let thread_count = get_core_count().min(digests.len());
@@ -45,8 +52,11 @@ fn compute_file_digest(file: &SourceFile) -> Result<Digest> {
         if offset > 0 && offset.is_multiple_of(PROGRESS_BYTE_COUNT) {
             tracing::info!("hashing {}: {}%", file.path.display(), offset * 100 / byte_count);
         }
-        file.read_range(offset, CHUNK_BYTE_COUNT.min(byte_count - offset) as usize, buffer)
-            .map(|()| *digest = blake3::hash(buffer).into())
+        let chunk_byte_count = CHUNK_BYTE_COUNT.min(byte_count - offset);
+        file.read_range(offset, chunk_byte_count as usize, buffer).map(|()| {
+            *digest = blake3::hash(buffer).into();
+            hashed_byte_count.fetch_add(chunk_byte_count, Ordering::Relaxed);
+        })
     })?;
     file.verify_unchanged()?;
     Ok(blake3::hash(digests.as_flattened()).into())

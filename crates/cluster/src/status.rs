@@ -111,7 +111,7 @@ pub struct NodeStatus {
     pub is_draining: bool,
     /// The group refuses new requests while this is true of any node.
     pub is_disk_nearly_full: bool,
-    /// From 0 to 1, while loading.
+    /// From 0 to 1, while loading. The model's hash and the weights each count for half.
     pub load_progress: Option<f64>,
     /// Moving averages over recent steps.
     pub compute_ms_per_step: Option<f64>,

@@ -23,7 +23,7 @@ mod workers;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use caldera_cluster::ClusterStatus;
 use caldera_requests::RequestBackend;
@@ -33,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use crate::access::key_ring::KeyRing;
 pub use crate::access::keys::{KeyError, KeyFile, KeyList, KeyRecord};
+pub use crate::access::node_origins::NodeOrigin;
 pub use crate::error::ApiError;
 pub use crate::listener::TlsFiles;
 pub use crate::options::ServerOptions;
@@ -64,11 +65,10 @@ pub trait GroupView: Send + Sync {
     fn find_full_node(&self) -> Option<String>;
 }
 
-/// What the server calls.
+/// What the server calls once the node has hashed its model and opened its tokenizer and its request store.
 pub struct Services {
     pub backend: Arc<dyn RequestBackend>,
     pub text: Arc<TextModel>,
-    pub group: Arc<dyn GroupView>,
     pub model_name: String,
     pub context_length: usize,
     pub vocabulary_size: usize,
@@ -101,9 +101,16 @@ impl Server {
     }
 
     /// Returns once `shutdown` is cancelled and the open responses have ended, or 2 s have passed.
-    pub async fn serve(self, services: Services, shutdown: CancellationToken) -> Result<(), ServeError> {
+    ///
+    /// Until `services` is set, only the status, the metrics and the pages answer, and other requests get 503.
+    pub async fn serve(
+        self,
+        group: Arc<dyn GroupView>,
+        services: Arc<OnceLock<Services>>,
+        shutdown: CancellationToken,
+    ) -> Result<(), ServeError> {
         let listener = tokio::net::TcpListener::from_std(self.listener).map_err(ServeError::Start)?;
-        let state = routes::ServerState::new(&self.options, self.keys, services).map_err(ServeError::Start)?;
+        let state = routes::ServerState::new(&self.options, self.keys, group, services).map_err(ServeError::Start)?;
         listener::accept_connections(listener, self.tls, routes::create_router(Arc::new(state)), shutdown).await;
         Ok(())
     }

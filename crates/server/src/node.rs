@@ -1,9 +1,11 @@
 //! Connects the server to a running node.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use caldera_cluster::network::Membership;
 use caldera_cluster::{ClusterStatus, Node};
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -13,50 +15,68 @@ use crate::{GroupView, KeyRing, ServeError, Server, Services};
 /// How soon a change to this node's key file reaches its peers.
 const KEY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-impl GroupView for Node {
+/// The view of a node, whose membership answers while the rest of it is still starting.
+struct NodeView {
+    membership: Arc<Membership>,
+    node: OnceLock<Node>,
+}
+
+impl GroupView for NodeView {
     fn get_status(&self) -> ClusterStatus {
-        Node::get_status(self)
+        self.membership.get_status()
     }
 
     fn is_serving(&self) -> bool {
-        Node::is_serving(self)
+        self.node.get().is_some_and(Node::is_serving)
     }
 
     fn is_draining(&self) -> bool {
-        Node::is_draining(self)
+        self.membership.is_draining()
     }
 
     fn find_full_node(&self) -> Option<String> {
-        Node::find_full_node(self)
+        self.membership.find_full_node()
     }
 }
 
 impl Server {
-    /// Like `serve`, and also keeps the API keys equal on all nodes.
-    pub async fn serve_node(self, node: Node, shutdown: CancellationToken) -> Result<(), ServeError> {
-        let model = node.get_model_info();
-        let services = Services {
-            backend: Arc::new(node.get_requests()),
-            text: node.get_text_model(),
-            group: Arc::new(node.clone()),
-            model_name: model.name,
-            context_length: model.context_length,
-            vocabulary_size: model.vocabulary_size,
-        };
-        let replication = tokio::spawn(replicate_keys(node, Arc::clone(&self.keys)));
-        let result = self.serve(services, shutdown).await;
+    /// Like `serve`, with the services of `started_node` once it arrives. Also keeps the API keys equal on all nodes.
+    pub async fn serve_node(
+        self,
+        membership: Arc<Membership>,
+        started_node: oneshot::Receiver<Node>,
+        shutdown: CancellationToken,
+    ) -> Result<(), ServeError> {
+        let replication = tokio::spawn(replicate_keys(Arc::clone(&membership), Arc::clone(&self.keys)));
+        let (view, services) = (Arc::new(NodeView { membership, node: OnceLock::new() }), Arc::new(OnceLock::new()));
+        let attachment = tokio::spawn(attach_node(started_node, Arc::clone(&view), Arc::clone(&services)));
+        let result = self.serve(view, services, shutdown).await;
         replication.abort();
+        attachment.abort();
         result
     }
 }
 
-async fn replicate_keys(node: Node, ring: Arc<KeyRing>) {
-    let mut peer_lists = node.subscribe_api_keys();
+async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>, services: Arc<OnceLock<Services>>) {
+    let Ok(node) = started_node.await else { return };
+    let model = node.get_model_info();
+    services.get_or_init(|| Services {
+        backend: Arc::new(node.get_requests()),
+        text: node.get_text_model(),
+        model_name: model.name,
+        context_length: model.context_length,
+        vocabulary_size: model.vocabulary_size,
+    });
+    view.node.get_or_init(|| node);
+}
+
+async fn replicate_keys(membership: Arc<Membership>, ring: Arc<KeyRing>) {
+    let mut peer_lists = membership.subscribe_api_keys();
     let mut published_keys = None;
     loop {
         let keys = ring.get_keys();
         if published_keys.as_ref() != Some(&keys) {
-            node.publish_api_keys(keys.to_json());
+            membership.publish_api_keys(keys.to_json());
             published_keys = Some(keys);
         }
         // An error means that older lists were skipped. Lists only grow, and every peer forwards what it learns.

@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use caldera_cluster::{CertificateUse, ClusterConfig};
+use caldera_cluster::{CertificateUse, ClusterConfig, NodeConfig};
 use serde::Deserialize;
 
-use crate::ServeError;
 use crate::listener::TlsFiles;
+use crate::{NodeOrigin, ServeError};
 
 const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -21,6 +21,8 @@ pub struct ServerOptions {
     pub tls: Option<TlsFiles>,
     /// Host names, without a port, of reverse proxies in front of this server.
     pub allowed_hosts: Vec<String>,
+    /// The other nodes, on which the chat page can resume.
+    pub peers: Vec<NodeOrigin>,
     /// The longest silence in a stream. The chat page reconnects after 30 s of it.
     pub keep_alive_interval: Duration,
 }
@@ -42,6 +44,7 @@ impl ServerOptions {
             data_directory,
             tls: None,
             allowed_hosts: Vec::new(),
+            peers: Vec::new(),
             keep_alive_interval: DEFAULT_KEEP_ALIVE_INTERVAL,
         }
     }
@@ -68,9 +71,15 @@ impl ServerOptions {
             )));
         }
         let paths = CertificateUse::Api.get_paths(&config.get_certificate_directory(rank), &node.name);
-        let uses_tls = settings.tls.unwrap_or(!node.api.ip().is_loopback());
+        let uses_tls = |node: &NodeConfig| settings.tls.unwrap_or(!node.api.ip().is_loopback());
+        // To a browser on another machine, a loopback address means that machine.
+        let is_page_local = node.api.ip().is_loopback() && allowed_hosts.is_empty();
+        let is_reachable =
+            |peer: &&NodeConfig| peer.name != node.name && (is_page_local || !peer.api.ip().is_loopback());
+        let peers = config.nodes.iter().filter(is_reachable).map(|peer| NodeOrigin::from_config(peer, uses_tls(peer)));
         Ok(Self {
-            tls: uses_tls.then_some(TlsFiles { certificate_chain: paths.certificate, private_key: paths.key }),
+            peers: peers.collect(),
+            tls: uses_tls(node).then_some(TlsFiles { certificate_chain: paths.certificate, private_key: paths.key }),
             allowed_hosts,
             keep_alive_interval: Duration::from_secs_f64(keep_alive_s),
             ..Self::new(node.api, config.get_data_directory(rank))

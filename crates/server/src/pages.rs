@@ -1,8 +1,10 @@
 //! The web pages and the API schema, embedded in the binary.
 
-use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
+use axum::{Json, Router};
+
+use crate::NodeOrigin;
 
 pub const OPENAPI_DOCUMENT: &str = include_str!("../openapi.json");
 
@@ -13,17 +15,24 @@ const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 /// (path, content type, content).
-const ASSETS: [(&str, &str, &str); 6] = [
+const ASSETS: [(&str, &str, &str); 7] = [
     ("/", HTML, include_str!("../web/cluster.html")),
     ("/chat", HTML, include_str!("../web/chat.html")),
     ("/cluster.js", JAVASCRIPT, include_str!("../web/cluster.js")),
     ("/chat.js", JAVASCRIPT, include_str!("../web/chat.js")),
+    ("/nodes.js", JAVASCRIPT, include_str!("../web/nodes.js")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../web/style.css")),
     ("/openapi.json", "application/json", OPENAPI_DOCUMENT),
 ];
 
-pub fn create_page_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    ASSETS.into_iter().fold(Router::new(), |router, (path, content_type, content)| {
-        router.route(path, get(([(CONTENT_TYPE, content_type), (CONTENT_SECURITY_POLICY, POLICY)], content)))
+/// The pages may connect to `peers`, and read their list from `/peers.json`.
+pub fn create_page_routes<S: Clone + Send + Sync + 'static>(peers: &[NodeOrigin]) -> Router<S> {
+    let policy = peers.iter().fold(format!("{POLICY}; connect-src 'self'"), |policy, peer| policy + " " + &peer.url);
+    let router = Router::new().route("/peers.json", get(Json(peers.to_vec())));
+    ASSETS.into_iter().fold(router, |router, (path, content_type, content)| {
+        router.route(
+            path,
+            get(([(CONTENT_TYPE, content_type.to_owned()), (CONTENT_SECURITY_POLICY, policy.clone())], content)),
+        )
     })
 }

@@ -1,14 +1,14 @@
 //! The router, its guard and its handlers.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, MatchedPath, Path, Query, Request, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -16,6 +16,7 @@ use axum::{Extension, Json, Router};
 use caldera_requests::{Owner, RequestError, RequestId, RequestSnapshot, RequestStatus};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
+use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use crate::access::{AccessPolicy, Caller, get_identifier};
 use crate::body::{discard_request, read_body};
@@ -27,7 +28,7 @@ use crate::prepare::{PreparedRequest, Submission, prepare_request};
 use crate::render::render_snapshot;
 use crate::stream::{StreamOrigin, respond_with_completion, respond_with_events};
 use crate::workers::{Priority, WorkerPool};
-use crate::{KeyRing, ServerOptions, Services, pages};
+use crate::{GroupView, KeyRing, ServerOptions, Services, pages};
 
 const HEALTH_PATH: &str = "/health";
 /// With two, one very large prompt does not hold up every other document.
@@ -36,7 +37,8 @@ const LOW_PRIORITY_THREAD_COUNT: usize = 2;
 const MAX_SMALL_TOKEN_COUNT: usize = 2048;
 
 pub struct ServerState {
-    pub services: Services,
+    pub group: Arc<dyn GroupView>,
+    services: Arc<OnceLock<Services>>,
     pub metrics: HttpMetrics,
     pub keep_alive_interval: Duration,
     access: AccessPolicy,
@@ -49,18 +51,33 @@ pub struct ServerState {
 type SharedState = State<Arc<ServerState>>;
 
 impl ServerState {
-    pub fn new(options: &ServerOptions, keys: Arc<KeyRing>, services: Services) -> io::Result<Self> {
+    pub fn new(
+        options: &ServerOptions,
+        keys: Arc<KeyRing>,
+        group: Arc<dyn GroupView>,
+        services: Arc<OnceLock<Services>>,
+    ) -> io::Result<Self> {
         let is_loopback = options.address.ip().is_loopback();
         Ok(Self {
+            group,
             services,
             metrics: HttpMetrics::default(),
             keep_alive_interval: options.keep_alive_interval,
-            access: AccessPolicy { is_loopback, allowed_hosts: options.allowed_hosts.clone(), keys },
+            access: AccessPolicy {
+                is_loopback,
+                allowed_hosts: options.allowed_hosts.clone(),
+                peers: options.peers.clone(),
+                keys,
+            },
             body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTE_COUNT)),
             small_job_workers: WorkerPool::new("api-small-jobs", 1, Priority::Normal)?,
             large_job_workers: WorkerPool::new("api-large-jobs", LOW_PRIORITY_THREAD_COUNT, Priority::Low)?,
             start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
         })
+    }
+
+    pub fn get_services(&self) -> Result<&Services, ApiError> {
+        Ok(self.services.get().ok_or(RequestError::Unavailable)?)
     }
 
     fn get_workers(&self, is_small_job: bool) -> &WorkerPool {
@@ -79,13 +96,13 @@ impl ServerState {
     }
 
     async fn respond_with_snapshot(&self, snapshot: RequestSnapshot) -> Result<Response, ApiError> {
-        let text_model = Arc::clone(&self.services.text);
+        let text_model = Arc::clone(&self.get_services()?.text);
         self.render_output(snapshot.info.id, snapshot.tokens.len(), move || render_snapshot(&text_model, &snapshot))
             .await
     }
 
     fn check_readiness(&self) -> Result<(), ApiError> {
-        let group = &self.services.group;
+        let group = &self.group;
         if group.is_draining() {
             let message = "the group is draining, and accepts no new request";
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "group_draining", message));
@@ -93,9 +110,11 @@ impl ServerState {
         if group.is_serving() { Ok(()) } else { Err(RequestError::Unavailable.into()) }
     }
 
-    fn describe_model(&self) -> Value {
-        let Services { model_name, context_length, .. } = &self.services;
-        json!({"id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": context_length})
+    fn describe_model(&self) -> Result<Value, ApiError> {
+        let Services { model_name, context_length, .. } = self.get_services()?;
+        Ok(
+            json!({"id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": context_length}),
+        )
     }
 }
 
@@ -112,7 +131,14 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
             error
         }
     };
-    pages::create_page_routes()
+    let cors_state = Arc::clone(&state);
+    // Credentials are not allowed, so a page needs the key itself to call another node.
+    let cors = CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(move |origin, _| cors_state.access.is_group_origin(origin)))
+        .allow_methods([Method::GET, Method::POST, Method::DELETE])
+        .allow_headers([AUTHORIZATION, CONTENT_TYPE, HeaderName::from_static("idempotency-key")])
+        .expose_headers([HeaderName::from_static(REQUEST_ID_HEADER)]);
+    pages::create_page_routes(&state.access.peers)
         .route("/v1/completions", create_handler(Endpoint::Completions))
         .route("/v1/chat/completions", create_handler(Endpoint::ChatCompletions))
         .route("/v1/requests/{id}", get(get_request).delete(delete_request))
@@ -120,15 +146,18 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/requests/{id}/cancel", post(cancel_request))
         .route(
             "/v1/models",
-            get(async |state: SharedState| Json(json!({"object": "list", "data": [state.describe_model()]}))),
+            get(async |state: SharedState| {
+                state.describe_model().map(|model| Json(json!({"object": "list", "data": [model]})))
+            }),
         )
-        .route("/v1/models/{*name}", get(async |state: SharedState| Json(state.describe_model())))
-        .route("/v1/cluster", get(async |state: SharedState| Json(state.services.group.get_status())))
+        .route("/v1/models/{*name}", get(async |state: SharedState| state.describe_model().map(Json)))
+        .route("/v1/cluster", get(async |state: SharedState| Json(state.group.get_status())))
         .route("/metrics", get(get_metrics))
         .route(HEALTH_PATH, get(get_health))
         .fallback(create_refusal(not_found))
         .method_not_allowed_fallback(create_refusal(wrong_method))
         .layer(middleware::from_fn_with_state(Arc::clone(&state), guard_request))
+        .layer(cors)
         .with_state(state)
 }
 
@@ -175,11 +204,11 @@ async fn create_completion(
     let worker_state = Arc::clone(&state);
     let workers = state.get_workers(body.is_small());
     let PreparedRequest { mut request, is_streamed } =
-        workers.run(move || prepare_request(&worker_state.services, submission, body.get_bytes())).await?;
+        workers.run(move || prepare_request(worker_state.get_services()?, submission, body.get_bytes())).await?;
     let responds_early = !is_streamed
         && headers.get("prefer").is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"respond-async"));
     request.is_background |= responds_early;
-    let stream = state.services.backend.submit(request).await?;
+    let stream = state.get_services()?.backend.submit(request).await?;
     if is_streamed {
         respond_with_events(state, stream, StreamOrigin::Submitted)
     } else if responds_early {
@@ -228,32 +257,32 @@ async fn resume_request(
         },
         _ => return Err(create_error()),
     };
-    let stream = state.services.backend.open_stream(owner, id, starting_after).await?;
+    let stream = state.get_services()?.backend.open_stream(owner, id, starting_after).await?;
     respond_with_events(state, stream, StreamOrigin::Resumed { starting_after })
 }
 
 async fn get_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Response, ApiError> {
-    state.respond_with_snapshot(state.services.backend.get_request(owner, id).await?).await
+    state.respond_with_snapshot(state.get_services()?.backend.get_request(owner, id).await?).await
 }
 
 async fn cancel_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Response, ApiError> {
-    state.respond_with_snapshot(state.services.backend.cancel_request(owner, id).await?).await
+    state.respond_with_snapshot(state.get_services()?.backend.cancel_request(owner, id).await?).await
 }
 
 async fn delete_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Json<Value>, ApiError> {
-    state.services.backend.delete_request(owner, id).await?;
+    state.get_services()?.backend.delete_request(owner, id).await?;
     Ok(Json(json!({"id": id.to_string(), "object": "request", "deleted": true})))
 }
 
 /// Names what is missing only to a caller who may read `/v1/cluster`.
 async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>) -> Result<Json<Value>, ApiError> {
     let is_authenticated = caller.is_some();
-    state.check_readiness().map_err(|error| match caller.and_then(|_| state.services.group.get_status().problem) {
+    state.check_readiness().map_err(|error| match caller.and_then(|_| state.group.get_status().problem) {
         Some(message) => ApiError { message, ..error },
         None => error,
     })?;
     // Not part of `check_readiness`, since a retry with an idempotency key needs no disk space.
-    if let Some(node_name) = state.services.group.find_full_node() {
+    if let Some(node_name) = state.group.find_full_node() {
         let node_name = if is_authenticated { node_name } else { "(hidden without a key)".to_owned() };
         return Err(RequestError::DiskFull { node_name }.into());
     }
@@ -261,5 +290,5 @@ async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>
 }
 
 async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
-    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], state.metrics.encode_with_status(&state.services.group.get_status()))
+    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], state.metrics.encode_with_status(&state.group.get_status()))
 }

@@ -114,8 +114,7 @@ impl EventEncoder {
     }
 
     fn encode_keep_alive(&self) -> String {
-        if self.source.state.services.group.is_serving() { ": keep-alive\n\n" } else { ": waiting for the group\n\n" }
-            .into()
+        if self.source.state.group.is_serving() { ": keep-alive\n\n" } else { ": waiting for the group\n\n" }.into()
     }
 
     fn encode_event(&mut self, event: StreamEvent) -> Option<String> {
@@ -163,7 +162,7 @@ pub fn respond_with_events(
     stream: RequestStream,
     origin: StreamOrigin,
 ) -> Result<Response, ApiError> {
-    let renderer = Renderer::new(&state.services.text, &stream.info)?;
+    let renderer = Renderer::new(&state.get_services()?.text, &stream.info)?;
     let mut head = renderer.render_head(true).to_string();
     head.pop();
     let encoder = EventEncoder {
@@ -195,7 +194,7 @@ pub async fn respond_with_completion(state: Arc<ServerState>, stream: RequestStr
             StreamEvent::Error { error, .. } => return Err(ApiError::from(error).with_position(info.id, -1)),
         }
     };
-    let renderer = Renderer::new(&state.services.text, &info)?;
+    let renderer = Renderer::new(&state.get_services()?.text, &info)?;
     let token_count = tokens.len();
     let render = move || -> Result<Value, ApiError> {
         Ok(renderer.render_completion(&tokens, Some(reason), cached_token_count))

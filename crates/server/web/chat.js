@@ -1,5 +1,7 @@
 // The chat page. Model and user text reaches the page only as text nodes.
 
+import { fetchFromActiveNode, selectNode, usesEnteredKey } from "./nodes.js";
+
 const RETRY_DELAY_MS = 500;
 // The server sends a keep-alive every 2 s by default, so a longer silence means that the node is unreachable.
 const SILENCE_TIMEOUT_MS = 30000;
@@ -60,6 +62,7 @@ class Reply {
       }
       this.setStatus(`The group is unavailable or busy. Retrying from token ${formatCount(this.lastIndex + 1)}…`, "warning");
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+      await selectNode();
     }
   }
 
@@ -77,6 +80,8 @@ class Reply {
       if (!response.ok) {
         // A reverse proxy answers 502 or 504 while the node restarts.
         if ([429, 502, 503, 504].includes(response.status)) return false;
+        // The key entered for other nodes may be wrong or another owner's. The page's own node decides.
+        if (usesEnteredKey() && [401, 404].includes(response.status)) return false;
         throw new PermanentError(await readErrorMessage(response));
       }
       this.requestId = response.headers.get("x-request-id");
@@ -93,8 +98,8 @@ class Reply {
   }
 
   openStream(signal) {
-    if (this.requestId) return fetch(`v1/requests/${this.requestId}/stream?starting_after=${this.lastIndex}`, { signal });
-    return fetch("v1/chat/completions", {
+    if (this.requestId) return fetchFromActiveNode(`v1/requests/${this.requestId}/stream?starting_after=${this.lastIndex}`, { signal });
+    return fetchFromActiveNode("v1/chat/completions", {
       method: "POST",
       headers: { "Content-Type": "application/json", "Idempotency-Key": this.idempotencyKey },
       body: JSON.stringify({ messages: this.messages, temperature: 0.7, stream: true, stream_options: { include_usage: true } }),
@@ -186,9 +191,11 @@ function sendPrompt() {
 /** Erases the conversation's requests on every node, and only then clears the page. */
 async function deleteConversation() {
   const deletedTurns = [...turns];
+  await selectNode();
   for (const { reply } of deletedTurns.filter((turn) => turn.reply.requestId)) {
-    const response = await fetch(`v1/requests/${reply.requestId}`, { method: "DELETE" }).catch(() => null);
-    if (!response?.ok && response?.status !== 404) {
+    const response = await fetchFromActiveNode(`v1/requests/${reply.requestId}`, { method: "DELETE" }).catch(() => null);
+    // With a key that the user has entered, 404 may only mean that it is another owner's.
+    if (!response?.ok && (response?.status !== 404 || usesEnteredKey())) {
       return turns.at(-1).reply.setStatus("The conversation was not deleted, because the group is unavailable. Try again.", "bad");
     }
   }

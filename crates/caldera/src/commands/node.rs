@@ -33,24 +33,29 @@ pub fn run(arguments: NodeArguments) -> Result<()> {
         let termination = watch_termination()?;
         let server = Server::bind(ServerOptions::from_config(&config, rank)?)?;
         let start = Node::start(NodeOptions { config, name: arguments.name });
-        let Some(node) = termination.run_until_cancelled(start).await.transpose()? else { return Ok(()) };
+        let Some((membership, startup)) = termination.run_until_cancelled(start).await.transpose()? else {
+            return Ok(());
+        };
         let server_shutdown = CancellationToken::new();
-        let stop_node = async {
+        let (node_sender, started_node) = tokio::sync::oneshot::channel();
+        let run_node = async {
+            let _shutdown_guard = server_shutdown.drop_guard_ref();
+            let Some(node) = termination.run_until_cancelled(startup).await.transpose()? else { return Ok(()) };
+            let _ = node_sender.send(node.clone());
             let outcome = tokio::select! {
                 () = termination.cancelled() => Ok(()),
                 error = node.wait_for_failure() => Err(error),
             };
             // The node stops first, so that the server can still send each open stream its error event.
             node.shutdown().await;
-            server_shutdown.cancel();
             outcome
         };
         let serve = async {
-            let served = server.serve_node(node.clone(), server_shutdown.clone()).await;
+            let served = server.serve_node(membership, started_node, server_shutdown.clone()).await;
             termination.cancel();
             served
         };
-        let (outcome, served) = tokio::join!(stop_node, serve);
+        let (outcome, served) = tokio::join!(run_node, serve);
         served?;
         outcome
     })

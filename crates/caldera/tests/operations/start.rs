@@ -41,6 +41,14 @@ fn slow_node_is_loading_and_not_missing() {
     let node = &site.get_status(0).nodes[1];
     assert_eq!((node.state, node.pid), (NodeState::Loading, Some(site.get_pid(1))));
     assert!(node.load_progress.is_some());
+    wait_until(TIMEOUT, "the node itself reports its hash and weights as loaded", || {
+        site.get_status(1).nodes[1].load_progress == Some(1.0)
+    });
+    for (path, expected_status) in [("/", 200), ("/metrics", 200), ("/health", 503), ("/v1/models", 503)] {
+        assert_eq!(site.send_get(1, path).unwrap().status(), expected_status, "{path}");
+    }
+    let refusal = site.send_completion(1, &serde_json::json!({"prompt": "a"}));
+    assert!(refusal.status() == 503 && refusal.headers().contains_key("retry-after"));
     assert!(get_text(site.run_on_machine(1, "status"), false).contains("loading"));
     assert!(site.stop_node(1, Signal::TERM));
 }

@@ -7,7 +7,11 @@ use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, WeightType, ge
 use crate::fixture::{get_preset, open_path};
 
 fn compute_hash(path: &Path, cache_directory: Option<&Path>) -> [u8; 32] {
-    open_path(path).unwrap().get_content_hash(cache_directory).unwrap()
+    let checkpoint = open_path(path).unwrap();
+    assert_eq!(checkpoint.get_hash_progress(), 0.0);
+    let hash = checkpoint.get_content_hash(cache_directory).unwrap();
+    assert_eq!(checkpoint.get_hash_progress(), 1.0);
+    hash
 }
 
 #[test]

@@ -15,7 +15,7 @@ use anyhow::{Result, anyhow};
 use caldera_engine::compute_fingerprint;
 use caldera_requests::{RequestOptions, RequestService};
 use caldera_text::{TextModel, TextOptions};
-use tokio::sync::{broadcast, watch};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,7 +27,6 @@ use crate::config::ClusterConfig;
 use crate::network::{Credentials, Membership};
 use crate::panic_guard::exit_on_panic;
 use crate::resources::{get_available_disk, lock_directory};
-use crate::status::ClusterStatus;
 
 /// How long `shutdown` waits for the compute thread and the store. Nothing acknowledged depends on them.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -60,8 +59,11 @@ struct NodeParts {
 }
 
 impl Node {
-    /// Returns once the tokenizer and the request store are open. The weights load in the background.
-    pub async fn start(NodeOptions { config, name }: NodeOptions) -> Result<Self> {
+    /// Returns the membership as soon as it reports this node's status, and a future that yields the node once the model
+    /// is hashed and the tokenizer and the request store are open. The weights load in the background.
+    pub async fn start(
+        NodeOptions { config, name }: NodeOptions,
+    ) -> Result<(Arc<Membership>, impl Future<Output = Result<Self>>)> {
         let rank = config.get_rank(&name)?;
         let lock = lock_directory(&config.get_data_directory(rank))?;
         let credentials = Credentials::load(&config.get_certificate_directory(rank), &config.nodes[rank].name)?;
@@ -76,32 +78,34 @@ impl Node {
         };
 
         // Peers show this node as loading from here on, also while a new model is hashed.
-        let observer = Arc::new(Observer::new(&plan.rank_options));
+        let observer = Arc::new(Observer::new(Arc::clone(&plan)));
         let (membership, sessions) =
             Membership::start(config.clone(), rank, credentials, model_info.name.clone(), observer.clone()).await?;
         let rank_thread = RankThread::spawn(Arc::clone(&plan), Arc::clone(&observer))?;
-        let (text_model, requests) = match open_services(&config, Arc::clone(&plan), &membership).await {
-            Ok(services) => services,
-            Err(error) => {
-                membership.shutdown().await;
-                return Err(error);
-            }
-        };
-        observer.set_requests(requests.clone());
+        Ok((Arc::clone(&membership), async move {
+            let (text_model, requests) = match open_services(&config, Arc::clone(&plan), &membership).await {
+                Ok(services) => services,
+                Err(error) => {
+                    membership.shutdown().await;
+                    return Err(error);
+                }
+            };
+            observer.set_requests(requests.clone());
 
-        let disk_monitor = monitor_disk_space(config.get_data_directory(rank), Arc::clone(&membership));
-        let (failure_sender, failure) = watch::channel(None);
-        let runner =
-            EpochRunner { config, plan, membership: Arc::clone(&membership), requests: requests.clone(), observer };
-        let epoch_loop = tokio::spawn(exit_on_panic(async move {
-            let _disk_monitor = AbortOnDropHandle::new(tokio::spawn(disk_monitor));
-            if let Err(error) = runner.run_epochs(rank_thread, sessions).await {
-                failure_sender.send_replace(Some(format!("{error:#}")));
-                runner.membership.shutdown().await;
-            }
-        }));
-        let running = Mutex::new(Some((AbortOnDropHandle::new(epoch_loop), lock)));
-        Ok(Self(Arc::new(NodeParts { membership, requests, text_model, model_info, failure, running })))
+            let disk_monitor = monitor_disk_space(config.get_data_directory(rank), Arc::clone(&membership));
+            let (failure_sender, failure) = watch::channel(None);
+            let runner =
+                EpochRunner { config, plan, membership: Arc::clone(&membership), requests: requests.clone(), observer };
+            let epoch_loop = tokio::spawn(exit_on_panic(async move {
+                let _disk_monitor = AbortOnDropHandle::new(tokio::spawn(disk_monitor));
+                if let Err(error) = runner.run_epochs(rank_thread, sessions).await {
+                    failure_sender.send_replace(Some(format!("{error:#}")));
+                    runner.membership.shutdown().await;
+                }
+            }));
+            let running = Mutex::new(Some((AbortOnDropHandle::new(epoch_loop), lock)));
+            Ok(Self(Arc::new(NodeParts { membership, requests, text_model, model_info, failure, running })))
+        }))
     }
 
     pub fn get_requests(&self) -> RequestService {
@@ -116,32 +120,9 @@ impl Node {
         self.0.model_info.clone()
     }
 
-    pub fn get_status(&self) -> ClusterStatus {
-        self.0.membership.get_status()
-    }
-
     /// Returns whether this node is in a serving group, draining or not.
     pub fn is_serving(&self) -> bool {
         self.0.membership.is_serving() && self.0.requests.is_serving()
-    }
-
-    /// Returns the name of a node whose disk is too full for new requests.
-    pub fn find_full_node(&self) -> Option<String> {
-        self.0.membership.find_full_node()
-    }
-
-    /// Returns whether the operator has asked this node to refuse new requests.
-    pub fn is_draining(&self) -> bool {
-        self.0.membership.is_draining()
-    }
-
-    pub fn publish_api_keys(&self, api_keys: Vec<u8>) {
-        self.0.membership.publish_api_keys(api_keys);
-    }
-
-    /// The first call also receives what peers have published since this node started.
-    pub fn subscribe_api_keys(&self) -> broadcast::Receiver<Vec<u8>> {
-        self.0.membership.subscribe_api_keys()
     }
 
     /// Returns if this process can no longer serve: its weights did not load, or its compute thread hangs.

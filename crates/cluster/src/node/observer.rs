@@ -8,6 +8,7 @@ use caldera_engine::{RankMonitor, RankOptions, RankStatistics};
 use caldera_requests::RequestService;
 
 use super::compute_meter::ComputeMeter;
+use super::plan::NodePlan;
 use crate::formation::Activity;
 use crate::network::{LocalNode, LocalProgress, NodeReport};
 
@@ -42,18 +43,13 @@ struct Sources {
 }
 
 pub struct Observer {
-    kernel_name: &'static str,
-    thread_count: usize,
+    plan: Arc<NodePlan>,
     sources: Mutex<Sources>,
 }
 
 impl Observer {
-    pub fn new(options: &RankOptions) -> Self {
-        Self {
-            kernel_name: options.kernels.get_name(),
-            thread_count: options.pool.thread_count,
-            sources: Mutex::default(),
-        }
+    pub fn new(plan: Arc<NodePlan>) -> Self {
+        Self { plan, sources: Mutex::default() }
     }
 
     pub fn set_load_progress(&self, loaded_byte_count: u64, total_byte_count: u64) {
@@ -90,8 +86,10 @@ impl Observer {
 impl LocalNode for Observer {
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
         let Sources { load_progress, rank_monitor, requests, links, averages } = &mut *self.lock_sources();
-        self.kernel_name.clone_into(&mut report.kernels);
-        (report.thread_count, report.load_progress) = (self.thread_count, *load_progress);
+        let RankOptions { kernels, pool, .. } = &self.plan.rank_options;
+        kernels.get_name().clone_into(&mut report.kernels);
+        report.thread_count = pool.thread_count;
+        report.load_progress = self.plan.checkpoint.get_hash_progress().midpoint(*load_progress);
         report.epoch_id = links.as_ref().map(|links| links.epoch_id);
         let mut progress = LocalProgress::default();
         if let Some(links) = links {

@@ -2,18 +2,20 @@
 
 pub mod key_ring;
 pub mod keys;
+pub mod node_origins;
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use caldera_requests::Owner;
 
 use self::key_ring::KeyRing;
 use self::keys::KeyRecord;
+use self::node_origins::NodeOrigin;
 use crate::error::ApiError;
 use crate::limits::MAX_IDENTIFIER_BYTE_COUNT;
 
@@ -24,6 +26,7 @@ pub struct AccessPolicy {
     pub is_loopback: bool,
     /// Names of reverse proxies in front of a loopback listener.
     pub allowed_hosts: Vec<String>,
+    pub peers: Vec<NodeOrigin>,
     pub keys: Arc<KeyRing>,
 }
 
@@ -34,19 +37,23 @@ pub struct Caller(Option<KeyRecord>);
 impl AccessPolicy {
     /// Refuses what a page of another site could make a browser send: directly (`Origin`), or by DNS rebinding (`Host`).
     pub fn check_host_and_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
-        let parse_authority = |text: &str| text.parse::<Authority>().ok();
-        let host = headers.get(HOST).and_then(|host| parse_authority(host.to_str().ok()?));
+        let host = headers.get(HOST).and_then(|host| host.to_str().ok()?.parse::<Authority>().ok());
         if self.is_loopback && !host.as_ref().is_some_and(|host| is_loopback_name(host.host()) || self.is_allowed(host))
         {
             let message = "the Host header is not a loopback name; add a reverse proxy's name to `allowed_hosts`";
             return Err(ApiError::new(StatusCode::FORBIDDEN, "foreign_host", message));
         }
         let Some(origin) = headers.get(ORIGIN) else { return Ok(()) };
-        let origin = origin.to_str().ok().and_then(|origin| parse_authority(origin.split_once("://")?.1));
-        if origin.is_some_and(|origin| Some(&origin) == host.as_ref() || self.is_allowed(&origin)) {
+        if host.is_some() && parse_origin(origin) == host || self.is_group_origin(origin) {
             return Ok(());
         }
         Err(ApiError::new(StatusCode::FORBIDDEN, "foreign_origin", "the Origin header names another site"))
+    }
+
+    /// Returns whether `origin` is that of a page from another node, or from one of `allowed_hosts`.
+    pub fn is_group_origin(&self, origin: &HeaderValue) -> bool {
+        origin.to_str().is_ok_and(|origin| self.peers.iter().any(|peer| peer.matches_origin(origin)))
+            || parse_origin(origin).is_some_and(|authority| self.is_allowed(&authority))
     }
 
     fn is_allowed(&self, authority: &Authority) -> bool {
@@ -95,6 +102,10 @@ pub fn get_identifier(headers: &HeaderMap, name: &str) -> Result<Option<String>,
     }
 }
 
+fn parse_origin(origin: &HeaderValue) -> Option<Authority> {
+    origin.to_str().ok()?.split_once("://")?.1.parse().ok()
+}
+
 fn is_loopback_name(host: &str) -> bool {
     let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
     host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|address| address.is_loopback())
@@ -122,7 +133,7 @@ mod tests {
     fn off_loopback_any_host_passes_and_a_key_is_always_required() {
         let directory = tempfile::tempdir().unwrap();
         let keys = Arc::new(KeyRing::open(KeyFile::new(directory.path())).unwrap());
-        let policy = AccessPolicy { is_loopback: false, allowed_hosts: Vec::new(), keys };
+        let policy = AccessPolicy { is_loopback: false, allowed_hosts: Vec::new(), peers: Vec::new(), keys };
         let mut headers = HeaderMap::from_iter([(HOST, "node-0.example:8080".parse().unwrap())]);
         assert!(policy.check_host_and_origin(&headers).is_ok());
         assert_eq!(policy.authenticate(&headers).err().unwrap().status, StatusCode::UNAUTHORIZED);

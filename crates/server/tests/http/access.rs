@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Mutex;
 
 use caldera_cluster::ClusterConfig;
-use caldera_server::{KeyFile, KeyRing, ServeError, Server, ServerOptions, TlsFiles};
+use caldera_server::{KeyFile, KeyRing, NodeOrigin, ServeError, Server, ServerOptions, TlsFiles};
 use reqwest::{Certificate, Client, Method, RequestBuilder};
 use serde_json::json;
 use tempfile::TempDir;
@@ -118,6 +118,30 @@ async fn foreign_hosts_and_origins_are_refused() {
         || server.get("/v1/models").header("Host", "proxy.example").header("Origin", "https://proxy.example");
     fetch_error(build_request(), 401, "invalid_api_key").await;
     fetch_json(build_request().bearer_auth(server.create_key("alice", None)), 200).await;
+}
+
+#[tokio::test]
+async fn pages_of_other_nodes_may_call_this_node_with_a_key() {
+    let configure = |options: &mut ServerOptions| {
+        options.peers.push(NodeOrigin::new("ws1", ([127, 0, 0, 1], 2).into(), false));
+        options.peers.push(NodeOrigin::new("ws2", ([192, 0, 2, 1], 443).into(), true));
+    };
+    let server = TestServer::start(Setup { configure, ..Setup::new(&[]) }).await;
+    let key = server.create_key("alice", None);
+    let group_origins = ["http://127.0.0.1:2", "http://localhost:2", "https://192.0.2.1", "https://ws2"];
+    for origin in group_origins.into_iter().chain(["http://127.0.0.1:1", "http://ws1:2", "http://ws2", "null"]) {
+        let is_allowed = group_origins.contains(&origin);
+        for (request, expected_status) in [
+            (server.build_request(Method::OPTIONS, CHAT).header("Access-Control-Request-Method", "POST"), 200),
+            (server.post(CHAT, json!({})), if is_allowed { 401 } else { 403 }),
+            (server.post(CHAT, json!({})).bearer_auth(&key), if is_allowed { 200 } else { 403 }),
+        ] {
+            let response = request.header("Origin", origin).send().await.unwrap();
+            assert_eq!(response.status(), expected_status, "{origin}");
+            assert_eq!(response.headers().contains_key("access-control-allow-origin"), is_allowed, "{origin}");
+            assert!(!response.headers().contains_key("access-control-allow-credentials"));
+        }
+    }
 }
 
 #[tokio::test]

@@ -35,6 +35,25 @@ async fn stream_continues_after_an_outage_inside_a_stop_string() {
     fetch_json(server.get("/health"), 200).await;
 }
 
+/// The template inserts the time in nanoseconds, so every rendering differs as if midnight had passed.
+#[tokio::test]
+async fn request_continues_from_its_saved_prompt_after_the_date_changes() {
+    let template = Some("{{ strftime_now('%F %T.%9f') }}{{ messages[0].content }}".into());
+    let mut server = start_stalled_server(Setup { template, ..Setup::new(&["a", "b"]) }, 1).await;
+    let build_request = |server: &TestServer| server.post(CHAT, json!({"stream": true})).header("Idempotency-Key", "1");
+    let mut stream = EventStream::open(build_request(&server)).await;
+    let (mut events, prompt) = (stream.read_events(1).await, server.get_last_generation().prompt);
+    server.end_epoch().await;
+    server.lock_script().stall_index = None;
+    server.start_epoch().await;
+    events.extend(server.resume_stream(&stream.id, 0).await.read_to_end().await);
+    assert_eq!(EventStream::open(build_request(&server)).await.read_to_end().await, events);
+    assert_eq!((server.lock_script().started.len(), join_token_texts(&events, "/delta/content")), (2, "ab".into()));
+    assert_eq!(server.get_last_generation().prompt, prompt);
+    fetch_json(server.post(CHAT, json!({})), 200).await;
+    assert_ne!(server.get_last_generation().prompt, prompt);
+}
+
 #[tokio::test]
 async fn long_outage_ends_with_an_error_that_names_the_last_index() {
     let mut server =

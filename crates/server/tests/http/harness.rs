@@ -102,13 +102,12 @@ impl TestServer {
         let services = Services {
             backend: Arc::new(service),
             text,
-            group: group.clone(),
             model_name: "scripted".into(),
             context_length: CONTEXT_LENGTH,
             vocabulary_size,
         };
         let shutdown = CancellationToken::new();
-        tokio::spawn(server.serve(services, shutdown.clone()));
+        tokio::spawn(server.serve(group.clone(), Arc::new(services.into()), shutdown.clone()));
         let token_ids = (PLAIN_FIRST_PIECE_ID..).take(setup.pieces.len()).collect();
         let mut server = Self {
             address,

@@ -1,6 +1,6 @@
 //! The text and the shape of successful responses.
 
-use caldera_text::{CHATML_TEMPLATE, PLAIN_END_OF_TURN_ID, PLAIN_FIRST_PIECE_ID};
+use caldera_text::{CHATML_TEMPLATE, PLAIN_END_OF_TURN_ID, PLAIN_EOS_ID, PLAIN_FIRST_PIECE_ID};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -68,6 +68,16 @@ async fn stream_has_one_event_per_token_and_optional_usage() {
         let (events, _) = generate_both_ways(&server, path, json!({})).await;
         assert_eq!(events.len(), 5);
         assert_eq!(events[0]["choices"][0]["delta"]["role"] == "assistant", path == CHAT);
+    }
+}
+
+#[tokio::test]
+async fn eos_and_end_of_turn_each_end_the_reply_and_are_not_shown() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    for stop_id in [PLAIN_EOS_ID, PLAIN_END_OF_TURN_ID] {
+        server.lock_script().token_ids = vec![PLAIN_FIRST_PIECE_ID, stop_id, PLAIN_FIRST_PIECE_ID + 1];
+        let (_, choice) = generate_both_ways(&server, CHAT, json!({})).await;
+        assert_eq!((&choice["message"]["content"], &choice["finish_reason"]), (&json!("a"), &json!("stop")));
     }
 }
 

@@ -68,6 +68,38 @@ async fn model_without_a_template_serves_only_completions() {
 }
 
 #[tokio::test]
+async fn exception_in_the_template_is_a_bad_request() {
+    let template = Some("{{ raise_exception('Roles must alternate') }}".into());
+    let server = TestServer::start(Setup { template, ..Setup::new(&[]) }).await;
+    let error = fetch_error(server.post(CHAT, json!({})), 400, "chat_template_error").await;
+    assert!(error["message"].as_str().unwrap().contains("Roles must alternate"));
+}
+
+/// The template blocks neither the runtime, which has one thread here, nor the worker of small requests.
+#[tokio::test]
+async fn streams_proceed_while_large_prompts_are_being_prepared() {
+    // The loops make the preparation of a large prompt outlast hundreds of streams.
+    let template = "{% for _ in range(messages[0].content | length // 100) %}{% for _ in range(20000) %}\
+        {% endfor %}{% endfor %}{{ messages[0].content }}";
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&["a", "b"]) }).await;
+    let mut large_requests = Vec::new();
+    for text in ["ACGT".repeat(25_000) + &"\n".repeat(50_000), "x ".repeat(32_000)] {
+        let body = json!({"messages": [{"role": "user", "content": text}]}).to_string();
+        let head = format!("POST {CHAT} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", body.len());
+        let mut socket = BufReader::new(TcpStream::connect(server.address).await.unwrap());
+        socket.write_all((head + &body).as_bytes()).await.unwrap();
+        large_requests.push(tokio::spawn(async move { read_status_line(&mut socket).await }));
+    }
+    for _ in 0..3 {
+        assert_eq!(server.open_stream(CHAT, json!({})).await.read_to_end().await.len(), 5);
+    }
+    assert!(!large_requests.iter().any(|request| request.is_finished()));
+    for (request, expected) in large_requests.into_iter().zip(["HTTP/1.1 400 Bad Request", "HTTP/1.1 200 OK"]) {
+        assert_eq!(request.await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
 async fn long_prompt_is_refused_with_both_counts() {
     let server = TestServer::start(Setup::new(&[])).await;
     let request = server.post(COMPLETIONS, json!({"prompt": "x".repeat(CONTEXT_LENGTH + 1)}));
