@@ -122,3 +122,15 @@ def start_group(
         wait_until(lambda: process.poll() is not None or group.is_serving(), "the group serves", START_TIMEOUT_S)
         assert process.poll() is None, "caldera up exited"
         yield group
+
+
+def run_keys_command(group: Group, *arguments: str) -> str:
+    command = [BINARY, "keys", *arguments, "--config", str(group.data_directory), "--name", "node-1"]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def wait_for_key_status(group: Group, key: str, expected_code: int) -> None:
+    urls = [f"{group.get_url(rank)}/v1/models" for rank in range(group.rank_count)]
+    wait_until(
+        lambda: all(fetch_status_code(url, key) == expected_code for url in urls), f"all nodes answer {expected_code}"
+    )

@@ -9,7 +9,7 @@ from typing import Any
 
 import openai
 import pytest
-from local_group import BINARY, Group, fetch_status_code, start_group, wait_until
+from local_group import BINARY, Group, run_keys_command, start_group, wait_for_key_status
 from openai.types.chat import ChatCompletionMessageParam
 
 PAGE_TOKEN_COUNT = 64
@@ -43,18 +43,6 @@ def send_chat(client: openai.OpenAI, *contents: str) -> Any:
 
 def get_cached_count(completion: Any) -> int:
     return int(completion.usage.prompt_tokens_details.cached_tokens)
-
-
-def run_keys_command(group: Group, *arguments: str) -> str:
-    command = [BINARY, "keys", *arguments, "--config", str(group.data_directory), "--name", "node-1"]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
-
-
-def wait_for_key_status(group: Group, key: str, expected_code: int) -> None:
-    urls = [f"{group.get_url(rank)}/v1/models" for rank in range(group.rank_count)]
-    wait_until(
-        lambda: all(fetch_status_code(url, key) == expected_code for url in urls), f"all nodes answer {expected_code}"
-    )
 
 
 def test_prompt_beyond_the_context_is_refused_with_both_counts(group: Group) -> None:

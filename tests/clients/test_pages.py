@@ -1,13 +1,22 @@
 """The embedded pages in Chromium. Each test leaves screenshots in its temporary directory."""
 
+import os
 import re
 import shutil
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from local_group import LONG_REPLY_PROMPT, LONG_REPLY_TOKEN_COUNT, Group
+from local_group import (
+    LONG_REPLY_PROMPT,
+    LONG_REPLY_TOKEN_COUNT,
+    Group,
+    run_keys_command,
+    start_group,
+    wait_for_key_status,
+)
 from playwright.sync_api import Page, Route, expect, sync_playwright
 
 TIMEOUT_MS = 120_000
@@ -92,6 +101,47 @@ def test_chat_stops_continues_and_survives_the_crash_of_its_node(
     )
     group.assert_epoch_replaced(epoch)
     assert content.text_content() == expected_text
+
+
+def disconnect_node_during_reply(page: Page, group: Group, rank: int) -> None:
+    """The node returns to its group, but stays unreachable for the page, as if it had been replaced."""
+    page.goto(f"{group.get_url(rank)}/chat")
+    pid = page.request.get(f"{group.get_url(rank)}/v1/cluster").json()["nodes"][rank]["pid"]
+    send_prompt(page, LONG_REPLY_PROMPT)
+    page.wait_for_selector(".status:has-text('Writing')", timeout=TIMEOUT_MS)
+    page.route(f"{group.get_url(rank)}/**", lambda route: route.abort())
+    os.kill(pid, signal.SIGKILL)
+    expect(page.get_by_role("status")).to_contain_text("Retrying")
+
+
+def test_chat_resumes_on_another_node(group: Group, page: Page, expected_text: str) -> None:
+    disconnect_node_during_reply(page, group, rank=4)
+    expect(page.get_by_role("status")).to_contain_text(f"incomplete. {LONG_REPLY_TOKEN_COUNT} tokens")
+    assert page.locator(".assistant .content").text_content() == expected_text
+    expect(page.get_by_label("API key")).to_be_hidden()
+    send_prompt(page, "Thank you.")
+    expect(page.get_by_role("status").nth(1)).to_contain_text(re.compile("Complete|Cut off"))
+    page.get_by_role("button", name="Delete conversation").click()
+    expect(page.locator(".message")).to_have_count(0)
+
+
+def test_chat_asks_for_the_key_to_resume_on_another_node(page: Page, expected_text: str, tmp_path: Path) -> None:
+    with start_group(2, tmp_path / "data") as group:
+        other_key, key = (run_keys_command(group, "create", name) for name in ("bob", "alice"))
+        wait_for_key_status(group, "none", 401)
+        wait_for_key_status(group, key, 200)
+        browser = page.context.browser
+        assert browser is not None
+        # Like a browser's own prompt, this gives the key to one origin only.
+        page = browser.new_page(http_credentials={"username": "", "password": key, "origin": group.get_url(1)})
+        disconnect_node_during_reply(page, group, rank=1)
+        expect(page.get_by_label("API key")).to_be_visible()
+        page.screenshot(path=tmp_path / "key.png")
+        with page.expect_response(lambda response: response.status == 404, timeout=TIMEOUT_MS):
+            page.get_by_label("API key").fill(other_key)
+        page.get_by_label("API key").fill(key)
+        expect(page.get_by_role("status")).to_contain_text(f"incomplete. {LONG_REPLY_TOKEN_COUNT} tokens")
+        assert page.locator(".assistant .content").text_content() == expected_text
 
 
 def test_chat_shows_markup_as_text_and_deletes_its_requests(group: Group, page: Page) -> None:

@@ -32,6 +32,7 @@ export async function selectNode() {
   const [ownProbe, ...otherProbes] = [ownNode, ...(await otherNodes)].map((node) => probeNode(node));
   const otherProbe = Promise.any(otherProbes).catch(() => null);
   const servingNode = await ownProbe.catch(() => otherProbe);
-  keyField.hidden = servingNode !== null || statusCodes.has(ownNode) || ![...statusCodes.values()].includes(401);
+  // Once shown, the field stays until the page's own node answers, so that a wrong key can be corrected.
+  keyField.hidden = statusCodes.has(ownNode) || (keyField.hidden && ![...statusCodes.values()].includes(401));
   activeNode = servingNode ?? ownNode;
 }

@@ -194,6 +194,24 @@ fn reasoning_and_tool_calls_can_be_sent_back() {
     assert_eq!(render_request(CHATML_TEMPLATE, request).unwrap_err().get_parameter(), "tools");
 }
 
+/// The pieces are those of granite-3.1-1b-a400m-instruct, whose template names another marker.
+#[test]
+fn granite_call_with_a_plain_marker_is_parsed_and_can_be_sent_back() {
+    let template = "Respond with <|tool_call|>.{% for m in messages %}{{ m.content }}{% endfor %}";
+    let pieces = [&b"<tool_call>"[..], br#"[{"arguments": {"city": "Boston"}, "name": "f"}]"#];
+    let model = TextModel::from_plain_vocabulary(&pieces, Some(template));
+    let mut request = json!({"messages": [{"role": "user", "content": ""}], "tools": [{"function": {"name": "f"}}]});
+    let mut decoder = OutputDecoder::new(&model, &encode_request(&model, &request).unwrap().output_options);
+    let deltas =
+        [PLAIN_FIRST_PIECE_ID, PLAIN_FIRST_PIECE_ID + 1, PLAIN_EOS_ID].map(|id| decoder.push(id, id == PLAIN_EOS_ID));
+    assert!(deltas.iter().all(|delta| delta.text.is_empty()));
+    let ToolCall { name, arguments, .. } = &deltas[2].tool_calls[0];
+    request["messages"][0] =
+        json!({"role": "assistant", "tool_calls": [{"function": {"name": name, "arguments": arguments}}]});
+    let expected = r#"Respond with <|tool_call|>.<|tool_call|>[{"name": "f", "arguments": {"city": "Boston"}}]"#;
+    assert_eq!(render_request(template, request).unwrap(), expected);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
