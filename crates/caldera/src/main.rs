@@ -8,6 +8,7 @@ mod logging;
 mod model_source;
 mod runtime;
 mod table;
+mod text_file;
 mod verification;
 mod workload;
 

@@ -176,10 +176,6 @@ pub fn create_scheduler(
 }
 
 impl SchedulerHandle {
-    pub fn get_limits(&self) -> GroupLimits {
-        self.limits
-    }
-
     /// Admits a request that is not yet acknowledged. It runs as soon as KV memory and step time allow.
     pub fn submit(&self, generation: Generation) -> Result<(), Refusal> {
         self.limits.validate_generation(&generation)?;

@@ -187,10 +187,6 @@ impl RequestService {
         self.shared.lock_node().node.get_leader().map_or(0, Leader::get_running_count)
     }
 
-    pub fn get_open_stream_count(&self) -> usize {
-        self.shared.lock_node().node.clients.get_stream_count()
-    }
-
     /// Ends this node's calls and streams with `RequestError::Unavailable`, and refuses later ones. No request is
     /// interrupted. Call it before the HTTP server closes its connections.
     pub fn shutdown(&self) {

@@ -12,6 +12,7 @@ use caldera_collective::TopologyKind;
 use clap::Args;
 
 use crate::table::format_table;
+use crate::text_file::read_text_file;
 
 const API_NAMES_FILE_NAME: &str = "api-names.txt";
 /// Where the unit expects the bundle.
@@ -123,8 +124,7 @@ fn update_api_names(output: &Path, given_names: &[String]) -> Result<Vec<String>
     if !given_names.is_empty() || !path.exists() {
         std::fs::write(&path, given_names.join("\n")).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').split_whitespace().map(str::to_owned).collect())
+    Ok(read_text_file(&path)?.split_whitespace().map(str::to_owned).collect())
 }
 
 fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {

@@ -8,6 +8,8 @@ use caldera_cluster::ClusterConfig;
 use caldera_server::{KeyFile, KeyList};
 use clap::{Args, Subcommand};
 
+use crate::table::format_table;
+
 #[derive(Args)]
 pub struct KeysArguments {
     #[command(subcommand)]
@@ -54,7 +56,7 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
             writeln!(std::io::stdout(), "{key}")?;
             eprintln!("The key is valid {scope}. Every request now needs a key.");
         }
-        KeysCommand::List => write!(std::io::stdout(), "{}", format_table(&file.read()?)?)?,
+        KeysCommand::List => write!(std::io::stdout(), "{}", format_keys(&file.read()?)?)?,
         KeysCommand::Revoke { id_or_owner } => {
             let revoked_count = file.update(|keys| keys.revoke_keys(&id_or_owner))?;
             eprintln!("Revoked {revoked_count} key(s) {scope}.");
@@ -63,18 +65,15 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
     Ok(())
 }
 
-fn format_table(keys: &KeyList) -> Result<String> {
+fn format_keys(keys: &KeyList) -> Result<String> {
     let mut records: Vec<_> = keys.list_records().collect();
     records.sort_by_key(|(_, record)| (&record.name, record.created_unix_s));
-    let owner_width = records.iter().map(|(_, record)| record.name.len()).fold("OWNER".len(), usize::max);
-    let format_row = |[id, owner, state, created, header]: [&str; 5]| {
-        format!("{id:12}  {owner:owner_width$}  {state:7}  {created:20}  {header}\n")
-    };
-    let mut table = format_row(["ID", "OWNER", "STATE", "CREATED", "IDENTITY HEADER"]);
+    let mut rows = Vec::new();
     for (id, record) in records {
         let state = if record.is_revoked { "revoked" } else { "active" };
         let created = jiff::Timestamp::from_second(record.created_unix_s.try_into()?)?.to_string();
-        table += &format_row([id, &record.name, state, &created, record.identity_header.as_deref().unwrap_or("-")]);
+        let header = record.identity_header.as_deref().unwrap_or("-");
+        rows.push([id, &record.name, state, &created, header].map(str::to_owned));
     }
-    Ok(table)
+    Ok(format_table(["ID", "OWNER", "STATE", "CREATED", "IDENTITY HEADER"], rows.into_iter()))
 }

@@ -6,10 +6,12 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use caldera_cluster::resources::get_core_count;
 use caldera_model::LocalGroup;
 use clap::Args;
 
 use crate::model_source::{KernelArguments, ModelArguments};
+use crate::text_file::read_text_file;
 
 #[derive(Args)]
 pub struct LogitsArguments {
@@ -42,9 +44,9 @@ fn encode_npy_header(row_count: usize, column_count: usize) -> Vec<u8> {
 
 pub fn run(arguments: LogitsArguments) -> Result<()> {
     let (tokens_path, output_path) = (arguments.tokens.display(), arguments.output.display());
-    let text = std::fs::read_to_string(&arguments.tokens).with_context(|| format!("cannot read {tokens_path}"))?;
+    let text = read_text_file(&arguments.tokens)?;
     // The parser's own message would quote the offending value.
-    let sequences: Vec<Vec<u32>> = serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| {
+    let sequences: Vec<Vec<u32>> = serde_json::from_str(&text).map_err(|error| {
         anyhow!(
             "{tokens_path} is not an array of arrays of token IDs (line {}, column {})",
             error.line(),
@@ -67,7 +69,7 @@ pub fn run(arguments: LogitsArguments) -> Result<()> {
         );
     }
 
-    let default_thread_count = std::thread::available_parallelism()?.get() / arguments.ranks.max(1);
+    let default_thread_count = get_core_count() / arguments.ranks.max(1);
     let thread_count =
         arguments.threads.map_or(default_thread_count, usize::from).clamp(1, caldera_system::MAX_THREAD_COUNT);
     let kernels = arguments.kernels.select_kernels()?;

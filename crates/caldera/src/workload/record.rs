@@ -6,6 +6,8 @@ use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::text_file::read_text_file;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct RequestRecord {
     #[serde(default)]
@@ -23,12 +25,6 @@ pub struct RequestRecord {
     #[serde(default)]
     pub refusal_count: usize,
     pub error: Option<String>,
-}
-
-/// Reads a UTF-8 file without its byte order mark.
-pub fn read_text_file(path: &Path) -> Result<String> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{FEFF}').to_owned())
 }
 
 pub fn read_records(path: &Path) -> Result<Vec<RequestRecord>> {

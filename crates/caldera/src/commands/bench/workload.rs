@@ -10,9 +10,10 @@ use clap::Args;
 use crate::client::Client;
 use crate::group::{GroupArguments, LocalGroup};
 use crate::runtime::block_on;
+use crate::text_file::read_text_file;
 use crate::verification::verify_records;
 use crate::workload::presets::{PRESET_NAMES, create_preset};
-use crate::workload::record::{RequestRecord, read_text_file, write_records};
+use crate::workload::record::{RequestRecord, write_records};
 use crate::workload::summary::{Summary, compute_step_times};
 use crate::workload::{DEFAULT_TOKEN_ID_LIMIT, Workload, WorkloadRunner};
 
