@@ -70,19 +70,19 @@ class Timeline:
             times.append(refusals[-1].ended_at - fault.started_at if refusals else float("inf"))
         return max(times, default=0.0)
 
-    def get_longest_gap(self, fault: Fault, time_lists: list[list[float]]) -> tuple[float, float]:
-        """Returns the longest interval between consecutive times that overlaps the fault or its recovery."""
-        end = fault.settled_at or fault.healed_at
-        gaps = [(fault.healed_at, fault.healed_at)]
-        for times in time_lists:
-            if times and times[0] < fault.healed_at and times[-1] > fault.started_at:
-                window = times[max(bisect.bisect(times, fault.started_at) - 1, 0) : bisect.bisect(times, end)]
-                gaps += itertools.pairwise(window)
-        return max(gaps, key=lambda gap: gap[1] - gap[0])
-
     def get_resume_s(self, fault: Fault) -> float:
-        """From the healing until the last request that had delivered tokens continued, on any connection."""
-        return self.get_longest_gap(fault, self.request_times)[1] - fault.healed_at
+        """From the healing until the last request that had delivered tokens continued, on any connection.
+
+        Tokens in flight can arrive after the fault, so a request continues at the end of its longest gap since then.
+        """
+        end = fault.settled_at or fault.healed_at
+        resumed_at = fault.healed_at
+        for times in self.request_times:
+            if times and times[0] < fault.healed_at:
+                window = [fault.started_at, *times[bisect.bisect(times, fault.started_at) : bisect.bisect(times, end)]]
+                _, gap_end = max(itertools.pairwise(window), key=lambda gap: gap[1] - gap[0], default=(0.0, 0.0))
+                resumed_at = max(resumed_at, gap_end)
+        return resumed_at - fault.healed_at
 
     def get_pause_overhead_s(self, fault: Fault) -> float:
         """The longest gap in one connection's tokens during a pause, less the measured length of the pause."""
