@@ -57,13 +57,7 @@ def check_call(call: Call, faults: list[Fault]) -> Iterator[Violation]:
         yield Violation("refusal_not_retryable", f"{name} received {call.status} without Retry-After or retryable")
 
 
-def is_cancelled_after_leader_loss(calls: list[Call], faults: list[Fault]) -> bool:
-    """Such a request may keep fewer tokens than were delivered, since a cancellation does not generate them again."""
-    cancelled_at = max((call.ended_at for call in calls if call.purpose == "cancel"), default=0.0)
-    return any(0 in fault.killed_ranks and calls[0].sent_at < fault.started_at < cancelled_at for fault in faults)
-
-
-def check_request(calls: list[Call], faults: list[Fault]) -> Iterator[Violation]:
+def check_request(calls: list[Call]) -> Iterator[Violation]:
     """`calls` are sequential, and belong to one idempotency key."""
     key = calls[0].key
     request_ids = {call.request_id for call in calls if call.request_id}
@@ -95,8 +89,6 @@ def check_request(calls: list[Call], faults: list[Fault]) -> Iterator[Violation]
         is_deleted |= call.purpose == "delete" and call.status in (200, 204, 404)
     if request_ids and not outcomes:
         yield Violation("lost_request", f"{key} was acknowledged, and never ended")
-    if {reason for reason, _ in outcomes} == {"request_cancelled"} and is_cancelled_after_leader_loss(calls, faults):
-        return
     if len(outcomes) > 1 or any(reason is None or count != len(tokens) for reason, count in outcomes):
         yield Violation("revised_outcome", f"{key} has {len(tokens)} tokens, and ended as {outcomes}")
 
@@ -141,7 +133,7 @@ def check_history(history: History, has_speed_limits: bool = True) -> list[Viola
     for call in history.calls:
         violations += check_call(call, history.faults)
     for calls in group_calls(history).values():
-        violations += check_request(calls, history.faults)
+        violations += check_request(calls)
     timeline = Timeline(history)
     for fault in history.faults:
         if fault.effect == "outage":

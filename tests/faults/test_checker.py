@@ -75,7 +75,8 @@ def plant_truncated_replay(history: History) -> None:
 
 
 def plant_shortened_cancellation(history: History) -> None:
-    """The leader has not failed, so the replay must have the 4 delivered tokens."""
+    """The replay must have the 4 delivered tokens, even after all nodes were killed."""
+    history.faults[0].killed_ranks = list(range(8))
     history.calls[1] = Call("cancel", "key", 2, 13.5, status=200, ending="done", ended_at=13.6)
     audit = history.calls[2]
     audit.tokens, audit.finish_reason, audit.ending = audit.tokens[:2], None, "error"
@@ -120,6 +121,16 @@ def plant_slow_recovery(history: History) -> None:
     history.faults[0].effect = "restart"
 
 
+def plant_slow_recovery_beside_earlier_gap(history: History) -> None:
+    """Another stream has a longer gap, which began before the fault and ended in time."""
+    plant_slow_recovery(history)
+    history.faults[0].healed_at = 10.1
+    tokens = create_tokens(range(1), 5.0) + create_tokens(range(1, 2), 10.5)
+    history.calls.append(
+        Call("submit", "other", 3, 4.9, {}, -1, 200, 4.9, "req-2", False, tokens, "length", None, "done")
+    )
+
+
 def test_correct_history_has_no_violations() -> None:
     assert check_history(create_history()) == []
 
@@ -146,6 +157,7 @@ def test_correct_history_has_no_violations() -> None:
         (plant_error_during_pause, "needless_outage"),
         (plant_long_gap, "long_gap"),
         (plant_slow_recovery, "slow_recovery"),
+        (plant_slow_recovery_beside_earlier_gap, "slow_recovery"),
     ],
 )
 def test_planted_defect_is_reported(plant_defect: Callable[[History], None], expected_rule: str) -> None:

@@ -259,6 +259,46 @@ fn cancellation_stops_queued_prefilling_and_decoding_requests_permanently() {
 }
 
 #[test]
+fn cancellation_after_all_nodes_died_keeps_the_delivered_tokens() {
+    let mut group = TestGroup::start(2, &SLOW_LINKS);
+    let (mut stream, mut delivered_ids) = (group.open_stream(0, &create_body(1, 10, LONG_TOKEN_COUNT)), Vec::new());
+    stream.read_tokens(&mut delivered_ids, 100);
+    kill_all_nodes(&group);
+    group.restart(2, &SLOW_LINKS);
+    let response = group.send_post(1, &format!("/v1/requests/{}/cancel", stream.request_id), &json!({}));
+    assert!(["cancelling", "cancelled"].contains(&response.json::<Value>().unwrap()["status"].as_str().unwrap()));
+    let (mut replay, mut kept_ids) = (group.resume_stream(1, &stream.request_id, -1), Vec::new());
+    replay.read_tokens(&mut kept_ids, delivered_ids.len());
+    assert_eq!(kept_ids, delivered_ids);
+    assert_eq!(replay.last().unwrap()["error"]["code"], "request_cancelled");
+    wait_until_idle(&group);
+}
+
+/// The test plays the crash: it kills a node each time the request reports that its prefill has started.
+#[test]
+fn request_that_crashes_a_node_fails_and_another_completes() {
+    let mut group = TestGroup::start(2, &SLOW_LINKS);
+    let body = create_body(1, 10, 400);
+    let innocent = Session { stream: group.open_stream(0, &body), body, token_ids: Vec::new() };
+    let response = group.send_post(0, "/v1/completions", &create_body(2, 30_000, 10));
+    let mut lines = BufReader::new(response).lines().map(Result::unwrap).filter(|line| line.contains('{'));
+    let mut crash_count = 0;
+    let last_line = loop {
+        let line = lines.next().unwrap();
+        if !line.starts_with(": progress") {
+            break line;
+        }
+        group.kill_node(1);
+        group.wait_until_serving();
+        crash_count += 1;
+        assert!(crash_count < 30, "the request is not isolated");
+    };
+    assert!(last_line.contains("request_crashed_group") && crash_count >= 7, "{crash_count} crashes: {last_line}");
+    println!("{crash_count} crashes");
+    finish_sessions(&group, vec![innocent]);
+}
+
+#[test]
 fn another_key_sees_neither_requests_nor_idempotency_keys_nor_cache() {
     let group = TestGroup::start(2, &[]);
     let [first_key, second_key] = ["alice", "bob"].map(|name| {

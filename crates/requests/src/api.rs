@@ -142,6 +142,15 @@ pub enum RequestStatus {
     Completed(FinishReason),
     /// `RequestError::Cancelled` for a cancellation.
     Failed(RequestError),
+    /// Cancelled, but tokens that a crash lost are still generated again.
+    Cancelling,
+}
+
+impl RequestStatus {
+    /// Returns whether tokens can still follow.
+    pub fn is_generating(&self) -> bool {
+        matches!(self, Self::Running | Self::Cancelling)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -228,6 +237,7 @@ pub trait RequestBackend: Send + Sync {
     async fn get_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
 
     /// Returns the state after the cancellation. A request that has already ended keeps its state.
+    /// The state is `Cancelling` if tokens that a crash lost are still missing after 2 s.
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
 
     /// Returns when no file on any node holds the request's content.

@@ -50,7 +50,7 @@ impl Stream {
     fn apply_status(&mut self, status: RequestStatus, cached_token_count: u32) {
         let token_count = self.token_ids.len() as u32;
         let end = match status {
-            RequestStatus::Running => return,
+            RequestStatus::Running | RequestStatus::Cancelling => return,
             RequestStatus::Completed(reason) => Ok(StreamEvent::Finished { reason, token_count, cached_token_count }),
             RequestStatus::Failed(error) => Err(error),
             // The leader resumes a request before it opens a stream, and interrupts it only without one.
@@ -259,7 +259,7 @@ impl Clients {
             (Ok(Some(snapshot)), Some(stream)) => {
                 // An idempotency key may have selected an earlier request.
                 client.request_id = snapshot.info.id;
-                let is_running = snapshot.status == RequestStatus::Running;
+                let is_running = snapshot.status.is_generating();
                 client.subscription = if is_running { Subscription::Active } else { Subscription::None };
                 (0..)
                     .zip(std::mem::take(&mut snapshot.tokens))

@@ -2,15 +2,29 @@
 //!
 //! It compares bucket digests, lists the buckets that differ a few at a time, reads each differing record from the
 //! node with the most tokens, and writes the join to the nodes that lack part of it. Memory is bounded by one round.
+//!
+//! An empty store first gets a copy of another's file, which is much faster than records. To the merge that follows,
+//! it is just a disk that has returned.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::api::RequestId;
 use crate::message::{LEADER_RANK, ProtocolError};
 use crate::record::{Summary, Update};
-use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
+use crate::store::{BUCKET_COUNT, IMAGE_PART_BYTE_COUNT, ImageCommand, ReadRange, StoreCommand, StoreReply};
 
 const ROUND_BUCKET_COUNT: usize = 32;
+
+/// A store is copied as a file if this many of its buckets have records, which takes about 700 records.
+const MIN_IMAGE_BUCKET_COUNT: usize = BUCKET_COUNT / 2;
+
+#[cfg_attr(test, derive(Clone, serde::Serialize))]
+struct ImageCopy {
+    source_rank: usize,
+    target_ranks: Vec<usize>,
+    /// Of the part that is being read.
+    offset: u64,
+}
 
 /// A record of which some node lacks a part.
 #[cfg_attr(test, derive(Clone, serde::Serialize))]
@@ -25,6 +39,9 @@ struct Repair {
 #[cfg_attr(test, derive(serde::Serialize))]
 enum Step {
     Digests,
+    /// Reads one part while the previous one is written.
+    CopyImage,
+    InstallImage,
     List,
     Read,
     Write,
@@ -41,6 +58,9 @@ pub(crate) enum MergeAction {
 #[cfg_attr(test, derive(Clone, serde::Serialize))]
 pub(crate) struct Merge {
     rank_count: usize,
+    counter: u64,
+    /// Stays `Some` after the copy, which is attempted once.
+    image_copy: Option<ImageCopy>,
     step: Step,
     awaited_ranks: Vec<usize>,
     replies: BTreeMap<usize, StoreReply>,
@@ -55,6 +75,8 @@ impl Merge {
     pub fn start(rank_count: usize, counter: u64) -> (Self, MergeAction) {
         let mut merge = Self {
             rank_count,
+            counter,
+            image_copy: None,
             step: Step::Digests,
             awaited_ranks: Vec::new(),
             replies: BTreeMap::new(),
@@ -62,9 +84,13 @@ impl Merge {
             representative_ranks: Vec::new(),
             repairs: BTreeMap::new(),
         };
-        let commands = (0..rank_count).map(|rank| (rank, StoreCommand::BeginEpoch { counter }));
-        let action = merge.start_step(Step::Digests, commands);
+        let action = merge.request_digests();
         (merge, action)
+    }
+
+    fn request_digests(&mut self) -> MergeAction {
+        let counter = self.counter;
+        self.start_step(Step::Digests, (0..self.rank_count).map(|rank| (rank, StoreCommand::BeginEpoch { counter })))
     }
 
     pub fn handle_reply(&mut self, rank: usize, reply: StoreReply) -> Result<MergeAction, ProtocolError> {
@@ -76,7 +102,9 @@ impl Merge {
         }
         let mut replies = std::mem::take(&mut self.replies);
         match self.step {
-            Step::Digests => self.compare_digests(replies)?,
+            Step::Digests => return self.compare_digests(replies),
+            Step::CopyImage => return self.forward_image_part(replies),
+            Step::InstallImage => return Ok(self.request_digests()),
             Step::List => self.compare_summaries(replies)?,
             Step::Read => return self.write_repairs(replies),
             Step::Write => {}
@@ -115,17 +143,46 @@ impl Merge {
         self.start_step(Step::List, ranks.map(|rank| (rank, command.clone())).collect::<Vec<_>>())
     }
 
-    fn compare_digests(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<(), ProtocolError> {
+    fn compare_digests(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<MergeAction, ProtocolError> {
         let get_digests = |reply| match reply {
             StoreReply::Digests(digests) if digests.len() == BUCKET_COUNT => Ok(digests),
             _ => Err(ProtocolError),
         };
         let rank_digests = replies.into_values().map(get_digests).collect::<Result<Vec<_>, _>>()?;
+        if self.image_copy.is_none()
+            && let Some(copy) = plan_image_copy(&rank_digests)
+        {
+            let command = (copy.source_rank, StoreCommand::Image(ImageCommand::Read { offset: 0 }));
+            self.image_copy = Some(copy);
+            return Ok(self.start_step(Step::CopyImage, [command]));
+        }
         self.buckets = (0..BUCKET_COUNT)
             .filter(|&bucket| rank_digests.iter().any(|digests| digests[bucket] != rank_digests[0][bucket]))
             .map(|bucket| (bucket, rank_digests.iter().map(|digests| digests[bucket]).collect()))
             .collect();
-        Ok(())
+        Ok(self.start_next_step())
+    }
+
+    fn forward_image_part(&mut self, mut replies: BTreeMap<usize, StoreReply>) -> Result<MergeAction, ProtocolError> {
+        let ImageCopy { source_rank, target_ranks, offset } = self.image_copy.as_mut().ok_or(ProtocolError)?;
+        let address_targets = |command: ImageCommand| -> Vec<_> {
+            target_ranks.iter().map(|&rank| (rank, StoreCommand::Image(command.clone()))).collect()
+        };
+        let bytes = match replies.remove(source_rank) {
+            Some(StoreReply::ImagePart(bytes)) => bytes,
+            Some(_) => return Err(ProtocolError),
+            None => {
+                let commands = address_targets(ImageCommand::Install);
+                return Ok(self.start_step(Step::InstallImage, commands));
+            }
+        };
+        let is_last_part = bytes.len() < IMAGE_PART_BYTE_COUNT;
+        let mut commands = address_targets(ImageCommand::Write { offset: *offset, bytes });
+        *offset += IMAGE_PART_BYTE_COUNT as u64;
+        if !is_last_part {
+            commands.insert(0, (*source_rank, StoreCommand::Image(ImageCommand::Read { offset: *offset })));
+        }
+        Ok(self.start_step(Step::CopyImage, commands))
     }
 
     fn compare_summaries(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<(), ProtocolError> {
@@ -179,4 +236,12 @@ impl Merge {
         let commands = rank_updates.into_iter().map(|(rank, updates)| (rank, StoreCommand::Write(updates)));
         Ok(self.start_step(Step::Write, commands))
     }
+}
+
+/// The source is the lowest rank with a large store, since all parts pass through the leader.
+fn plan_image_copy(rank_digests: &[Vec<u128>]) -> Option<ImageCopy> {
+    let count_used_buckets = |&rank: &usize| rank_digests[rank].iter().filter(|&&digest| digest != 0).count();
+    let source_rank = (0..rank_digests.len()).find(|rank| count_used_buckets(rank) >= MIN_IMAGE_BUCKET_COUNT)?;
+    let target_ranks: Vec<_> = (0..rank_digests.len()).filter(|rank| count_used_buckets(rank) == 0).collect();
+    (!target_ranks.is_empty()).then_some(ImageCopy { source_rank, target_ranks, offset: 0 })
 }

@@ -38,7 +38,7 @@ pub(crate) struct Call {
     pub operation: Operation,
 }
 
-/// `Delete` returns `None`. For a stream, `Event`s follow a snapshot whose status is `Running`.
+/// `Delete` returns `None`. For a stream, `Event`s follow a snapshot whose status `is_generating`.
 pub(crate) type Reply = Result<Option<RequestSnapshot>, RequestError>;
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -68,11 +68,18 @@ pub(crate) struct State {
     pub phase: Phase,
     /// The prefix cache hit of the first prefill.
     pub cached_token_count: Option<u32>,
+    /// No client has received a token at this index or a later one, unless the record holds it. See `leader::release`.
+    pub release_limit: u32,
+    /// The request is cancelled, and runs only to generate the tokens before `release_limit` again.
+    pub is_cancelling: bool,
 }
 
 impl State {
-    pub const TOMBSTONE: Self =
-        Self { version: Version { epoch_counter: 0, sequence: 0 }, phase: Phase::Deleted, cached_token_count: None };
+    pub const TOMBSTONE: Self = Self::new(Version { epoch_counter: 0, sequence: 0 }, Phase::Deleted);
+
+    pub const fn new(version: Version, phase: Phase) -> Self {
+        Self { version, phase, cached_token_count: None, release_limit: 0, is_cancelling: false }
+    }
 
     pub fn is_running(&self) -> bool {
         matches!(self.phase, Phase::Running(_))
@@ -93,9 +100,9 @@ impl State {
     pub fn supersedes(&self, other: &Self) -> bool {
         let get_key = |state: &Self| {
             let finality = match state.phase {
-                Phase::Running(_) | Phase::Interrupted { .. } => 0,
-                Phase::Completed(_) | Phase::Failed(_) => 1,
-                Phase::Deleted => 2,
+                Phase::Running(_) | Phase::Interrupted { .. } => u8::from(state.is_cancelling),
+                Phase::Completed(_) | Phase::Failed(_) => 2,
+                Phase::Deleted => 3,
             };
             (finality, state.version, encode_value(state))
         };

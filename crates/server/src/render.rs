@@ -209,6 +209,7 @@ pub fn render_snapshot(text_model: &Arc<TextModel>, snapshot: &RequestSnapshot) 
     let mut finish_reason = None;
     body["status"] = match &snapshot.status {
         RequestStatus::Running => "running",
+        RequestStatus::Cancelling => "cancelling",
         RequestStatus::Interrupted { last_delivered_index } => {
             body["last_delivered_index"] = (*last_delivered_index).into();
             "interrupted"

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use caldera_system::get_monotonic_ns;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, broadcast, mpsc};
@@ -226,9 +227,11 @@ impl Membership {
 
     /// Queues a message for `EpochSession::receiver` on `peer_rank`. It is discarded if the epoch has ended.
     pub fn send_message(&self, epoch_id: u64, peer_rank: usize, message: Vec<u8>) {
+        let message = Bytes::from(message);
         let fragment_count = message.len().div_ceil(FRAGMENT_BYTE_COUNT).max(1);
         let encode_fragment = |index: usize| {
-            let bytes = message.chunks(FRAGMENT_BYTE_COUNT).nth(index).unwrap_or_default().to_vec();
+            let bytes =
+                message.slice(index * FRAGMENT_BYTE_COUNT..message.len().min((index + 1) * FRAGMENT_BYTE_COUNT));
             encode_frame(&ChannelMessage::Fragment { epoch_id, bytes, is_last: index + 1 == fragment_count })
         };
         let frames: Vec<_> = (0..fragment_count).map(encode_fragment).collect();

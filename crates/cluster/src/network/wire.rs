@@ -1,6 +1,7 @@
 //! The messages on cluster connections. Each is a little-endian `u32` length and a postcard body, inside TLS.
 
 use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
 use caldera_engine::RankStatistics;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -57,7 +58,7 @@ pub enum ChannelMessage {
     /// Part of a message between the request services of one epoch.
     Fragment {
         epoch_id: u64,
-        bytes: Vec<u8>,
+        bytes: Bytes,
         is_last: bool,
     },
     ApiKeys(Vec<u8>),

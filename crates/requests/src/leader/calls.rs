@@ -65,10 +65,13 @@ impl Leader {
         }
         let id = call.call.request_id;
         let order = Version { epoch_counter: self.counter, sequence: self.allocate_sequence() };
-        let state = State { version: order, phase: Phase::Running(Suspicion::default()), cached_token_count: None };
+        let state = State::new(order, Phase::Running(Suspicion::default()));
         let body = Body { request, fingerprint: self.settings.fingerprint, order };
-        let record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
-        self.entries.insert(id, Entry::from_record(record.clone()).expect("the record has a body"));
+        let mut record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
+        let mut entry = Entry::from_record(record.clone()).expect("the record has a body");
+        entry.state.release_limit = entry.compute_release_limit();
+        record.state = entry.state.clone();
+        self.entries.insert(id, entry);
         if let Err(refusal) = self.admit_generation(id) {
             self.entries.remove(&id);
             return self.send_reply(&call, Err(RequestError::Refused(refusal)));
@@ -152,15 +155,16 @@ impl Leader {
             Operation::Close { last_delivered_index } => {
                 let was_only_subscriber = entry.subscribers == [subscriber];
                 entry.subscribers.retain(|&other| other != subscriber);
-                if was_only_subscriber && !entry.body.request.is_background {
+                if was_only_subscriber && !entry.body.request.is_background && !entry.state.is_cancelling {
                     self.write_phase(id, Phase::Interrupted { last_delivered_index: *last_delivered_index });
                 }
             }
             Operation::Expire(version) if *version != entry.state.version => {}
             Operation::Delete | Operation::Expire(_) => self.delete_request(id),
-            Operation::Cancel if entry.state.is_running() || is_interrupted => {
-                self.write_phase(id, Phase::Failed(RequestError::Cancelled));
+            Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
+                self.delay_cancel_reply(id, *rank, call.call_id);
             }
+            Operation::Cancel if entry.state.is_running() || is_interrupted => self.start_cancellation(id),
             Operation::Submit(request) if request.idempotency != entry.body.request.idempotency => {
                 return Some(Err(RequestError::IdempotencyConflict));
             }

@@ -32,6 +32,12 @@ pub(super) struct Entry {
     /// Confirmed once `unconfirmed_write_count` is 0.
     pub state: State,
     pub tokens: Vec<Token>,
+    /// Tokens that clients may see.
+    pub released_count: usize,
+    /// The latest `State::release_limit` that every store has.
+    pub confirmed_limit: u32,
+    /// The release limit when the record was read. Tokens before it may have been delivered and then lost.
+    pub inherited_limit: u32,
     /// Tokens that were sent to the stores.
     pub saved_count: usize,
     /// Tokens that were sent to the stores or as a backup.
@@ -42,6 +48,8 @@ pub(super) struct Entry {
     pub unconfirmed_write_count: usize,
     /// Calls wait while a write is unconfirmed, so that no client sees a state that could still be lost.
     pub deferred_calls: Vec<RankCall>,
+    /// (rank, call, deadline) of each cancellation that waits for lost tokens.
+    pub cancel_calls: Vec<(usize, CallId, Duration)>,
     /// (rank, call) of each open stream.
     pub subscribers: Vec<(usize, CallId)>,
     /// `Some` while the request is in the scheduler.
@@ -58,12 +66,16 @@ impl Entry {
             body: record.body?,
             backup_version: record.state.version,
             saved_version: record.state.version,
+            released_count: record.tokens.len(),
+            confirmed_limit: record.state.release_limit,
+            inherited_limit: record.state.release_limit,
             state: record.state,
             saved_count: record.tokens.len(),
             backup_count: record.tokens.len(),
             tokens: record.tokens,
             unconfirmed_write_count: 0,
             deferred_calls: Vec::new(),
+            cancel_calls: Vec::new(),
             subscribers: Vec::new(),
             generation_id: None,
             stop_detector: None,
@@ -96,6 +108,7 @@ impl Entry {
 
     pub fn get_status(&self) -> RequestStatus {
         match self.state.phase.clone() {
+            Phase::Running(_) if self.state.is_cancelling => RequestStatus::Cancelling,
             Phase::Running(_) => RequestStatus::Running,
             Phase::Interrupted { last_delivered_index } => RequestStatus::Interrupted { last_delivered_index },
             Phase::Completed(reason) => RequestStatus::Completed(reason),
@@ -114,7 +127,7 @@ impl Entry {
                 presentation: request.presentation.clone(),
             },
             status: self.get_status(),
-            tokens: self.tokens.clone(),
+            tokens: self.tokens[..self.released_count].to_vec(),
             cached_token_count: self.state.cached_token_count.unwrap_or(0),
         }
     }

@@ -99,7 +99,7 @@ impl Leader {
                     self.publish_event(id, &Event::Progress { cached_token_count, processed_token_count });
                 }
                 GenerationEvent::Token { index, token_id, logprobs, finish, .. } => {
-                    self.release_token(id, index, Token { id: token_id, logprobs, finish });
+                    self.append_token(id, index, Token { id: token_id, logprobs, finish });
                 }
                 GenerationEvent::PermitRequest { .. } => self.record_start(id),
                 GenerationEvent::Purged { .. } => {}
@@ -108,11 +108,12 @@ impl Leader {
                 }
             }
         }
+        self.raise_release_limits();
     }
 
-    /// A token needs no write before it leaves, since it can be recomputed from the confirmed body. Streams subscribe
+    /// A token itself needs no write before it leaves, since it can be recomputed from the confirmed body. Streams subscribe
     /// only to a confirmed request. The last token reaches a store only together with the final state.
-    fn release_token(&mut self, id: RequestId, index: u32, mut token: Token) {
+    fn append_token(&mut self, id: RequestId, index: u32, mut token: Token) {
         let entry = self.get_entry(id);
         if index as usize != entry.tokens.len() {
             let index = entry.tokens.len() as u32;
@@ -122,9 +123,11 @@ impl Leader {
             token.finish = Some(FinishReason::Stop);
         }
         let (finish, is_suspect) = (token.finish, entry.is_suspect());
-        entry.tokens.push(token.clone());
-        self.publish_event(id, &Event::Token { index, token });
+        entry.tokens.push(token);
+        let is_cancelled = entry.is_ready_to_cancel() || entry.state.is_cancelling && finish.is_some();
+        self.release_tokens(id);
         match finish {
+            _ if is_cancelled => self.write_phase(id, Phase::Failed(RequestError::Cancelled)),
             Some(reason) => self.write_phase(id, Phase::Completed(reason)),
             None if is_suspect => self.clear_suspect(id),
             None => {}

@@ -58,6 +58,9 @@ impl Leader {
         let has_failed_trial =
             self.entries.values().filter_map(Entry::get_current_suspicion).any(|suspicion| suspicion.is_on_trial);
         let assess_entry = |entry: &Entry| {
+            if entry.is_ready_to_cancel() {
+                return Phase::Failed(RequestError::Cancelled);
+            }
             let Some(mut suspicion) = entry.get_current_suspicion() else { return entry.create_clear_phase(0) };
             // Whether it ran is unknown for its first stalled epoch. `record_start` counts the later ones.
             suspicion.stalled_epoch_count = suspicion.stalled_epoch_count.max(1);

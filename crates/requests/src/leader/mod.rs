@@ -7,6 +7,7 @@ mod calls;
 mod entry;
 mod generation;
 mod isolation;
+mod release;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -132,6 +133,11 @@ impl Leader {
 
     /// Returns the tokens that this node's store lacks, and the purges to repeat.
     pub fn end_epoch(mut self) -> (Vec<Update>, Vec<Purge>) {
+        // This leader knows what it has released, which spares a later cancellation the headroom of the limit.
+        for entry in self.entries.values_mut().filter(|entry| entry.state.is_running()) {
+            entry.state.release_limit = entry.get_final_limit();
+            entry.state.increment_version(self.counter);
+        }
         (self.take_unsaved_updates(), self.purges)
     }
 
@@ -168,6 +174,7 @@ impl Leader {
         let now = self.now;
         self.next_backup_at = now + BACKUP_INTERVAL;
         self.advance_trials();
+        self.answer_cancel_calls();
         if now >= self.next_save_at {
             self.next_save_at = now + SAVE_INTERVAL;
             let updates = self.take_unsaved_updates();
@@ -216,6 +223,7 @@ impl Leader {
                     if self.serving_since.is_none() {
                         self.start_serving();
                     }
+                    self.raise_release_limits();
                 }
             }
             (Pending::Load(id), StoreReply::Records(mut records)) => self.finish_load(id, records.pop()),
@@ -309,9 +317,10 @@ impl Leader {
             let entry = self.get_entry(id);
             if phase == Phase::Deleted {
                 entry.state = State::TOMBSTONE;
-                (entry.tokens, entry.saved_count) = (Vec::new(), 0);
+                (entry.tokens, entry.saved_count, entry.released_count) = (Vec::new(), 0, 0);
             } else {
                 entry.state.phase = phase;
+                entry.state.release_limit = entry.compute_release_limit();
                 entry.state.increment_version(counter);
             }
             updates.push(entry.take_unsaved_update());
@@ -332,6 +341,13 @@ impl Leader {
             self.start_trial(id);
         }
         self.confirm_start(id);
+        let entry = self.get_entry(id);
+        entry.confirmed_limit = entry.state.release_limit;
+        let has_cancel_calls = !entry.cancel_calls.is_empty();
+        self.release_tokens(id);
+        if has_cancel_calls {
+            self.answer_cancel_calls();
+        }
         let entry = self.get_entry(id);
         let calls = std::mem::take(&mut entry.deferred_calls);
         if entry.state.is_deleted() {

@@ -1,8 +1,8 @@
-//! The files of a store: permissions, the disk reserve, and corrupt files that were set aside.
+//! The files of a store: permissions, the disk reserve, corrupt files that were set aside, and a received image.
 
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use super::StoreError;
@@ -10,6 +10,7 @@ use super::StoreError;
 const DATABASE_NAME: &str = "requests.sqlite3";
 const RESERVE_NAME: &str = "requests.reserve";
 const CORRUPT_PREFIX: &str = "requests.corrupt-";
+const IMAGE_NAME: &str = "requests.image";
 const WAL_SUFFIX: &str = "-wal";
 
 /// Released when another program fills the disk, so that running requests can still finish.
@@ -98,15 +99,47 @@ impl StoreFiles {
     }
 
     pub fn list_corrupt_databases(&self) -> io::Result<Vec<PathBuf>> {
-        let mut paths = self.list_corrupt_files()?;
+        let mut paths = self.list_files(&[CORRUPT_PREFIX])?;
         paths.retain(|path| !path.to_string_lossy().ends_with(WAL_SUFFIX));
         Ok(paths)
     }
 
+    pub fn get_image_path(&self) -> PathBuf {
+        self.directory.join(IMAGE_NAME)
+    }
+
+    /// Offset 0 starts a new image.
+    pub fn write_image(&self, offset: u64, bytes: &[u8], record_progress: &dyn Fn()) -> io::Result<()> {
+        const SYNC_BYTE_COUNT: u64 = 256 << 20;
+        if offset == 0 {
+            self.remove_image(record_progress)?;
+        }
+        let file = open_private_file(&self.get_image_path())?;
+        file.write_all_at(bytes, offset)?;
+        // This keeps the last sync of a large image shorter than the stall timeout.
+        if offset > 0 && offset.is_multiple_of(SYNC_BYTE_COUNT) { file.sync_data() } else { Ok(()) }
+    }
+
+    /// Replaces the database with the image. No connection may be open, so that neither has a WAL.
+    pub fn install_image(&self) -> io::Result<()> {
+        // The removal of the database's WAL must be durable first, or a crash would apply it to the image.
+        self.sync_directory()?;
+        fs::rename(self.get_image_path(), self.get_database_path())?;
+        self.sync_directory()
+    }
+
+    pub fn remove_image(&self, record_progress: &dyn Fn()) -> io::Result<()> {
+        self.erase_files(&[IMAGE_NAME], record_progress)
+    }
+
+    pub fn remove_unused_files(&self, record_progress: &dyn Fn()) -> io::Result<()> {
+        self.erase_files(&[CORRUPT_PREFIX, IMAGE_NAME], record_progress)
+    }
+
     /// Overwrites the files before it unlinks them, since they hold client text.
-    pub fn remove_corrupt_files(&self, record_progress: &dyn Fn()) -> io::Result<()> {
+    fn erase_files(&self, prefixes: &[&str], record_progress: &dyn Fn()) -> io::Result<()> {
         const CHUNK_BYTE_COUNT: u64 = 16 << 20;
-        for path in self.list_corrupt_files()? {
+        for path in self.list_files(prefixes)? {
             let mut file = open_private_file(&path)?;
             let byte_count = file.metadata()?.len();
             for offset in (0..byte_count).step_by(CHUNK_BYTE_COUNT as usize) {
@@ -120,11 +153,11 @@ impl StoreFiles {
         Ok(())
     }
 
-    fn list_corrupt_files(&self) -> io::Result<Vec<PathBuf>> {
+    fn list_files(&self, prefixes: &[&str]) -> io::Result<Vec<PathBuf>> {
         let mut paths = Vec::new();
         for entry in fs::read_dir(&self.directory)? {
             let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(CORRUPT_PREFIX) {
+            if prefixes.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix)) {
                 paths.push(entry.path());
             }
         }

@@ -107,7 +107,7 @@ impl Database for MemoryDatabase {
         Ok(self.is_nearly_full)
     }
 
-    fn remove_corrupt_files(&mut self) -> StoreResult<()> {
+    fn remove_unused_files(&mut self) -> StoreResult<()> {
         Ok(())
     }
 }

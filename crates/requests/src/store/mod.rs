@@ -1,5 +1,6 @@
 //! One node's copy of the records. The logic here is independent of SQLite, so that it can be simulated.
 
+mod encoding;
 pub(crate) mod files;
 #[cfg(test)]
 pub(crate) mod memory;
@@ -10,6 +11,7 @@ pub(crate) mod worker;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{RequestId, Token};
@@ -21,6 +23,7 @@ pub(crate) const BUCKET_COUNT: usize = 1 << BUCKET_BIT_COUNT;
 
 /// A `Read` reply ends at the first record that exceeds this size, which bounds memory and heartbeat delay.
 const READ_BYTE_LIMIT: usize = 1 << 20;
+pub(crate) const IMAGE_PART_BYTE_COUNT: usize = 1 << 20;
 const EXPIRY_BATCH_SIZE: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
@@ -59,7 +62,7 @@ pub(crate) enum StoreCommand {
     Read(Vec<ReadRange>),
     /// Returns `Records`.
     ReadRunning,
-    /// Removes the corrupt files that were set aside.
+    /// Removes the corrupt files that were set aside, and an image that was not installed.
     FinishMerge,
     /// Returns `Space`.
     CheckSpace,
@@ -71,6 +74,22 @@ pub(crate) enum StoreCommand {
         retention_ms: u64,
     },
     SaveClock,
+    Image(ImageCommand),
+}
+
+/// Copies a whole database file to an empty store. The worker executes these, since they replace the store.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum ImageCommand {
+    /// Returns `ImagePart`. No command may write to the store between the parts of one image.
+    Read {
+        offset: u64,
+    },
+    Write {
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// Replaces the store if it is empty and the image is whole and undamaged. Otherwise it has no effect.
+    Install,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -81,6 +100,7 @@ pub(crate) enum StoreReply {
     Summaries(Vec<Summary>),
     Records(Vec<Update>),
     Key(Option<RequestId>),
+    ImagePart(Bytes),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -113,7 +133,7 @@ pub(crate) trait Database {
     fn erase_content(&mut self, id: RequestId) -> StoreResult<()>;
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()>;
     fn is_nearly_full(&mut self) -> StoreResult<bool>;
-    fn remove_corrupt_files(&mut self) -> StoreResult<()>;
+    fn remove_unused_files(&mut self) -> StoreResult<()>;
 }
 
 pub(crate) fn get_bucket(id: RequestId) -> usize {
@@ -145,6 +165,10 @@ impl<D: Database> Store<D> {
 
     pub fn get_epoch_counter(&self) -> u64 {
         self.metadata.epoch_counter
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.digests.iter().all(|&digest| digest == 0)
     }
 
     pub fn advance_clock(&mut self, elapsed_ms: u64) {
@@ -191,8 +215,9 @@ impl<D: Database> Store<D> {
                 return Ok(StoreReply::Space { is_nearly_full: self.database.is_nearly_full()? });
             }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
-            StoreCommand::FinishMerge => self.database.remove_corrupt_files()?,
+            StoreCommand::FinishMerge => self.database.remove_unused_files()?,
             StoreCommand::SaveClock => self.is_dirty = true,
+            StoreCommand::Image(_) => unreachable!("the worker executes image commands"),
         }
         Ok(StoreReply::Done)
     }

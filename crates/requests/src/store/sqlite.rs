@@ -1,5 +1,7 @@
 //! The SQLite format of the store.
 
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,23 +10,22 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, Params, params};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::encoding::{seal_row, seal_value, unseal_row, unseal_value, verify_checksum};
 use super::files::StoreFiles;
-use super::{BUCKET_BIT_COUNT, Database, Metadata, Row, StoreError, StoreResult};
+use super::{BUCKET_BIT_COUNT, Database, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult};
 use crate::api::{RequestId, Token};
-use crate::record::{Body, encode_value};
+use crate::record::Body;
 
 /// Covers the schema and the postcard encoding of every saved type.
-pub const STORE_FORMAT_VERSION: u32 = 1;
+pub const STORE_FORMAT_VERSION: u32 = 2;
 
 /// `application_id` is this plus the format version, which distinguishes another format from a damaged header.
 pub(super) const APPLICATION_ID_BASE: i64 = 0x4341_4c00;
 
-const CHECKSUM_BYTE_COUNT: usize = 16;
-
 /// The `first_index` of the chunk that holds the body.
 const BODY_INDEX: i64 = -1;
 
-/// Every `data` value is a postcard encoding followed by a checksum. The other columns only serve the indexes.
+/// `encoding` defines the `data` values. The other columns only serve the indexes.
 const SCHEMA: &str = "
     CREATE TABLE metadata (id INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;
     CREATE TABLE requests (
@@ -58,28 +59,10 @@ impl From<rusqlite::Error> for StoreError {
     }
 }
 
-fn compute_checksum(id: RequestId, encoding: &[u8]) -> [u8; CHECKSUM_BYTE_COUNT] {
-    let mut checksum = [0; CHECKSUM_BYTE_COUNT];
-    blake3::Hasher::new().update(&id.0).update(encoding).finalize_xof().fill(&mut checksum);
-    checksum
-}
-
-/// SQLite has no checksums, and a merge would copy a damaged record to every node.
-fn seal_value(id: RequestId, value: &impl Serialize) -> Vec<u8> {
-    let mut data = encode_value(value);
-    data.extend(compute_checksum(id, &data));
-    data
-}
-
-fn unseal_value<T: DeserializeOwned>(id: RequestId, data: &[u8]) -> StoreResult<T> {
-    data.split_last_chunk()
-        .filter(|(encoding, checksum)| compute_checksum(id, encoding) == **checksum)
-        .and_then(|(encoding, _)| postcard::from_bytes_exact(encoding).ok())
-        .ok_or_else(|| StoreError::Corrupt("a value does not match its checksum".into()))
-}
-
 pub(crate) struct SqliteDatabase {
     connection: Connection,
+    /// The database file. Closing it releases the process's POSIX locks, so it is dropped after `connection`.
+    file: File,
     files: StoreFiles,
     progress_count: Arc<AtomicU64>,
     /// The WAL holds erased content until it is truncated.
@@ -99,18 +82,20 @@ impl SqliteDatabase {
              PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 8388608;",
         )?;
         let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
+        let application_id = APPLICATION_ID_BASE + i64::from(STORE_FORMAT_VERSION);
+        let set_version =
+            format!("PRAGMA user_version = {STORE_FORMAT_VERSION}; PRAGMA application_id = {application_id};");
         match (read_pragma("user_version")?, read_pragma("application_id")? - APPLICATION_ID_BASE) {
-            (0, _) => connection.execute_batch(&format!(
-                "BEGIN; {SCHEMA} PRAGMA user_version = {STORE_FORMAT_VERSION}; PRAGMA application_id = {}; COMMIT;",
-                APPLICATION_ID_BASE + i64::from(STORE_FORMAT_VERSION)
-            ))?,
+            (0, _) => connection.execute_batch(&format!("BEGIN; {SCHEMA} {set_version} COMMIT;"))?,
+            // Every value of format 1 is valid in format 2. The new version keeps the old program from misreading new ones.
+            (1, 1) => connection.execute_batch(&format!("BEGIN; {set_version} COMMIT;"))?,
             (version, _) if version == i64::from(STORE_FORMAT_VERSION) => {}
             (version, repeated_version) if version == repeated_version => {
                 return Err(StoreError::UnsupportedFormat { found: version as u32, supported: STORE_FORMAT_VERSION });
             }
             _ => return Err(StoreError::Corrupt("user_version and application_id disagree".into())),
         }
-        Ok(Self { connection, files, progress_count, has_erased_content: true })
+        Ok(Self { connection, file: File::open(path)?, files, progress_count, has_erased_content: true })
     }
 
     fn record_progress(&self) {
@@ -127,13 +112,51 @@ impl SqliteDatabase {
     }
 
     /// `statement` selects (id, data).
-    fn query_values<T: DeserializeOwned>(&self, statement: &str, parameters: impl Params) -> StoreResult<Vec<T>> {
-        self.record_progress();
+    fn query_data<T>(
+        &self,
+        statement: &str,
+        parameters: impl Params,
+        unseal: impl Fn(RequestId, &[u8]) -> StoreResult<T>,
+    ) -> StoreResult<Vec<T>> {
         let mut statement = self.connection.prepare_cached(statement)?;
+        self.record_progress();
         let values = statement.query_and_then(parameters, |row| {
-            unseal_value(RequestId(row.get(0)?), row.get_ref(1)?.as_blob().map_err(rusqlite::Error::from)?)
+            self.record_progress();
+            unseal(RequestId(row.get(0)?), row.get_ref(1)?.as_blob().map_err(rusqlite::Error::from)?)
         })?;
         values.collect()
+    }
+
+    fn query_values<T: DeserializeOwned>(&self, statement: &str, parameters: impl Params) -> StoreResult<Vec<T>> {
+        self.query_data(statement, parameters, unseal_value)
+    }
+
+    fn query_rows(&self, statement: &str, parameters: impl Params) -> StoreResult<Vec<Row>> {
+        self.query_data(statement, parameters, unseal_row)
+    }
+
+    /// With an exclusive lock no reader can block the checkpoint.
+    pub fn truncate_wal(&self) -> StoreResult<()> {
+        Ok(self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
+    }
+
+    /// Checks the structure of the file and the checksums of the chunks. `Store::open` checks the rows.
+    pub fn verify_contents(&self) -> StoreResult<()> {
+        if self.connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
+            return Err(StoreError::Corrupt("its pages are inconsistent".into()));
+        }
+        self.query_data("SELECT id, data FROM chunks", [], |id, data| verify_checksum(id, data).map(drop)).map(drop)
+    }
+
+    /// Returns a part of the database file, which is shorter than the others at its end.
+    pub fn read_image(&mut self, offset: u64) -> StoreResult<Vec<u8>> {
+        if offset == 0 {
+            self.truncate_wal()?;
+        }
+        let mut bytes = Vec::with_capacity(IMAGE_PART_BYTE_COUNT);
+        self.file.seek(SeekFrom::Start(offset))?;
+        (&self.file).take(IMAGE_PART_BYTE_COUNT as u64).read_to_end(&mut bytes)?;
+        Ok(bytes)
     }
 
     fn insert_chunk(
@@ -154,24 +177,24 @@ impl Database for SqliteDatabase {
     }
 
     fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>> {
-        Ok(self.query_values("SELECT id, data FROM requests WHERE id = ?", [id.0])?.pop())
+        Ok(self.query_rows("SELECT id, data FROM requests WHERE id = ?", [id.0])?.pop())
     }
 
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>> {
         let first_id = (bucket as u128) << (128 - BUCKET_BIT_COUNT);
         let bounds = [first_id, first_id | u128::MAX >> BUCKET_BIT_COUNT].map(u128::to_be_bytes);
-        self.query_values("SELECT id, data FROM requests WHERE id BETWEEN ? AND ?", bounds)
+        self.query_rows("SELECT id, data FROM requests WHERE id BETWEEN ? AND ?", bounds)
     }
 
     fn list_running(&mut self) -> StoreResult<Vec<Row>> {
         let rows: Vec<Row> =
-            self.query_values("SELECT id, data FROM requests INDEXED BY running_requests WHERE is_running", [])?;
+            self.query_rows("SELECT id, data FROM requests INDEXED BY running_requests WHERE is_running", [])?;
         check_index(rows, |row| row.summary.state.is_running())
     }
 
     fn list_ended(&mut self, latest_ms: i64, limit: usize) -> StoreResult<Vec<Row>> {
         let statement = "SELECT id, data FROM requests WHERE ended_at_ms <= ? ORDER BY ended_at_ms LIMIT ?";
-        let rows: Vec<Row> = self.query_values(statement, [latest_ms, limit as i64])?;
+        let rows: Vec<Row> = self.query_rows(statement, [latest_ms, limit as i64])?;
         check_index(rows, |row| row.ended_at_ms.is_some_and(|ended_at_ms| ended_at_ms <= latest_ms))
     }
 
@@ -200,7 +223,7 @@ impl Database for SqliteDatabase {
 
     fn write_row(&mut self, row: &Row) -> StoreResult<()> {
         let id = row.summary.id;
-        let parameters = params![id.0, row.summary.state.is_running(), row.ended_at_ms, seal_value(id, row)];
+        let parameters = params![id.0, row.summary.state.is_running(), row.ended_at_ms, seal_row(row)];
         self.execute_statement("INSERT OR REPLACE INTO requests VALUES (?, ?, ?, ?)", parameters)
     }
 
@@ -224,8 +247,8 @@ impl Database for SqliteDatabase {
         self.connection.execute_batch("COMMIT")?;
         self.record_progress();
         if self.has_erased_content {
-            // With an exclusive lock no reader can block the checkpoint. SQLite does not sync the truncation.
-            self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
+            // SQLite does not sync the truncation.
+            self.truncate_wal()?;
             self.files.sync_wal()?;
             self.has_erased_content = false;
         }
@@ -236,8 +259,8 @@ impl Database for SqliteDatabase {
         Ok(self.files.is_nearly_full()?)
     }
 
-    fn remove_corrupt_files(&mut self) -> StoreResult<()> {
-        Ok(self.files.remove_corrupt_files(&|| self.record_progress())?)
+    fn remove_unused_files(&mut self) -> StoreResult<()> {
+        Ok(self.files.remove_unused_files(&|| self.record_progress())?)
     }
 }
 

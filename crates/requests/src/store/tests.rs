@@ -149,36 +149,109 @@ fn newer_format_is_refused_and_kept() {
     let directory = tempdir().unwrap();
     drop(open_worker(directory.path()));
     let files = get_files(directory.path());
-    let statements = format!("PRAGMA user_version = 2; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 2);
+    let statements = format!("PRAGMA user_version = 3; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 3);
     rusqlite::Connection::open(files.get_database_path()).unwrap().execute_batch(&statements).unwrap();
     let result = StoreWorker::open(files.clone(), Arc::default());
-    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 2, supported: 1 })));
+    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 3, supported: 2 })));
     assert!(files.list_corrupt_databases().unwrap().is_empty());
 }
 
 /// If this fails, a saved type has changed: increment `STORE_FORMAT_VERSION` and migrate older stores.
 #[test]
 fn saved_types_keep_their_encoding() {
-    let suspicion = Suspicion {
-        token_count: 1,
-        prefill_token_count: 2,
-        stalled_epoch_count: 3,
-        failed_trial_count: 4,
-        window_exponent: 5,
-        is_on_trial: true,
-    };
-    let phases = [
-        Phase::Running(suspicion),
-        Phase::Interrupted { last_delivered_index: 6 },
-        Phase::Completed(FinishReason::Stop),
-        Phase::Failed(RequestError::Cancelled),
-        Phase::Failed(RequestError::Diverged { index: 7 }),
-        Phase::Failed(RequestError::Refused(Refusal::NonFiniteValue)),
-        Phase::Failed(RequestError::Refused(Refusal::KvCapacityExceeded { token_count: 8, kv_token_capacity: 9 })),
-        Phase::Deleted,
-    ];
-    let records = phases.map(|phase| create_record(create_id(1), create_request(1, 2), phase, 2));
-    assert_eq!(&blake3::hash(&encode_value(&records)).to_hex()[..16], "6ef529bc3a8fe8ba");
+    let mut hasher = blake3::Hasher::new();
+    for Update { id, state, body, tokens, .. } in create_format_records() {
+        let state = State { release_limit: 300, is_cancelling: true, ..state };
+        hasher
+            .update(&encoding::seal_row(&Row { summary: Summary { id, state, token_count: 2 }, ended_at_ms: Some(5) }));
+        hasher.update(&encode_value(&(body, tokens)));
+    }
+    assert_eq!(&hasher.finalize().to_hex()[..16], "90d3e82916bfb2e6");
+}
+
+/// Version 0.1.0 wrote `create_format_records` into the file, in epoch 41.
+#[test]
+fn store_of_format_1_opens_whole_and_accepts_writes() {
+    let (directory, new_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let files = get_files(directory.path());
+    fs::write(files.get_database_path(), include_bytes!("format-1.sqlite3")).unwrap();
+    let mut records = create_format_records();
+    let mut new_worker = open_worker(new_directory.path());
+    for _ in 0..2 {
+        let mut worker = open_worker(directory.path());
+        assert_eq!(worker.get_epoch_counter(), 41);
+        for (index, expected) in (0..).zip(&records) {
+            let record = Update { age_ms: 0, ..read_one_record(&mut worker, index).unwrap().unwrap() };
+            assert!(encode_value(&record) == encode_value(expected), "record {index}");
+        }
+        let key_hash = records[2].body.as_ref().unwrap().request.idempotency.as_ref().unwrap().key_hash;
+        let reply = execute_command(&mut worker, StoreCommand::FindKey(key_hash));
+        assert!(matches!(reply, StoreReply::Key(id) if id == Some(create_id(2))));
+
+        (records[0].state.release_limit, records[0].state.is_cancelling) = (300, true);
+        records[3] = Update::from_state(create_id(3), State::TOMBSTONE);
+        let commands = [StoreCommand::Write(records.clone()), StoreCommand::BeginEpoch { counter: 41 }];
+        let [digests, new_digests] =
+            [&mut worker, &mut new_worker].map(|worker| worker.execute_batch(&commands).unwrap());
+        assert!(encode_value(&digests) == encode_value(&new_digests));
+    }
+    assert!(files.list_corrupt_databases().unwrap().is_empty());
+    let connection = rusqlite::Connection::open(files.get_database_path()).unwrap();
+    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(2));
+}
+
+#[test]
+fn expired_requests_leave_less_than_40_bytes_each() {
+    let directory = tempdir().unwrap();
+    let mut worker = open_worker(directory.path());
+    let mut sizes = Vec::new();
+    for round in 0..60 {
+        let indexes = Vec::from_iter(round * 500..(round + 1) * 500);
+        let records = indexes.iter().map(|&index| create_canary_record(index, 20)).collect();
+        execute_command(&mut worker, StoreCommand::Write(records));
+        execute_command(&mut worker, create_deletion(&indexes));
+        sizes.push(fs::metadata(get_files(directory.path()).get_database_path()).unwrap().len());
+    }
+    let byte_count = (sizes[59] - sizes[9]) as f64 / 25_000.0;
+    println!("{byte_count} bytes for each tombstone");
+    assert!(byte_count < 40.0);
+}
+
+#[test]
+fn image_replaces_only_an_empty_store_and_only_if_it_is_whole_and_undamaged() {
+    let source_directory = tempdir().unwrap();
+    let mut source = open_worker(source_directory.path());
+    execute_command(&mut source, StoreCommand::Write((0..20).map(|index| create_canary_record(index, 30)).collect()));
+    let reply = execute_command(&mut source, StoreCommand::Image(ImageCommand::Read { offset: 0 }));
+    let StoreReply::ImagePart(image) = reply else { panic!("expected an image") };
+    let mut damaged = image.to_vec();
+    damaged[image.windows(11).position(|window| window == b"canary00007").unwrap()] ^= 1;
+    let truncated = image.slice(..image.len() - 4096);
+    for (bytes, own_indexes, expected) in [
+        (image.clone(), vec![], Vec::from_iter(0..20)),
+        (image, vec![50], vec![50]),
+        (damaged.into(), vec![], vec![]),
+        (truncated, vec![], vec![]),
+    ] {
+        let directory = tempdir().unwrap();
+        let mut worker = open_worker(directory.path());
+        // An epoch ended during an earlier copy.
+        let stale_bytes = b"canary00099".repeat(20_000).into();
+        let commands = [
+            StoreCommand::Write(own_indexes.iter().map(|&index| create_canary_record(index, 1)).collect()),
+            StoreCommand::Image(ImageCommand::Write { offset: 0, bytes: stale_bytes }),
+            StoreCommand::BeginEpoch { counter: 1 },
+            StoreCommand::Image(ImageCommand::Write { offset: 0, bytes }),
+            StoreCommand::Image(ImageCommand::Install),
+            StoreCommand::FinishMerge,
+        ];
+        worker.execute_batch(&commands).unwrap();
+        drop(worker);
+        let mut worker = open_worker(directory.path());
+        let indexes = (0..100).filter(|&index| read_one_record(&mut worker, index).unwrap().is_some());
+        assert_eq!(indexes.collect::<Vec<_>>(), expected);
+        assert_eq!(Vec::from_iter(find_canaries(directory.path())), expected);
+    }
 }
 
 #[test]
@@ -250,4 +323,33 @@ fn nearly_full_disk_is_reported_and_accepts_writes() {
     ));
     execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(2, 3)]));
     assert_eq!(find_canaries(directory.path()), BTreeSet::from([2]));
+}
+
+/// One record for each phase, with an idempotency key and 2 tokens.
+fn create_format_records() -> Vec<Update> {
+    let suspicion = Suspicion {
+        token_count: 1,
+        prefill_token_count: 2,
+        stalled_epoch_count: 3,
+        failed_trial_count: 4,
+        window_exponent: 5,
+        is_on_trial: true,
+    };
+    let phases = [
+        Phase::Running(suspicion),
+        Phase::Interrupted { last_delivered_index: 6 },
+        Phase::Completed(FinishReason::Stop),
+        Phase::Failed(RequestError::Cancelled),
+        Phase::Failed(RequestError::Diverged { index: 7 }),
+        Phase::Failed(RequestError::Refused(Refusal::NonFiniteValue)),
+        Phase::Failed(RequestError::Refused(Refusal::KvCapacityExceeded { token_count: 8, kv_token_capacity: 9 })),
+    ];
+    let create_keyed_record = |(index, phase): (u32, Phase)| {
+        let request = create_request(index, 2);
+        let idempotency = Some(Idempotency::new(request.owner, &index.to_le_bytes(), b""));
+        create_record(create_id(index), NewRequest { idempotency, ..request }, phase, 2)
+    };
+    let mut records: Vec<_> = (0..).zip(phases).map(create_keyed_record).collect();
+    records.push(Update::from_state(create_id(7), State::TOMBSTONE));
+    records
 }

@@ -1,5 +1,6 @@
 //! The thread that owns the SQLite connection: group commit, and recovery from a full disk or a corrupt file.
 
+use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -7,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use super::files::StoreFiles;
 use super::sqlite::SqliteDatabase;
-use super::{BUCKET_COUNT, Database, Store, StoreCommand, StoreError, StoreReply, StoreResult, read_record};
+use super::{
+    BUCKET_COUNT, Database, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult, read_record,
+};
 
 /// Says where the reply of a store command goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,11 +38,13 @@ pub(crate) struct StoreWorker {
     /// `None` after an error, until the files can be opened again.
     store: Option<Store<SqliteDatabase>>,
     clock_advanced_at: Instant,
+    /// The bytes of the image that were written without an error or a gap.
+    image_byte_count: u64,
 }
 
 impl StoreWorker {
     pub fn open(files: StoreFiles, counters: Arc<StoreCounters>) -> StoreResult<Self> {
-        let mut worker = Self { files, counters, store: None, clock_advanced_at: Instant::now() };
+        let mut worker = Self { files, counters, store: None, clock_advanced_at: Instant::now(), image_byte_count: 0 };
         match worker.execute_batch(&[]) {
             Ok(_) => {}
             Err(StoreError::Corrupt(_)) => drop(worker.execute_batch(&[])?),
@@ -65,7 +70,7 @@ impl StoreWorker {
             let (commands, addresses): (Vec<_>, Vec<_>) =
                 queued.into_iter().flatten().map(|job| (job.command, job.address)).unzip();
             let replies = self.execute_batch(&commands);
-            self.counters.progress_count.fetch_add(1, Ordering::Relaxed);
+            self.record_progress();
             self.counters.is_busy.store(false, Ordering::Relaxed);
             on_batch(replies.map(|replies| {
                 addresses.into_iter().zip(replies).filter_map(|(address, reply)| Some((address?, reply))).collect()
@@ -98,10 +103,69 @@ impl StoreWorker {
         let elapsed_ms = self.clock_advanced_at.elapsed().as_millis() as u64;
         self.clock_advanced_at += Duration::from_millis(elapsed_ms);
         store.advance_clock(elapsed_ms);
-        let replies = commands.iter().map(|command| store.execute_command(command)).collect::<StoreResult<_>>()?;
+        let mut replies = Vec::new();
+        for command in commands {
+            let mut reply = StoreReply::Done;
+            match command {
+                StoreCommand::Image(ImageCommand::Read { offset }) => {
+                    store.commit_commands()?;
+                    reply = StoreReply::ImagePart(store.database.read_image(*offset)?.into());
+                }
+                StoreCommand::Image(ImageCommand::Write { offset, bytes }) => self.write_image(*offset, bytes)?,
+                StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
+                _ => reply = store.execute_command(command)?,
+            }
+            replies.push(reply);
+        }
         store.commit_commands()?;
         self.store = Some(store);
         Ok(replies)
+    }
+
+    fn record_progress(&self) {
+        self.counters.progress_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// An image also has the source's free pages, so it may not fit on a disk that can hold the records.
+    fn write_image(&mut self, offset: u64, bytes: &[u8]) -> StoreResult<()> {
+        if offset != 0 && offset != self.image_byte_count {
+            return Ok(());
+        }
+        self.image_byte_count = offset + bytes.len() as u64;
+        if let Err(error) = self.files.write_image(offset, bytes, &|| self.record_progress()) {
+            tracing::warn!(%error, "cannot write the image of another node's request store; copying its records");
+            self.image_byte_count = 0;
+            self.files.remove_image(&|| self.record_progress())?;
+        }
+        Ok(())
+    }
+
+    /// Returns the store to continue with.
+    fn install_image(&mut self, mut store: Store<SqliteDatabase>) -> StoreResult<Store<SqliteDatabase>> {
+        if std::mem::take(&mut self.image_byte_count) == 0 || !store.is_empty() {
+            return Ok(store);
+        }
+        if let Err(error) = self.verify_image() {
+            tracing::warn!(%error, "cannot use the image of another node's request store; copying its records");
+            self.files.remove_image(&|| self.record_progress())?;
+            return Ok(store);
+        }
+        store.commit_commands()?;
+        store.database.truncate_wal()?;
+        drop(store);
+        self.files.install_image()?;
+        self.open_store()
+    }
+
+    /// Syncs the image meanwhile. Without the check, replacing disks one by one would spread one disk's damage to all.
+    fn verify_image(&self) -> StoreResult<()> {
+        let path = self.files.get_image_path();
+        let file = File::open(&path)?;
+        std::thread::scope(|scope| {
+            let sync = scope.spawn(|| file.sync_all());
+            self.open_database(&path)?.verify_contents()?;
+            Ok(sync.join().expect("a sync does not panic")?)
+        })
     }
 
     fn open_database(&self, path: &Path) -> StoreResult<SqliteDatabase> {

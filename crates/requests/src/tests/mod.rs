@@ -18,7 +18,7 @@ pub(crate) fn create_record(id: RequestId, request: NewRequest, phase: Phase, to
     let version = Version { epoch_counter: 1, sequence: 1 };
     let tokens = (0..token_count).map(|index| compute_token(&request.prompt, index)).collect();
     let body = Body { request: Arc::new(request), fingerprint: Fingerprint::default(), order: version };
-    let state = State { version, phase, cached_token_count: None };
+    let state = State::new(version, phase);
     Update { body: Some(Arc::new(body)), tokens, ..Update::from_state(id, state) }
 }
 

@@ -12,7 +12,7 @@ use super::group::{CallHandle, Group};
 use crate::api::*;
 use crate::message::{Operation, Reply};
 use crate::options::RequestOptions;
-use crate::record::{Phase, encode_value};
+use crate::record::{Phase, State, encode_value};
 use crate::store::memory::Disk;
 
 type CheckResult = Result<(), String>;
@@ -148,6 +148,16 @@ impl Simulation {
         Ok(())
     }
 
+    /// A cancellation that was never confirmed can return on an old disk, and then has only the tokens of its time.
+    fn check_kept_count(&self, id: RequestId, token_count: usize) -> CheckResult {
+        let is_cancelled = |state: &State| state.is_cancelling || state.phase == Phase::Failed(RequestError::Cancelled);
+        let has_old_cancellation = |disk: &Disk| disk.rows.get(&id).is_some_and(|row| is_cancelled(&row.summary.state));
+        let delivered_count = self.histories[&id].last_delivered_index.map_or(0, |index| index as usize + 1);
+        let is_kept = token_count >= delivered_count || self.old_disks.iter().any(has_old_cancellation);
+        check!(is_kept, "promise 1: {id} was cancelled with {token_count} of {delivered_count} delivered tokens");
+        Ok(())
+    }
+
     fn check_final_status(&mut self, id: RequestId, status: RequestStatus) -> CheckResult {
         self.check_disks(id, |phase| matches!(phase, Phase::Completed(_) | Phase::Failed(_)))?;
         let first_status = self.histories.get_mut(&id).unwrap().final_status.get_or_insert(status.clone());
@@ -186,6 +196,7 @@ impl Simulation {
                 Err(format!("{id} continues after its cancellation"))
             }
             RequestStatus::Running => Ok(()),
+            RequestStatus::Cancelling => self.check_error(Some(id), &RequestError::Cancelled),
             RequestStatus::Interrupted { .. } => {
                 let (request, is_closed) = &self.requests[client.tag];
                 check!(*is_closed && !request.is_background, "promise 3: a failure interrupted {id}");
@@ -193,6 +204,9 @@ impl Simulation {
             }
             RequestStatus::Failed(ref error) => {
                 self.check_error(Some(id), error)?;
+                if !client.is_streaming {
+                    self.check_kept_count(id, snapshot.tokens.len())?;
+                }
                 self.check_final_status(id, snapshot.status)
             }
             RequestStatus::Completed(_) => self.check_final_status(id, snapshot.status),
@@ -227,6 +241,9 @@ impl Simulation {
                     "promise 3: {id} names {last_delivered_index}, not {expected}"
                 );
                 self.check_error(Some(id), &error)?;
+                if error == RequestError::Cancelled {
+                    self.check_kept_count(id, client.next_index as usize)?;
+                }
             }
         }
         Ok(())

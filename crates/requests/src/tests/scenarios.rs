@@ -267,18 +267,23 @@ fn expiry_counts_running_time_across_restarts_and_replaced_disks() {
 
 #[test]
 fn final_state_wins_over_a_higher_counter_from_another_history() {
-    let mut group = Group::start(2);
-    let (id, _) = group.submit_request(0, create_request(1, 1000)).unwrap();
-    let old_disk = group.get_disk(0).clone();
-    (0..9).for_each(|_| group.form_epoch());
-    let newest_disk = group.get_disk(0).clone();
-    group.restart_node(0, Some(Disk::default()));
-    group.restart_node(1, Some(old_disk));
-    group.form_epoch();
-    group.call_operation(id, Operation::Cancel).unwrap();
-    group.restart_node(0, Some(newest_disk));
-    group.form_epoch();
-    assert_eq!(get_status(&mut group, id), Ok(RequestStatus::Failed(RequestError::Cancelled)));
+    for (step_count, expected) in
+        [(1, RequestStatus::Cancelling), (300, RequestStatus::Failed(RequestError::Cancelled))]
+    {
+        let mut group = Group::start(2);
+        let (id, _) = group.submit_request(0, create_request(1, 1000)).unwrap();
+        let old_disk = group.get_disk(0).clone();
+        (0..9).for_each(|_| group.form_epoch());
+        let newest_disk = group.get_disk(0).clone();
+        group.restart_node(0, Some(Disk::default()));
+        group.restart_node(1, Some(old_disk));
+        group.form_epoch();
+        group.start_call(1, id, OWNER, Operation::Cancel, None).unwrap();
+        group.run_steps(step_count);
+        group.restart_node(0, Some(newest_disk));
+        group.form_epoch();
+        assert_eq!(get_status(&mut group, id), Ok(expected));
+    }
 }
 
 #[test]
@@ -425,4 +430,69 @@ fn completed_purge_is_not_kept_for_later_epochs() {
         assert_eq!(group.engine.as_ref().unwrap().purged_token_ids, [[tag]]);
         group.form_epoch();
     }
+}
+
+#[test]
+fn cancellation_keeps_every_delivered_token_after_crashes() {
+    let cases = [1, 2000].into_iter().flat_map(|length| [3, 190, 200, 700].map(|count| (length, count)));
+    for (prompt_length, delivered_count) in cases {
+        for is_interrupted in [false, true] {
+            let mut group = Group::start(3);
+            let request = NewRequest { prompt: vec![1; prompt_length], ..create_request(1, 5000) };
+            let (id, call) = group.submit_request(0, request.clone()).unwrap();
+            group.run_steps(prompt_length as u32 - 1 + delivered_count);
+            assert_eq!(read_stream(&mut group, call).0.len(), delivered_count as usize);
+            restart_all_nodes(&mut group);
+            if is_interrupted {
+                let call = group.open_stream(1, id, None).unwrap();
+                group.close_call(call);
+                group.deliver_all();
+            }
+            group.form_epoch();
+            let call = group.start_call(1, id, OWNER, Operation::Cancel, None).unwrap();
+            group.run_steps(95);
+            assert_eq!(group.poll_reply(call).unwrap().unwrap().unwrap().status, RequestStatus::Cancelling);
+            restart_all_nodes(&mut group);
+            group.run_steps(3000);
+            let RequestSnapshot { status, tokens, .. } = group.get_snapshot(id).unwrap();
+            assert_eq!(status, RequestStatus::Failed(RequestError::Cancelled));
+            assert!((delivered_count..=delivered_count + 256).contains(&(tokens.len() as u32)));
+            assert!(compute_reference(&request).starts_with(&tokens) && get_running_tags(&group).is_empty());
+        }
+    }
+}
+
+#[test]
+fn cancellation_is_immediate_if_no_delivered_token_can_be_lost() {
+    let mut group = Group::start(3);
+    let create_long_request = |tag| NewRequest { prompt: vec![tag; 2000], ..create_request(tag, 10) };
+    let (prefilling_id, _) = group.submit_request(1, create_long_request(1)).unwrap();
+    restart_all_nodes(&mut group);
+    let (decoding_id, _) = group.submit_request(1, create_request(2, 5000)).unwrap();
+    // The first step waits for the permit of the restored request.
+    group.run_steps(31);
+    group.restart_node(1, Some(Disk::default()));
+    group.form_epoch();
+    for (id, token_count) in [(prefilling_id, 0), (decoding_id, 30)] {
+        let snapshot = group.call_operation(id, Operation::Cancel).unwrap().unwrap();
+        assert_eq!(
+            (snapshot.status, snapshot.tokens.len()),
+            (RequestStatus::Failed(RequestError::Cancelled), token_count)
+        );
+    }
+}
+
+#[test]
+fn stalled_disk_holds_tokens_at_the_release_limit() {
+    let mut group = Group::start(3);
+    let (_, call) = group.submit_request(1, create_request(1, 600)).unwrap();
+    for _ in 0..600 {
+        group.run_engine_step();
+        group.deliver_engine_events();
+        group.deliver_all_except(2);
+    }
+    let reference = compute_reference(&create_request(1, 600));
+    assert!(read_stream(&mut group, call) == (reference[..256].to_vec(), None));
+    group.deliver_all();
+    assert!(read_stream(&mut group, call) == (reference[256..].to_vec(), Some(Ok(FinishReason::Length))));
 }

@@ -231,6 +231,15 @@ async fn measure_formation_with_100_000_requests() {
         write_finished_requests(&directories[3], 100_000 + 16 * run..100_016 + 16 * run);
         measure_formation("16 records differ", &open_services(&directories)).await;
     }
-    directories[7] = tempdir().unwrap();
-    measure_formation("one empty disk", &open_services(&directories)).await;
+    for (label, ranks) in [("an empty follower", 7..8), ("an empty leader", 0..1), ("seven empty disks", 0..7)] {
+        for _ in 0..3 {
+            directories[ranks.clone()].fill_with(|| tempdir().unwrap());
+            measure_formation(label, &open_services(&directories)).await;
+        }
+    }
+    for _ in 0..3 {
+        directories[7] = tempdir().unwrap();
+        write_finished_requests(&directories[7], 0..10);
+        measure_formation("a disk with 10 records", &open_services(&directories)).await;
+    }
 }

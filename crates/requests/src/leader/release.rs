@@ -1,0 +1,116 @@
+//! Releases tokens to clients ahead of the disks, and cancels a request without losing a token that was released.
+//!
+//! A token leaves only if its index is below a release limit that every node has synced. The limit is raised in large
+//! steps before it is reached. After a crash it bounds the lost tokens, which a cancellation first generates again.
+//! See journal/cancellation.md.
+
+use std::time::Duration;
+
+use super::Leader;
+use super::entry::Entry;
+use crate::api::{RequestError, RequestId};
+use crate::message::{CallId, Event, Message};
+use crate::record::Phase;
+
+/// How far a new limit is ahead of the tokens, and so the most that a cancellation generates beyond the saved ones.
+const HEADROOM_TOKEN_COUNT: u32 = 256;
+
+/// The limit is raised when fewer tokens remain, so a stream waits only for a write that takes longer than these.
+const MIN_HEADROOM_TOKEN_COUNT: u32 = 64;
+
+/// A longer prompt gets its first limit with its first token, so that no cancellation has to finish a long prefill.
+const MAX_SHORT_PROMPT_TOKEN_COUNT: usize = 1024;
+
+/// How long a cancellation waits for lost tokens before it is answered with `RequestStatus::Cancelling`.
+const CANCEL_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Entry {
+    fn get_token_count(&self) -> u32 {
+        self.tokens.len() as u32
+    }
+
+    fn may_lack_delivered_tokens(&self) -> bool {
+        self.get_token_count() < self.inherited_limit
+    }
+
+    /// Returns the limit that holds if this epoch generates no further token.
+    pub(super) fn get_final_limit(&self) -> u32 {
+        self.get_token_count().max(self.inherited_limit)
+    }
+
+    /// Returns the limit to write with the current state.
+    pub(super) fn compute_release_limit(&self) -> u32 {
+        let is_in_long_prefill =
+            self.tokens.is_empty() && self.body.request.prompt.len() > MAX_SHORT_PROMPT_TOKEN_COUNT;
+        if !self.state.is_running() || self.state.is_cancelling || is_in_long_prefill {
+            return self.get_final_limit();
+        }
+        self.inherited_limit.max(self.get_token_count() + HEADROOM_TOKEN_COUNT)
+    }
+
+    fn can_raise_limit(&self) -> bool {
+        self.state.is_running() && !self.state.is_cancelling && self.unconfirmed_write_count == 0
+    }
+
+    fn is_near_limit(&self) -> bool {
+        !self.tokens.is_empty() && self.get_token_count() + MIN_HEADROOM_TOKEN_COUNT > self.state.release_limit
+    }
+
+    /// Returns whether a request that is being cancelled has every token that a client may have received.
+    pub(super) fn is_ready_to_cancel(&self) -> bool {
+        self.state.is_cancelling && !self.may_lack_delivered_tokens()
+    }
+}
+
+impl Leader {
+    /// Sends the tokens below the confirmed limit to the open streams.
+    pub(super) fn release_tokens(&mut self, id: RequestId) {
+        let entry = self.get_entry(id);
+        let first_index = entry.released_count;
+        entry.released_count = entry.tokens.len().min(entry.confirmed_limit as usize).max(first_index);
+        for index in first_index..entry.released_count {
+            let token = self.entries[&id].tokens[index].clone();
+            self.publish_event(id, &Event::Token { index: index as u32, token });
+        }
+    }
+
+    /// If one request is near its limit, raises the limits of all that have unsaved tokens, so that one sync serves all.
+    pub(super) fn raise_release_limits(&mut self) {
+        let candidates = self.entries.values().filter(|entry| entry.can_raise_limit());
+        if candidates.clone().any(Entry::is_near_limit) {
+            let entries = candidates.filter(|entry| entry.is_near_limit() || entry.tokens.len() > entry.saved_count);
+            let phases = entries.map(|entry| (entry.id, entry.state.phase.clone())).collect();
+            self.write_phases(phases);
+        }
+    }
+
+    /// The request is running or interrupted.
+    pub(super) fn start_cancellation(&mut self, id: RequestId) {
+        let entry = &self.entries[&id];
+        if !entry.may_lack_delivered_tokens() || self.check_fingerprint(entry).is_some() {
+            return self.write_phase(id, Phase::Failed(RequestError::Cancelled));
+        }
+        let phase = if entry.state.is_running() { entry.state.phase.clone() } else { entry.create_clear_phase(0) };
+        self.get_entry(id).state.is_cancelling = true;
+        self.write_phase(id, phase);
+        self.update_generations();
+    }
+
+    pub(super) fn delay_cancel_reply(&mut self, id: RequestId, rank: usize, call_id: CallId) {
+        let deadline = self.now + CANCEL_REPLY_TIMEOUT;
+        self.get_entry(id).cancel_calls.push((rank, call_id, deadline));
+    }
+
+    /// Answers the delayed cancellations whose request has ended or whose deadline has passed.
+    pub(super) fn answer_cancel_calls(&mut self) {
+        for entry in self.entries.values_mut().filter(|entry| entry.unconfirmed_write_count == 0) {
+            let is_due =
+                |&mut (.., deadline): &mut (usize, CallId, Duration)| !entry.state.is_running() || self.now >= deadline;
+            for (rank, call_id, _) in entry.cancel_calls.extract_if(.., is_due).collect::<Vec<_>>() {
+                let is_deleted = entry.state.is_deleted();
+                let reply = if is_deleted { Err(RequestError::NotFound) } else { Ok(Some(entry.create_snapshot())) };
+                self.outbox.push((rank, Message::Reply { call_id, reply }));
+            }
+        }
+    }
+}
