@@ -12,10 +12,10 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use caldera_system::{SharedSlice, ThreadPool, get_monotonic_ns, prefetch_bytes, split_evenly};
+use caldera_system::{RowTask, SharedSlice, ThreadPool, get_monotonic_ns, prefetch_bytes, split_evenly};
 use crossbeam_utils::CachePadded;
 
-use crate::communicator::IdleCallback;
+use crate::communicator::ThreadWork;
 use crate::connection::Connection;
 use crate::error::{CollectiveError, LinkError};
 use crate::frame::{Frame, FrameId, Operation, reserve_bytes};
@@ -81,7 +81,7 @@ pub(crate) struct ReduceCall<'a> {
     pub(crate) lane: usize,
     pub(crate) sequence: u64,
     pub(crate) context: WaitContext<'a>,
-    pub(crate) idle: IdleCallback<'a>,
+    pub(crate) work: ThreadWork<'a>,
 }
 
 pub(crate) fn get_phase_count(plan: &RankPlan) -> usize {
@@ -147,11 +147,18 @@ impl Execution<'_> {
         let links = self.get_links(thread_index);
         // SAFETY: the threads' link ranges are disjoint.
         let connections = unsafe { self.connections.get_mut(links.clone()) };
-        let idle_work = IdleWork::new(self.call.idle, thread_index);
+        let idle_work = IdleWork::new(self.call.work.idle, thread_index);
+        let row_tasks = self.call.work.row_tasks;
+        if let Some(produce) = row_tasks.and_then(|tasks| tasks.produce) {
+            self.run_row_task(produce, thread_index);
+            if !self.are_rows_packed_locally() {
+                self.wait_for_threads(&Waiter::new(self.call.context, None), thread_index)?;
+            }
+        }
         for phase in self.call.phases.clone() {
             let (round_index, round) = (phase / 2, &self.call.plan.rounds[phase / 2]);
             if phase % 2 == 0 {
-                let is_shared = self.should_share_sums(round);
+                let is_shared = round_index == 0 && self.are_rows_packed_locally() || self.should_share_sums(round);
                 if is_shared {
                     self.pack_pieces(round, thread_index);
                     self.wait_for_threads(&Waiter::new(self.call.context, None), thread_index)?;
@@ -176,7 +183,21 @@ impl Execution<'_> {
                 self.finish_reduction(connections, &idle_work, thread_index)?;
             }
         }
+        if let Some(consume) = row_tasks.and_then(|tasks| tasks.consume) {
+            self.run_row_task(consume, thread_index);
+        }
         Ok(())
+    }
+
+    /// Returns whether each thread packs exactly the rows of its row tasks in the first round.
+    fn are_rows_packed_locally(&self) -> bool {
+        self.call.work.row_tasks.is_some() && self.call.plan.chunk_count == 1
+    }
+
+    fn run_row_task(&self, task: RowTask<'_>, thread_index: usize) {
+        // SAFETY: the threads' result blocks are disjoint. Other threads access them only after the first barrier of
+        // the all-reduce, and before the barrier that `finish_reduction` waits for.
+        task(thread_index, unsafe { self.values.get_mut(self.get_value_range(&self.get_result_blocks(thread_index))) });
     }
 
     /// Receives the last round. Each frame is added to the result as soon as its link's thread publishes it, so that
@@ -244,6 +265,10 @@ impl Execution<'_> {
     /// Returns the blocks whose final value `thread_index` stores. They are contiguous, like the rows that the thread
     /// processes next.
     fn get_result_blocks(&self, thread_index: usize) -> Range<usize> {
+        if let Some(tasks) = self.call.work.row_tasks {
+            let indexes = tasks.get_value_range(self.values.len(), self.get_thread_count(), thread_index);
+            return indexes.start / BLOCK_VALUE_COUNT..indexes.end / BLOCK_VALUE_COUNT;
+        }
         let block_count = self.values.len().div_ceil(BLOCK_VALUE_COUNT);
         match thread_index {
             _ if self.values.len() > MAX_DRIVER_VALUE_COUNT => {
@@ -275,6 +300,9 @@ impl Execution<'_> {
 
     /// Returns the blocks of `chunk` on which `thread_index` does shared arithmetic.
     fn get_thread_blocks(&self, chunk: usize, thread_index: usize) -> Range<usize> {
+        if self.are_rows_packed_locally() {
+            return self.get_result_blocks(thread_index);
+        }
         let blocks = self.get_chunk_blocks(chunk);
         let part = split_evenly(blocks.len(), self.get_thread_count(), thread_index);
         blocks.start + part.start..blocks.start + part.end

@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 use std::sync::Arc;
 
-use caldera_system::{ThreadPool, WaitPolicy};
+use caldera_system::{RowTasks, ThreadPool, WaitPolicy};
 use crossbeam_utils::CachePadded;
 
 use crate::all_reduce::{LaneBuffers, ReduceCall, Reducer, get_phase_count};
@@ -12,6 +12,7 @@ use crate::connection::{BLOCKING_LANE, Connection, LinkEmulation};
 use crate::error::{CollectiveError, LinkError};
 use crate::frame::{LinkKeys, MAX_PAYLOAD_BYTE_COUNT, Operation};
 use crate::monitor::LinkMonitor;
+use crate::packing::BLOCK_VALUE_COUNT;
 use crate::routing::Router;
 use crate::schedule::{LinkModel, RankPlan, ScheduleCost, ScheduleTable, generate_schedules};
 use crate::topology::Topology;
@@ -25,6 +26,19 @@ pub const MAX_VALUE_COUNT: usize = 24 << 20;
 /// Called with the thread index while a thread waits for the network. It should work for 1-2 us, and return false when
 /// it has no more work. It is not called under `WaitPolicy::Park`.
 pub type IdleCallback<'a> = &'a (dyn Fn(usize) -> bool + Sync);
+
+/// What the threads of an all-reduce do for the caller.
+#[derive(Clone, Copy)]
+pub struct ThreadWork<'a> {
+    /// `produce` runs when an all-reduce starts, and `consume` when it finishes. The row length must be a multiple of
+    /// 32 that divides the value count.
+    pub row_tasks: Option<RowTasks<'a>>,
+    pub idle: IdleCallback<'a>,
+}
+
+impl ThreadWork<'_> {
+    pub const NONE: Self = Self { row_tasks: None, idle: &|_| false };
+}
 
 /// A connected socket to a neighbor, with no unread bytes.
 #[derive(Debug)]
@@ -210,10 +224,10 @@ impl Communicator {
         &mut self,
         pool: &ThreadPool,
         values: &mut [i64],
-        idle: IdleCallback<'_>,
+        work: ThreadWork<'_>,
     ) -> Result<(), CollectiveError> {
         self.begin_reduction(BLOCKING_LANE, values.len())?;
-        self.run_reduction(pool, BLOCKING_LANE, values, usize::MAX, idle)
+        self.run_reduction(pool, BLOCKING_LANE, values, true, work)
     }
 
     /// Sends the first round of an all-reduce on `lane`, without waiting. `values` must stay unchanged until
@@ -223,23 +237,11 @@ impl Communicator {
         pool: &ThreadPool,
         lane: usize,
         values: &mut [i64],
+        work: ThreadWork<'_>,
     ) -> Result<(), CollectiveError> {
         self.check_lane(lane)?;
         self.begin_reduction(lane, values.len())?;
-        self.run_reduction(pool, lane, values, 1, &|_| false)
-    }
-
-    /// If the all-reduce on `lane` has another round to send, receives the current round and sends that one. Calling
-    /// this between two computations hides the latency of a second round. It is optional, but all ranks must agree.
-    pub fn advance_all_reduce(
-        &mut self,
-        pool: &ThreadPool,
-        lane: usize,
-        values: &mut [i64],
-        idle: IdleCallback<'_>,
-    ) -> Result<(), CollectiveError> {
-        self.check_lane(lane)?;
-        self.run_reduction(pool, lane, values, 2, idle)
+        self.run_reduction(pool, lane, values, false, work)
     }
 
     pub fn finish_all_reduce(
@@ -247,10 +249,10 @@ impl Communicator {
         pool: &ThreadPool,
         lane: usize,
         values: &mut [i64],
-        idle: IdleCallback<'_>,
+        work: ThreadWork<'_>,
     ) -> Result<(), CollectiveError> {
         self.check_lane(lane)?;
-        self.run_reduction(pool, lane, values, usize::MAX, idle)
+        self.run_reduction(pool, lane, values, true, work)
     }
 
     /// Replaces `message` on every rank by that of rank 0. Only the calling thread waits, so the pool's workers can park.
@@ -341,29 +343,43 @@ impl Communicator {
         Ok(())
     }
 
-    /// Runs `phase_count` phases if they all precede the last one, or every remaining phase for `usize::MAX`.
+    /// Runs every remaining phase if `is_finishing`, and otherwise the first phase.
     fn run_reduction(
         &mut self,
         pool: &ThreadPool,
         lane: usize,
         values: &mut [i64],
-        phase_count: usize,
-        idle: IdleCallback<'_>,
+        is_finishing: bool,
+        work: ThreadWork<'_>,
     ) -> Result<(), CollectiveError> {
         self.monitor.check_running()?;
         let Some(reduction) = self.reductions[lane].filter(|reduction| reduction.value_count == values.len()) else {
             return self.check_argument(false, || format!("lane {lane} has no all-reduce of {} values", values.len()));
         };
-        let plan = &self.plans[reduction.plan_index];
-        let is_finishing = phase_count == usize::MAX;
-        let end = if is_finishing { get_phase_count(plan) } else { reduction.next_phase + phase_count };
-        if !self.connections.is_empty() && (is_finishing || end < get_phase_count(plan)) {
-            let phases = reduction.next_phase..end;
-            let context = create_wait_context(&self.monitor, self.options.wait_policy, &self.reductions);
-            let call = ReduceCall { plan, phases, lane, sequence: reduction.sequence, context, idle };
-            self.reducer.run_phases(pool, call, &mut self.connections, &mut self.lane_buffers[lane], values)?;
-            self.reductions[lane] = Some(Reduction { next_phase: end, ..reduction });
+        if let Some(RowTasks { row_length, .. }) = work.row_tasks {
+            let is_valid = row_length > 0
+                && row_length.is_multiple_of(BLOCK_VALUE_COUNT)
+                && values.len().is_multiple_of(row_length);
+            self.check_argument(is_valid, || {
+                format!("row_length {row_length} is invalid for {} values", values.len())
+            })?;
         }
+        let plan = &self.plans[reduction.plan_index];
+        let end = if is_finishing { get_phase_count(plan) } else { 1 };
+        let row_tasks = work.row_tasks.map(|tasks| RowTasks {
+            produce: tasks.produce.filter(|_| reduction.next_phase == 0),
+            consume: tasks.consume.filter(|_| is_finishing),
+            ..tasks
+        });
+        if !self.connections.is_empty() {
+            let (phases, work) = (reduction.next_phase..end, ThreadWork { row_tasks, ..work });
+            let context = create_wait_context(&self.monitor, self.options.wait_policy, &self.reductions);
+            let call = ReduceCall { plan, phases, lane, sequence: reduction.sequence, context, work };
+            self.reducer.run_phases(pool, call, &mut self.connections, &mut self.lane_buffers[lane], values)?;
+        } else if let Some(row_tasks) = row_tasks {
+            row_tasks.run_tasks(pool, values);
+        }
+        self.reductions[lane] = Some(Reduction { next_phase: end, ..reduction });
         if is_finishing {
             self.reductions[lane] = None;
         }

@@ -25,7 +25,9 @@ mod socket;
 mod topology;
 mod wait;
 
-pub use communicator::{Communicator, CommunicatorOptions, IdleCallback, LANE_COUNT, Link, MAX_VALUE_COUNT};
+pub use communicator::{
+    Communicator, CommunicatorOptions, IdleCallback, LANE_COUNT, Link, MAX_VALUE_COUNT, ThreadWork,
+};
 pub use connection::LinkEmulation;
 pub use error::{CollectiveError, LinkError};
 pub use frame::{LinkKeys, MAX_PAYLOAD_BYTE_COUNT};

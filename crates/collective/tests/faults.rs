@@ -10,11 +10,11 @@ use caldera_collective::frame::{FrameId, FrameWriter};
 use caldera_collective::packing::Packer;
 use caldera_collective::segment::SegmentHeader;
 use caldera_collective::{
-    CollectiveError, Communicator, CommunicatorOptions, LinkEmulation, LinkError, LinkKeys, Topology, TopologyKind,
-    connect_local_group, connect_local_links,
+    CollectiveError, Communicator, CommunicatorOptions, LinkEmulation, LinkError, LinkKeys, ThreadWork, Topology,
+    TopologyKind, connect_local_group, connect_local_links,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
-use common::{EPOCH, NO_IDLE, compute_sum, create_rng, generate_values, run_group, run_ranks};
+use common::{EPOCH, compute_sum, create_rng, generate_values, run_group, run_ranks};
 use rand::RngExt;
 
 const VALUE_COUNT: usize = 40;
@@ -50,7 +50,7 @@ fn reduce_with_scripted_peer(create_bytes: impl Fn(&[u8; 32]) -> Vec<u8>) -> Res
     let mut communicator = Communicator::new(create_options(0, topology), links.remove(0)).unwrap();
     communicator.force_schedule(Some("direct")).unwrap();
     let (pool, mut values) = (ThreadPool::new(&PoolOptions::with_parked_threads(2)), [1; VALUE_COUNT]);
-    let Err(error) = communicator.all_reduce(&pool, &mut values, NO_IDLE) else { return Ok(values) };
+    let Err(error) = communicator.all_reduce(&pool, &mut values, ThreadWork::NONE) else { return Ok(values) };
     assert_eq!(communicator.broadcast(&pool, &mut Vec::new()), Err(error.clone()), "the error is permanent");
     assert!(error.to_string().starts_with("link to rank 1: "), "{error}");
     let CollectiveError::Link { error, .. } = error else { unreachable!() };
@@ -121,7 +121,7 @@ fn a_cable_cut_under_load_fails_every_rank_without_a_wrong_sum() {
             communicator.force_schedule(Some("direct")).unwrap();
             loop {
                 let mut values = input.clone();
-                match communicator.all_reduce(pool, &mut values, NO_IDLE) {
+                match communicator.all_reduce(pool, &mut values, ThreadWork::NONE) {
                     Ok(()) => assert!(values == expected),
                     Err(error) => return error,
                 }
@@ -150,7 +150,7 @@ fn abort_ends_every_blocked_operation() {
         let monitors: Vec<_> = group.iter().map(Communicator::get_monitor).collect();
         let errors = run_ranks(group, |communicator, pool| {
             let mut run_operation = || match operation {
-                0 => communicator.all_reduce(pool, &mut vec![i64::MAX; 2_000_000], NO_IDLE),
+                0 => communicator.all_reduce(pool, &mut vec![i64::MAX; 2_000_000], ThreadWork::NONE),
                 1 => communicator.broadcast(pool, &mut Vec::new()),
                 2 => communicator.exchange(pool, &vec![vec![0; 10]; 4], &mut vec![Vec::new(); 4]),
                 3 => communicator.gather(pool, &vec![0; 8 << 20], &mut []),
@@ -170,7 +170,7 @@ fn abort_ends_every_blocked_operation() {
 fn ranks_that_disagree_on_the_value_count_all_fail() {
     let results = run_group(&Topology::cliques(8).unwrap(), |communicator, pool| {
         let value_count = if communicator.get_rank() == 5 { 511 } else { 512 };
-        communicator.all_reduce(pool, &mut vec![1; value_count], NO_IDLE)
+        communicator.all_reduce(pool, &mut vec![1; value_count], ThreadWork::NONE)
     });
     assert!(results.iter().all(Result::is_err), "{results:?}");
 }
@@ -179,9 +179,15 @@ fn ranks_that_disagree_on_the_value_count_all_fail() {
 fn invalid_arguments_are_errors() {
     type Call = fn(&mut Communicator, &ThreadPool) -> Result<(), CollectiveError>;
     let calls: [(&str, Call); 5] = [
-        ("lane 2 is not below 2", |communicator, pool| communicator.start_all_reduce(pool, 2, &mut [1])),
-        ("lane 1 has no all-reduce", |communicator, pool| communicator.finish_all_reduce(pool, 1, &mut [1], NO_IDLE)),
-        ("unfinished", |communicator, pool| (0..2).try_for_each(|_| communicator.start_all_reduce(pool, 0, &mut [1]))),
+        ("lane 2 is not below 2", |communicator, pool| {
+            communicator.start_all_reduce(pool, 2, &mut [1], ThreadWork::NONE)
+        }),
+        ("lane 1 has no all-reduce", |communicator, pool| {
+            communicator.finish_all_reduce(pool, 1, &mut [1], ThreadWork::NONE)
+        }),
+        ("unfinished", |communicator, pool| {
+            (0..2).try_for_each(|_| communicator.start_all_reduce(pool, 0, &mut [1], ThreadWork::NONE))
+        }),
         ("outgoing has 0 entries", |communicator, pool| communicator.exchange(pool, &[], &mut [Vec::new()])),
         ("unknown schedule", |communicator, _| communicator.force_schedule(Some("other"))),
     ];

@@ -5,9 +5,9 @@ mod common;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use caldera_collective::{LinkEmulation, Topology, TopologyKind, connect_local_group};
-use caldera_system::WaitPolicy;
-use common::{NO_IDLE, compute_sum, create_rng, generate_graph, generate_values, run_group, run_ranks};
+use caldera_collective::{LinkEmulation, ThreadWork, Topology, TopologyKind, connect_local_group};
+use caldera_system::{RowTasks, WaitPolicy, split_evenly};
+use common::{compute_sum, create_rng, generate_graph, generate_values, run_group, run_ranks};
 use rand::RngExt;
 
 fn check_every_schedule(topology: &Topology, seed: u64) {
@@ -21,7 +21,7 @@ fn check_every_schedule(topology: &Topology, seed: u64) {
                 // The delay shuffles the order in which frames arrive.
                 std::thread::sleep(Duration::from_micros(delay_rng.random_range(0..300)));
                 let mut values = generate_values(seed, communicator.get_rank(), value_count);
-                communicator.all_reduce(pool, &mut values, NO_IDLE).unwrap();
+                communicator.all_reduce(pool, &mut values, ThreadWork::NONE).unwrap();
                 assert!(values == compute_sum(seed, rank_count, value_count), "{topology:?} {name} {value_count}");
             }
         }
@@ -104,7 +104,7 @@ fn lanes_interleave_with_other_operations_on_full_socket_buffers() {
                 match (rng.random_range(0..6), &mut lanes[lane]) {
                     (0, _) => {
                         let mut values = generate_values(step, rank, value_count);
-                        communicator.all_reduce(pool, &mut values, NO_IDLE).unwrap();
+                        communicator.all_reduce(pool, &mut values, ThreadWork::NONE).unwrap();
                         assert!(values == compute_sum(step, 6, value_count));
                     }
                     (1, _) => {
@@ -114,11 +114,10 @@ fn lanes_interleave_with_other_operations_on_full_socket_buffers() {
                     }
                     (_, None) => {
                         let (_, values) = lanes[lane].insert((step, generate_values(step, rank, value_count)));
-                        communicator.start_all_reduce(pool, lane, values).unwrap();
+                        communicator.start_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap();
                     }
-                    (2 | 3, Some((_, values))) => communicator.advance_all_reduce(pool, lane, values, NO_IDLE).unwrap(),
                     (_, Some((start_step, values))) => {
-                        communicator.finish_all_reduce(pool, lane, values, NO_IDLE).unwrap();
+                        communicator.finish_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap();
                         assert!(*values == compute_sum(*start_step, 6, values.len()));
                         lanes[lane] = None;
                     }
@@ -127,7 +126,44 @@ fn lanes_interleave_with_other_operations_on_full_socket_buffers() {
             for (lane, (_, values)) in
                 lanes.iter_mut().enumerate().filter_map(|(lane, state)| Some((lane, state.as_mut()?)))
             {
-                communicator.finish_all_reduce(pool, lane, values, NO_IDLE).unwrap();
+                communicator.finish_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn row_tasks_produce_and_consume_the_rows_of_their_thread_in_every_schedule() {
+    const ROW_LENGTH: usize = 96;
+    for topology in [Topology::mesh(1), Topology::mesh(5), Topology::cliques(8)].map(Result::unwrap) {
+        let group = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);
+        run_ranks(group, |communicator, pool| {
+            let cases = [(1, false), (7, true), (7, false), (300, false)];
+            let schedules = communicator.list_schedules();
+            for (schedule, (row_count, is_split)) in schedules.iter().flat_map(|name| cases.map(|case| (name, case))) {
+                communicator.force_schedule(Some(schedule)).unwrap();
+                let (value_count, thread_count) = (row_count * ROW_LENGTH, pool.get_thread_count());
+                let partial_sums = generate_values(1, communicator.get_rank(), value_count);
+                let expected = compute_sum(1, topology.get_rank_count(), value_count);
+                let get_indexes = |thread_index| {
+                    let rows = split_evenly(row_count, thread_count, thread_index);
+                    rows.start * ROW_LENGTH..rows.end * ROW_LENGTH
+                };
+                let produce = |index, values: &mut [i64]| values.copy_from_slice(&partial_sums[get_indexes(index)]);
+                let consume = |index, values: &mut [i64]| {
+                    let pairs = values.iter_mut().zip(&expected[get_indexes(index)]);
+                    pairs.for_each(|(value, expected)| *value = i64::from(value == expected));
+                };
+                let row_tasks = RowTasks { row_length: ROW_LENGTH, produce: Some(&produce), consume: Some(&consume) };
+                let (work, mut values) =
+                    (ThreadWork { row_tasks: Some(row_tasks), ..ThreadWork::NONE }, vec![7; value_count]);
+                if is_split {
+                    communicator.start_all_reduce(pool, 1, &mut values, work).unwrap();
+                    communicator.finish_all_reduce(pool, 1, &mut values, work).unwrap();
+                } else {
+                    communicator.all_reduce(pool, &mut values, work).unwrap();
+                }
+                assert!(values == vec![1; value_count], "{schedule} with {row_count} rows");
             }
         });
     }
@@ -140,7 +176,7 @@ fn calibration_gives_all_ranks_one_model_that_includes_the_emulated_latency() {
         let models = run_ranks(connect_local_group(&topology, emulation, WaitPolicy::Park), |communicator, pool| {
             communicator.calibrate(pool).unwrap();
             let mut values = generate_values(1, communicator.get_rank(), 50_000);
-            communicator.all_reduce(pool, &mut values, NO_IDLE).unwrap();
+            communicator.all_reduce(pool, &mut values, ThreadWork::NONE).unwrap();
             assert!(values == compute_sum(1, topology.get_rank_count(), 50_000));
             assert!(
                 communicator.get_monitor().get_links().iter().all(|link| link.latency_us >= 300.0 && link.gbps > 0.0)
@@ -183,7 +219,7 @@ fn idle_callback_runs_until_it_returns_false_and_counters_match() {
             let call_counts: Vec<_> = (0..pool.get_thread_count()).map(|_| AtomicUsize::new(0)).collect();
             let idle = |thread_index: usize| call_counts[thread_index].fetch_add(1, Ordering::Relaxed) < 9;
             // The rank that starts an all-reduce first waits for the whole latency.
-            communicator.all_reduce(pool, &mut [1], &idle).unwrap();
+            communicator.all_reduce(pool, &mut [1], ThreadWork { row_tasks: None, idle: &idle }).unwrap();
             let call_counts: Vec<_> = call_counts.into_iter().map(AtomicUsize::into_inner).collect();
             (call_counts, communicator.get_monitor().get_links()[0])
         },

@@ -75,6 +75,8 @@ pub struct PlannedSampling {
 #[derive(Serialize, Deserialize)]
 pub struct StepReport {
     pub hidden_state_checksum: u64,
+    /// The rows in which this rank saw a non-finite or out-of-range value.
+    pub failed_rows: Vec<usize>,
     /// For the output rows that this rank sampled. `None` if a logit is not finite.
     pub tokens: Vec<Option<SampledToken>>,
 }

@@ -5,11 +5,11 @@ use std::sync::{Barrier, Mutex};
 
 use caldera_checkpoint::Checkpoint;
 use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
-use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+use caldera_system::{PoolOptions, RowTasks, ThreadPool, WaitPolicy};
 
 use crate::{
     AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelError, ModelShard, Numerics, Partition, RankWeights,
-    Reducer, Segment, StepContext, StepTimer,
+    Reducer, ReductionPart, Segment, StepContext, StepTimer,
 };
 
 const CHUNK_ROW_COUNT: usize = 256;
@@ -27,7 +27,16 @@ struct SharedSums {
 impl Reducer for &SharedSums {
     type Error = Infallible;
 
-    fn reduce_sums(&mut self, _: &ThreadPool, sums: &mut [i64], _: IdleTask) -> Result<(), Infallible> {
+    /// A local group has one lane, so every reduction is whole.
+    fn reduce_sums(
+        &mut self,
+        pool: &ThreadPool,
+        _: ReductionPart,
+        sums: &mut [i64],
+        row_tasks: Option<RowTasks>,
+        _: IdleTask,
+    ) -> Result<(), Infallible> {
+        row_tasks.inspect(|&tasks| RowTasks { consume: None, ..tasks }.run_tasks(pool, sums));
         let lock_totals = || self.totals.lock().expect("another rank panicked");
         if self.barrier.wait().is_leader() {
             *lock_totals() = vec![0; sums.len()];
@@ -36,21 +45,8 @@ impl Reducer for &SharedSums {
         lock_totals().iter_mut().zip(&*sums).for_each(|(total, &sum)| *total = total.wrapping_add(sum));
         self.barrier.wait();
         sums.copy_from_slice(&lock_totals());
+        row_tasks.inspect(|&tasks| RowTasks { produce: None, ..tasks }.run_tasks(pool, sums));
         Ok(())
-    }
-
-    fn start_reduction(&mut self, _: &ThreadPool, _: usize, _: &mut [i64]) -> Result<(), Infallible> {
-        Ok(())
-    }
-
-    fn finish_reduction(
-        &mut self,
-        pool: &ThreadPool,
-        _: usize,
-        sums: &mut [i64],
-        idle: IdleTask,
-    ) -> Result<(), Infallible> {
-        self.reduce_sums(pool, sums, idle)
     }
 }
 
@@ -126,6 +122,10 @@ impl LocalGroup {
                 scope.spawn(|| self.run_rank(shard, kv_cache, &sums, &segments, output_rows));
             }
         });
+        // Each rank has marked only its own vocabulary range.
+        for row in logits.chunks_mut(vocabulary_size).filter(|row| row.iter().any(|logit| logit.is_nan())) {
+            row.fill(f32::NAN);
+        }
         Ok(logits)
     }
 

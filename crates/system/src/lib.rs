@@ -5,6 +5,7 @@ mod clock;
 mod memory;
 #[allow(unsafe_code)]
 mod pool;
+mod row_tasks;
 #[allow(unsafe_code)]
 mod shared_slice;
 mod wait;
@@ -14,6 +15,7 @@ use std::ops::Range;
 pub use clock::get_monotonic_ns;
 pub use memory::{CACHE_LINE_BYTE_COUNT, HugeBuffer, load_into_cache, prefetch_bytes};
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
+pub use row_tasks::{RowTask, RowTasks};
 pub use shared_slice::SharedSlice;
 pub use wait::{Backoff, Barrier, WaitPolicy};
 

@@ -1,15 +1,12 @@
 //! Seeded inputs and in-process groups.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
-use caldera_collective::{
-    Communicator, CommunicatorOptions, IdleCallback, Link, LinkEmulation, Topology, connect_local_group,
-};
+use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, Topology, connect_local_group};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub const NO_IDLE: IdleCallback<'static> = &|_| false;
 pub const EPOCH: u64 = 7;
 
 pub fn create_rng(seed: u64) -> ChaCha8Rng {

@@ -1,10 +1,12 @@
 //! Executes one plan. Every rank runs this code with the same plan.
 
-use caldera_collective::{CollectiveError, Communicator};
+use std::collections::BTreeSet;
+
+use caldera_collective::{CollectiveError, Communicator, ThreadWork};
 use caldera_kernels::PAGE_TOKEN_COUNT;
-use caldera_model::{IdleTask, Reducer, Segment, StepContext};
+use caldera_model::{IdleTask, Reducer, ReductionPart, Segment, StepContext};
 use caldera_sampling::{SampledToken, Sampler};
-use caldera_system::{ThreadPool, get_monotonic_ns, split_evenly};
+use caldera_system::{RowTasks, ThreadPool, get_monotonic_ns, split_evenly};
 
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::monitor::RankMonitor;
@@ -18,24 +20,21 @@ pub struct GroupReducer<'a> {
 impl Reducer for GroupReducer<'_> {
     type Error = CollectiveError;
 
-    fn reduce_sums(&mut self, pool: &ThreadPool, sums: &mut [i64], idle: IdleTask) -> Result<(), Self::Error> {
-        self.monitor.record_progress();
-        self.communicator.all_reduce(pool, sums, idle)
-    }
-
-    fn start_reduction(&mut self, pool: &ThreadPool, lane: usize, sums: &mut [i64]) -> Result<(), Self::Error> {
-        self.monitor.record_progress();
-        self.communicator.start_all_reduce(pool, lane, sums)
-    }
-
-    fn finish_reduction(
+    fn reduce_sums(
         &mut self,
         pool: &ThreadPool,
-        lane: usize,
+        part: ReductionPart,
         sums: &mut [i64],
+        row_tasks: Option<RowTasks>,
         idle: IdleTask,
     ) -> Result<(), Self::Error> {
-        self.communicator.finish_all_reduce(pool, lane, sums, idle)
+        self.monitor.record_progress();
+        let work = ThreadWork { row_tasks, idle };
+        match part {
+            ReductionPart::Whole => self.communicator.all_reduce(pool, sums, work),
+            ReductionPart::Start { lane } => self.communicator.start_all_reduce(pool, lane, sums, work),
+            ReductionPart::Finish { lane } => self.communicator.finish_all_reduce(pool, lane, sums, work),
+        }
     }
 }
 
@@ -124,7 +123,9 @@ impl Rank {
         self.forward_pass.run_step(&mut context, &mut reducer, &segments, plan.second_lane_row)?;
 
         let tokens = self.sample_own_rows(communicator, plan)?;
-        let report = StepReport { hidden_state_checksum: self.forward_pass.get_checksum(), tokens };
+        let failures = self.forward_pass.list_row_failures().enumerate();
+        let failed_rows = failures.filter_map(|(row, has_failed)| has_failed.then_some(row)).collect();
+        let report = StepReport { hidden_state_checksum: self.forward_pass.get_checksum(), failed_rows, tokens };
         communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
         self.step_bound.finish_step(get_monotonic_ns());
@@ -177,15 +178,16 @@ impl Rank {
 
     /// No token leaves unless every rank reports the leader's hidden state.
     fn collect_outcomes(&self, plan: &StepPlan) -> Result<Vec<SegmentOutcome>, EpochError> {
-        let mut tokens_by_rank = Vec::new();
+        let (mut tokens_by_rank, mut failed_rows) = (Vec::new(), BTreeSet::new());
         for (rank, message) in self.incoming.iter().enumerate() {
             let report: StepReport = decode_message(message, rank)?;
             if report.hidden_state_checksum != self.forward_pass.get_checksum() {
                 return Err(EpochError::Diverged { rank });
             }
+            failed_rows.extend(report.failed_rows);
             tokens_by_rank.push(report.tokens.into_iter());
         }
-        let mut row_failures = self.forward_pass.list_row_failures();
+        let mut row_failures = (0..).map(|row| failed_rows.contains(&row));
         let mut sampling_ranks = (0..self.options.rank_count).cycle();
         let mut outcomes = Vec::new();
         for segment in &plan.segments {

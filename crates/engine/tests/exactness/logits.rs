@@ -6,10 +6,10 @@ use caldera_collective::{CollectiveError, Communicator, LinkEmulation, Topology,
 use caldera_engine::{GroupReducer, Numerics, Precision, RankMonitor, compute_fingerprint};
 use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelShard, Partition, RankWeights, Reducer, Segment,
-    StepContext, StepTimer,
+    AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelShard, Partition, RankWeights, Reducer, ReductionPart,
+    Segment, StepContext, StepTimer,
 };
-use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+use caldera_system::{PoolOptions, RowTasks, ThreadPool, WaitPolicy};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -130,33 +130,19 @@ struct DelayedReducer<'a> {
     rng: Option<ChaCha8Rng>,
 }
 
-impl DelayedReducer<'_> {
-    fn apply_delay(&mut self) {
-        self.rng.iter_mut().for_each(|rng| std::thread::sleep(Duration::from_micros(rng.random_range(0..3000))));
-    }
-}
-
 impl Reducer for DelayedReducer<'_> {
     type Error = CollectiveError;
 
-    fn reduce_sums(&mut self, pool: &ThreadPool, sums: &mut [i64], idle: IdleTask) -> Result<(), Self::Error> {
-        self.apply_delay();
-        self.reducer.reduce_sums(pool, sums, idle)
-    }
-
-    fn start_reduction(&mut self, pool: &ThreadPool, lane: usize, sums: &mut [i64]) -> Result<(), Self::Error> {
-        self.apply_delay();
-        self.reducer.start_reduction(pool, lane, sums)
-    }
-
-    fn finish_reduction(
+    fn reduce_sums(
         &mut self,
         pool: &ThreadPool,
-        lane: usize,
+        part: ReductionPart,
         sums: &mut [i64],
+        row_tasks: Option<RowTasks>,
         idle: IdleTask,
     ) -> Result<(), Self::Error> {
-        self.reducer.finish_reduction(pool, lane, sums, idle)
+        self.rng.iter_mut().for_each(|rng| std::thread::sleep(Duration::from_micros(rng.random_range(0..3000))));
+        self.reducer.reduce_sums(pool, part, sums, row_tasks, idle)
     }
 }
 
@@ -261,6 +247,19 @@ fn logits_do_not_depend_on_the_kernel_set() {
 fn logits_do_not_depend_on_the_thread_count() {
     let create_scenario = |(rank_count, thread_count)| Scenario { rank_count, thread_count, ..Scenario::default() };
     assert_golden_logits([(1, 2), (1, 7), (3, 3), (8, 4)].map(create_scenario));
+}
+
+/// Steps of these sizes have one row group per thread, and the last steps of a run have too few rows for that.
+#[test]
+fn logits_do_not_depend_on_the_row_groups() {
+    let cases = [(1, 4, None), (8, 3, None), (3, 2, Some(20))];
+    assert_golden_logits(cases.map(|(rank_count, thread_count, second_lane_row)| Scenario {
+        rank_count,
+        thread_count,
+        second_lane_row,
+        chunk_row_count: 19,
+        ..Scenario::default()
+    }));
 }
 
 #[test]

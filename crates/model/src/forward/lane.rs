@@ -1,241 +1,280 @@
-//! The rows that pass through the layers together, and their residual stream.
+//! The rows that pass through the layers together and share each reduction.
+//!
+//! Usually all rows are one row group, whose every operation is a fork-join of the pool. If the weights of a stage are
+//! small, those fork-joins cost as much as the arithmetic. Each thread then gets a row group of its own, and runs all
+//! of its operations alone, inside the fork-join of the reduction (journal/row-groups.md).
 
-use caldera_kernels::{Activations, KvCache, Projection, ResidualUpdate};
+use std::sync::{Mutex, RwLock};
+
+use arrayvec::ArrayVec;
+use caldera_system::{PoolOptions, RowTask, RowTasks, ThreadPool, split_evenly};
+use crossbeam_utils::CachePadded;
 
 use super::attention::AttentionStage;
-use super::mlp::MlpStage;
-use super::prefetch::UpcomingReads;
-use super::{ModelShard, Segment, StepContext};
+use super::prefetch::{Prefetcher, UpcomingReads};
+use super::row_group::{GroupContext, RowGroup};
+use super::{ModelShard, Reducer, ReductionPart, Segment, StepContext, StepTimer};
 
-/// The input and the output of a stage.
-pub struct StageBuffers {
-    /// `0..row_count`.
-    pub rows: Vec<u32>,
-    /// The normalized residual.
-    pub input: Activations,
-    /// For each row, the factor from a stage's output to a multiple of the row's quantum.
-    pub multipliers: Vec<f32>,
-    /// The sums of all rows, then one failure count per row. All zero between a residual update and the next stage.
-    sums: Vec<i64>,
-    hidden_size: usize,
-}
+/// Limits of the row groups per thread. Larger batches gain more from the work stealing of the kernels.
+const MAX_GROUP_COUNT: usize = 16;
+const GROUP_ROW_COUNTS: std::ops::RangeInclusive<usize> = 2..=64;
+/// Every such thread reads all weights of a stage, so they must fit in its L2 cache and serve enough rows.
+const MAX_STAGE_BYTE_COUNT: usize = 512 << 10;
+const MAX_STAGE_BYTE_COUNT_PER_ROW: usize = 24 << 10;
 
-impl StageBuffers {
-    /// Returns the sums and the failure counts of `row_count` rows.
-    fn split_sums(sums: &mut [i64], hidden_size: usize, row_count: usize) -> (&mut [i64], &mut [i64]) {
-        sums[..row_count * (hidden_size + 1)].split_at_mut(row_count * hidden_size)
-    }
+pub const POISONED: &str = "a panic in a compute thread aborts";
 
-    /// Returns the row indexes, the multipliers, the sums and the failure counts.
-    pub fn get_output(&mut self) -> (&[u32], &[f32], &mut [i64], &mut [i64]) {
-        let (sums, failure_counts) = Self::split_sums(&mut self.sums, self.hidden_size, self.rows.len());
-        (&self.rows, &self.multipliers, sums, failure_counts)
-    }
-}
+/// Only its own thread locks a group, except that all threads read a lane's only group in order to prefetch.
+pub type SharedGroup = CachePadded<RwLock<RowGroup>>;
+
+thread_local!(static SERIAL_POOL: ThreadPool = ThreadPool::new(&PoolOptions::with_parked_threads(1)));
 
 pub struct Lane {
-    buffers: StageBuffers,
+    /// Group 0 has the capacity of the whole lane.
+    groups: Vec<SharedGroup>,
+    /// 1 or the thread count.
+    group_count: usize,
+    stage_byte_count: usize,
+    row_count: usize,
+    token_ids: Vec<u32>,
+    sums: Vec<i64>,
+    /// Cleared while a step is in progress, so it stays false after a step that a failed reduction ended.
+    are_sums_zero: bool,
     attention: AttentionStage,
-    mlp: MlpStage,
-    residual: Vec<f32>,
-    quanta: Vec<f32>,
-    /// For each current row.
+    /// For each row of the step, including those that were removed in the last layer.
     failures: Vec<bool>,
-    /// For each row of the step, including those that `keep_output_rows` removed.
-    step_failures: Vec<bool>,
     /// The rows of the step that produce logits.
     output_rows: Vec<usize>,
     logits: Vec<f32>,
     logit_count: usize,
     checksum: u64,
-    /// Cleared while a step is in progress, so it stays false after a step that a failed reduction ended.
-    are_sums_zero: bool,
+}
+
+fn get_group(groups: &mut [SharedGroup], index: usize) -> &mut RowGroup {
+    groups[index].get_mut().expect(POISONED)
+}
+
+/// Runs the operations of stage `stage_index` that follow the reduction of the previous stage and precede attention.
+fn begin_stage(
+    group: &mut RowGroup,
+    context: &mut GroupContext,
+    stage_index: usize,
+    sums: &mut [i64],
+    qkv: &mut [f32],
+) {
+    group.advance_residual(context, stage_index, sums);
+    match context.shard.weights.layers.get(stage_index / 2) {
+        Some(layer) if stage_index % 2 == 1 => group.run_mlp(context, layer, sums),
+        Some(layer) => group.attention.project_input(context, layer, &group.input, qkv),
+        None => {}
+    }
 }
 
 impl Lane {
-    pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
-        let hidden_size = shard.config.hidden_size;
-        let forms = shard.get_activation_forms();
+    pub fn new(shard: &ModelShard, row_capacity: usize, thread_count: usize) -> Self {
+        let stage_byte_count = shard.get_max_stage_byte_count();
+        let has_thread_groups = stage_byte_count <= MAX_STAGE_BYTE_COUNT && thread_count <= MAX_GROUP_COUNT;
+        let create_group = |index| {
+            let capacity = if index == 0 { row_capacity } else { *GROUP_ROW_COUNTS.end() };
+            CachePadded::new(RwLock::new(RowGroup::new(shard, capacity)))
+        };
         Self {
-            buffers: StageBuffers {
-                rows: Vec::with_capacity(row_capacity),
-                input: Activations::new(row_capacity, hidden_size, forms),
-                multipliers: Vec::with_capacity(row_capacity),
-                sums: vec![0; row_capacity * (hidden_size + 1)],
-                hidden_size,
-            },
+            groups: (0..if has_thread_groups { thread_count } else { 1 }).map(create_group).collect(),
+            group_count: 1,
+            stage_byte_count,
+            row_count: 0,
+            token_ids: Vec::with_capacity(row_capacity),
+            sums: vec![0; row_capacity * shard.config.hidden_size],
+            are_sums_zero: true,
             attention: AttentionStage::new(shard, row_capacity),
-            mlp: MlpStage::new(shard, row_capacity),
-            residual: vec![0.0; row_capacity * hidden_size],
-            quanta: Vec::with_capacity(row_capacity),
             failures: Vec::with_capacity(row_capacity),
-            step_failures: Vec::with_capacity(row_capacity),
             output_rows: Vec::with_capacity(row_capacity),
             logits: Vec::new(),
             logit_count: shard.share.vocabulary.len(),
             checksum: 0,
-            are_sums_zero: true,
         }
     }
 
     pub fn begin_step(&mut self, context: &mut StepContext, segments: &[Segment]) {
-        let config = &context.shard.config;
         if !std::mem::replace(&mut self.are_sums_zero, false) {
-            self.buffers.sums.fill(0);
+            self.sums.fill(0);
         }
+        self.token_ids.clear();
         self.output_rows.clear();
-        let mut row_count = 0;
         for segment in segments {
-            row_count += segment.token_ids.len();
-            self.output_rows.extend(row_count - segment.output_row_count..row_count);
+            self.token_ids.extend_from_slice(segment.token_ids);
+            self.output_rows.extend(self.token_ids.len() - segment.output_row_count..self.token_ids.len());
         }
-        self.failures.clear();
-        self.set_row_count(row_count);
-        self.step_failures.clone_from(&self.failures);
-        self.checksum = 0;
-        let token_ids = segments.iter().flat_map(|segment| segment.token_ids);
-        for (&token_id, row) in token_ids.zip(self.residual.chunks_mut(config.hidden_size)) {
-            context.shard.weights.embedding.read_row(token_id, row);
-            row.iter_mut().for_each(|value| *value *= config.embedding_multiplier);
+        (self.row_count, self.checksum) = (self.token_ids.len(), 0);
+        let has_thread_groups = self.row_count >= GROUP_ROW_COUNTS.start() * self.groups.len()
+            && self.row_count <= GROUP_ROW_COUNTS.end() * self.groups.len()
+            && self.stage_byte_count <= MAX_STAGE_BYTE_COUNT_PER_ROW * self.row_count;
+        self.group_count = if has_thread_groups { self.groups.len() } else { 1 };
+        for index in 0..self.group_count {
+            let rows = split_evenly(self.row_count, self.group_count, index);
+            let group = get_group(&mut self.groups, index);
+            group.embed_tokens(context.shard, &self.token_ids[rows.clone()]);
+            group.attention.assign_rows(context.shard, segments, rows, false);
         }
         context.timer.record_part(|times| &mut times.norm_ns);
         self.attention.plan_rows(context, segments, false);
     }
 
-    fn set_row_count(&mut self, row_count: usize) {
-        self.buffers.rows.clear();
-        self.buffers.rows.extend(0..row_count as u32);
-        self.quanta.resize(row_count, 0.0);
-        self.failures.resize(row_count, false);
-    }
-
-    pub fn get_row_count(&self) -> usize {
-        self.buffers.rows.len()
-    }
-
-    pub fn get_sums(&mut self) -> &mut [i64] {
-        let StageBuffers { rows, sums, hidden_size, .. } = &mut self.buffers;
-        &mut sums[..rows.len() * (*hidden_size + 1)]
-    }
-
-    /// Returns the values of the reduction that precedes `stage_index`, and what that stage will read.
-    pub fn prepare_reduction<'a>(
-        &'a mut self,
-        shard: &'a ModelShard,
-        kv_cache: &'a KvCache,
-        stage_index: usize,
-    ) -> (&'a mut [i64], UpcomingReads<'a>) {
-        let StageBuffers { rows, sums, hidden_size, .. } = &mut self.buffers;
-        let reads = UpcomingReads { shard, kv_cache, attention: &self.attention, rows, stage_index };
-        (&mut sums[..rows.len() * (*hidden_size + 1)], reads)
-    }
-
+    /// Runs `part` of the reduction that precedes stage `stage_index`, the end of the previous stage if `part` starts
+    /// the reduction, and this stage up to that end if `part` finishes it. Stage 0 has no reduction.
+    ///
     /// Stage `2 * i` is the attention of layer `i`, stage `2 * i + 1` is its MLP, and the last stage is the output head.
-    pub fn run_stage(&mut self, context: &mut StepContext, segments: &[Segment], stage_index: usize) {
-        let (weights, layer_index) = (&context.shard.weights, stage_index / 2);
-        let Some(layer) = weights.layers.get(layer_index) else { return self.compute_logits(context) };
-        if stage_index % 2 == 1 {
-            if self.get_row_count() > 0 {
-                self.advance_residual(context, true, layer.output_bias.as_deref(), &layer.ffn_norm);
-                self.mlp.run(context, layer, &mut self.buffers);
-            }
-            return;
-        }
-        self.advance_residual(context, stage_index > 0, None, &layer.attention_norm);
-        // After it has stored its last KV, a row without logits has no further effect.
-        let is_last_layer = layer_index + 1 == weights.layers.len();
-        let has_unused_rows = is_last_layer && self.output_rows.len() < self.get_row_count();
-        if has_unused_rows {
-            self.attention.plan_rows(context, segments, true);
-        }
-        self.attention.attend(context, layer_index, &self.buffers);
-        if has_unused_rows {
-            self.keep_output_rows();
-        }
-        self.attention.project_output(context, layer, &mut self.buffers);
-    }
-
-    fn advance_residual(
+    pub fn advance_stage<R: Reducer>(
         &mut self,
         context: &mut StepContext,
-        has_sums: bool,
-        bias: Option<&[f32]>,
-        norm_weight: &[f32],
-    ) {
-        let (config, row_count) = (&context.shard.config, self.get_row_count());
-        let (sums, failure_counts) = StageBuffers::split_sums(&mut self.buffers.sums, config.hidden_size, row_count);
-        for (has_failed, failure_count) in self.failures.iter_mut().zip(failure_counts) {
-            *has_failed |= std::mem::take(failure_count) != 0;
+        (reducer, prefetcher): (&mut R, &mut Prefetcher),
+        segments: &[Segment],
+        part: ReductionPart,
+        stage_index: usize,
+    ) -> Result<(), R::Error> {
+        let (layer_index, layer_count) = (stage_index / 2, context.shard.config.layer_count);
+        let is_finishing = !matches!(part, ReductionPart::Start { .. });
+        let is_last_attention = is_finishing && stage_index == 2 * (layer_count - 1);
+        if is_last_attention {
+            self.merge_groups(context, segments);
         }
-        let update = ResidualUpdate {
-            row_count,
-            residual: &mut self.residual[..row_count * config.hidden_size],
-            sums: has_sums.then_some(sums),
-            bias,
-            quanta: &mut self.quanta,
-            failed: &mut self.failures,
-            fraction_bits: context.shard.numerics.precision.get_fraction_bits(),
-            norm_weight,
-            epsilon: config.norm_epsilon,
-        };
-        context.shard.kernels.advance_residual(context.pool, update, &mut self.buffers.input);
-        self.buffers.multipliers.clear();
-        self.buffers.multipliers.extend(self.quanta.iter().map(|quantum| config.residual_multiplier / quantum));
-        context.timer.record_part(|times| &mut times.norm_ns);
+        if self.row_count > 0 {
+            self.run_reduction(context, reducer, prefetcher, part, stage_index)?;
+        }
+        if is_finishing && layer_index == layer_count {
+            self.finish_step(context);
+        } else if is_finishing && stage_index.is_multiple_of(2) {
+            self.attention.attend(context, layer_index);
+        }
+        if is_last_attention {
+            self.keep_output_rows();
+        }
+        Ok(())
     }
 
-    /// Moves the output rows to the front and removes the others.
-    fn keep_output_rows(&mut self) {
-        self.update_checksum();
-        self.step_failures.clone_from(&self.failures);
-        let hidden_size = self.buffers.hidden_size;
-        for (target, &source) in self.output_rows.iter().enumerate() {
-            self.residual.copy_within(source * hidden_size..(source + 1) * hidden_size, target * hidden_size);
-            self.quanta[target] = self.quanta[source];
-            self.failures[target] = self.failures[source];
-            self.buffers.multipliers[target] = self.buffers.multipliers[source];
-        }
-        self.set_row_count(self.output_rows.len());
-    }
+    fn run_reduction<R: Reducer>(
+        &mut self,
+        context: &mut StepContext,
+        reducer: &mut R,
+        prefetcher: &mut Prefetcher,
+        part: ReductionPart,
+        stage_index: usize,
+    ) -> Result<(), R::Error> {
+        let StepContext { shard, pool, ref kv_cache, ref mut timer } = *context;
+        let (groups, row_length) = (&self.groups[..self.group_count], shard.config.hidden_size);
+        let sums = &mut self.sums[..self.row_count * row_length];
+        let (plan, attended, mut qkv) = self.attention.split_buffers(self.row_count);
+        let attention_layer = (stage_index % 2 == 1 && !matches!(part, ReductionPart::Finish { .. }))
+            .then(|| &shard.weights.layers[stage_index / 2]);
+        let is_finishing = !matches!(part, ReductionPart::Start { .. });
+        let idle = prefetcher.create_idle_task(UpcomingReads { shard, kv_cache, plan, groups, stage_index });
 
-    /// Failed rows are left out, because the bits of a NaN depend on the instruction set.
-    fn update_checksum(&mut self) {
-        for (row, &has_failed) in self.residual.chunks(self.buffers.hidden_size).zip(&self.failures) {
-            let terms = row
-                .iter()
-                .zip((1u32..).step_by(2))
-                .map(|(value, weight)| u64::from(value.to_bits()) * u64::from(weight));
-            let row_checksum = if has_failed { 0 } else { terms.fold(1, u64::wrapping_add) };
-            self.checksum = (self.checksum.rotate_left(23) ^ row_checksum).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        }
-    }
-
-    fn compute_logits(&mut self, context: &mut StepContext) {
-        let ModelShard { config, weights, kernels, .. } = context.shard;
-        self.logits.resize(self.get_row_count() * self.logit_count, 0.0);
-        if self.get_row_count() > 0 {
-            self.advance_residual(context, true, None, &weights.output_norm);
-            self.update_checksum();
-            self.output_rows
-                .iter()
-                .zip(&self.failures)
-                .for_each(|(&row, &has_failed)| self.step_failures[row] = has_failed);
-            let get_job = |_| Projection { matrix: &weights.output, rows: &self.buffers.rows, output_column: 0 };
-            kernels.project(context.pool, &self.buffers.input, 1, get_job, &mut self.logits, self.logit_count);
-            if config.logit_multiplier != 1.0 {
-                self.logits.iter_mut().for_each(|logit| *logit *= config.logit_multiplier);
+        if let [group] = groups {
+            let context = &mut GroupContext { shard, pool, timer };
+            if let Some(layer) = attention_layer {
+                group.write().expect(POISONED).project_attention_output(context, layer, attended, sums);
             }
-            context.timer.record_part(|times| &mut times.sampling_ns);
+            if stage_index > 0 {
+                reducer.reduce_sums(pool, part, sums, None, &idle)?;
+                context.timer.record_part(|times| &mut times.wait_ns);
+            }
+            if is_finishing {
+                begin_stage(&mut group.write().expect(POISONED), context, stage_index, sums, qkv);
+            }
+            return Ok(());
+        }
+
+        let qkv_row_length = qkv.len() / self.row_count;
+        let qkv_parts: ArrayVec<_, MAX_GROUP_COUNT> = (0..groups.len())
+            .map_while(|index| {
+                qkv.split_off_mut(..split_evenly(self.row_count, groups.len(), index).len() * qkv_row_length)
+            })
+            .map(|part| CachePadded::new(Mutex::new(part)))
+            .collect();
+        let driver_timer = CachePadded::new(Mutex::new(&mut **timer));
+        let run_on_group = |thread_index: usize, task: &mut dyn FnMut(&mut RowGroup, &mut GroupContext)| {
+            let mut driver_timer = (thread_index == 0).then(|| driver_timer.lock().expect(POISONED));
+            let mut worker_timer = StepTimer::default();
+            let timer = driver_timer.as_mut().map_or(&mut worker_timer, |timer| timer);
+            timer.record_part(|times| &mut times.wait_ns);
+            let group = &mut groups[thread_index].write().expect(POISONED);
+            SERIAL_POOL.with(|pool| task(group, &mut GroupContext { shard, pool, timer }));
+        };
+        let produce = attention_layer.map(|layer| {
+            move |thread_index, sums: &mut [i64]| {
+                run_on_group(thread_index, &mut |group, context| {
+                    group.project_attention_output(context, layer, attended, sums);
+                });
+            }
+        });
+        let consume = |thread_index: usize, sums: &mut [i64]| {
+            let mut qkv = stage_index.is_multiple_of(2).then(|| qkv_parts[thread_index].lock().expect(POISONED));
+            run_on_group(thread_index, &mut |group, context| {
+                begin_stage(group, context, stage_index, sums, qkv.as_mut().map_or(&mut [], |qkv| qkv));
+            });
+        };
+        let row_tasks = RowTasks {
+            row_length,
+            produce: produce.as_ref().map(|task| task as RowTask),
+            consume: is_finishing.then_some(&consume),
+        };
+        match stage_index {
+            0 => row_tasks.run_tasks(pool, sums),
+            _ => reducer.reduce_sums(pool, part, sums, Some(row_tasks), &idle)?,
+        }
+        // The time since the driver's last task is the wait for the tasks of the other threads.
+        timer.record_part(|times| match (is_finishing, stage_index % 2) {
+            (false, _) => &mut times.wait_ns,
+            (true, 0) => &mut times.projection_ns,
+            (true, _) => &mut times.mlp_ns,
+        });
+        Ok(())
+    }
+
+    /// Prepares the last layer, which has one row group. There, a row without logits only stores its KV.
+    fn merge_groups(&mut self, context: &mut StepContext, segments: &[Segment]) {
+        let (first_group, other_groups) = self.groups[..self.group_count].split_at_mut(1);
+        let group = get_group(first_group, 0);
+        (0..other_groups.len()).for_each(|index| group.append_rows(get_group(other_groups, index)));
+        group.attention.assign_rows(context.shard, segments, 0..self.row_count, true);
+        self.group_count = 1;
+        if self.output_rows.len() < self.row_count {
+            self.attention.plan_rows(context, segments, true);
+        }
+    }
+
+    fn keep_output_rows(&mut self) {
+        let group = get_group(&mut self.groups, 0);
+        self.failures.clear();
+        self.failures.extend(group.list_failures());
+        if self.output_rows.len() < self.row_count {
+            group.update_checksum(&mut self.checksum);
+            group.keep_rows(&self.output_rows);
+            self.row_count = self.output_rows.len();
+        }
+    }
+
+    fn finish_step(&mut self, context: &mut StepContext) {
+        let group = get_group(&mut self.groups, 0);
+        group.update_checksum(&mut self.checksum);
+        self.output_rows
+            .iter()
+            .zip(group.list_failures())
+            .for_each(|(&row, has_failed)| self.failures[row] = has_failed);
+        self.logits.resize(self.row_count * self.logit_count, 0.0);
+        if self.row_count > 0 {
+            let StepContext { shard, pool, ref mut timer, .. } = *context;
+            group.project_logits(&mut GroupContext { shard, pool, timer }, &mut self.logits);
         }
         self.are_sums_zero = true;
     }
 
     pub fn list_logits(&self) -> impl Iterator<Item = &[f32]> {
-        (0..self.get_row_count()).map(|row| &self.logits[row * self.logit_count..][..self.logit_count])
+        (0..self.row_count).map(|row| &self.logits[row * self.logit_count..][..self.logit_count])
     }
 
     pub fn get_row_failures(&self) -> &[bool] {
-        &self.step_failures
+        &self.failures
     }
 
     pub fn get_checksum(&self) -> u64 {

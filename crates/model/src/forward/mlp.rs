@@ -3,9 +3,9 @@
 use caldera_checkpoint::ExpertConfig;
 use caldera_kernels::{Activations, GatedProjection, Projection, ReducedProjection};
 
-use super::lane::StageBuffers;
+use super::ModelShard;
 use super::routing::{ExpertBatches, Route, select_experts};
-use super::{ModelShard, StepContext};
+use super::row_group::{GroupContext, StageInput, StageOutput};
 use crate::{LayerWeights, Mlp, Router};
 
 pub struct MlpStage {
@@ -56,43 +56,42 @@ impl MlpStage {
         }
     }
 
-    pub fn run(&mut self, context: &mut StepContext, layer: &LayerWeights, buffers: &mut StageBuffers) {
+    pub fn run(&mut self, context: &mut GroupContext, layer: &LayerWeights, input: &StageInput, output: StageOutput) {
+        let StageOutput { sums, overflow_counts } = output;
         let (kernels, pool) = (context.shard.kernels, context.pool);
         if let Some(mlp) = &layer.dense {
-            let get_job = |_| describe_gated_job(mlp, &buffers.rows, 0);
-            kernels.project_gated(pool, &buffers.input, 1, get_job, &mut self.dense_channels);
-            let (rows, multipliers, sums, failure_counts) = buffers.get_output();
-            let get_job = |_| describe_down_job(mlp, rows, rows, multipliers);
-            kernels.project_reduced(pool, &self.dense_channels, 1, get_job, sums, failure_counts);
+            let get_job = |_| describe_gated_job(mlp, &input.rows, 0);
+            kernels.project_gated(pool, &input.activations, 1, get_job, &mut self.dense_channels);
+            let get_job = |_| describe_down_job(mlp, &input.rows, &input.rows, &input.multipliers);
+            kernels.project_reduced(pool, &self.dense_channels, 1, get_job, sums, overflow_counts);
         }
         if let (Some(config), Some(router), false) =
             (&context.shard.config.experts, &layer.router, layer.experts.is_empty())
         {
-            self.route_rows(context, config, router, buffers);
+            self.route_rows(context, config, router, input);
             let ExpertBatches { batches, rows, multipliers, .. } = &self.expert_batches;
             let get_job = |index: usize| {
                 let (expert_index, pairs) = batches[index].clone();
                 describe_gated_job(&layer.experts[expert_index], &rows[pairs.clone()], pairs.start)
             };
-            kernels.project_gated(pool, &buffers.input, batches.len(), get_job, &mut self.expert_channels);
+            kernels.project_gated(pool, &input.activations, batches.len(), get_job, &mut self.expert_channels);
             let get_job = |index: usize| {
                 let (expert_index, pairs) = batches[index].clone();
                 let input_rows = &self.pair_indexes[pairs.clone()];
                 describe_down_job(&layer.experts[expert_index], input_rows, &rows[pairs.clone()], &multipliers[pairs])
             };
-            let (_, _, sums, failure_counts) = buffers.get_output();
-            kernels.project_reduced(pool, &self.expert_channels, batches.len(), get_job, sums, failure_counts);
+            kernels.project_reduced(pool, &self.expert_channels, batches.len(), get_job, sums, overflow_counts);
         }
         context.timer.record_part(|times| &mut times.mlp_ns);
     }
 
-    fn route_rows(&mut self, context: &StepContext, config: &ExpertConfig, router: &Router, buffers: &StageBuffers) {
-        let (kernels, pool, row_count) = (context.shard.kernels, context.pool, buffers.rows.len());
+    fn route_rows(&mut self, context: &GroupContext, config: &ExpertConfig, router: &Router, input: &StageInput) {
+        let (kernels, pool, row_count) = (context.shard.kernels, context.pool, input.rows.len());
         let ExpertConfig { expert_count, active_count, .. } = *config;
         self.router_logits.resize(row_count * expert_count, 0.0);
         self.routes.resize(row_count * active_count, Route::default());
-        let get_job = |_| Projection { matrix: &router.matrix, rows: &buffers.rows, output_column: 0 };
-        kernels.project(pool, &buffers.input, 1, get_job, &mut self.router_logits, expert_count);
+        let get_job = |_| Projection { matrix: &router.matrix, rows: &input.rows, output_column: 0 };
+        kernels.project(pool, &input.activations, 1, get_job, &mut self.router_logits, expert_count);
         let thread_row_count = row_count.div_ceil(pool.get_thread_count());
         let logit_parts = self.router_logits.chunks_mut(thread_row_count * expert_count);
         pool.run_with(
@@ -103,6 +102,6 @@ impl MlpStage {
                 }
             },
         );
-        self.expert_batches.group_routes(config, &self.routes, &buffers.multipliers);
+        self.expert_batches.group_routes(config, &self.routes, &input.multipliers);
     }
 }

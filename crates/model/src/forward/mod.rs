@@ -7,16 +7,19 @@ mod attention;
 mod lane;
 mod mlp;
 mod prefetch;
+mod reducer;
 mod routing;
+mod row_group;
 
 use caldera_checkpoint::ModelConfig;
-use caldera_kernels::{ActivationForms, Kernels, KvCache, KvShape};
+use caldera_kernels::{ActivationForms, Kernels, KvCache, KvShape, Matrix};
 use caldera_system::{ThreadPool, get_monotonic_ns};
 use serde::{Deserialize, Serialize};
 
 use self::lane::Lane;
 use self::prefetch::Prefetcher;
-use crate::{Numerics, RankShare, RankWeights};
+pub use self::reducer::{IdleTask, Reducer, ReductionPart, SingleRank};
+use crate::{LayerWeights, Numerics, RankShare, RankWeights};
 
 /// Which ranks compute the attention of a segment. The choice never changes the result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,46 +52,6 @@ impl Segment<'_> {
             Self { token_ids: head, output_row_count: self.output_row_count - tail_output_count, ..self },
             Self { token_ids: tail, first_position, output_row_count: tail_output_count, ..self },
         )
-    }
-}
-
-/// Called by a waiting thread with its index. It works for about a microsecond, and returns false if nothing is left.
-pub type IdleTask<'a> = &'a (dyn Fn(usize) -> bool + Sync);
-
-/// Sums integer vectors over all ranks.
-pub trait Reducer {
-    type Error;
-
-    fn reduce_sums(&mut self, pool: &ThreadPool, sums: &mut [i64], idle: IdleTask) -> Result<(), Self::Error>;
-
-    /// The first half of `reduce_sums` for one of two concurrent lanes.
-    fn start_reduction(&mut self, pool: &ThreadPool, lane: usize, sums: &mut [i64]) -> Result<(), Self::Error>;
-
-    fn finish_reduction(
-        &mut self,
-        pool: &ThreadPool,
-        lane: usize,
-        sums: &mut [i64],
-        idle: IdleTask,
-    ) -> Result<(), Self::Error>;
-}
-
-/// The reducer of a group with one rank, whose partial sums are already complete.
-pub struct SingleRank;
-
-impl Reducer for SingleRank {
-    type Error = std::convert::Infallible;
-
-    fn reduce_sums(&mut self, _: &ThreadPool, _: &mut [i64], _: IdleTask) -> Result<(), Self::Error> {
-        Ok(())
-    }
-
-    fn start_reduction(&mut self, _: &ThreadPool, _: usize, _: &mut [i64]) -> Result<(), Self::Error> {
-        Ok(())
-    }
-
-    fn finish_reduction(&mut self, _: &ThreadPool, _: usize, _: &mut [i64], _: IdleTask) -> Result<(), Self::Error> {
-        Ok(())
     }
 }
 
@@ -143,6 +106,26 @@ pub struct ModelShard {
 }
 
 impl ModelShard {
+    fn get_norm_weight(&self, stage_index: usize) -> &[f32] {
+        match self.weights.layers.get(stage_index / 2) {
+            None => &self.weights.output_norm,
+            Some(layer) if stage_index.is_multiple_of(2) => &layer.attention_norm,
+            Some(layer) => &layer.ffn_norm,
+        }
+    }
+
+    /// Returns the size of this rank's matrices in its largest attention or MLP stage.
+    fn get_max_stage_byte_count(&self) -> usize {
+        let get_byte_count = |matrix: &Matrix| matrix.get_layout().get_byte_count();
+        let get_layer_maximum = |layer: &LayerWeights| {
+            let head_matrices = layer.head_groups.iter().flat_map(|group| [&group.query, &group.output]);
+            let attention_matrices = head_matrices.chain(layer.key_value.iter().flatten());
+            let mlp_matrices = layer.dense.iter().chain(&layer.experts).flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
+            attention_matrices.map(get_byte_count).sum::<usize>().max(mlp_matrices.map(get_byte_count).sum())
+        };
+        self.weights.layers.iter().map(get_layer_maximum).max().unwrap_or(0)
+    }
+
     pub fn get_activation_forms(&self) -> ActivationForms {
         self.numerics.precision.extend_forms(self.weights.get_activation_forms())
     }
@@ -175,7 +158,7 @@ pub struct ForwardPass {
 impl ForwardPass {
     /// A step may have up to `row_capacity` rows.
     pub fn new(shard: &ModelShard, row_capacity: usize, thread_count: usize) -> Self {
-        let lanes = std::array::from_fn(|_| Lane::new(shard, row_capacity));
+        let lanes = std::array::from_fn(|_| Lane::new(shard, row_capacity, thread_count));
         Self { lanes, lane_count: 0, prefetcher: Prefetcher::new(thread_count) }
     }
 
@@ -197,21 +180,17 @@ impl ForwardPass {
         let stage_count = 2 * context.shard.config.layer_count;
         for stage_index in 0..=stage_count {
             // Lane 0 stores a layer's KV before lane 1 reads it, so one prompt may span both lanes.
-            for (lane_index, (lane, segments)) in lanes.iter_mut().zip(&lane_segments).enumerate() {
-                if stage_index > 0 && lane.get_row_count() > 0 {
-                    let (sums, upcoming_reads) = lane.prepare_reduction(context.shard, context.kv_cache, stage_index);
-                    let idle = self.prefetcher.create_idle_task(upcoming_reads);
-                    if self.lane_count == 1 {
-                        reducer.reduce_sums(context.pool, sums, &idle)?;
-                    } else {
-                        reducer.finish_reduction(context.pool, lane_index, sums, &idle)?;
-                    }
-                    context.timer.record_part(|times| &mut times.wait_ns);
+            for (index, (lane, segments)) in lanes.iter_mut().zip(&lane_segments).enumerate() {
+                let mut advance_stage = |part, stage_index| {
+                    lane.advance_stage(context, (&mut *reducer, &mut self.prefetcher), segments, part, stage_index)
+                };
+                if self.lane_count == 1 {
+                    advance_stage(ReductionPart::Whole, stage_index)?;
+                    continue;
                 }
-                lane.run_stage(context, segments, stage_index);
-                if self.lane_count > 1 && stage_index < stage_count && lane.get_row_count() > 0 {
-                    reducer.start_reduction(context.pool, lane_index, lane.get_sums())?;
-                    context.timer.record_part(|times| &mut times.wait_ns);
+                advance_stage(ReductionPart::Finish { lane: index }, stage_index)?;
+                if stage_index < stage_count {
+                    advance_stage(ReductionPart::Start { lane: index }, stage_index + 1)?;
                 }
             }
         }
@@ -223,7 +202,8 @@ impl ForwardPass {
         self.lanes[..self.lane_count].iter().flat_map(Lane::list_logits)
     }
 
-    /// Returns, for each row of the last step, whether it had a non-finite or out-of-range value.
+    /// Returns, for each row of the last step, whether this rank saw a non-finite or out-of-range value in it. A row
+    /// has failed if any rank saw one.
     pub fn list_row_failures(&self) -> impl Iterator<Item = bool> {
         self.lanes[..self.lane_count].iter().flat_map(|lane| lane.get_row_failures().iter().copied())
     }

@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
-use caldera_kernels::{KvCache, Projection};
+use caldera_kernels::{AttentionPlan, KvCache, Projection};
 use caldera_system::load_into_cache;
 use crossbeam_utils::CachePadded;
 
 use super::ModelShard;
-use super::attention::AttentionStage;
+use super::lane::{POISONED, SharedGroup};
 use super::mlp::{describe_down_job, describe_gated_job};
 
 /// What one call of the idle task requests: under a microsecond of one core's memory bandwidth.
@@ -21,8 +21,9 @@ const MAX_KV_BYTE_COUNT: usize = 640 << 10;
 pub struct UpcomingReads<'a> {
     pub shard: &'a ModelShard,
     pub kv_cache: &'a KvCache,
-    pub attention: &'a AttentionStage,
-    pub rows: &'a [u32],
+    pub plan: &'a AttentionPlan,
+    /// One for each thread, or one for all.
+    pub groups: &'a [SharedGroup],
     pub stage_index: usize,
 }
 
@@ -89,9 +90,9 @@ impl Prefetcher {
         self.reduction_index += 1;
         let Self { threads, reduction_index } = &*self;
         move |thread_index| {
-            let mut queues = threads[thread_index].lock().expect("a panic in a compute thread aborts");
+            let mut queues = threads[thread_index].lock().expect(POISONED);
             if std::mem::replace(&mut queues.reduction_index, *reduction_index) != *reduction_index {
-                load_into_cache(bytemuck::cast_slice(reads.get_norm_weight()));
+                load_into_cache(bytemuck::cast_slice(reads.shard.get_norm_weight(reads.stage_index)));
                 reads.list_weights(thread_index, threads.len(), &mut queues.weights);
                 reads.list_kv(thread_index, &mut queues);
                 return true;
@@ -103,25 +104,22 @@ impl Prefetcher {
 }
 
 impl UpcomingReads<'_> {
-    fn get_norm_weight(&self) -> &[f32] {
-        match self.shard.weights.layers.get(self.stage_index / 2) {
-            None => &self.shard.weights.output_norm,
-            Some(layer) if self.stage_index.is_multiple_of(2) => &layer.attention_norm,
-            Some(layer) => &layer.ffn_norm,
-        }
-    }
-
     fn list_weights(&self, thread_index: usize, thread_count: usize, queue: &mut RangeQueue) {
         let ModelShard { kernels, weights, .. } = self.shard;
         queue.clear();
         let mut push = |bytes: &[u8]| _ = queue.push_bytes(bytes, MAX_WEIGHT_BYTE_COUNT);
-        let rows = self.rows;
+        let (group, thread_index, thread_count) = match self.groups {
+            [group] => (group, thread_index, thread_count),
+            groups => (&groups[thread_index], 0, 1),
+        };
+        let group = group.read().expect(POISONED);
+        let rows = &group.input.rows[..];
         let projected_matrix = match weights.layers.get(self.stage_index / 2) {
             None => Some(&weights.output),
             Some(layer) if self.stage_index.is_multiple_of(2) => {
-                let (job_count, get_job) = self.attention.list_input_jobs(layer, rows);
+                let (job_count, get_job) = group.attention.list_input_jobs(self.shard, layer, rows);
                 kernels.visit_projection_bytes(job_count, get_job, thread_index, thread_count, &mut push);
-                let (job_count, get_job) = self.attention.list_output_jobs(layer);
+                let (job_count, get_job) = group.attention.list_output_jobs(self.shard, layer);
                 kernels.visit_reduced_bytes(job_count, get_job, thread_index, thread_count, &mut push);
                 None
             }
@@ -153,14 +151,14 @@ impl UpcomingReads<'_> {
 
     fn list_kv(&self, thread_index: usize, queues: &mut ThreadQueues) {
         let layer_index = self.stage_index.div_ceil(2);
-        let owner = (std::ptr::from_ref(self.attention).addr(), layer_index);
+        let owner = (std::ptr::from_ref(self.plan).addr(), layer_index);
         if std::mem::replace(&mut queues.kv_owner, owner) == owner {
             return;
         }
         queues.kv.clear();
         if layer_index < self.shard.config.layer_count {
             let push = |bytes: &[u8]| queues.kv.push_bytes(bytes, MAX_KV_BYTE_COUNT);
-            self.attention.plan.visit_kv_bytes(self.kv_cache, layer_index, thread_index, push);
+            self.plan.visit_kv_bytes(self.kv_cache, layer_index, thread_index, push);
         }
     }
 }

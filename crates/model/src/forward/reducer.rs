@@ -1,0 +1,49 @@
+//! What the forward pass needs from the other ranks.
+
+use caldera_system::{RowTasks, ThreadPool};
+
+/// Called by a waiting thread with its index. It works for about a microsecond, and returns false if nothing is left.
+pub type IdleTask<'a> = &'a (dyn Fn(usize) -> bool + Sync);
+
+/// A whole reduction, or one half of the reduction of one of two concurrent lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReductionPart {
+    Whole,
+    Start { lane: usize },
+    Finish { lane: usize },
+}
+
+/// Sums integer vectors over all ranks.
+pub trait Reducer {
+    type Error;
+
+    fn reduce_sums(
+        &mut self,
+        pool: &ThreadPool,
+        part: ReductionPart,
+        sums: &mut [i64],
+        row_tasks: Option<RowTasks>,
+        idle: IdleTask,
+    ) -> Result<(), Self::Error>;
+}
+
+/// The reducer of a group with one rank, whose partial sums are already complete.
+pub struct SingleRank;
+
+impl Reducer for SingleRank {
+    type Error = std::convert::Infallible;
+
+    fn reduce_sums(
+        &mut self,
+        pool: &ThreadPool,
+        _: ReductionPart,
+        sums: &mut [i64],
+        row_tasks: Option<RowTasks>,
+        _: IdleTask,
+    ) -> Result<(), Self::Error> {
+        if let Some(row_tasks) = row_tasks {
+            row_tasks.run_tasks(pool, sums);
+        }
+        Ok(())
+    }
+}
