@@ -13,7 +13,7 @@ mod wait;
 use std::ops::Range;
 
 pub use clock::get_monotonic_ns;
-pub use memory::{CACHE_LINE_BYTE_COUNT, HugeBuffer, load_into_cache, prefetch_bytes};
+pub use memory::{CACHE_LINE_BYTE_COUNT, HugeBuffer, load_into_cache, prefetch_bytes, prefetch_into_l1};
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
 pub use row_tasks::{RowTask, RowTasks};
 pub use shared_slice::SharedSlice;

@@ -61,17 +61,32 @@ pub fn load_into_cache(bytes: &[u8]) {
 /// queue is full, so use `load_into_cache` for more than a few dozen lines at once.
 #[inline]
 pub fn prefetch_bytes(bytes: &[u8]) {
+    prefetch_lines::<false>(bytes);
+}
+
+/// Like `prefetch_bytes`, but into the L1 cache: for bytes that are read within the next few microseconds.
+#[inline]
+pub fn prefetch_into_l1(bytes: &[u8]) {
+    prefetch_lines::<true>(bytes);
+}
+
+#[inline(always)]
+fn prefetch_lines<const IS_L1: bool>(bytes: &[u8]) {
     for line in bytes.chunks(CACHE_LINE_BYTE_COUNT).map(|line| line.as_ptr().cast::<i8>()) {
         // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no architectural effect.
         #[cfg(target_arch = "x86_64")]
         unsafe {
-            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T1>(line);
+            use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+            if IS_L1 { _mm_prefetch::<_MM_HINT_T0>(line) } else { _mm_prefetch::<_MM_HINT_T1>(line) }
         }
         // SAFETY: PRFM is part of the AArch64 baseline, and has no architectural effect.
         #[cfg(target_arch = "aarch64")]
         unsafe {
-            std::arch::asm!("prfm pldl2keep, [{0}]", in(reg) line, options(nostack, readonly, preserves_flags));
+            if IS_L1 {
+                std::arch::asm!("prfm pldl1keep, [{0}]", in(reg) line, options(nostack, readonly, preserves_flags));
+            } else {
+                std::arch::asm!("prfm pldl2keep, [{0}]", in(reg) line, options(nostack, readonly, preserves_flags));
+            }
         }
     }
 }

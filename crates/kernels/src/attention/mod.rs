@@ -12,12 +12,13 @@ mod format;
 mod head;
 mod partial;
 mod plan;
-mod prefetch;
 mod queue;
+mod reduce;
 mod rope;
 #[allow(unsafe_code)]
 mod rows;
 mod schedule;
+mod softmax;
 mod span;
 #[allow(unsafe_code)]
 mod worker;
@@ -39,6 +40,9 @@ const SPAN_TOKEN_COUNT: usize = 256;
 const SPAN_PAGE_COUNT: usize = SPAN_TOKEN_COUNT / PAGE_TOKEN_COUNT;
 /// The tokens whose scales, keys and values are stored together.
 const GROUP_TOKEN_COUNT: usize = 32;
+const SPAN_GROUP_COUNT: usize = SPAN_TOKEN_COUNT / GROUP_TOKEN_COUNT;
+/// The most queries that share the loads of one span.
+const MAX_TILE_SIZE: usize = 8;
 
 /// 16 values in one cache line.
 #[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]

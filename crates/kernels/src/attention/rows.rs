@@ -1,7 +1,7 @@
 //! The phases of a call that work on rows: storing keys and values, preparing queries, and writing outputs.
 
 use bytemuck::Zeroable;
-use caldera_system::prefetch_bytes;
+use caldera_system::prefetch_into_l1;
 
 use super::Line;
 use super::execute::Call;
@@ -28,7 +28,7 @@ impl Call<'_> {
         let shape = &self.step.shape;
         let prefetch_head = |row: usize, head_index: usize| {
             let values = &self.input.qkv[row * self.row_width + head_index * shape.head_size..][..shape.head_size];
-            prefetch_bytes(bytemuck::cast_slice(values));
+            prefetch_into_l1(bytemuck::cast_slice(values));
         };
         for job in stores {
             let key_index = shape.query_head_kv_heads.len() + job.kv_head;

@@ -8,8 +8,7 @@ use std::ops::Range;
 
 use super::format::GroupLayout;
 use super::queue::MIN_STOLEN_COST;
-use super::span::MAX_TILE_SIZE;
-use super::{GROUP_TOKEN_COUNT, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, SPAN_TOKEN_COUNT};
+use super::{GROUP_TOKEN_COUNT, MAX_TILE_SIZE, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, SPAN_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
 
 /// Query counts of a block. Small blocks balance short contexts; large blocks read a long context less often.

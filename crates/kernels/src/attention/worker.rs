@@ -14,11 +14,11 @@ use super::execute::Call;
 use super::format::QuantizedHead;
 use super::head::BATCH_HEAD_COUNT;
 use super::partial::{get_partial_line_count, merge_partials};
-use super::prefetch::SpanPrefetcher;
 use super::rows::RowScratch;
 use super::schedule::{Node, Query, Schedule, SpanJob};
-use super::span::{MAX_TILE_SIZE, SPAN_GROUP_COUNT, Tile, TileScratch, count_prefetch_steps, get_tile_size};
-use super::{GROUP_TOKEN_COUNT, Line, SPAN_TOKEN_COUNT, grow_lines};
+use super::softmax::TileScratch;
+use super::span::{Tile, get_tile_size};
+use super::{GROUP_TOKEN_COUNT, Line, MAX_TILE_SIZE, SPAN_GROUP_COUNT, SPAN_TOKEN_COUNT, grow_lines};
 use crate::simd::Simd;
 
 /// The bits of a merge position that hold a span index. The others hold the call index.
@@ -211,8 +211,9 @@ impl<'a, S: Simd> Worker<'a, S> {
         let ThreadScratch { tile: tile_scratch, queries: heads, partials, .. } = self.scratch;
         grow_lines(partials, self.deferred_line_count + queries.len() * self.line_count);
         let heads = &heads[node.queries.start - self.prepared_queries.start..];
-        let step_count = count_prefetch_steps::<S>(layout, SPAN_GROUP_COUNT, queries.len());
-        let mut prefetcher = SpanPrefetcher::new(next_groups, step_count);
+        // The tiles prefetch equal parts of the next span.
+        let tile_count = (queries.len() - query_index).div_ceil(get_tile_size::<S>(queries.len() - query_index));
+        let mut next_parts = next_groups.chunks(SPAN_GROUP_COUNT.div_ceil(tile_count));
         while query_index < queries.len() {
             let tile_size = get_tile_size::<S>(queries.len() - query_index);
             let mut token_counts = [0; MAX_TILE_SIZE];
@@ -223,13 +224,13 @@ impl<'a, S: Simd> Worker<'a, S> {
                 layout,
                 groups: &groups[..token_counts[tile_size - 1].div_ceil(GROUP_TOKEN_COUNT)],
                 queries: &heads[query_index..][..tile_size],
-                token_counts: &token_counts[..tile_size],
+                next_groups: next_parts.next().unwrap_or_default(),
+                token_counts: &token_counts,
             };
             let targets = &mut partials[self.deferred_line_count + query_index * self.line_count..];
-            tile.compute_partials(self.simd, tile_scratch, &mut prefetcher, targets);
+            tile.compute_partials(self.simd, tile_scratch, targets);
             query_index += tile_size;
         }
-        prefetcher.prefetch_rest();
     }
 
     /// Returns the lines of `ThreadScratch::states` for the queries of `node`, and those of `Call::shared_states`.

@@ -100,6 +100,7 @@ unsafe impl Simd for Avx2 {
         narrow_to_i16(vector: Self::I32) -> [i16; LANE_COUNT] {
             transmute::<__m256i, [i16; LANE_COUNT]>(pack_to_i16(vector))
         }
+        interleave_to_i16(left: Self::I32, right: Self::I32) -> Self::I32 { map_parts!(_mm256_packs_epi32; left, right) }
         dot_u8_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             let low_bits = map_parts!(_mm256_and_si256; unsigned; _mm256_set1_epi8(0x7f));
             let high_bits = map_parts!(_mm256_xor_si256; unsigned, low_bits);

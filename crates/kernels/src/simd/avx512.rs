@@ -77,6 +77,7 @@ unsafe impl Simd for Avx512 {
         narrow_to_i16(vector: __m512i) -> [i16; LANE_COUNT] {
             transmute::<__m256i, [i16; LANE_COUNT]>(_mm512_cvtepi32_epi16(vector))
         }
+        interleave_to_i16(left: __m512i, right: __m512i) -> __m512i { _mm512_packs_epi32(left, right) }
         dot_u8_i8(sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
             _mm512_dpbusd_epi32(sums, unsigned, signed)
         }

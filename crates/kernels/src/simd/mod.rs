@@ -74,6 +74,8 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     fn narrow_to_i8(self, vector: Self::I32) -> [i8; LANE_COUNT];
     /// Every lane must be in the range of `i16`; the result is backend-specific otherwise.
     fn narrow_to_i16(self, vector: Self::I32) -> [i16; LANE_COUNT];
+    /// Narrows like `narrow_to_i16`, and alternates runs of 4 lanes: `left[0..4]`, `right[0..4]`, `left[4..8]`, ...
+    fn interleave_to_i16(self, left: Self::I32, right: Self::I32) -> Self::I32;
 
     /// Adds to each lane the dot product of its 4 unsigned bytes and its 4 signed bytes. Fast only on AVX-512.
     fn dot_u8_i8(self, sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32;

@@ -105,6 +105,10 @@ unsafe impl Simd for Neon {
         narrow_to_i16(vector: Self::I32) -> [i16; LANE_COUNT] {
             transmute::<[int16x4_t; 4], [i16; LANE_COUNT]>(map_parts!(vmovn_s32; vector))
         }
+        interleave_to_i16(left: Self::I32, right: Self::I32) -> Self::I32 {
+            let low_halves = map_parts!(vmovn_s32; left);
+            transmute::<[int16x8_t; 4], [int32x4_t; 4]>(map_parts!(vmovn_high_s32; low_halves, right))
+        }
         dot_u8_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             // `sdot` reads a high bit as -128, so its products are subtracted.
             let low_bits = map_parts!(vandq_s32; unsigned; vdupq_n_s32(0x7f7f_7f7f));

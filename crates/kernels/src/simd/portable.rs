@@ -119,6 +119,12 @@ unsafe impl Simd for Portable {
     }
 
     #[inline]
+    fn interleave_to_i16(self, left: Self::I32, right: Self::I32) -> Self::I32 {
+        let halves = [left, right].map(|vector| bytemuck::cast::<_, [[i16; 4]; 4]>(self.narrow_to_i16(vector)));
+        bytemuck::cast::<[[[i16; 4]; 2]; 4], _>(from_fn(|index| [halves[0][index], halves[1][index]]))
+    }
+
+    #[inline]
     fn dot_u8_i8(self, mut sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
         for shift in [0, 8, 16, 24] {
             for index in 0..LANE_COUNT {
