@@ -13,8 +13,12 @@ use super::queue::JobQueues;
 use super::rope::Rope;
 use super::schedule::{Batch, Schedule, Sequence, StoreJob};
 use super::worker::ThreadScratch;
-use super::{Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, grow_lines};
+use super::{Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, grow_lines};
 use crate::simd::LANE_COUNT;
+
+/// One page of every span is prefetched before the next page of any. If the prefetch ends early, the remaining memory
+/// reads are then spread over the whole call, and overlap with all of its arithmetic.
+const PREFETCH_PAGE_ORDER: [usize; SPAN_PAGE_COUNT] = [0, 2, 1, 3];
 
 /// The attention heads of one rank. All head indexes are local to it.
 #[derive(Clone, Debug, PartialEq)]
@@ -195,7 +199,7 @@ impl AttentionPlan {
         );
     }
 
-    /// Calls `visit` with the KV bytes of the initial jobs of `thread_index` in `layer_index`, in the order of access,
+    /// Calls `visit` with the KV bytes of the initial jobs of `thread_index` in `layer_index`, in the order in which to prefetch them,
     /// until it returns false. Each slice is at most one page of one head.
     pub fn visit_kv_bytes<'a>(
         &self,
@@ -215,8 +219,9 @@ impl AttentionPlan {
                 return;
             }
         }
-        for job in &schedule.span_jobs[thread.spans.clone()] {
-            for (page, byte_count) in job.list_pages(pages, layout) {
+        for page_index in PREFETCH_PAGE_ORDER {
+            for job in &schedule.span_jobs[thread.spans.clone()] {
+                let Some((page, byte_count)) = job.list_pages(pages, layout).nth(page_index) else { continue };
                 if !visit(&cache.get_page(layer_index, job.kv_head, page)[..byte_count]) {
                     return;
                 }
