@@ -9,13 +9,14 @@
 use std::error::Error;
 use std::hint::black_box;
 use std::sync::Barrier;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use caldera_kernels::{
     ActivationForms, Activations, AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, Kernels, KvCache,
     KvShape, KvType, PAGE_TOKEN_COUNT, Rope, RopeLayout,
 };
-use caldera_system::{PoolOptions, ThreadPool, WaitPolicy, load_into_cache, prefetch_bytes};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy, load_into_cache, prefetch_into_l1};
 use rand::RngExt;
 
 const MEASUREMENT_TIME: Duration = Duration::from_millis(40);
@@ -23,7 +24,7 @@ const MEASUREMENT_TIME: Duration = Duration::from_millis(40);
 const WORKING_SET_BYTE_COUNT: usize = 48 << 20;
 const MAX_LAYER_COUNT: usize = 96;
 /// What one thread can prefetch during an all-reduce.
-const PREFETCH_BYTE_COUNT: usize = 256 << 10;
+const PREFETCH_BYTE_COUNT: usize = 640 << 10;
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -198,7 +199,7 @@ impl Rank<'_> {
             })
         });
 
-        // Each distinct page once, in address order, and split evenly: independent of the schedule under test.
+        // Each distinct page once, in address order: independent of the schedule under test.
         let mut pages_by_layer = vec![Vec::new(); layer_count];
         for (layer_index, pages) in pages_by_layer.iter_mut().enumerate() {
             for thread_index in 0..thread_count {
@@ -212,31 +213,49 @@ impl Rank<'_> {
         }
         let memory_limit = self.measure_calls(|call_index| {
             let (start, pages) = (Instant::now(), &pages_by_layer[call_index % layer_count]);
-            pool.run(|thread_index| {
-                let pages = &pages[caldera_system::split_evenly(pages.len(), thread_count, thread_index)];
+            // Chunks of at most 16 pages, but at least two for each thread.
+            let chunk_size = (pages.len() / (2 * thread_count)).clamp(1, 16);
+            run_chunks(pool, pages.len().div_ceil(chunk_size), |chunk_index| {
+                let pages = &pages[chunk_index * chunk_size..pages.len().min((chunk_index + 1) * chunk_size)];
                 for (index, page) in pages.iter().enumerate() {
-                    prefetch_bytes(pages.get(index + 2).copied().unwrap_or_default());
-                    black_box(page.iter().step_by(64).fold(0, |checksum, byte| checksum ^ byte));
+                    let mut next_lines = pages.get(index + 1).copied().unwrap_or_default().chunks(256);
+                    for lines in page.chunks(256) {
+                        prefetch_into_l1(next_lines.next().unwrap_or_default());
+                        load_into_cache(lines);
+                    }
                 }
             });
             start
         });
         let dot_time = self.measure_calls(|_| {
             let start = Instant::now();
-            pool.run(|_| run_dot_products());
+            run_chunks(pool, DOT_CHUNK_COUNT * thread_count, |_| run_dot_products());
             start
         });
         Timings {
             cold,
             prefetched,
             memory_limit,
-            arithmetic_limit: dot_time * product_count as f64 / (32 * DOT_COUNT * thread_count) as f64,
+            arithmetic_limit: dot_time * product_count as f64
+                / (32 * DOT_COUNT * DOT_CHUNK_COUNT * thread_count) as f64,
             byte_count: pages_by_layer[0].iter().map(|page| page.len() as f64).sum(),
         }
     }
 }
 
-const DOT_COUNT: usize = 1 << 20;
+/// Calls `task` for each chunk index on the next free thread, so that a slow thread does not lower a limit.
+fn run_chunks(pool: &ThreadPool, chunk_count: usize, task: impl Fn(usize) + Sync) {
+    let next_index = AtomicUsize::new(pool.get_thread_count());
+    pool.run(|mut chunk_index| {
+        while chunk_index < chunk_count {
+            task(chunk_index);
+            chunk_index = next_index.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+}
+
+const DOT_COUNT: usize = 1 << 16;
+const DOT_CHUNK_COUNT: usize = 32;
 
 /// Executes `DOT_COUNT` `vpdpwssd` instructions in 16 independent chains, if the CPU has them.
 #[allow(unsafe_code)]

@@ -142,6 +142,11 @@ impl Driver {
 
     /// Returns the output rows of each chunk. Heads that were not computed are zero.
     pub fn run_batch(&mut self, chunks: &[Chunk]) -> Vec<Vec<f32>> {
+        self.run_layers(chunks, [LAYER_INDEX])
+    }
+
+    /// Runs one plan on each of `layer_indexes`, and returns the output of the last call.
+    pub fn run_layers(&mut self, chunks: &[Chunk], layer_indexes: impl IntoIterator<Item = usize>) -> Vec<Vec<f32>> {
         let layer = &self.layer;
         let (mut qkv, mut sequences, mut row_count) = (Vec::new(), Vec::new(), 0);
         for Chunk { qkv: rows, pages, positions, heads } in chunks {
@@ -160,7 +165,9 @@ impl Driver {
         let input = AttentionInput { qkv: &qkv, bias: layer.bias.as_deref(), query_norm, key_norm, epsilon: EPSILON };
         let width = layer.get_head_count() * layer.get_padded_size();
         let mut output = Activations::new(row_count, width, ActivationForms::ALL);
-        self.kernels.attend(&self.pool, &mut self.plan, &mut self.cache, LAYER_INDEX, input, &mut output);
+        for layer_index in layer_indexes {
+            self.kernels.attend(&self.pool, &mut self.plan, &mut self.cache, layer_index, input, &mut output);
+        }
         let collect_rows = |sequence: &AttentionSequence| {
             let rows = sequence.first_row..sequence.first_row + sequence.row_count;
             rows.flat_map(|row| output.get_float_row(row)).copied().collect()

@@ -290,6 +290,36 @@ fn threads_read_a_shared_prefix_once_and_in_equal_shares() {
     assert_eq!(addresses.len(), 100);
 }
 
+/// Layer 0 stays poisoned, so any result that one call leaves for the next makes the output NaN.
+#[test]
+fn nested_prefixes_on_many_threads_use_no_result_of_the_previous_call() {
+    let layer = Layer::new(KvType::default(), 32, &[3], Halves);
+    let qkv = generate_values(12, 6500 * layer.get_row_width());
+    let pages: Vec<u32> = (0..102).collect();
+    let positions = [2304, 4864, 6400, 6464];
+    let tables =
+        [0, 1, 2, 3].map(|index| [&pages[..positions[index] / PAGE_TOKEN_COUNT], &[102 + index as u32]].concat());
+    let chunks = [0, 1, 2, 3].map(|index| Chunk {
+        qkv: &qkv,
+        pages: &tables[index],
+        positions: positions[index]..positions[index] + 2,
+        heads: 0..3,
+    });
+    let create_driver = |thread_count| {
+        let mut driver = Driver::new(&layer, Kernels::detect(), thread_count, 106);
+        driver.run_batch(&[Chunk { qkv: &qkv, pages: &pages, positions: 0..6500, heads: 0..0 }]);
+        driver
+    };
+    let mut solo_driver = create_driver(1);
+    let expected = chunks.each_ref().map(|chunk| solo_driver.run_batch(std::slice::from_ref(chunk)).remove(0));
+    for thread_count in [2, 5, 9] {
+        let mut driver = create_driver(thread_count);
+        for _ in 0..5 {
+            assert_eq!(driver.run_layers(&chunks, [0, LAYER_INDEX]), expected, "{thread_count} threads");
+        }
+    }
+}
+
 #[test]
 fn rank_without_heads_and_empty_batch_are_valid() {
     let mut driver = Driver::new(&Layer::new(KvType::default(), 64, &[], Halves), Kernels::detect(), 2, 4);
