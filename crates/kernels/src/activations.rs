@@ -181,9 +181,14 @@ impl ActivationWriter<'_> {
             let target = unsafe { &mut self.quantized_blocks.get_mut(index..index + 1)[0] };
             *target = quantize_block(simd, values);
             if self.forms.remainder {
-                let (remainder, index) = (subtract_block(simd, values, target), index + self.row_block_count);
+                let index = index + self.row_block_count;
                 // SAFETY: as above. Each block has its own remainder block.
-                unsafe { self.quantized_blocks.get_mut(index..index + 1)[0] = quantize_block(simd, remainder) };
+                let remainder = unsafe { &mut self.quantized_blocks.get_mut(index..index + 1)[0] };
+                // A function of its own keeps this out of the loops of buffers without a remainder.
+                simd.vectorize(
+                    #[inline(always)]
+                    move || *remainder = quantize_block(simd, subtract_block(simd, values, target)),
+                );
             }
         }
     }

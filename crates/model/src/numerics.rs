@@ -43,7 +43,7 @@ impl Precision {
     pub fn get_fraction_bits(self) -> u32 {
         match self {
             Self::Standard => 14,
-            Self::High => 18,
+            Self::High => 16,
         }
     }
 

@@ -23,8 +23,8 @@ const GOLDEN_HASHES: [[&str; 2]; 2] = [
         "8318601d92b8057673e07695d1ccb18ca601b0aaf699a2bdf133afc0d4ffe20c",
     ],
     [
-        "13ac6d8d2aff9f8713da71a96b4e174b7981e522019e4b2bf1dde427a1ac3458",
-        "89e44f0520487f064a393d4080c2d411461e064125ed8d8e6226826788b097a5",
+        "94a9c655e33ff286df234ddc1df84b68ab1a11d99d21922d5c82dda08575783e",
+        "80e14406cc0d0a091816b9c521125a4b10a1f87ce529d4cf4009085f7d0cd613",
     ],
 ];
 /// Sequence 0 exceeds a chunk of 512 tokens and two attention spans.

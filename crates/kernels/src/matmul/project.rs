@@ -241,7 +241,6 @@ fn multiply_tasks<'a, S: Simd, const N: usize>(
     store: impl Fn(&Task<'_, 'a, N>, usize, [&PanelRow; N]),
 ) {
     let mut products = [[PanelRow::default(); MAX_TILE_HEIGHT]; N];
-    let mut remainder_products = [PanelRow::default(); MAX_TILE_HEIGHT];
     let mut row_plan = ColumnPlan::default();
     let (jobs, costs, share_end) = if piece.rows.is_some() {
         row_plan.add_selected_rows(jobs, &piece);
@@ -268,9 +267,11 @@ fn multiply_tasks<'a, S: Simd, const N: usize>(
             for tile in split_into_tiles(rows.len(), height) {
                 for (matrix_index, (outputs, prefetcher)) in products.iter_mut().zip(&mut prefetchers).enumerate() {
                     let panel = task.get_panel(matrix_index);
-                    for (part_index, first_input_block) in input.list_part_offsets(panel.weight_type).enumerate() {
-                        let (blocks, rows) = (0..panel.block_count as usize, &rows[tile.clone()]);
-                        let target = if part_index == 0 { &mut *outputs } else { &mut remainder_products };
+                    let (blocks, rows) = (0..panel.block_count as usize, &rows[tile.clone()]);
+                    PanelProduct { panel, blocks, activations: input, rows, first_input_block: 0, prefetcher, outputs }
+                        .compute(simd);
+                    if let Some(first_input_block) = input.list_part_offsets(panel.weight_type).nth(1) {
+                        let blocks = 0..panel.block_count as usize;
                         PanelProduct {
                             panel,
                             blocks,
@@ -278,14 +279,9 @@ fn multiply_tasks<'a, S: Simd, const N: usize>(
                             rows,
                             first_input_block,
                             prefetcher,
-                            outputs: target,
+                            outputs,
                         }
-                        .compute(simd);
-                        if part_index > 0 {
-                            for (output, remainder) in outputs.iter_mut().zip(&remainder_products[..rows.len()]) {
-                                output.add_row(remainder);
-                            }
-                        }
+                        .add_to_outputs(simd);
                     }
                 }
                 for offset in 0..tile.len() {

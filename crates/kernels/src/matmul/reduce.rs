@@ -280,9 +280,9 @@ impl Reducer<'_> {
                 };
                 let prefetcher = &mut Prefetcher::new(group, pass_count, next.filter(|_| self.piece.is_prefetching));
                 let narrow_sums = &mut narrow_sums[(first_panel - panels.start) * narrow_stride..];
-                for tile in split_into_tiles(chunk.input_rows.len(), height) {
-                    for part_offset in part_offsets.clone() {
-                        let first_input_block = job.first_input_block + part_offset;
+                for part_offset in part_offsets.clone() {
+                    let first_input_block = job.first_input_block + part_offset;
+                    for tile in split_into_tiles(chunk.input_rows.len(), height) {
                         let job = ReducedJob { panels: group, first_input_block, ..chunk.select_rows(tile.clone()) };
                         let mut kernel =
                             ReducedTile { job, first_panel, input, output, prefetcher, narrow_sums, narrow_stride };

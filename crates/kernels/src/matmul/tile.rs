@@ -21,13 +21,6 @@ impl PanelRow {
     pub(super) fn load<S: Simd>(&self, simd: S) -> [S::F32; 2] {
         [simd.load_f32(&self.0), simd.load_f32(&self.0[LANE_COUNT..])]
     }
-
-    #[inline(always)]
-    pub(super) fn add_row(&mut self, other: &Self) {
-        for (sum, value) in self.0.iter_mut().zip(other.0) {
-            *sum += value;
-        }
-    }
 }
 
 /// Returns the greatest row count whose accumulators fit in registers. Quantized types need two sets of them.
@@ -166,6 +159,23 @@ impl PanelProduct<'_> {
     #[inline(always)]
     pub(super) fn compute<S: Simd>(mut self, simd: S) {
         run_tile(simd, self.panel.weight_type, self.rows.len(), &mut self);
+    }
+
+    /// Runs in a function of its own, which keeps it out of the loops of inputs without a remainder.
+    #[inline(always)]
+    pub(super) fn add_to_outputs<S: Simd>(self, simd: S) {
+        simd.vectorize(
+            #[inline(always)]
+            move || {
+                let mut products = [PanelRow::default(); MAX_TILE_HEIGHT];
+                PanelProduct { outputs: &mut products, ..self }.compute(simd);
+                for (output, product) in self.outputs.iter_mut().zip(&products[..self.rows.len()]) {
+                    for (sum, value) in output.0.iter_mut().zip(product.0) {
+                        *sum += value;
+                    }
+                }
+            },
+        );
     }
 }
 
