@@ -170,6 +170,10 @@ impl ClusterConfig {
         settings
     }
 
+    pub fn list_work_shares(&self) -> Vec<usize> {
+        (0..self.nodes.len()).map(|rank| self.get_settings(rank).work_share.unwrap_or(1)).collect()
+    }
+
     pub fn get_data_directory(&self, rank: usize) -> PathBuf {
         let configured = self.find_path(rank, |settings| &settings.data_directory);
         configured.unwrap_or_else(|| self.directory.join(&self.nodes[rank].name))
@@ -219,10 +223,13 @@ impl ClusterConfig {
         addresses
     }
 
-    /// Returns the entries on which all nodes must agree. Settings and dial addresses may differ between nodes.
+    /// Returns the entries on which all nodes must agree. Other settings and dial addresses may differ between nodes.
     pub fn list_membership_entries(&self) -> Vec<String> {
-        let describe_node =
-            |(rank, node): (usize, &NodeConfig)| format!("rank {rank} = {} at {}", node.name, node.control);
+        let describe_node = |(rank, node): (usize, &NodeConfig)| {
+            let work_share = self.get_settings(rank).work_share.filter(|&work_share| work_share != 1);
+            let suffix = work_share.map_or(String::new(), |work_share| format!(" with work_share {work_share}"));
+            format!("rank {rank} = {} at {}{suffix}", node.name, node.control)
+        };
         let describe_cable = |cable: &CableConfig| {
             let mut ends = [&cable.a, &cable.b].map(|end| format!("{} at {}", end.node, end.address));
             ends.sort();

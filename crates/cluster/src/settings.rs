@@ -5,6 +5,8 @@ use std::path::PathBuf;
 pub use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+const MAX_WORK_SHARE: usize = 1000;
+
 /// How compute threads wait for each other and for the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -59,6 +61,8 @@ define_settings! {
     threads: usize,
     /// Compute thread `i` is pinned to `cores[i]`. Default: no pinning.
     cores: Vec<usize>,
+    /// The relative speed of the node, which sets its part of the MLP slices and of the attention. Default: 1.
+    work_share: usize,
     /// Default: `spin` if there are more cores than `threads`.
     wait: WaitMode,
     /// `portable`, `avx2`, `avx512` or `neon`. Default: the fastest that the CPU supports.
@@ -99,6 +103,9 @@ impl Settings {
         let max_thread_count = caldera_system::MAX_THREAD_COUNT;
         if let Some(threads) = self.threads.filter(|threads| !(1..=max_thread_count).contains(threads)) {
             return Err(format!("threads is {threads}; set it to a value from 1 to {max_thread_count}"));
+        }
+        if let Some(work_share) = self.work_share.filter(|work_share| !(1..=MAX_WORK_SHARE).contains(work_share)) {
+            return Err(format!("work_share is {work_share}; set it to a value from 1 to {MAX_WORK_SHARE}"));
         }
         if let Some(latency) = self.link_latency_us.filter(|latency| !(0.0..=100_000.0).contains(latency)) {
             return Err(format!("link_latency_us is {latency}; set it to a value from 0 to 100000"));

@@ -82,6 +82,9 @@ fn membership_ignores_settings_dial_addresses_and_the_direction_of_a_cable() {
     other.nodes[0].control_dial = "127.0.0.1:1".parse().ok();
     (other.cables[0].a, other.cables[0].b) = (config.cables[0].b.clone(), config.cables[0].a.clone());
     assert_eq!(other.list_membership_entries(), config.list_membership_entries());
+    let mut reweighted = config.clone();
+    reweighted.nodes[0].settings.work_share = Some(2);
+    assert_ne!(reweighted.list_membership_entries(), config.list_membership_entries());
     other.nodes.reverse();
     assert_ne!(other.list_membership_entries(), config.list_membership_entries());
 }

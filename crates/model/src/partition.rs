@@ -21,10 +21,10 @@ pub fn get_slice_width(ffn_size: usize) -> usize {
     widths.rev().find(is_balanced).unwrap_or(BLOCK_WIDTH)
 }
 
-/// Splits `0..count` at multiples of `unit`.
-fn split_in_units(count: usize, unit: usize, rank_count: usize, rank: usize) -> Range<usize> {
-    let units = split_evenly(count.div_ceil(unit), rank_count, rank);
-    count.min(units.start * unit)..count.min(units.end * unit)
+/// Returns the part of `0..count` from `parts.start / part_count` to `parts.end / part_count`, cut at multiples of `unit`.
+fn split_in_units(count: usize, unit: usize, part_count: usize, parts: Range<usize>) -> Range<usize> {
+    let get_bound = |part| count.min(count.div_ceil(unit) * part / part_count * unit);
+    get_bound(parts.start)..get_bound(parts.end)
 }
 
 /// What one rank stores and computes. All indexes are global unless noted.
@@ -44,12 +44,15 @@ pub struct RankShare {
     pub replica_index: usize,
     /// The token IDs whose logits this rank computes. Never empty.
     pub vocabulary: Range<usize>,
+    /// The sums of the work shares before this rank and up to it, and the sum of all.
+    work_range: Range<usize>,
+    total_work_share: usize,
 }
 
 impl RankShare {
     /// Returns the channels that this rank owns of an MLP of width `ffn_size`: a run of whole slices, possibly empty.
     pub fn get_ffn_channels(&self, ffn_size: usize) -> Range<usize> {
-        split_in_units(ffn_size, get_slice_width(ffn_size), self.rank_count, self.rank)
+        split_in_units(ffn_size, get_slice_width(ffn_size), self.total_work_share, self.work_range.clone())
     }
 }
 
@@ -60,8 +63,14 @@ pub struct Partition {
 }
 
 impl Partition {
+    /// Splits the model evenly.
     pub fn new(config: &ModelConfig, rank_count: usize) -> Result<Self, ModelError> {
-        let vocabulary_size = config.vocabulary_size;
+        Self::with_work_shares(config, &vec![1; rank_count])
+    }
+
+    /// Rank `r` owns MLP slices in proportion to `work_shares[r]`. Panics if all work shares are 0.
+    pub fn with_work_shares(config: &ModelConfig, work_shares: &[usize]) -> Result<Self, ModelError> {
+        let (rank_count, vocabulary_size) = (work_shares.len(), config.vocabulary_size);
         let max_rank_count = MAX_RANK_COUNT.min(vocabulary_size);
         if !(1..=max_rank_count).contains(&rank_count) {
             let reason = match rank_count {
@@ -88,9 +97,20 @@ impl Partition {
                 .map(|heads| heads.start - stored_heads.start..heads.end - stored_heads.start)
                 .collect();
             let kv_heads = stored_heads.start / group_size..stored_heads.end.div_ceil(group_size);
-            let vocabulary = split_in_units(vocabulary_size, vocabulary_unit, rank_count, rank);
-            let owned_heads = get_owned_heads(rank);
-            RankShare { rank, rank_count, owned_heads, stored_heads, head_groups, kv_heads, replica_index, vocabulary }
+            let vocabulary = split_in_units(vocabulary_size, vocabulary_unit, rank_count, rank..rank + 1);
+            let work_range = work_shares[..rank].iter().sum()..work_shares[..=rank].iter().sum();
+            RankShare {
+                rank,
+                rank_count,
+                owned_heads: get_owned_heads(rank),
+                stored_heads,
+                head_groups,
+                kv_heads,
+                replica_index,
+                vocabulary,
+                work_range,
+                total_work_share: work_shares.iter().sum(),
+            }
         };
         Ok(Self {
             shares: (0..rank_count).map(build_share).collect(),
@@ -110,6 +130,15 @@ impl Partition {
     /// is so when the rank count is a proper multiple of the KV head count.
     pub fn get_replica_count(&self) -> Option<usize> {
         self.replica_count
+    }
+
+    /// Returns, for each replica index, the least work share of its ranks.
+    pub fn list_replica_work_shares(&self) -> Vec<usize> {
+        let mut work_shares = vec![usize::MAX; self.replica_count.unwrap_or(1)];
+        for share in &self.shares {
+            work_shares[share.replica_index] = work_shares[share.replica_index].min(share.work_range.len());
+        }
+        work_shares
     }
 
     /// Returns the ranks that store `kv_head`.

@@ -52,6 +52,15 @@ fn shares_cover_the_model_once() {
 }
 
 #[test]
+fn mlp_slices_follow_the_work_shares() {
+    let partition = Partition::with_work_shares(&create_config(32, 4, 1003), &[4, 3, 4, 3, 4, 3, 8, 3]).unwrap();
+    let channels: Vec<_> = (0..8).map(|rank| partition.get_share(rank).get_ffn_channels(2048)).collect();
+    assert_covered_once(2048, channels.iter().cloned());
+    assert_eq!(channels.iter().map(Range::len).collect::<Vec<_>>(), [256, 192, 256, 192, 256, 192, 512, 192]);
+    assert_eq!(partition.list_replica_work_shares(), [4, 3]);
+}
+
+#[test]
 fn replicas_store_the_whole_query_group() {
     let config = create_config(32, 4, 1003);
     let replica_counts =

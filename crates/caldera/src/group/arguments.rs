@@ -159,6 +159,7 @@ impl GroupArguments {
         let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;
         for (rank, node) in cluster.config.nodes.iter_mut().enumerate() {
             node.settings.threads = Some(placement.thread_counts[rank]);
+            node.settings.work_share = node.settings.threads;
             node.settings.cores = placement.rank_cores.get(rank).filter(|_| pins_threads).cloned();
             node.settings.cache_directory = cache_directory.as_ref().map(|directory| directory.join(&node.name));
         }

@@ -28,11 +28,11 @@ pub struct NodePlan {
 impl NodePlan {
     /// Reads only the model's headers. Returns an error if the model cannot be split or does not fit in memory.
     pub fn new(config: &ClusterConfig, rank: usize) -> Result<Self> {
-        let (settings, rank_count) = (config.get_settings(rank), config.nodes.len());
+        let (settings, work_shares) = (config.get_settings(rank), config.list_work_shares());
         let quantize = settings.quantize.as_deref().map(parse_quantized_type).transpose()?;
         let checkpoint =
             Checkpoint::open(settings.model.as_ref().context("no model is set")?, OpenOptions { quantize })?;
-        let partition = Partition::new(checkpoint.get_config(), rank_count)?;
+        let partition = Partition::with_work_shares(checkpoint.get_config(), &work_shares)?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
         let buffer_byte_count = Self::predict_buffer_byte_count(checkpoint.get_config().hidden_size);
@@ -55,7 +55,7 @@ impl NodePlan {
         let kv_type = settings.kv_type.as_deref().map(str::parse::<KvType>).transpose();
         let rank_options = RankOptions {
             rank,
-            rank_count,
+            work_shares,
             kernels: settings.kernels.as_deref().map(Kernels::from_name).transpose()?.unwrap_or_else(Kernels::detect),
             pool: PoolOptions { thread_count, wait_policy, cores },
             numerics: Numerics::resolve(&checkpoint, precision, kv_type.map_err(|error| anyhow!("kv_type: {error}"))?),
@@ -78,7 +78,8 @@ impl NodePlan {
     }
 
     pub fn describe(&self) -> String {
-        let RankOptions { rank, rank_count, kernels, pool, numerics, kv_memory_byte_count, .. } = &self.rank_options;
+        let RankOptions { rank, work_shares, kernels, pool, numerics, kv_memory_byte_count, .. } = &self.rank_options;
+        let rank_count = work_shares.len();
         format!(
             "rank {rank} of {rank_count}: {} of weights, about {} of buffers, up to {} of KV, {} threads, {} kernels, \
              {} precision, KV type {}",

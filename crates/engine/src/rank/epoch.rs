@@ -25,6 +25,7 @@ const MIN_REPLICA_SAVING_RATIO: usize = 2;
 
 #[derive(Serialize, Deserialize)]
 struct RankReport {
+    work_shares: Vec<usize>,
     page_count: usize,
     unused_start: usize,
     sealed_pages: Vec<SealedPage>,
@@ -49,6 +50,7 @@ impl Rank {
         self.pool.pin_driver_thread();
         communicator.calibrate(&self.pool)?;
         let report = RankReport {
+            work_shares: self.options.work_shares.clone(),
             page_count: self.page_table.get_page_count(),
             unused_start: self.page_table.find_unused_start(),
             sealed_pages: self.page_table.list_sealed_pages(),
@@ -68,7 +70,12 @@ impl Rank {
     fn plan_epoch(&mut self) -> Result<EpochStart, EpochError> {
         let reports = self.incoming.iter().enumerate().map(|(rank, message)| decode_message(message, rank));
         let reports = reports.collect::<Result<Vec<RankReport>, _>>()?;
-        let config = &self.shard.config;
+        // With other work shares, a slice would be missing or counted twice, and no checksum would show it.
+        let (config, expected) = (&self.shard.config, &self.options.work_shares);
+        if let Some(rank) = reports.iter().position(|report| report.work_shares != *expected) {
+            let (actual, expected) = (reports[rank].work_shares.clone(), expected.clone());
+            return Err(EpochError::WorkShareMismatch { rank, actual, expected });
+        }
         let page_count = reports.iter().map(|report| report.page_count).min().expect("a group has a rank");
         let has_diverged = reports.iter().any(|report| report.has_diverged);
         let limits = GroupLimits {
@@ -86,7 +93,7 @@ impl Rank {
         let group_weight_byte_count =
             config.layer_count * config.hidden_size * config.head_size * config.head_count / config.kv_head_count;
         let replication = Replication {
-            replica_count: self.partition.get_replica_count().unwrap_or(1),
+            work_shares: self.partition.list_replica_work_shares(),
             min_kv_token_count: MIN_REPLICA_SAVING_RATIO * group_weight_byte_count * PAGE_TOKEN_COUNT
                 / head_page_byte_count,
         };
@@ -103,7 +110,7 @@ impl Rank {
         // Dropping `port` lets the caller close the links, so it outlives the notice of a divergence below.
         let Err(error) = match &mut port {
             Some(port) => {
-                let core_count = self.options.rank_count * self.pool.get_thread_count();
+                let core_count = self.partition.get_rank_count() * self.pool.get_thread_count();
                 let mut cost_model =
                     self.cost_model.take().unwrap_or_else(|| CostModel::new(&self.shard.config, core_count));
                 let result = self.run_leader(communicator, port, &mut cost_model);

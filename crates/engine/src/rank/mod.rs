@@ -31,7 +31,8 @@ use crate::scheduler::{CostModel, MAX_STEP_ROW_COUNT, SchedulerOptions};
 #[derive(Clone, Debug)]
 pub struct RankOptions {
     pub rank: usize,
-    pub rank_count: usize,
+    /// The relative speed of each rank. Equal on all ranks.
+    pub work_shares: Vec<usize>,
     pub kernels: Kernels,
     pub pool: PoolOptions,
     pub numerics: Numerics,
@@ -62,6 +63,8 @@ pub enum EpochError {
     Diverged { rank: usize },
     #[error("rank {rank} sent a malformed or corrupt message")]
     InvalidMessage { rank: usize },
+    #[error("rank {rank} has the work shares {actual:?}, expected {expected:?}")]
+    WorkShareMismatch { rank: usize, actual: Vec<usize>, expected: Vec<usize> },
     #[error("the epoch was ended")]
     Ended,
 }
@@ -108,7 +111,7 @@ impl Rank {
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Self, LoadError> {
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
-        let partition = Partition::new(checkpoint.get_config(), options.rank_count)?;
+        let partition = Partition::with_work_shares(checkpoint.get_config(), &options.work_shares)?;
         let load_options = LoadOptions { cache_directory: options.cache_directory.clone(), thread_count, progress };
         let shard =
             load_shard(checkpoint, &partition, options.rank, (options.kernels, options.numerics), load_options)?;
@@ -142,8 +145,8 @@ impl Rank {
             page_table: PageTable::new(page_count),
             forward_pass: ForwardPass::new(&shard, MAX_STEP_ROW_COUNT, thread_count),
             sampling_workers: (0..thread_count).map(create_worker).collect(),
-            outgoing: vec![Vec::new(); options.rank_count],
-            incoming: vec![Vec::new(); options.rank_count],
+            outgoing: vec![Vec::new(); partition.get_rank_count()],
+            incoming: vec![Vec::new(); partition.get_rank_count()],
             timer: StepTimer::default(),
             step_bound: StepBound::default(),
             monitor,

@@ -142,7 +142,7 @@ impl Rank {
         if samplings.clone().next().is_none() {
             return Ok(Vec::new());
         }
-        let (own_rank, rank_count) = (self.options.rank, self.options.rank_count);
+        let (own_rank, rank_count) = (self.options.rank, self.partition.get_rank_count());
         self.outgoing.iter_mut().for_each(Vec::clear);
         for (row, logits) in self.forward_pass.list_logits().enumerate() {
             self.outgoing[row % rank_count].extend_from_slice(bytemuck::cast_slice(logits));
@@ -188,7 +188,7 @@ impl Rank {
             tokens_by_rank.push(report.tokens.into_iter());
         }
         let mut row_failures = (0..).map(|row| failed_rows.contains(&row));
-        let mut sampling_ranks = (0..self.options.rank_count).cycle();
+        let mut sampling_ranks = (0..self.partition.get_rank_count()).cycle();
         let mut outcomes = Vec::new();
         for segment in &plan.segments {
             let output_row_count = count_output_rows(segment);

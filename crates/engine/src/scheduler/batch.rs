@@ -214,9 +214,7 @@ impl Scheduler<'_> {
 
     /// Allocates the pages of the batch, and returns its segments and the first row of its second lane.
     pub(super) fn plan_segments(&mut self) -> (Vec<PlannedSegment>, Option<usize>) {
-        let decode_work = self.list_attention_work(&self.batch.entries[..self.batch.decode_count]);
-        let splits = assign_replicas(&decode_work, self.group.replication);
-        let splits = splits.into_iter().chain(std::iter::repeat(AttentionSplit::Heads));
+        let splits = assign_replicas(&self.list_attention_work(&self.batch.entries), &self.group.replication);
         let plan_segment = |(entry, attention_split): (&BatchEntry, AttentionSplit)| {
             let sequence = &mut self.running[entry.sequence_index];
             sequence.allocate_pages(&mut self.pool, entry.row_count + entry.drafts.len());

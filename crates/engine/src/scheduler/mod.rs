@@ -56,7 +56,7 @@ impl Default for SchedulerOptions {
 }
 
 /// What the scheduler knows about the group of its epoch.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct GroupShape {
     pub limits: GroupLimits,
     pub rank_count: usize,
@@ -103,9 +103,9 @@ impl<'a> Scheduler<'a> {
     ) -> Self {
         Self {
             options,
-            group,
             cost_model,
             pool: PagePool::new(group.page_count, group.unused_start, recovered_pages),
+            group,
             waiting: VecDeque::new(),
             running: Vec::new(),
             batch: Batch::default(),

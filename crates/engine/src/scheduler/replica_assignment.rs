@@ -1,4 +1,4 @@
-//! Gives the attention of each decoding sequence to one replica of each KV head, so that its KV is read once.
+//! Gives the attention of each sequence to one replica of each KV head, so that its KV is read once.
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::AttentionSplit;
@@ -9,10 +9,10 @@ const ARITHMETIC_COST: f64 = 1.1;
 const ROW_COST: f64 = 64.0;
 
 /// How the group stores KV heads.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Replication {
-    /// The number of ranks that hold each KV head with the weights of its whole query group, or 1.
-    pub replica_count: usize,
+    /// The relative speed of each rank that holds a KV head with the weights of its whole query group, or one entry.
+    pub work_shares: Vec<usize>,
     /// Below this many context tokens in a step, reading KV once saves less than reading more weights costs.
     pub min_kv_token_count: usize,
 }
@@ -58,8 +58,9 @@ pub fn count_kv_reads(work: &[AttentionWork]) -> usize {
 }
 
 /// Returns the split for each entry of `work` that minimizes the time of the slowest replica.
-pub fn assign_replicas(work: &[AttentionWork], replication: Replication) -> Vec<AttentionSplit> {
-    let Replication { replica_count, min_kv_token_count } = replication;
+pub fn assign_replicas(work: &[AttentionWork], replication: &Replication) -> Vec<AttentionSplit> {
+    let Replication { ref work_shares, min_kv_token_count } = *replication;
+    let replica_count = work_shares.len();
     let mut groups = group_by_prefix(work);
     if replica_count == 1 || groups.iter().map(|group| group.read_cost).sum::<f64>() < min_kv_token_count as f64 {
         return vec![AttentionSplit::Heads; work.len()];
@@ -67,18 +68,21 @@ pub fn assign_replicas(work: &[AttentionWork], replication: Replication) -> Vec<
     let get_cost = |group: &PrefixGroup| group.read_cost + group.arithmetic_cost;
     groups.sort_by(|left, right| get_cost(right).total_cmp(&get_cost(left)));
     // The `split_count` largest groups are split by heads, so every replica reads them. Each other group goes to the
-    // least loaded replica.
+    // replica that would finish it first.
     let assign_groups = |split_count: usize| {
         let (split_groups, whole_groups) = groups.split_at(split_count);
         let get_split_cost = |group: &PrefixGroup| group.read_cost + group.arithmetic_cost / replica_count as f64;
         let mut loads = vec![split_groups.iter().map(get_split_cost).sum::<f64>(); replica_count];
         let mut splits = vec![AttentionSplit::Heads; work.len()];
         for group in whole_groups {
-            let replica = (0..replica_count).min_by(|&left, &right| loads[left].total_cmp(&loads[right])).unwrap_or(0);
+            let get_end_time = |&replica: &usize| (loads[replica] + get_cost(group)) / work_shares[replica] as f64;
+            let replica = (0..replica_count)
+                .min_by(|left, right| get_end_time(left).total_cmp(&get_end_time(right)))
+                .unwrap_or(0);
             loads[replica] += get_cost(group);
             group.members.iter().for_each(|&index| splits[index] = AttentionSplit::Replica(replica));
         }
-        (loads.into_iter().fold(0.0, f64::max), splits)
+        (loads.iter().zip(work_shares).map(|(load, &share)| load / share as f64).fold(0.0, f64::max), splits)
     };
     let assignments = (0..=groups.len().min(replica_count)).map(assign_groups);
     assignments.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, splits)| splits).unwrap_or_default()
@@ -90,24 +94,30 @@ mod tests {
 
     use super::*;
 
-    fn assign_page_ranges(page_ranges: &[std::ops::Range<u32>]) -> Vec<AttentionSplit> {
+    fn assign_page_ranges(work_shares: [usize; 2], page_ranges: &[std::ops::Range<u32>]) -> Vec<AttentionSplit> {
         let page_lists: Vec<Vec<u32>> = page_ranges.iter().map(|range| range.clone().collect()).collect();
         let work: Vec<_> = page_lists
             .iter()
             .map(|pages| AttentionWork { pages, context_length: pages.len() * PAGE_TOKEN_COUNT, row_count: 1 })
             .collect();
-        assign_replicas(&work, Replication { replica_count: 2, min_kv_token_count: 1000 })
+        assign_replicas(&work, &Replication { work_shares: work_shares.to_vec(), min_kv_token_count: 1000 })
     }
 
     #[test]
     fn short_contexts_and_a_dominant_context_are_split_by_heads() {
-        assert_eq!(assign_page_ranges(&[0..2, 2..4]), [Heads, Heads]);
-        assert_eq!(assign_page_ranges(&[0..1000, 1000..1010, 1010..1019]), [Heads, Replica(0), Replica(1)]);
+        assert_eq!(assign_page_ranges([1, 1], &[0..2, 2..4]), [Heads, Heads]);
+        assert_eq!(assign_page_ranges([1, 1], &[0..1000, 1000..1010, 1010..1019]), [Heads, Replica(0), Replica(1)]);
+    }
+
+    #[test]
+    fn a_faster_replica_gets_more_sequences() {
+        let splits = assign_page_ranges([1, 3], &[0..10, 10..20, 20..30, 30..40]);
+        assert_eq!(splits.iter().filter(|&&split| split == Replica(1)).count(), 3);
     }
 
     #[test]
     fn sequences_with_a_shared_prefix_stay_on_one_replica() {
-        let splits = assign_page_ranges(&[0..100, 200..270, 0..101, 300..360]);
+        let splits = assign_page_ranges([1, 1], &[0..100, 200..270, 0..101, 300..360]);
         assert_eq!(splits, [Replica(0), Replica(1), Replica(0), Replica(1)]);
     }
 }

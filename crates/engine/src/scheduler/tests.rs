@@ -68,7 +68,7 @@ impl<'a> Simulation<'a> {
     fn new(cost_model: &'a mut CostModel, page_count: usize, options: SchedulerOptions) -> Self {
         let kv_token_capacity = page_count * PAGE_TOKEN_COUNT;
         let limits = GroupLimits { context_length: 65_536, vocabulary_size: 1000, kv_token_capacity, queue_limit: 128 };
-        let replication = Replication { replica_count: 2, min_kv_token_count: 0 };
+        let replication = Replication { work_shares: vec![1, 1], min_kv_token_count: 0 };
         let group =
             GroupShape { limits, rank_count: 8, page_count, unused_start: 0, replication, max_transfer_count: 8 };
         let scheduler = Scheduler::new(options, group, &[], cost_model, SchedulerStatistics::default());

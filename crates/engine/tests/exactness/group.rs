@@ -122,7 +122,7 @@ impl Group {
         };
         let options = RankOptions {
             rank,
-            rank_count,
+            work_shares: (0..rank_count).map(|rank| 4 - rank % 2).collect(),
             kernels: Kernels::detect(),
             pool: PoolOptions { thread_count: 1, wait_policy: WaitPolicy::Park, cores: Vec::new() },
             numerics: Numerics::default(),
