@@ -67,6 +67,13 @@ struct Reduction {
     next_phase: usize,
 }
 
+/// How far one call takes an all-reduce.
+#[derive(Clone, Copy, PartialEq)]
+enum Goal {
+    NextRoundSent,
+    Finished,
+}
+
 pub struct Communicator {
     options: CommunicatorOptions,
     /// In the order of `Topology::get_link_order`.
@@ -146,12 +153,9 @@ impl Communicator {
         self.options.topology.get_rank_count()
     }
 
-    pub fn get_topology(&self) -> &Topology {
-        &self.options.topology
-    }
-
-    pub fn get_epoch(&self) -> u64 {
-        self.options.epoch
+    /// Returns the number of rounds of a split all-reduce of `value_count` values.
+    pub fn get_round_count(&self, value_count: usize) -> usize {
+        self.plans[self.select_plan(value_count, true)].rounds.len()
     }
 
     pub fn get_monitor(&self) -> Arc<LinkMonitor> {
@@ -227,7 +231,7 @@ impl Communicator {
         work: ThreadWork<'_>,
     ) -> Result<(), CollectiveError> {
         self.begin_reduction(BLOCKING_LANE, values.len())?;
-        self.run_reduction(pool, BLOCKING_LANE, values, true, work)
+        self.run_reduction(pool, BLOCKING_LANE, values, Goal::Finished, work)
     }
 
     /// Sends the first round of an all-reduce on `lane`, without waiting. `values` must stay unchanged until
@@ -241,7 +245,20 @@ impl Communicator {
     ) -> Result<(), CollectiveError> {
         self.check_lane(lane)?;
         self.begin_reduction(lane, values.len())?;
-        self.run_reduction(pool, lane, values, false, work)
+        self.run_reduction(pool, lane, values, Goal::NextRoundSent, work)
+    }
+
+    /// If the all-reduce on `lane` has another round to send, receives the current round and sends that one. Calling
+    /// this for both lanes in turn overlaps their later rounds. It is optional, but all ranks must agree.
+    pub fn advance_all_reduce(
+        &mut self,
+        pool: &ThreadPool,
+        lane: usize,
+        values: &mut [i64],
+        work: ThreadWork<'_>,
+    ) -> Result<(), CollectiveError> {
+        self.check_lane(lane)?;
+        self.run_reduction(pool, lane, values, Goal::NextRoundSent, work)
     }
 
     pub fn finish_all_reduce(
@@ -252,7 +269,7 @@ impl Communicator {
         work: ThreadWork<'_>,
     ) -> Result<(), CollectiveError> {
         self.check_lane(lane)?;
-        self.run_reduction(pool, lane, values, true, work)
+        self.run_reduction(pool, lane, values, Goal::Finished, work)
     }
 
     /// Replaces `message` on every rank by that of rank 0. Only the calling thread waits, so the pool's workers can park.
@@ -343,13 +360,12 @@ impl Communicator {
         Ok(())
     }
 
-    /// Runs every remaining phase if `is_finishing`, and otherwise the first phase.
     fn run_reduction(
         &mut self,
         pool: &ThreadPool,
         lane: usize,
         values: &mut [i64],
-        is_finishing: bool,
+        goal: Goal,
         work: ThreadWork<'_>,
     ) -> Result<(), CollectiveError> {
         self.monitor.check_running()?;
@@ -365,7 +381,11 @@ impl Communicator {
             })?;
         }
         let plan = &self.plans[reduction.plan_index];
-        let end = if is_finishing { get_phase_count(plan) } else { 1 };
+        let is_finishing = goal == Goal::Finished;
+        let end = if is_finishing { get_phase_count(plan) } else { reduction.next_phase.next_multiple_of(2) + 1 };
+        if reduction.next_phase > 0 && end > get_phase_count(plan) {
+            return Ok(());
+        }
         let row_tasks = work.row_tasks.map(|tasks| RowTasks {
             produce: tasks.produce.filter(|_| reduction.next_phase == 0),
             consume: tasks.consume.filter(|_| is_finishing),

@@ -116,6 +116,9 @@ fn lanes_interleave_with_other_operations_on_full_socket_buffers() {
                         let (_, values) = lanes[lane].insert((step, generate_values(step, rank, value_count)));
                         communicator.start_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap();
                     }
+                    (2 | 3, Some((_, values))) => {
+                        communicator.advance_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap()
+                    }
                     (_, Some((start_step, values))) => {
                         communicator.finish_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap();
                         assert!(*values == compute_sum(*start_step, 6, values.len()));
@@ -159,6 +162,7 @@ fn row_tasks_produce_and_consume_the_rows_of_their_thread_in_every_schedule() {
                     (ThreadWork { row_tasks: Some(row_tasks), ..ThreadWork::NONE }, vec![7; value_count]);
                 if is_split {
                     communicator.start_all_reduce(pool, 1, &mut values, work).unwrap();
+                    communicator.advance_all_reduce(pool, 1, &mut values, work).unwrap();
                     communicator.finish_all_reduce(pool, 1, &mut values, work).unwrap();
                 } else {
                     communicator.all_reduce(pool, &mut values, work).unwrap();

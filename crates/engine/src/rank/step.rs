@@ -20,6 +20,10 @@ pub struct GroupReducer<'a> {
 impl Reducer for GroupReducer<'_> {
     type Error = CollectiveError;
 
+    fn get_round_count(&self, sum_count: usize) -> usize {
+        self.communicator.get_round_count(sum_count)
+    }
+
     fn reduce_sums(
         &mut self,
         pool: &ThreadPool,
@@ -33,6 +37,7 @@ impl Reducer for GroupReducer<'_> {
         match part {
             ReductionPart::Whole => self.communicator.all_reduce(pool, sums, work),
             ReductionPart::Start { lane } => self.communicator.start_all_reduce(pool, lane, sums, work),
+            ReductionPart::Advance { lane } => self.communicator.advance_all_reduce(pool, lane, sums, work),
             ReductionPart::Finish { lane } => self.communicator.finish_all_reduce(pool, lane, sums, work),
         }
     }

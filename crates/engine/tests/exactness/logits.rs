@@ -133,6 +133,10 @@ struct DelayedReducer<'a> {
 impl Reducer for DelayedReducer<'_> {
     type Error = CollectiveError;
 
+    fn get_round_count(&self, sum_count: usize) -> usize {
+        self.reducer.get_round_count(sum_count)
+    }
+
     fn reduce_sums(
         &mut self,
         pool: &ThreadPool,

@@ -133,7 +133,7 @@ impl Lane {
         stage_index: usize,
     ) -> Result<(), R::Error> {
         let (layer_index, layer_count) = (stage_index / 2, context.shard.config.layer_count);
-        let is_finishing = !matches!(part, ReductionPart::Start { .. });
+        let is_finishing = part.is_finishing();
         let is_last_attention = is_finishing && stage_index == 2 * (layer_count - 1);
         if is_last_attention {
             self.merge_groups(context, segments);
@@ -164,9 +164,9 @@ impl Lane {
         let (groups, row_length) = (&self.groups[..self.group_count], shard.config.hidden_size);
         let sums = &mut self.sums[..self.row_count * row_length];
         let (plan, attended, mut qkv) = self.attention.split_buffers(self.row_count);
-        let attention_layer = (stage_index % 2 == 1 && !matches!(part, ReductionPart::Finish { .. }))
-            .then(|| &shard.weights.layers[stage_index / 2]);
-        let is_finishing = !matches!(part, ReductionPart::Start { .. });
+        let attention_layer =
+            (stage_index % 2 == 1 && part.is_starting()).then(|| &shard.weights.layers[stage_index / 2]);
+        let is_finishing = part.is_finishing();
         let idle = prefetcher.create_idle_task(UpcomingReads { shard, kv_cache, plan, groups, stage_index });
 
         if let [group] = groups {
@@ -267,6 +267,10 @@ impl Lane {
             group.project_logits(&mut GroupContext { shard, pool, timer }, &mut self.logits);
         }
         self.are_sums_zero = true;
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
     }
 
     pub fn list_logits(&self) -> impl Iterator<Item = &[f32]> {

@@ -177,20 +177,33 @@ impl ForwardPass {
         for (lane, segments) in lanes.iter_mut().zip(&lane_segments) {
             lane.begin_step(context, segments);
         }
-        let stage_count = 2 * context.shard.config.layer_count;
+        let (stage_count, hidden_size) = (2 * context.shard.config.layer_count, context.shard.config.hidden_size);
         for stage_index in 0..=stage_count {
-            // Lane 0 stores a layer's KV before lane 1 reads it, so one prompt may span both lanes.
-            for (index, (lane, segments)) in lanes.iter_mut().zip(&lane_segments).enumerate() {
-                let mut advance_stage = |part, stage_index| {
-                    lane.advance_stage(context, (&mut *reducer, &mut self.prefetcher), segments, part, stage_index)
-                };
-                if self.lane_count == 1 {
-                    advance_stage(ReductionPart::Whole, stage_index)?;
-                    continue;
+            let mut advance_lane = |lanes: &mut [Lane], reducer: &mut R, lane: usize, part, stage_index| {
+                lanes[lane].advance_stage(
+                    context,
+                    (reducer, &mut self.prefetcher),
+                    &lane_segments[lane],
+                    part,
+                    stage_index,
+                )
+            };
+            if lanes.len() == 1 {
+                advance_lane(lanes, reducer, 0, ReductionPart::Whole, stage_index)?;
+                continue;
+            }
+            // The lanes take turns in every round, so that both are on the wire at once.
+            let sum_counts = lanes.iter().map(|lane| lane.get_row_count() * hidden_size).filter(|_| stage_index > 0);
+            for _ in 1..sum_counts.map(|sum_count| reducer.get_round_count(sum_count)).max().unwrap_or(0) {
+                for lane in 0..lanes.len() {
+                    advance_lane(lanes, reducer, lane, ReductionPart::Advance { lane }, stage_index)?;
                 }
-                advance_stage(ReductionPart::Finish { lane: index }, stage_index)?;
+            }
+            // Lane 0 stores a layer's KV before lane 1 reads it, so one prompt may span both lanes.
+            for lane in 0..lanes.len() {
+                advance_lane(lanes, reducer, lane, ReductionPart::Finish { lane }, stage_index)?;
                 if stage_index < stage_count {
-                    advance_stage(ReductionPart::Start { lane: index }, stage_index + 1)?;
+                    advance_lane(lanes, reducer, lane, ReductionPart::Start { lane }, stage_index + 1)?;
                 }
             }
         }

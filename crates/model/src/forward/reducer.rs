@@ -5,17 +5,40 @@ use caldera_system::{RowTasks, ThreadPool};
 /// Called by a waiting thread with its index. It works for about a microsecond, and returns false if nothing is left.
 pub type IdleTask<'a> = &'a (dyn Fn(usize) -> bool + Sync);
 
-/// A whole reduction, or one half of the reduction of one of two concurrent lanes.
+/// A whole reduction, or a part of the reduction of one of two concurrent lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReductionPart {
     Whole,
-    Start { lane: usize },
-    Finish { lane: usize },
+    Start {
+        lane: usize,
+    },
+    /// Sends the next round.
+    Advance {
+        lane: usize,
+    },
+    Finish {
+        lane: usize,
+    },
+}
+
+impl ReductionPart {
+    pub(super) fn is_starting(self) -> bool {
+        matches!(self, Self::Whole | Self::Start { .. })
+    }
+
+    pub(super) fn is_finishing(self) -> bool {
+        matches!(self, Self::Whole | Self::Finish { .. })
+    }
 }
 
 /// Sums integer vectors over all ranks.
 pub trait Reducer {
     type Error;
+
+    /// Returns the number of sends in a row that the reduction of a lane with `sum_count` sums takes.
+    fn get_round_count(&self, _sum_count: usize) -> usize {
+        1
+    }
 
     fn reduce_sums(
         &mut self,
