@@ -47,3 +47,24 @@ until it reconnects. It has no group then, so the key reads only status and metr
 
 Pages use HTTP Basic authentication. A login form would need a path that is open without a key, and a place in the browser
 to keep the key. Browsers resend Basic credentials by themselves, so the `Origin` check also applies off loopback.
+
+## The chat page on another node
+
+The page used to wait for its own node. That suffices for a restart, since no token is generated until the node is back, but
+not if the node is replaced under another address or removed. The obstacle is the key: a browser gives its Basic credentials
+neither to a script nor to another origin.
+
+| Option | Why not |
+|---|---|
+| An endpoint that echoes the caller's key to the page | A proxy that adds a gateway key would hand that key to its users |
+| A token derived from the key's hash, which every node has | The key file, which holds only hashes, would become a credential |
+| CORS with credentials | Works only if the user has already logged in to the other node |
+
+So the page asks for the key, only when its own node is unreachable and another answers 401, and keeps it in memory. It sends
+no client text to an address until `/v1/cluster` there reports the expected node name.
+
+## Tool calls on a real model
+
+Scripted tests used the marker that Granite's template teaches, `<|tool_call|>`. In 10 of 10 calls,
+granite-3.1-1b-a400m wrote the plain text `<tool_call>` instead, so no client ever received a call. New requests now parse
+both markers. The old format stays for saved requests, whose events must not change.

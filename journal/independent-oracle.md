@@ -29,7 +29,7 @@ panicked. All 49 short tests passed, because they ask for every position; the 21
   3e-7 with BF16 weights was too low for rounded activations: its MKL build multiplies large batches in float32. With
   `--ubatch-size 16` it gives 4.2e-3. So about two thirds of the error at Q8_0 comes from 8-bit activations, and about 5% at
   Q4_K_M. A float prefill would break the equality of prefill and decode. 16-bit activations would keep it, at
-  half the dot-product rate; they were not tried.
+  half the dot-product rate; [precision.md](precision.md) describes how they were added.
 - **"Quantized types are within 2% of Transformers."** With attention scores of standard deviation 3, the median error was
   up to 3.5%. With a Q/K gain of 0.8 it is 1.0% to 2.0%, and Q6_K failed a first tolerance of 2%. Nine roundings of 0.5% to
   0.9% each give about 2%, so that tolerance was set at the expected value. It is now 3%.

@@ -49,6 +49,8 @@ On granite, `k12v8` is 6% above the floor, about one standard error of the diffe
 
 ## Decision
 
+This is the default of standard precision. [precision.md](precision.md) explains why 8-bit and float models use `k16v16`.
+
 - **V has 8 bits.** Its error is under 1% of the noise floor on SmolLM2. Granite's 3e-4 is a sixth of its floor, but even
   16-bit types give 1e-5 to 5e-5 there, probably because any perturbation changes some expert choices.
 - **K has 12 bits.** I began with 8 and 16 as the candidates. 8 bits are measurable: 30% more KL on granite and 25% more
