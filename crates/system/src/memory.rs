@@ -72,7 +72,9 @@ pub fn prefetch_into_l1(bytes: &[u8]) {
 
 #[inline(always)]
 fn prefetch_lines<const IS_L1: bool>(bytes: &[u8]) {
-    for line in bytes.chunks(CACHE_LINE_BYTE_COUNT).map(|line| line.as_ptr().cast::<i8>()) {
+    // `chunks` would compute the length of each line, in a dependency chain of three cycles per line.
+    for index in 0..bytes.len().div_ceil(CACHE_LINE_BYTE_COUNT) {
+        let line = bytes.as_ptr().wrapping_add(index * CACHE_LINE_BYTE_COUNT).cast::<i8>();
         // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no architectural effect.
         #[cfg(target_arch = "x86_64")]
         unsafe {
