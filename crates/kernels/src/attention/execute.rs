@@ -2,11 +2,12 @@
 
 use std::sync::atomic::AtomicU64;
 
-use caldera_system::{SharedSlice, ThreadPool, WaitPolicy};
+use caldera_system::{Barrier, SharedSlice, ThreadPool, WaitPolicy};
 use crossbeam_utils::CachePadded;
 
 use super::Line;
 use super::cache::{KvCache, PageMap};
+use super::gather::DeferredSpans;
 use super::plan::{AttentionPlan, StepData};
 use super::queue::JobQueues;
 use super::worker::run_worker;
@@ -66,6 +67,8 @@ impl Kernels {
             queues: &plan.queues,
             merge_positions: &plan.merge_positions,
             shared_states: SharedSlice::new(&mut plan.shared_states),
+            deferred_spans: SharedSlice::new(&mut plan.deferred_spans),
+            barrier: pool.get_barrier(),
             output: output.get_writer(),
             wait_policy: pool.get_wait_policy(),
         };
@@ -94,6 +97,8 @@ pub(super) struct Call<'a> {
     pub(super) queues: &'a JobQueues,
     pub(super) merge_positions: &'a [CachePadded<AtomicU64>],
     pub(super) shared_states: SharedSlice<'a, Line>,
+    pub(super) deferred_spans: SharedSlice<'a, CachePadded<DeferredSpans>>,
+    pub(super) barrier: &'a Barrier,
     pub(super) output: ActivationWriter<'a>,
     pub(super) wait_policy: WaitPolicy,
 }

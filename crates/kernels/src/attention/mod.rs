@@ -9,6 +9,8 @@ mod cache;
 #[allow(unsafe_code)]
 mod execute;
 mod format;
+#[allow(unsafe_code)]
+mod gather;
 mod head;
 mod partial;
 mod plan;

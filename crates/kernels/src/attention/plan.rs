@@ -7,6 +7,7 @@ use crossbeam_utils::CachePadded;
 
 use super::cache::KvCache;
 use super::format::{GroupLayout, KvType};
+use super::gather::DeferredSpans;
 use super::head::get_hadamard_order;
 use super::partial::get_partial_line_count;
 use super::queue::JobQueues;
@@ -82,8 +83,9 @@ pub struct AttentionPlan {
     pub(super) merge_positions: Vec<CachePadded<AtomicU64>>,
     /// For each query: the merged result of its first spans, which one segment passes to the next.
     pub(super) shared_states: Vec<Line>,
-    /// One entry per thread of the pool.
+    /// This field and the next have one entry per thread of the pool.
     pub(super) scratches: Vec<ThreadScratch>,
+    pub(super) deferred_spans: Vec<CachePadded<DeferredSpans>>,
     head_groups: Vec<Range<usize>>,
     sequences: Vec<Sequence>,
     written_pages: Vec<u32>,
@@ -120,6 +122,7 @@ impl AttentionPlan {
             merge_positions: Vec::new(),
             shared_states: Vec::new(),
             scratches: Vec::new(),
+            deferred_spans: Vec::new(),
             head_groups,
             sequences: Vec::new(),
             written_pages: Vec::new(),
@@ -165,6 +168,7 @@ impl AttentionPlan {
         self.merge_positions.resize_with(schedule.nodes.len(), CachePadded::default);
         grow_lines(&mut self.shared_states, schedule.queries.len() * get_partial_line_count(&step.layout));
         self.scratches.resize_with(thread_count, ThreadScratch::new);
+        self.deferred_spans.resize_with(thread_count, CachePadded::default);
     }
 
     fn copy_sequences(&mut self, sequences: &[AttentionSequence]) {

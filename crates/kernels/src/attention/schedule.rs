@@ -30,6 +30,8 @@ const MIN_PARALLEL_COST: f64 = 5000.0;
 /// The imbalance that is cheaper than splitting a block between threads: a constant plus a part of a thread's share.
 const SPLIT_COST: f64 = 1500.0;
 const SPLIT_COST_FRACTION: f64 = 0.03;
+/// A longer chain, at about a microsecond per thread, is slower than a barrier and a gather.
+const MAX_CHAIN_THREAD_COUNT: usize = 8;
 
 /// An `AttentionSequence` whose page numbers are `pages[page_offset..]` of the plan.
 #[derive(Clone)]
@@ -46,6 +48,13 @@ pub(super) struct Query {
     pub(super) row: usize,
     pub(super) head: usize,
     pub(super) position: usize,
+}
+
+impl Query {
+    #[inline(always)]
+    pub(super) fn count_spans(&self) -> usize {
+        self.position / SPAN_TOKEN_COUNT + 1
+    }
 }
 
 /// The queries of consecutive rows of one sequence that use one KV head, ordered by row and then by head.
@@ -161,6 +170,8 @@ pub(super) struct Schedule {
     pub(super) has_shared_stores: bool,
     /// False if the call is so small that a search for jobs to steal would only delay it.
     pub(super) allows_stealing: bool,
+    /// Whether deferred segments merge after a barrier instead of in a chain of threads.
+    pub(super) uses_gather: bool,
     blocks: Vec<Block>,
     /// Indexed `[sequence][KV head]`.
     readers: Vec<Readers>,
@@ -187,6 +198,7 @@ impl Schedule {
             (thread.spans, thread.cost) = (0..0, 0.0);
         }
         self.split_span_jobs(thread_cost);
+        self.uses_gather = self.count_chain_threads() > MAX_CHAIN_THREAD_COUNT;
         self.record_readers(batch);
         self.assign_store_jobs(batch);
     }
@@ -244,11 +256,8 @@ impl Schedule {
         let (first, last) = (&self.blocks[blocks.start], &self.blocks[blocks.end - 1]);
         let (queries, is_leaf) = (first.queries.start..last.queries.end, blocks.len() == 1);
         let first_span = parent.map_or(0, |index| self.nodes[index].spans.end);
-        let end_span = if is_leaf {
-            self.queries[queries.end - 1].position / SPAN_TOKEN_COUNT + 1
-        } else {
-            batch.count_common_spans(first, last)
-        };
+        let end_span =
+            if is_leaf { self.queries[queries.end - 1].count_spans() } else { batch.count_common_spans(first, last) };
         if first_span < end_span {
             let node =
                 Node { parent, is_leaf, queries, spans: first_span..end_span, sequence_index: first.sequence_index };
@@ -312,6 +321,23 @@ impl Schedule {
                 self.threads[thread_index].cost += end_cost - start_cost;
             }
         }
+    }
+
+    /// Returns the greatest number of consecutive threads that each continue a prefix tree of the preceding thread.
+    fn count_chain_threads(&self) -> usize {
+        let find_root = |job_index: usize| {
+            let ancestors =
+                std::iter::successors(Some(self.span_jobs[job_index].node_index), |&index| self.nodes[index].parent);
+            ancestors.last()
+        };
+        let (mut max_count, mut count, mut previous_root) = (0, 0, None);
+        for thread in self.get_threads().iter().filter(|thread| !thread.spans.is_empty()) {
+            let (first_root, last_root) = (find_root(thread.spans.start), find_root(thread.spans.end - 1));
+            count = if first_root == previous_root { count + 1 } else { 1 };
+            max_count = max_count.max(count);
+            (count, previous_root) = (if last_root == first_root { count } else { 1 }, last_root);
+        }
+        max_count
     }
 
     fn record_readers(&mut self, batch: &Batch) {

@@ -3,6 +3,7 @@
 //! A segment is a run of consecutive spans of one node on one thread. Spans must merge in position order, so a segment
 //! whose preceding spans are still being computed keeps its partial results, and merges them when the thread has no jobs
 //! left. Only the merged state passes from thread to thread, and the partial results stay in their thread's cache.
+//! If that chain of threads would be long, `gather` merges the deferred segments instead.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -12,6 +13,7 @@ use caldera_system::Backoff;
 
 use super::execute::Call;
 use super::format::QuantizedHead;
+use super::gather::{DeferredSpans, GatherScratch, Segment};
 use super::head::BATCH_HEAD_COUNT;
 use super::partial::{get_partial_line_count, merge_partials};
 use super::rows::RowScratch;
@@ -33,9 +35,7 @@ pub(super) struct ThreadScratch {
     states: Vec<Line>,
     /// Queries whose outputs are written together.
     finished_queries: Vec<Query>,
-    /// The results of the deferred segments, indexed `[span][query]` for each, followed by those of the current span.
-    partials: Vec<Line>,
-    deferred_segments: Vec<Segment>,
+    gather: GatherScratch,
 }
 
 impl ThreadScratch {
@@ -46,17 +46,9 @@ impl ThreadScratch {
             queries: Vec::new(),
             states: Vec::new(),
             finished_queries: Vec::new(),
-            partials: Vec::new(),
-            deferred_segments: Vec::new(),
+            gather: GatherScratch::default(),
         }
     }
-}
-
-struct Segment {
-    node_index: usize,
-    spans: Range<usize>,
-    /// The index of its first line in `ThreadScratch::partials`.
-    first_line: usize,
 }
 
 struct Worker<'a, S> {
@@ -64,12 +56,13 @@ struct Worker<'a, S> {
     call: &'a Call<'a>,
     schedule: &'a Schedule,
     scratch: &'a mut ThreadScratch,
+    deferred: &'a mut DeferredSpans,
     thread_index: usize,
     /// The lines of one partial result.
     line_count: usize,
     /// Indexes into `Schedule::queries`.
     prepared_queries: Range<usize>,
-    /// The lines of `ThreadScratch::partials` that deferred segments use.
+    /// The lines of `DeferredSpans::partials` that deferred segments use.
     deferred_line_count: usize,
     /// Whether every store that the jobs of this thread read is known to have ended.
     are_stores_visible: bool,
@@ -86,7 +79,11 @@ pub(super) fn run_worker<S: Simd>(simd: S, call: &Call, thread_index: usize, scr
     }
     call.queues.publish_jobs(thread_index, call.call_index, thread.spans.clone());
 
+    // SAFETY: each thread has its own index, and other threads read the element only after the barrier below.
+    let deferred = unsafe { &mut *call.deferred_spans.get_mut(thread_index..thread_index + 1)[0] };
+    deferred.segments.clear();
     let mut worker = Worker {
+        deferred,
         simd,
         call,
         schedule,
@@ -111,8 +108,15 @@ pub(super) fn run_worker<S: Simd>(simd: S, call: &Call, thread_index: usize, scr
             break;
         }
     }
-    worker.merge_deferred_segments();
+    if !schedule.uses_gather {
+        worker.merge_deferred_segments();
+    }
     worker.write_finished_queries();
+    if schedule.uses_gather {
+        call.barrier.wait();
+        // SAFETY: all threads have passed the barrier, and no longer use their `Worker`.
+        unsafe { call.gather_segments(simd, thread_index, &mut scratch.gather, &mut scratch.rows) };
+    }
 }
 
 /// Returns the queries to prepare for `jobs`: those of the first job, and enough of the next to fill a batch.
@@ -152,7 +156,7 @@ impl<'a, S: Simd> Worker<'a, S> {
             }
         };
         if is_deferred {
-            self.scratch.deferred_segments.push(segment);
+            self.deferred.segments.push(segment);
         } else {
             self.finish_segment(&segment);
         }
@@ -194,7 +198,7 @@ impl<'a, S: Simd> Worker<'a, S> {
     #[inline(always)]
     fn count_skipped_queries(&self, node: &Node, span_index: usize) -> usize {
         let queries = &self.schedule.queries[node.queries.clone()];
-        queries.iter().take_while(|query| query.position < span_index * SPAN_TOKEN_COUNT).count()
+        queries.iter().take_while(|query| query.count_spans() <= span_index).count()
     }
 
     /// Writes the partial results of the queries of `node` after those of the deferred segments.
@@ -208,7 +212,8 @@ impl<'a, S: Simd> Worker<'a, S> {
     ) {
         let (layout, queries) = (&self.call.step.layout, &self.schedule.queries[node.queries.clone()]);
         let mut query_index = self.count_skipped_queries(node, span_index);
-        let ThreadScratch { tile: tile_scratch, queries: heads, partials, .. } = self.scratch;
+        let ThreadScratch { tile: tile_scratch, queries: heads, .. } = self.scratch;
+        let partials = &mut self.deferred.partials;
         grow_lines(partials, self.deferred_line_count + queries.len() * self.line_count);
         let heads = &heads[node.queries.start - self.prepared_queries.start..];
         // The tiles prefetch equal parts of the next span.
@@ -265,13 +270,13 @@ impl<'a, S: Simd> Worker<'a, S> {
         is_complete
     }
 
-    /// Merges the partial results that start at `ThreadScratch::partials[first_line]` into the states of `node`.
+    /// Merges the partial results that start at `DeferredSpans::partials[first_line]` into the states of `node`.
     #[inline(always)]
     fn merge_span(&mut self, node: &Node, span_index: usize, first_line: usize) {
         let skipped_line_count = self.count_skipped_queries(node, span_index) * self.line_count;
         let (lines, _) = self.get_state_ranges(node);
         let states = &mut self.scratch.states[lines][skipped_line_count..];
-        let partials = &self.scratch.partials[first_line + skipped_line_count..][..states.len()];
+        let partials = &self.deferred.partials[first_line + skipped_line_count..][..states.len()];
         if span_index == 0 {
             states.copy_from_slice(partials);
         } else {
@@ -300,9 +305,9 @@ impl<'a, S: Simd> Worker<'a, S> {
     /// A segment waits only for earlier jobs, and each thread merges in job order, so the waits cannot form a cycle.
     #[inline(always)]
     fn merge_deferred_segments(&mut self) {
-        let segments = &mut self.scratch.deferred_segments;
+        let segments = &mut self.deferred.segments;
         segments.sort_unstable_by_key(|segment| std::cmp::Reverse((segment.node_index, segment.spans.start)));
-        while let Some(segment) = self.scratch.deferred_segments.pop() {
+        while let Some(segment) = self.deferred.segments.pop() {
             let mut backoff = Backoff::new(self.call.wait_policy);
             while !self.try_load_states(&segment) {
                 self.write_finished_queries();

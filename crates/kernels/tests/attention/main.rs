@@ -294,25 +294,26 @@ fn threads_read_a_shared_prefix_once_and_in_equal_shares() {
 #[test]
 fn nested_prefixes_on_many_threads_use_no_result_of_the_previous_call() {
     let layer = Layer::new(KvType::default(), 32, &[3], Halves);
-    let qkv = generate_values(12, 6500 * layer.get_row_width());
-    let pages: Vec<u32> = (0..102).collect();
-    let positions = [2304, 4864, 6400, 6464];
-    let tables =
-        [0, 1, 2, 3].map(|index| [&pages[..positions[index] / PAGE_TOKEN_COUNT], &[102 + index as u32]].concat());
-    let chunks = [0, 1, 2, 3].map(|index| Chunk {
+    let qkv = generate_values(12, 4610 * layer.get_row_width());
+    let pages: Vec<u32> = (0..73).collect();
+    let create_branch = |page_count: usize| [&pages[..page_count], &[100 + page_count as u32]].concat();
+    // The rows of the last sequence end in different spans.
+    let sequences = [(create_branch(36), 2304..2306), (create_branch(61), 3904..3906), (pages.clone(), 4606..4610)];
+    let chunks = sequences.each_ref().map(|(pages, positions)| Chunk {
         qkv: &qkv,
-        pages: &tables[index],
-        positions: positions[index]..positions[index] + 2,
+        pages,
+        positions: positions.clone(),
         heads: 0..3,
     });
     let create_driver = |thread_count| {
-        let mut driver = Driver::new(&layer, Kernels::detect(), thread_count, 106);
-        driver.run_batch(&[Chunk { qkv: &qkv, pages: &pages, positions: 0..6500, heads: 0..0 }]);
+        let mut driver = Driver::new(&layer, Kernels::detect(), thread_count, 162);
+        driver.run_batch(&[Chunk { qkv: &qkv, pages: &pages, positions: 0..4606, heads: 0..0 }]);
         driver
     };
     let mut solo_driver = create_driver(1);
     let expected = chunks.each_ref().map(|chunk| solo_driver.run_batch(std::slice::from_ref(chunk)).remove(0));
-    for thread_count in [2, 5, 9] {
+    // 14 threads merge with a gather, and the others in a chain.
+    for thread_count in [2, 5, 14] {
         let mut driver = create_driver(thread_count);
         for _ in 0..5 {
             assert_eq!(driver.run_layers(&chunks, [0, LAYER_INDEX]), expected, "{thread_count} threads");

@@ -1,0 +1,97 @@
+//! The merge of deferred segments after a barrier, in which each thread reads its queries' partial results from all
+//! threads. It moves more bytes than a chain of threads does, but its latency does not grow with their count.
+
+use std::ops::Range;
+
+use super::Line;
+use super::execute::Call;
+use super::partial::{get_partial_line_count, merge_partials};
+use super::rows::RowScratch;
+use super::schedule::Query;
+use crate::simd::Simd;
+
+/// Consecutive spans of one node that one thread computes.
+#[derive(Clone)]
+pub(super) struct Segment {
+    pub(super) node_index: usize,
+    pub(super) spans: Range<usize>,
+    /// The index of its first line in `DeferredSpans::partials`.
+    pub(super) first_line: usize,
+}
+
+/// The segments that one thread could not merge at once, because their preceding spans were not complete.
+#[derive(Default)]
+pub(super) struct DeferredSpans {
+    pub(super) segments: Vec<Segment>,
+    /// The results of `segments`, indexed `[span][query]` for each, followed by those of the current span.
+    pub(super) partials: Vec<Line>,
+}
+
+#[derive(Default)]
+pub(super) struct GatherScratch {
+    /// The segments of all threads, each with its thread index.
+    segments: Vec<(Segment, usize)>,
+    /// Indexes into `Schedule::queries`.
+    query_indexes: Vec<usize>,
+    queries: Vec<Query>,
+    states: Vec<Line>,
+}
+
+impl Call<'_> {
+    /// Finishes those queries with deferred segments whose index modulo the thread count is `thread_index`.
+    ///
+    /// # Safety
+    /// No thread may write `deferred_spans` or `shared_states` any more, nor merge deferred segments in another way.
+    #[inline(always)]
+    pub(super) unsafe fn gather_segments<S: Simd>(
+        &self,
+        simd: S,
+        thread_index: usize,
+        scratch: &mut GatherScratch,
+        row_scratch: &mut RowScratch,
+    ) {
+        let (schedule, line_count) = (&self.step.schedule, get_partial_line_count(&self.step.layout));
+        let thread_count = schedule.active_thread_count;
+        // SAFETY: the caller excludes writers.
+        let (threads, shared_states) =
+            unsafe { (self.deferred_spans.get(0..thread_count), self.shared_states.get(0..self.shared_states.len())) };
+        let list_own_queries = |segment: &Segment| {
+            let Range { start, end } = schedule.nodes[segment.node_index].queries;
+            (start + (thread_index + thread_count - start % thread_count) % thread_count..end).step_by(thread_count)
+        };
+        let GatherScratch { segments, query_indexes, queries, states } = scratch;
+        segments.clear();
+        for (owner_index, owner) in threads.iter().enumerate() {
+            segments.extend(owner.segments.iter().map(|segment| (segment.clone(), owner_index)));
+        }
+        segments.sort_unstable_by_key(|(segment, _)| (segment.node_index, segment.spans.start));
+        query_indexes.clear();
+        query_indexes.extend(segments.iter().flat_map(|(segment, _)| list_own_queries(segment)));
+        query_indexes.sort_unstable();
+        query_indexes.dedup();
+
+        // The segment before a query's first deferred one has stored its state, and all later ones are deferred too.
+        queries.clear();
+        states.clear();
+        for &query_index in query_indexes.iter() {
+            queries.push(schedule.queries[query_index]);
+            states.extend_from_slice(&shared_states[query_index * line_count..][..line_count]);
+        }
+        for (segment, owner_index) in segments.iter() {
+            let node_queries = &schedule.nodes[segment.node_index].queries;
+            let partials = &threads[*owner_index].partials[segment.first_line..];
+            for query_index in list_own_queries(segment) {
+                let slot = query_indexes.partition_point(|&other| other < query_index);
+                let state = &mut states[slot * line_count..][..line_count];
+                for span_offset in
+                    0..segment.spans.end.min(queries[slot].count_spans()).saturating_sub(segment.spans.start)
+                {
+                    let partial_index = span_offset * node_queries.len() + query_index - node_queries.start;
+                    merge_partials(simd, line_count, state, &partials[partial_index * line_count..][..line_count]);
+                }
+            }
+        }
+        // SAFETY: each query has one remainder, and no thread has finished a query with a deferred segment.
+        unsafe { self.write_outputs(simd, queries, states, row_scratch) };
+    }
+}
