@@ -106,7 +106,8 @@ impl Rank {
             plan.segments.iter().flat_map(|segment| &segment.sampling).any(|sampling| sampling.first_token_index > 0);
         self.monitor.set_cpu_time_bound(None);
         self.kv_commitment.extend_headroom(&self.kv_cache, &self.pool, used_page_count as usize, is_decoding);
-        self.monitor.set_cpu_time_bound(self.step_bound.start_step(plan, get_monotonic_ns()));
+        let bound_ns = self.step_bound.start_step(plan, self.shard.config.layer_count, get_monotonic_ns());
+        self.monitor.set_cpu_time_bound(bound_ns);
         self.timer.start_step();
         self.page_table.record_step(plan.segments.iter().flat_map(|segment| segment.pages.iter().copied()));
         let mut segments = Vec::with_capacity(plan.segments.len());

@@ -1,9 +1,12 @@
-//! An upper bound on the time of a step, from the step before it. It tells a long computation from an endless loop.
+//! A bound on the time between two all-reduces, from the previous step. It tells a long computation from an endless loop.
 //!
 //! A step's time is a sum of terms that are each proportional to one of its sizes. So it exceeds the previous step's time
 //! by at most the largest ratio of their sizes, whatever the model and the hardware.
 
 use crate::plan::StepPlan;
+
+/// The longest part of a step, usually the output head, is assumed to take no longer than this many layers.
+const MAX_PART_LAYER_COUNT: f64 = 8.0;
 
 /// Rows, sampled rows, pairs of a row and a context token, and context tokens.
 type StepSizes = [usize; 4];
@@ -18,7 +21,7 @@ pub struct StepBound {
 
 impl StepBound {
     /// Returns the bound in nanoseconds, or `None` until a step has completed.
-    pub fn start_step(&mut self, plan: &StepPlan, now_ns: u64) -> Option<u64> {
+    pub fn start_step(&mut self, plan: &StepPlan, layer_count: usize, now_ns: u64) -> Option<u64> {
         (self.sizes, self.start_ns) = (StepSizes::default(), now_ns);
         for segment in &plan.segments {
             let (row_count, sampling) = (segment.token_ids.len(), segment.sampling.as_ref());
@@ -30,7 +33,8 @@ impl StepBound {
         let (previous_sizes, previous_ns) = self.previous?;
         let ratios =
             self.sizes.iter().zip(previous_sizes).map(|(&size, previous)| size as f64 / previous.max(1) as f64);
-        Some((previous_ns as f64 * ratios.fold(1.0, f64::max)) as u64)
+        let part_share = (MAX_PART_LAYER_COUNT / layer_count as f64).min(1.0);
+        Some((previous_ns as f64 * ratios.fold(1.0, f64::max) * part_share) as u64)
     }
 
     pub fn finish_step(&mut self, now_ns: u64) {
@@ -54,10 +58,11 @@ mod tests {
     #[test]
     fn bound_follows_the_size_that_grew_most() {
         let mut bound = StepBound::default();
-        assert_eq!(bound.start_step(&create_plan(96, 4), 0), None);
+        assert_eq!(bound.start_step(&create_plan(96, 4), 2, 0), None);
         bound.finish_step(1000);
-        assert_eq!(bound.start_step(&create_plan(0, 1), 1000), Some(1000));
-        assert_eq!(bound.start_step(&create_plan(0, 40), 1000), Some(10_000));
-        assert_eq!(bound.start_step(&create_plan(992, 8), 1000), Some(20_000));
+        assert_eq!(bound.start_step(&create_plan(0, 1), 2, 1000), Some(1000));
+        assert_eq!(bound.start_step(&create_plan(0, 40), 2, 1000), Some(10_000));
+        assert_eq!(bound.start_step(&create_plan(992, 8), 2, 1000), Some(20_000));
+        assert_eq!(bound.start_step(&create_plan(992, 8), 32, 1000), Some(5000));
     }
 }
