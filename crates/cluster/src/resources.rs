@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions, TryLockError};
 use std::path::Path;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
@@ -12,8 +13,10 @@ use crate::certificates::create_private_directory;
 /// The share of the memory left by the weights that the KV cache gets by default.
 const KV_MEMORY_PERCENT: u64 = 75;
 
+/// Returns the cores that the process had at the first call, before it restricted any of its threads.
 pub fn get_core_count() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+    static CORE_COUNT: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    *CORE_COUNT
 }
 
 /// Returns the compute threads of each of `rank_count` ranks that share `core_count` cores. Some cores stay free,

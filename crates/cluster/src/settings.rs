@@ -61,6 +61,8 @@ define_settings! {
     threads: usize,
     /// Compute thread `i` is pinned to `cores[i]`. Default: no pinning.
     cores: Vec<usize>,
+    /// Once the model is loaded, all threads that are not pinned run only on these cores. Default: on any core.
+    service_cores: Vec<usize>,
     /// The relative speed of the node, which sets its part of the MLP slices and of the attention. Default: 1.
     work_share: usize,
     /// Default: `spin` if there are more cores than `threads`.

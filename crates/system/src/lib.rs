@@ -1,5 +1,6 @@
 //! Thin system wrappers: the compute thread pool, huge-page memory, the monotonic clock and cache prefetch.
 
+mod affinity;
 mod clock;
 #[allow(unsafe_code)]
 mod memory;
@@ -12,6 +13,7 @@ mod wait;
 
 use std::ops::Range;
 
+pub use affinity::restrict_unpinned_threads;
 pub use clock::get_monotonic_ns;
 pub use memory::{CACHE_LINE_BYTE_COUNT, HugeBuffer, load_into_cache, prefetch_bytes, prefetch_into_l1};
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};

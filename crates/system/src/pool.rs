@@ -8,6 +8,7 @@ use std::thread::JoinHandle;
 
 use crossbeam_utils::CachePadded;
 
+use crate::affinity::pin_current_thread;
 use crate::wait::{Backoff, Barrier, WaitPolicy};
 
 pub const MAX_THREAD_COUNT: usize = 256;
@@ -85,7 +86,10 @@ impl ThreadPool {
             builder.spawn(run).expect("cannot spawn a compute thread")
         };
         let workers = (1..options.thread_count).map(spawn_worker).collect();
-        Self { state, workers, options: options.clone(), generation: Cell::new(0) }
+        let pool = Self { state, workers, options: options.clone(), generation: Cell::new(0) };
+        // Waits until every worker has pinned itself.
+        pool.run(|_| {});
+        pool
     }
 
     /// Pins the calling thread to the core of thread 0. Threads that it spawns afterwards inherit that affinity.
@@ -204,20 +208,6 @@ fn run_worker(state: &SharedState, thread_index: usize, policy: WaitPolicy) {
         state.completed_generations[thread_index - 1].store(generation, Ordering::Release);
     }
 }
-
-/// Pinning only affects speed, so a core outside the process's CPU set leaves the thread unpinned.
-#[cfg(target_os = "linux")]
-fn pin_current_thread(core: Option<usize>) {
-    use rustix::thread::{CpuSet, sched_setaffinity};
-    if let Some(core) = core.filter(|&core| core < CpuSet::MAX_CPU) {
-        let mut cpu_set = CpuSet::new();
-        cpu_set.set(core);
-        let _ = sched_setaffinity(None, &cpu_set);
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn pin_current_thread(_core: Option<usize>) {}
 
 #[cfg(test)]
 mod tests {

@@ -157,10 +157,14 @@ impl GroupArguments {
         })?;
         let pins_threads = wait_mode == WaitMode::Spin && exclusive_cores.is_some() && !self.no_pin;
         let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;
+        let spare_cores: Vec<_> =
+            cores.into_iter().filter(|core| !placement.rank_cores.concat().contains(core)).collect();
         for (rank, node) in cluster.config.nodes.iter_mut().enumerate() {
             node.settings.threads = Some(placement.thread_counts[rank]);
             node.settings.work_share = node.settings.threads;
             node.settings.cores = placement.rank_cores.get(rank).filter(|_| pins_threads).cloned();
+            node.settings.service_cores =
+                Some(spare_cores.clone()).filter(|cores| node.settings.cores.is_some() && cores.len() > 1);
             node.settings.cache_directory = cache_directory.as_ref().map(|directory| directory.join(&node.name));
         }
         cluster.config.save(&cluster.config.directory)?;

@@ -45,6 +45,9 @@ impl NodePlan {
         let (core_count, cores) = (get_core_count(), settings.cores.clone().unwrap_or_default());
         let default_thread_count = if cores.is_empty() { get_default_thread_count(core_count, 1) } else { cores.len() };
         let thread_count = settings.threads.unwrap_or(default_thread_count);
+        if settings.service_cores.is_some() && cores.len() < thread_count {
+            bail!("service_cores needs a core for each of the {thread_count} threads, but cores has {}", cores.len());
+        }
         let wait_policy = match settings.wait {
             Some(WaitMode::Spin) => WaitPolicy::Spin,
             None if thread_count < core_count => WaitPolicy::Spin,

@@ -33,6 +33,9 @@ impl RankThread {
             let record_progress = |loaded_count, total_count| observer.set_load_progress(loaded_count, total_count);
             match Rank::load(&plan.checkpoint, plan.rank_options.clone(), &record_progress) {
                 Ok(mut rank) => {
+                    if let Some(cores) = &plan.settings.service_cores {
+                        caldera_system::restrict_unpinned_threads(cores);
+                    }
                     observer.set_rank_monitor(rank.get_monitor());
                     let _ = loaded_sender.send(Ok(()));
                     let is_leader = plan.rank_options.rank == LEADER_RANK;
