@@ -12,7 +12,7 @@ use crossbeam_utils::CachePadded;
 const INDEX_BIT_COUNT: u32 = 28;
 const INDEX_MASK: u64 = (1 << INDEX_BIT_COUNT) - 1;
 /// The cost in nanoseconds below which a theft saves less than its cache misses and its separate merge take.
-pub(super) const MIN_STOLEN_COST: f64 = 2000.0;
+const MIN_STOLEN_COST: f64 = 4000.0;
 
 /// The low 8 bits of the index of the call that wrote a queue, and its remaining jobs.
 #[derive(Clone)]

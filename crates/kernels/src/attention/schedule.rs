@@ -7,7 +7,6 @@
 use std::ops::Range;
 
 use super::format::GroupLayout;
-use super::queue::MIN_STOLEN_COST;
 use super::{GROUP_TOKEN_COUNT, MAX_TILE_SIZE, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, SPAN_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
 
@@ -27,6 +26,8 @@ const DOT_COST: f64 = 0.65;
 const HEAD_COST: f64 = 70.0;
 /// A call with a lower cost runs on the calling thread.
 const MIN_PARALLEL_COST: f64 = 5000.0;
+/// With a lower cost per thread, the search for jobs to steal takes longer than the imbalance that it removes.
+const MIN_STEALING_THREAD_COST: f64 = 20_000.0;
 /// The imbalance that is cheaper than splitting a block between threads: a constant plus a part of a thread's share.
 const SPLIT_COST: f64 = 1500.0;
 const SPLIT_COST_FRACTION: f64 = 0.03;
@@ -191,7 +192,7 @@ impl Schedule {
         let store_cost = (row_count * batch.head_groups.len()) as f64 * batch.get_head_cost();
         self.active_thread_count = if span_cost + store_cost < MIN_PARALLEL_COST { 1 } else { thread_count };
         let thread_cost = span_cost / self.active_thread_count as f64;
-        self.allows_stealing = self.active_thread_count > 1 && thread_cost > 4.0 * MIN_STOLEN_COST;
+        self.allows_stealing = self.active_thread_count > 1 && thread_cost > MIN_STEALING_THREAD_COST;
         self.threads.resize_with(thread_count, ThreadJobs::default);
         for thread in &mut self.threads {
             thread.stores.clear();
