@@ -5,7 +5,7 @@
 One kernel has to serve decode (bound by memory), prefill (bound by arithmetic) and calls of a few microseconds, with the
 same bits for any split of the work. `examples/attention_roofline.rs` measures it against both limits.
 
-## Design
+## First design
 
 - Spans of 256 tokens give independent partial results, merged from left to right. The running maximum is an integer in
   base 2, so a merge rescales by exact powers of two and needs no exponential. I considered a fixed binary merge tree,
@@ -15,7 +15,7 @@ same bits for any split of the work. `examples/attention_roofline.rs` measures i
 - The static split lets each thread prefetch its own KV during the preceding all-reduce. Prefetching 256 KiB per thread
   takes 16 uneven contexts from 64 to 50 us, and 16 short ones from 9.1 to 6.4 us.
 
-## Changes
+## Changes to the first design
 
 Microseconds per call at head size 32, 8 ranks of 3 threads on 32 Zen 5 vCPUs. Old and new ran alternately, but only
 once or twice each (three times where shown), because the machine was shared. Repeated runs differ by up to 10%, so
@@ -59,8 +59,8 @@ Parts of the design, each removed or replaced alone:
 | Non-temporal prefetch | 64,000 tokens | 329, 261, 297 | 271, 253, 245 |
 | | Long shared contexts | 224, 240, 223 | 221, 200, 235 |
 
-The two other prefetch hints look better at 64,000 tokens, but the kept design measured 246 in a later run. They deserve
-a longer comparison inside the engine, where KV also competes with weights for the caches.
+The two other prefetch hints look better at 64,000 tokens, but the kept design measured 246 in a later run. The second
+design repeated that comparison.
 
 ## Wrong guesses
 
@@ -71,13 +71,103 @@ a longer comparison inside the engine, where KV also competes with weights for t
 - My first cost model underestimated arithmetic by 40%. In a mixed batch, the decode thread finished after about 90 us and
   the prefill thread after 170 us. Calibration alone did not help that case, because one span of 128 queries takes 36 us.
 
+## Second design: work stealing
+
+### What the machine does
+
+An all-reduce follows attention, so the slowest thread of the slowest rank sets the time. The first design was tuned on
+the mean of the ranks. Small probes on 24 busy vCPUs showed how unequal the threads are:
+
+| Probe | Result |
+|---|---|
+| Read bandwidth of one vCPU, others idle | 38 to 49 GB/s |
+| Read bandwidth per vCPU, all reading | 7 to 44 GB/s. The three threads of one rank got 44, 11 and 15 |
+| `vpdpwssd` per nanosecond and vCPU | 3.3 to 6.6. Half the rate suggests a shared core |
+
+The same binary also varied by a factor of two within a minute. I therefore linked the old and the new kernel into one
+program, which alternated them every 9 calls, with 8 ranks of 3 threads in lockstep. Before each call the threads
+prefetched up to 640 KiB for a given time (the "wait"), and wrote Q, K and V as a projection does. Each figure is the
+median of the slowest rank's microseconds, in three consecutive rounds. Compare figures only within a row.
+
+The cases are at head size 32. "Uneven" is one replica's half of 16 contexts of up to 8,327 tokens. "Shared" has three
+sequences on a prefix of 20,011 and two short ones. "Long" is the other replica of that batch, with 43,000 distinct
+tokens. "Mixed" is "uneven" and 32 rows at position 2,000.
+
+### Each change
+
+| Change | Case, wait | Before | After |
+|---|---|---|---|
+| Work stealing, merge chain, tiles across sequences (one rewrite, not measured apart) | Uneven, 60 us | 42, 40, 38 | 36, 35, 34 |
+| | The same, busier host | 84, 97, 99 | 68, 70, 71 |
+| | Shared, 60 us | 181, 177, 186 | 120, 121, 129 |
+| | Mixed, 60 us | 229, 227, 256 | 140, 142, 156 |
+| | 256 rows at 1,536 | 422, 421, 428 | 349, 325, 334 |
+| Reductions shared by a tile, packed weights, prefetch inside the dot product loops | Uneven, 60 us | 37, 35, 35 | 35, 33, 33 |
+| | Long, 60 us | 149, 151, 151 | 145, 146, 146 |
+| | 256 rows at 1,536, one thread | 486, 487, 484 | 487, 488, 488 |
+| Prefetch into L1 instead of L2 | Uneven, 60 us | 51, 67, 58 | 47, 55, 55 |
+| | Long, 60 us | 407, 289, 333 | 315, 190, 276 |
+| The wait prefetches one page of every span first | Long, 140 us | 119, 120, 119 | 109, 105, 106 |
+| | Shared, 140 us | 98, 102, 101 | 97, 100, 106 |
+| Prefetch loop without a length computation per line | 16 contexts of 200 to 300 | 11.1, 10.9, 11.1 | 10.4, 10.4, 10.5 |
+| Gather instead of a chain, one rank of 24 threads | Uneven, cold | 22.7, 22.6, 22.4 | 19.0, 19.0, 18.7 |
+| | Uneven at head size 128, cold | 95, 93, 96 | 75, 76, 74 |
+| No stealing in small calls | 16 contexts of about 390 | 14.9, 15.0, 14.9 | 12.1, 12.1, 12.1 |
+
+All changes together, with a wait of 140 us. The outputs of both versions were equal in every case.
+
+| Case | First design | Second design |
+|---|---|---|
+| 16 contexts of 200 to 300 | 11.6, 11.7, 11.8 | 11.0, 10.9, 11.1 |
+| 16 contexts of about 890 | 26.8, 26.5, 26.4 | 24.3, 24.2, 24.2 |
+| Uneven | 46, 48, 46 | 37, 38, 37 |
+| Shared | 196, 195, 197 | 132, 133, 131 |
+| Long | 255, 255, 246 | 154, 161, 161 |
+| 64,000 tokens | 341, 317, 312 | 230, 219, 222 |
+| Mixed | 125, 137, 138 | 94, 95, 95 |
+| 40 rows at 600 | 45, 45, 45 | 36, 36, 36 |
+| 256 rows at 1,536 | 488, 490, 494 | 368, 377, 383 |
+| 64,000 tokens at head size 128 | 1,455, 1,301, 1,386 | 1,013, 1,060, 994 |
+| The same on one rank of 24 threads, cold | 241, 226, 227 | 160, 156, 154 |
+| Uneven on one rank of 24 threads, cold (**worse**) | 16.4, 15.2, 16.0 | 18.8, 17.4, 17.9 |
+
+In a profile of the engine with 16 uneven contexts, a thread spent a mean of 23 us per layer in attention.
+
+### Experiments that were not kept
+
+The ratio is the experiment's time over that of the kept design, each summed over three rounds.
+
+| Experiment | Ratio |
+|---|---|
+| No software prefetch, against the previous span kernel | 1.5 to 1.6 on long contexts, 0.8 to 0.9 when the KV is in the cache |
+| Prefetch two spans ahead | 1.00 to 1.10 |
+| Non-temporal prefetch, against L2 | 0.78 to 1.08, where L1 had 0.76 to 0.96. Blocks of a prefill read a context again, so I kept L1 |
+| Equal prefetch rates in the K and V loops | 0.99 to 1.05 |
+| Gather for every split context | 1.02 to 1.10 on 3 threads, 0.99 to 1.06 on 8, 0.94 to 1.01 on 12 |
+| Least stolen cost of 1,000 or 4,500 instead of 2,000, on long calls | 0.98 to 1.02 |
+| Lower memory costs in the initial assignment | 1.00 to 1.01 |
+| Blocks of 64 queries instead of 32 | 1.00 to 1.23 |
+| Blocks of 16 queries instead of 32 | 0.90 to 1.13 |
+| Prefetch of the stored lines, the first span or the output lines, or a queue without atomic operations | 0.98 to 1.02 on short contexts |
+| Exponential with an integer addition instead of its last multiplication, or over 4 lines instead of 8 | 0.99 to 1.02 |
+
+### Wrong guesses
+
+- I expected the softmax bookkeeping to cost 30%. The rewrite gained 0 to 5%: the dot product loops take half of the time
+  and run near the measured peak, and the exponential is within 30% of its port limit.
+- I expected a chain of threads to be the cheapest merge everywhere. Each link costs about a microsecond, so 16 links made
+  a call 33% slower than the first design.
+- I took an unsuccessful search for jobs to be free. With stealing, calls of 12 us took 15.
+- I began to lower the arithmetic cost in the replica assignment from 1.1 to 0.3, from cold measurements. With a wait of
+  140 us the fitted ratio is about 1.5, because the reads are hidden, so 1.1 stays.
+
 ## Remaining gap
 
-- At head size 128 with 64,000 tokens, the kernel reaches 65% of the roofline, against a target of 75%. The memory and
-  arithmetic limits are close (809 and 590 us) and do not overlap completely. The dot product loops take 76% of the span
-  kernel's time, and half of their instructions are broadcasts and unpacking.
-- Threads with equal work differ by up to 20% from the mean on this VM. Work stealing among the spans of split contexts
-  would keep the bits and could recover part of that. Not built.
-- Sequences that share a prefix read it once, but each runs its own tile. Two sequences of 4 queries in one tile of 8
-  could gain up to the 17% measured above, on the shared part. Not built.
-- One span is never split, so a single context under 256 tokens runs on one thread: 15 to 22 us with 16 heads of size 128.
+- At head size 128 with 64,000 tokens, the kernel reaches 48% to 58% of the roofline, against a target of 75%. The earlier
+  65% used limits that the slowest thread set. The memory and arithmetic limits are about equal, and arithmetic alone
+  reaches only 60% of its limit, as the prefill cases show.
+- The exponential and the dot products run in separate loops. Interleaving them could use idle ports, for an estimated 10%
+  on a core that is not shared. Not built.
+- Ranks differ: in one engine run their attention times were 17 to 26 ms per step, warm-up prefill included. The replica
+  assignment does not use measured speeds.
+- One span is never split, so a single context under 256 tokens runs on one thread: 18 to 26 us with 16 heads of size 128.
