@@ -251,12 +251,17 @@ impl Execution<'_> {
     }
 
     /// With a link to every rank, a thread gets the links to the owners of the chunks in its result blocks, unless that
-    /// adds to the largest link count. Those values then never leave its cache in a two-shot all-reduce.
+    /// adds to the largest link count. Those values then never leave its cache in a two-shot all-reduce. Otherwise the
+    /// first threads get the most links, because they have the fewest rows.
     fn get_links(&self, thread_index: usize) -> Range<usize> {
         let (link_count, thread_count) = (self.connections.len(), self.get_thread_count());
-        let RankPlan { rank, rank_count, .. } = *self.call.plan;
-        if link_count + 1 < rank_count || link_count.is_multiple_of(thread_count) {
-            return split_evenly(link_count, thread_count, thread_index);
+        let RankPlan { rank, rank_count, chunk_count, .. } = *self.call.plan;
+        let is_split_by_peer = link_count + 1 == rank_count
+            && !link_count.is_multiple_of(thread_count)
+            && (chunk_count > 1 || rank_count.is_multiple_of(thread_count));
+        if !is_split_by_peer {
+            let mirrored = split_evenly(link_count, thread_count, thread_count - 1 - thread_index);
+            return link_count - mirrored.end..link_count - mirrored.start;
         }
         let peers = split_evenly(rank_count, thread_count, thread_index);
         peers.start - usize::from(peers.start > rank)..peers.end - usize::from(peers.end > rank)

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-pub const MAX_RANK_COUNT: usize = 16;
+pub use caldera_system::MAX_RANK_COUNT;
 
 /// A set of ranks: bit `r` is rank `r`.
 pub(crate) type RankSet = u16;

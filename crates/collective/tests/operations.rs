@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use caldera_collective::{LinkEmulation, ThreadWork, Topology, TopologyKind, connect_local_group};
-use caldera_system::{RowTasks, WaitPolicy, split_evenly};
+use caldera_system::{RowTasks, WaitPolicy, split_rows};
 use common::{compute_sum, create_rng, generate_graph, generate_values, run_group, run_ranks};
 use rand::RngExt;
 
@@ -149,7 +149,7 @@ fn row_tasks_produce_and_consume_the_rows_of_their_thread_in_every_schedule() {
                 let partial_sums = generate_values(1, communicator.get_rank(), value_count);
                 let expected = compute_sum(1, topology.get_rank_count(), value_count);
                 let get_indexes = |thread_index| {
-                    let rows = split_evenly(row_count, thread_count, thread_index);
+                    let rows = split_rows(row_count, thread_count, thread_index);
                     rows.start * ROW_LENGTH..rows.end * ROW_LENGTH
                 };
                 let produce = |index, values: &mut [i64]| values.copy_from_slice(&partial_sums[get_indexes(index)]);

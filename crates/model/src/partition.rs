@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use caldera_checkpoint::ModelConfig;
 use caldera_kernels::{BLOCK_WIDTH, PANEL_WIDTH};
+pub use caldera_system::MAX_RANK_COUNT;
 use caldera_system::split_evenly;
 
 use crate::error::ModelError;
 
-pub const MAX_RANK_COUNT: usize = 16;
 const MIN_SLICE_COUNT: usize = 48;
 
 /// Returns the number of MLP channels whose contribution to the output is rounded as one value.

@@ -17,9 +17,12 @@ pub use affinity::restrict_unpinned_threads;
 pub use clock::get_monotonic_ns;
 pub use memory::{CACHE_LINE_BYTE_COUNT, HugeBuffer, load_into_cache, prefetch_bytes, prefetch_into_l1};
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
-pub use row_tasks::{RowTask, RowTasks};
+pub use row_tasks::{RowTask, RowTasks, split_rows};
 pub use shared_slice::SharedSlice;
 pub use wait::{Backoff, Barrier, WaitPolicy};
+
+/// The largest group.
+pub const MAX_RANK_COUNT: usize = 16;
 
 /// Returns part `part_index` of `0..count`, split into `part_count` contiguous parts whose lengths differ by at most 1.
 #[inline]

@@ -7,7 +7,14 @@ use crate::{ThreadPool, split_evenly};
 /// Called with a thread index and the values of that thread's rows.
 pub type RowTask<'a> = &'a (dyn Fn(usize, &mut [i64]) + Sync);
 
-/// The rows of a reduction are split evenly over the threads. A reducer may run both tasks inside its own fork-join.
+/// Returns the rows of thread `thread_index`. Rows are split in pairs, which fill the tiles of the matrix kernels.
+#[inline]
+pub fn split_rows(row_count: usize, thread_count: usize, thread_index: usize) -> Range<usize> {
+    let pairs = split_evenly(row_count.div_ceil(2), thread_count, thread_index);
+    row_count.min(2 * pairs.start)..row_count.min(2 * pairs.end)
+}
+
+/// Each thread has the rows that `split_rows` gives it. A reducer may run both tasks inside its own fork-join.
 #[derive(Clone, Copy)]
 pub struct RowTasks<'a> {
     pub row_length: usize,
@@ -21,7 +28,7 @@ impl RowTasks<'_> {
     /// Returns the indexes of the values of thread `thread_index`.
     #[inline]
     pub fn get_value_range(&self, value_count: usize, thread_count: usize, thread_index: usize) -> Range<usize> {
-        let rows = split_evenly(value_count / self.row_length, thread_count, thread_index);
+        let rows = split_rows(value_count / self.row_length, thread_count, thread_index);
         rows.start * self.row_length..rows.end * self.row_length
     }
 

@@ -238,9 +238,11 @@ impl Scheduler<'_> {
 
     fn choose_second_lane_row(&self) -> Option<usize> {
         let load = &self.batch.load;
-        let has_two_lanes =
-            self.can_overlap(load) && self.lane_selectors[usize::from(load.has_prefill)].should_use_two_lanes();
-        has_two_lanes.then_some(load.row_count / 2)
+        let has_two_lanes = match self.options.lane_count {
+            Some(lane_count) => lane_count == 2,
+            None => self.lane_selectors[usize::from(load.has_prefill)].should_use_two_lanes(),
+        };
+        (has_two_lanes && self.can_overlap(load)).then_some(load.row_count / 2)
     }
 
     pub(super) fn can_overlap(&self, load: &StepLoad) -> bool {

@@ -3,7 +3,8 @@
 //! Two lanes hide the link latency behind computation, but send twice as many frames and read the weights twice. Which
 //! effect is larger depends on the hardware and the load (journal/overlap.md).
 
-const FIRST_TRIAL_INTERVAL: u32 = 32;
+/// A lost trial costs up to 40% of a step.
+const FIRST_TRIAL_INTERVAL: u32 = 256;
 const MAX_TRIAL_INTERVAL: u32 = 1024;
 /// A trial wins if it takes less than this share of the time predicted for the current lane count.
 const WINNING_TIME_SHARE: f64 = 0.95;
@@ -67,7 +68,7 @@ mod tests {
     #[test]
     fn the_faster_lane_count_is_adopted() {
         let mut selector = LaneSelector::default();
-        assert!(count_two_lane_steps(&mut selector, 0.8) > 1900);
+        assert!(count_two_lane_steps(&mut selector, 0.8) > 1700);
         count_two_lane_steps(&mut selector, 1.3);
         assert!(count_two_lane_steps(&mut selector, 1.3) < 5);
     }

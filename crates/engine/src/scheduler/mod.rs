@@ -41,6 +41,8 @@ pub struct SchedulerOptions {
     /// The most prompt tokens in one step.
     pub max_prefill_row_count: usize,
     pub is_speculation_enabled: bool,
+    /// 1 or 2. `None` chooses by measurement.
+    pub lane_count: Option<usize>,
 }
 
 impl Default for SchedulerOptions {
@@ -51,6 +53,7 @@ impl Default for SchedulerOptions {
             queue_limit: 128,
             max_prefill_row_count: MAX_STEP_ROW_COUNT,
             is_speculation_enabled: true,
+            lane_count: None,
         }
     }
 }
@@ -210,7 +213,7 @@ impl<'a> Scheduler<'a> {
         let load = &batch.load;
         let is_outlier = self.cost_model.is_outlier(load, measured_ns);
         self.last_prefill_row_count = if is_outlier { 0 } else { batch.count_prefill_rows() };
-        if self.can_overlap(load) {
+        if self.can_overlap(load) && self.options.lane_count.is_none() {
             let selector = &mut self.lane_selectors[usize::from(load.has_prefill)];
             let is_trial = selector.is_trial_due();
             selector.record_step(measured_ns / self.cost_model.predict_ns(load));

@@ -25,7 +25,7 @@ fn create_mixed_generations() -> Vec<Generation> {
 }
 
 #[test]
-fn every_topology_and_submission_order_gives_the_reference_output() {
+fn every_topology_lane_count_and_submission_order_gives_the_reference_output() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for model in MODEL_NAMES.map(TestModel::generate) {
         let generations = create_mixed_generations();
@@ -34,8 +34,12 @@ fn every_topology_and_submission_order_gives_the_reference_output() {
         for (kind, rank_count) in TopologyKind::ALL.map(|kind| (kind, 8)).into_iter().chain(other_groups) {
             cases.shuffle(&mut rng);
             let (expected_tokens, generations): (Vec<_>, Vec<_>) = cases.iter().cloned().unzip();
-            let mut group = Group::load(&model, kind.build_topology(rank_count).unwrap(), 64);
-            assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
+            for lane_count in [1, 2] {
+                let mut group = Group::load_edited(&model, kind.build_topology(rank_count).unwrap(), 64, |group| {
+                    (group.thread_count, group.lane_count) = (lane_count, Some(lane_count));
+                });
+                assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
+            }
         }
     }
 }
@@ -142,6 +146,25 @@ fn a_nan_fails_only_its_own_request() {
         }
         assert_expected_tokens(&streams[2..], &model.list_expected_tokens(&healthy));
     }
+}
+
+#[test]
+fn a_nan_that_only_the_last_rank_sees_fails_the_request() {
+    // The last 18 bytes of a Q4_0 row are the last slice, and start with its scale.
+    let model = TestModel::generate_edited("tiny", "blk.0.ffn_down.weight", |rows| {
+        rows[0].last_chunk_mut::<18>().unwrap()[..2].fill(0xff);
+    });
+    let streams = Group::load_mesh(&model).run_generations(&[create_generation(1, 20, 5)]);
+    assert_eq!((&streams[0].failure, streams[0].tokens.len()), (&Some(Refusal::NonFiniteValue), 0));
+}
+
+#[test]
+fn ranks_with_different_work_shares_form_no_epoch() {
+    let model = TestModel::generate("tiny");
+    let mut group = Group::load(&model, Topology::mesh(3).unwrap(), 4);
+    group.work_shares = vec![1, 1, 1];
+    group.replace_rank(&model, 2);
+    assert_eq!(group.join_epoch().unwrap_err().to_string(), "rank 2 has the work shares [1, 1, 1], expected [4, 3, 4]");
 }
 
 #[test]

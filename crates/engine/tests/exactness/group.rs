@@ -94,6 +94,10 @@ pub struct Group {
     topology: Topology,
     /// For each KV head that a rank stores.
     page_count: usize,
+    /// The settings of the ranks that are loaded next.
+    pub work_shares: Vec<usize>,
+    pub thread_count: usize,
+    pub lane_count: Option<usize>,
     ranks: Vec<Rank>,
     /// Why the last epoch ended, by rank.
     pub epoch_errors: Vec<EpochError>,
@@ -106,7 +110,15 @@ impl Group {
     }
 
     pub fn load(model: &TestModel, topology: Topology, page_count: usize) -> Self {
-        let mut group = Self { topology, page_count, ranks: Vec::new(), epoch_errors: Vec::new() };
+        Self::load_edited(model, topology, page_count, |_| {})
+    }
+
+    pub fn load_edited(model: &TestModel, topology: Topology, page_count: usize, edit: impl FnOnce(&mut Self)) -> Self {
+        let work_shares = (0..topology.get_rank_count()).map(|rank| 4 - rank % 2).collect();
+        let (ranks, epoch_errors) = (Vec::new(), Vec::new());
+        let mut group =
+            Self { topology, page_count, work_shares, thread_count: 1, lane_count: None, ranks, epoch_errors };
+        edit(&mut group);
         group.ranks = (0..group.topology.get_rank_count()).map(|rank| group.load_rank(model, rank)).collect();
         group
     }
@@ -122,14 +134,18 @@ impl Group {
         };
         let options = RankOptions {
             rank,
-            work_shares: (0..rank_count).map(|rank| 4 - rank % 2).collect(),
+            work_shares: self.work_shares.clone(),
             kernels: Kernels::detect(),
-            pool: PoolOptions { thread_count: 1, wait_policy: WaitPolicy::Park, cores: Vec::new() },
+            pool: PoolOptions::with_parked_threads(self.thread_count),
             numerics: Numerics::default(),
             kv_memory_byte_count: self.page_count * kv_shape.get_page_byte_count(),
             cache_directory: None,
             // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.
-            scheduler: SchedulerOptions { min_tokens_per_s: 0.001, ..SchedulerOptions::default() },
+            scheduler: SchedulerOptions {
+                min_tokens_per_s: 0.001,
+                lane_count: self.lane_count,
+                ..SchedulerOptions::default()
+            },
         };
         Rank::load(&model.checkpoint, options, &|_, _| {}).unwrap()
     }
@@ -170,6 +186,17 @@ impl Group {
             let _guard = client.has_epoch_ended.then_some(guard);
             self.epoch_errors = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
             result
+        })
+    }
+
+    /// Returns the leader's result. Every rank closes its links when it has one.
+    pub fn join_epoch(&mut self) -> Result<(), EpochError> {
+        let communicators = connect_local_group(&self.topology, LinkEmulation::default(), WaitPolicy::Park);
+        std::thread::scope(|scope| {
+            let ranks = self.ranks.iter_mut().zip(communicators);
+            let mut threads: Vec<_> =
+                ranks.map(|(rank, mut communicator)| scope.spawn(move || rank.join_epoch(&mut communicator))).collect();
+            threads.swap_remove(0).join().unwrap().map(drop)
         })
     }
 

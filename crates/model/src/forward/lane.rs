@@ -7,7 +7,7 @@
 use std::sync::{Mutex, RwLock};
 
 use arrayvec::ArrayVec;
-use caldera_system::{PoolOptions, RowTask, RowTasks, ThreadPool, split_evenly};
+use caldera_system::{PoolOptions, RowTask, RowTasks, ThreadPool, split_rows};
 use crossbeam_utils::CachePadded;
 
 use super::attention::AttentionStage;
@@ -111,7 +111,7 @@ impl Lane {
             && self.stage_byte_count <= MAX_STAGE_BYTE_COUNT_PER_ROW * self.row_count;
         self.group_count = if has_thread_groups { self.groups.len() } else { 1 };
         for index in 0..self.group_count {
-            let rows = split_evenly(self.row_count, self.group_count, index);
+            let rows = split_rows(self.row_count, self.group_count, index);
             let group = get_group(&mut self.groups, index);
             group.embed_tokens(context.shard, &self.token_ids[rows.clone()]);
             group.attention.assign_rows(context.shard, segments, rows, false);
@@ -187,7 +187,7 @@ impl Lane {
         let qkv_row_length = qkv.len() / self.row_count;
         let qkv_parts: ArrayVec<_, MAX_GROUP_COUNT> = (0..groups.len())
             .map_while(|index| {
-                qkv.split_off_mut(..split_evenly(self.row_count, groups.len(), index).len() * qkv_row_length)
+                qkv.split_off_mut(..split_rows(self.row_count, groups.len(), index).len() * qkv_row_length)
             })
             .map(|part| CachePadded::new(Mutex::new(part)))
             .collect();
