@@ -51,6 +51,15 @@ impl DerefMut for HugeBuffer {
     }
 }
 
+/// Returns the allocator's free pages to the operating system. glibc otherwise keeps those below a live allocation.
+pub fn release_free_memory() {
+    // SAFETY: `malloc_trim` is thread-safe and has no preconditions.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// Reads one byte of every cache line of `bytes`. Unlike a long burst of prefetches, loads are never dropped.
 #[inline]
 pub fn load_into_cache(bytes: &[u8]) {

@@ -39,7 +39,11 @@ impl RankThread {
                     observer.set_rank_monitor(rank.get_monitor());
                     let _ = loaded_sender.send(Ok(()));
                     let is_leader = plan.rank_options.rank == LEADER_RANK;
-                    job_receiver.into_iter().for_each(|job| run_job(&mut rank, job, is_leader));
+                    job_receiver.into_iter().for_each(|job| {
+                        run_job(&mut rank, job, is_leader);
+                        // Each epoch's link buffers take other addresses, so the heap's resident size would creep upwards.
+                        caldera_system::release_free_memory();
+                    });
                 }
                 Err(error) => drop(loaded_sender.send(Err(error))),
             }
