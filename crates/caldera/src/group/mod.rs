@@ -6,5 +6,5 @@ mod supervisor;
 mod temporary;
 
 pub use arguments::GroupArguments;
-pub use placement::list_exclusive_cores;
+pub use placement::{choose_placement, list_exclusive_cores};
 pub use supervisor::{LocalGroup, SupervisorOptions};

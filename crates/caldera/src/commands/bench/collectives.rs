@@ -15,7 +15,7 @@ use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::group::list_exclusive_cores;
+use crate::group::{choose_placement, list_exclusive_cores};
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Encryption {
@@ -42,7 +42,7 @@ pub struct CollectivesArguments {
     link_gbps: f64,
     #[arg(long, value_delimiter = ',', default_value = "on", ignore_case = true)]
     encryption: Vec<Encryption>,
-    /// Threads per rank. The default is an equal share of the cores, at most 4.
+    /// Threads per rank. The default is that of `caldera up`, but at most 4.
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u8).range(1..))]
     threads: Vec<u8>,
     /// A schedule's name, or "all", in place of the cost model's choice.
@@ -67,6 +67,8 @@ struct Scenario {
     topology: TopologyKind,
     rank_count: usize,
     thread_count: usize,
+    /// Whether some ranks have one thread less, as in `caldera up`.
+    has_spare_cores: bool,
     emulation: LinkEmulation,
     is_encrypted: bool,
 }
@@ -123,6 +125,7 @@ fn list_scenarios(arguments: &CollectivesArguments) -> Result<Vec<Scenario>> {
                         topology,
                         rank_count,
                         thread_count: threads.into(),
+                        has_spare_cores: arguments.threads.is_empty() && get_core_count() / rank_count == 4,
                         emulation,
                         is_encrypted: encryption == Encryption::On,
                     }));
@@ -158,7 +161,7 @@ fn run_scenario(scenario: Scenario, is_json: bool) -> Result<()> {
         write_json_line(worker.0.stdin.as_mut().expect("stdin is piped"), &assignment)?;
     }
     while let Some(measurement) = read_json_line::<Measurement>(&mut outputs[0])? {
-        let Scenario { topology, rank_count, thread_count, emulation, is_encrypted } = scenario;
+        let Scenario { topology, rank_count, thread_count, emulation, is_encrypted, .. } = scenario;
         let BenchmarkResult { value_count, ref schedule, median_us, p99_us, estimate_us, wrong_result_count, .. } =
             measurement.result;
         ensure!(wrong_result_count == 0, "{wrong_result_count} all-reduces of {value_count} values gave a wrong sum");
@@ -178,12 +181,15 @@ fn run_scenario(scenario: Scenario, is_json: bool) -> Result<()> {
 
 /// Gives each thread its own core if there are enough.
 fn create_pool(scenario: &Scenario, rank: usize) -> ThreadPool {
-    let thread_count = scenario.thread_count;
-    if scenario.rank_count * thread_count > get_core_count() {
+    let exclusive_cores = list_exclusive_cores();
+    let cores = exclusive_cores.clone().unwrap_or_else(|| (0..get_core_count()).collect());
+    let requested_thread_count = (!scenario.has_spare_cores).then_some(scenario.thread_count);
+    let placement = choose_placement(&cores, scenario.rank_count, requested_thread_count);
+    let thread_count = placement.thread_counts[rank];
+    if scenario.rank_count * thread_count > cores.len() {
         return ThreadPool::new(&PoolOptions::with_parked_threads(thread_count));
     }
-    let cores =
-        list_exclusive_cores().unwrap_or_default().into_iter().skip(rank * thread_count).take(thread_count).collect();
+    let cores = exclusive_cores.and(placement.rank_cores.get(rank).cloned()).unwrap_or_default();
     ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores })
 }
 
