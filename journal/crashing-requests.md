@@ -30,3 +30,16 @@ KV, and crashes that kill every node. Each cell has the crashes, and the time un
 With tokens alone, a long innocent prefill becomes a suspect after three faults, outlasts its windows, and then waits for a
 control period of several times its own duration. Counting prefill fixed that, but the first attempt cost 20 crashes: the
 furthest position was only in memory when all nodes died, so the culprit cleared itself again for each second of its prefill.
+
+## Requests that only wait
+
+At first every epoch without progress counted. After two cable cuts, 128 queued requests became suspects, and their trials
+paused all streams for 9 s. The leader cannot record afterwards who ran, since it may be the node that dies.
+
+So from its second stalled epoch on, a request needs a permit: the scheduler admits it, asks, and plans no step until the leader
+has saved the start. The first version held only the head of the queue. Requests then started one step apart, so each of three
+crashing requests had to earn its suspicion alone, which took 19 crashes instead of 15. Holding the step for all that were
+admitted together gives the counts in the table again.
+
+On real processes, a test kills a node whenever a request reports the start of its prefill. The request fails after 7 crashes,
+and another one completes with the reference's tokens.

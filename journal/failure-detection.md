@@ -13,10 +13,24 @@ bytes. Each must end the epoch within 2 s, while a slow layer or a slow disk mus
 3. **CPU time of the process.** Not built: API threads and polling workers would hide a hang.
 4. **CPU time of the rank's thread.** Chosen. A rank that waits for the network blocks after 3 ms, so CPU time without progress
    means a long computation. The node says so in its heartbeat, and the ranks that wait for it do not time out either. The
-   test then passed with no epoch ended. The cost is that an endless loop is detected after 30 s and not 2 s.
+   test then passed with no epoch ended. The cost was that an endless loop was detected after 30 s and not 2 s.
+5. **A bound on that CPU time.** Added. A step takes at most the previous step's time, multiplied by the largest ratio of their
+   rows, sampled rows, attention pairs and context tokens. That needs no constants for the model or the machine.
+
+One compute thread of a rank was stopped with ptrace, so that the others spin (`narrow-96`, 2 ranks of 3 threads). Seconds until
+`/health` fails:
+
+| Bound | Decode | Prefill of 30,000 tokens |
+|---|---|---|
+| 30 s | 32.0 (1 run) | not run |
+| The whole step | 1.8-2.4 (5 runs) | 11.3-16.4 (3 runs) |
+| 8 layers of the step (chosen) | 1.5-1.6 (5 runs) | 2.7-2.8 (3 runs) |
+
+With portable kernels, a prefill of 1,500 tokens on that model (60 s), and one of 15,000 on `tiny`, ended no epoch.
 
 A disk has no such signal. There each timeout doubles the next one, so a write of any length completes after a few epochs.
 Timeouts count heartbeat ticks and not time, so a process that wakes from a pause does not blame its own threads.
+It did blame a peer, whose channel had expired meanwhile. After a gap of 700 ms between ticks, it now reports the pause instead.
 
 ## Lost frames
 

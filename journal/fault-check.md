@@ -28,7 +28,7 @@ said that the output so far stays readable. No token was revised, and a cancella
 Two fixes were considered and not built: a sync before each token, which puts the disk in every step, and generating the lost
 tokens before cancelling, which makes a cancellation wait for a prefill of up to 64,000 tokens. The behaviour is unchanged.
 guarantees.md now states the limit, and the checker accepts a shorter replay only if the leader died between the submission
-and the cancellation.
+and the cancellation. It was fixed later, and the exemption removed: [cancellation.md](cancellation.md).
 
 Three failures were errors of the checker. The engine's author reviewed the two changes of `needless_outage` and `long_gap`,
 and the exemption above. Each corrected rule was run on the same histories, not on new ones.
@@ -54,12 +54,12 @@ Two more were errors of the setup:
 | `kv_memory = "1MiB"`, about 100 pages for 16 sessions; no speed limits | 437 | 0 |
 | `link_latency_us = 2000` and 2 threads; no speed limits | 176 | 0 |
 
-**Open: trials of queued requests pause all streams.** In the run with 2 ms links, two cable cuts came 0.4 s apart while
+**Trials of queued requests pause all streams.** In the run with 2 ms links, two cable cuts came 0.4 s apart while
 about 128 probes were queued. From 2.1 s to 11.5 s after the second healed, no stream received a token, and the epoch did not
 change. That matches the isolation code: a request counts an epoch without progress even if it was never started, so the
 probes became suspects and had their trials back to back after the 2 s control period. No rule failed. Spacing the trials
 would bound the gap but delay the last suspect by minutes. The better fix is to count only epochs in which the request may
-have run, which needs that fact saved before it starts. Neither was built.
+have run, which needs that fact saved before it starts. That was built later: [crashing-requests.md](crashing-requests.md).
 
 On a63fb46, the CI schedule passed twice on 2 cores with the proxies and clients, in about 75 s each.
 
@@ -70,10 +70,18 @@ turn added 470 to 614 to `prefill_token_total`. That is 29 to 38 tokens per sess
 
 The soak (a63fb46) started before the `long_gap` rule was corrected. Under the earlier rule one of its two histories had a gap
 of 321 ms; under the corrected rule both have no violation. Its memory was not flat: see
-[fault-testing.md](../docs/fault-testing.md#soak). The repetition on 6ab5e04 had 702 faults and no violation.
+below. The repetition on 6ab5e04 had 702 faults and no violation.
 The last one, on 0d806a7, had 527 and none.
 
-**Open: the leader's RSS grows with epochs.** The first guess was fragmentation across glibc's arenas. With only
+**The leader's RSS grew with epochs.** The first guess was fragmentation across glibc's arenas. With only
 `kill_and_restart` for 8 minutes on 6ab5e04, the leader grew from 51.9 to 67.8 MiB over 633 faults, and with
 `MALLOC_ARENA_MAX=1` from 48.0 to 65.2 MiB over 635, almost linearly. So the arenas are not the cause. That is about 30 KiB for
-each epoch, or 3 KiB for each request; these runs do not tell the two apart. A heap profile is the next step.
+each epoch, or 3 KiB for each request; these runs do not tell the two apart. A heap profile found it: [memory-growth.md](memory-growth.md).
+
+## Review of the `slow_recovery` window
+
+A model that had not written the rule reviewed it. Ending the window when all requests have advanced is as strict as the promise:
+every open request then has a token from after the group served again, so its gap across the fault lies inside the window. A
+later stall counts towards the next fault. The choice inside the window was too lenient, though. It took the end of the longest
+gap of all streams, and a gap that began before the fault could hide another stream that continued too late. Each request is
+now timed separately, from the fault on. The old rule misses the planted case, and the new one reports it.

@@ -38,7 +38,17 @@ about 25 bytes a record they would be 17 MB for each formation.
 | Opening a store | 78, 105, 105 ms | 78, 87, 80 ms | |
 | One empty disk | 6.6 s | 3.7 s | 46 MB |
 
-The empty disk misses the target of 1 s. Its rounds (list, read, write, sync) are sequential; overlapping them was not tried.
+**An empty disk gets the file.** Records missed the target of 1 s. Overlapping their rounds (list, read, write, sync) was not
+built: the target would still do a lookup and three indexed inserts for each record, with 10 us to spend. Instead the source's
+database file is sent in parts of 1 MiB, verified and renamed into place. The ordinary merge then starts again, so the copy
+needs no argument of its own: it looks like a disk that returned, which the schedules cover. Any failure falls back to records.
+The checksums are verified although that takes time, or replacing disks one by one would spread one disk's damage to all.
+
+| 100,000 requests, 8-core EPYC virtual machine, release build, 3 runs | Records | File |
+|---|---|---|
+| 8 nodes in one process, one disk to fill | 4.0-4.2 s | 0.50-0.53 s |
+| 8 processes with TLS, one disk to fill | 5.3-5.4 s (0.1.0) | 0.70-0.80 s |
+| 8 processes, seven disks to fill, all on one device | not run | 1.02-1.24 s |
 
 ## Checks on real processes
 

@@ -28,3 +28,11 @@ The leak is real, and the bundled version has fixed it: its `rebuildPage` zeroes
 
 No padding, 4 KiB pages, and always the bundled SQLite. The same store takes 73 MB, and an empty disk catches up in 3.7 s
 instead of 6.6 s. Linking a system SQLite would need the padding again.
+
+## KV outside the prefix cache
+
+A purge erased only the pages that it found by hash. The same KV can also be in a free page (a duplicate, or the last page of an
+earlier epoch), after the last token of a page that another request reused or copied, and on a rank that lacks a recovered page.
+Erasing each page when it is allocated would cost every step, and still miss free pages. Tracking an owner for each slot would
+not survive the leader. So a purge erases every slot that no request can read, in the pages that were allocated or freed since
+the last purge, at most 96 MiB for each KV head in a step. With whole pages only, the test of 200 seeds fails at the first.

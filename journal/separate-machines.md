@@ -37,6 +37,6 @@ first token to the last. The runs on 2 and 4 machines ran at the same time, on d
   fast as most others. The cause was not found; the tunnel's work on the same cores is a guess.
 - `status --cables` showed 196 and 393 Gbps for two links of about 1 Gbps. The estimate is the difference between the times
   of a 48 KiB frame and an empty one, which jitter can erase. Schedules use the median of all links, so only the docs changed.
-- A leader that wakes from a pause logs that it heard nothing from a peer, which points at the wrong machine.
+- A leader that wakes from a pause logs that it heard nothing from a peer, which points at the wrong machine. Since fixed.
 - Under 20% loss in the first run, 11 epochs ended in 12 s, and no token was generated. Nothing was lost.
 - With no free space, the running requests had already finished, so the release of the disk reserve was not shown.
