@@ -103,6 +103,7 @@ impl Reducer {
         values: &mut [i64],
     ) -> Result<(), CollectiveError> {
         let thread_count = pool.get_thread_count();
+        assert_eq!(call.plan.thread_links.len(), thread_count, "the links were assigned for another thread count");
         if self.pieces.len() != thread_count {
             self.pieces.resize_with(thread_count, CachePadded::default);
             self.barrier_counts = (0..thread_count).map(|_| CachePadded::default()).collect();
@@ -250,21 +251,8 @@ impl Execution<'_> {
         self.barrier_counts.len()
     }
 
-    /// With a link to every rank, a thread gets the links to the owners of the chunks in its result blocks, unless that
-    /// adds to the largest link count. Those values then never leave its cache in a two-shot all-reduce. Otherwise the
-    /// first threads get the most links, because they have the fewest rows.
     fn get_links(&self, thread_index: usize) -> Range<usize> {
-        let (link_count, thread_count) = (self.connections.len(), self.get_thread_count());
-        let RankPlan { rank, rank_count, chunk_count, .. } = *self.call.plan;
-        let is_split_by_peer = link_count + 1 == rank_count
-            && !link_count.is_multiple_of(thread_count)
-            && (chunk_count > 1 || rank_count.is_multiple_of(thread_count));
-        if !is_split_by_peer {
-            let mirrored = split_evenly(link_count, thread_count, thread_count - 1 - thread_index);
-            return link_count - mirrored.end..link_count - mirrored.start;
-        }
-        let peers = split_evenly(rank_count, thread_count, thread_index);
-        peers.start - usize::from(peers.start > rank)..peers.end - usize::from(peers.end > rank)
+        self.call.plan.thread_links[thread_index].clone()
     }
 
     /// Returns the blocks whose final value `thread_index` stores. They are contiguous, like the rows that the thread

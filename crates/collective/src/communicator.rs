@@ -380,7 +380,10 @@ impl Communicator {
                 format!("row_length {row_length} is invalid for {} values", values.len())
             })?;
         }
-        let plan = &self.plans[reduction.plan_index];
+        let plan = &mut self.plans[reduction.plan_index];
+        if plan.thread_links.len() != pool.get_thread_count() {
+            plan.assign_links(pool.get_thread_count());
+        }
         let is_finishing = goal == Goal::Finished;
         let end = if is_finishing { get_phase_count(plan) } else { reduction.next_phase.next_multiple_of(2) + 1 };
         if reduction.next_phase > 0 && end > get_phase_count(plan) {

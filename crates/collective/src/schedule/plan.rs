@@ -1,6 +1,9 @@
 //! One rank's part of a schedule, resolved to link and buffer indexes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+
+use caldera_system::split_evenly;
 
 use super::{PartialId, Schedule};
 use crate::topology::{RankSet, Topology};
@@ -49,6 +52,8 @@ pub(crate) struct RankPlan {
     pub(crate) rounds: Vec<RoundPlan>,
     /// The chunks that are not yet stored after the last round.
     pub(crate) final_sums: Vec<Sum>,
+    /// The links of each thread, as consecutive ranges that cover all links. Set by `assign_links`.
+    pub(crate) thread_links: Vec<Range<usize>>,
 }
 
 struct Planner<'a> {
@@ -120,6 +125,40 @@ impl RankPlan {
             chunk_count: schedule.chunk_count,
             rounds,
             final_sums,
+            thread_links: Vec::new(),
         }
+    }
+
+    /// Gives each thread consecutive links, such that the fewest send calls follow each other.
+    pub(crate) fn assign_links(&mut self, thread_count: usize) {
+        let Self { rank, rank_count, chunk_count, ref rounds, .. } = *self;
+        let link_count = rounds.first().map_or(0, |round| round.sends.len());
+        let is_used = |&link: &usize| rounds.iter().any(|round| !round.sends[link].is_empty());
+        let used_links: Vec<_> = (0..link_count).filter(is_used).collect();
+        let get_used_link = |index: usize| used_links.get(index).copied().unwrap_or(link_count);
+        let split_links = |get_start: &dyn Fn(usize) -> usize| -> Vec<_> {
+            let get_bound = |thread_index| if thread_index == 0 { 0 } else { get_start(thread_index) };
+            (0..thread_count).map(|thread_index| get_bound(thread_index)..get_bound(thread_index + 1)).collect()
+        };
+        let get_part_start = |count, thread_index| split_evenly(count, thread_count, thread_index).start;
+        let mut candidates = Vec::new();
+        // A thread that has the links to the owners of the chunks in its result keeps those values in its cache. In one
+        // round, equal runs of peers spread the ranks with fewer threads.
+        if link_count + 1 == rank_count && (chunk_count > 1 || rank_count.is_multiple_of(thread_count)) {
+            let get_first_peer = |thread_index| get_part_start(rank_count, thread_index);
+            candidates.push(split_links(&|index| get_first_peer(index) - usize::from(get_first_peer(index) > rank)));
+        }
+        // The first threads have the fewest rows, so they are offered the most links.
+        let used_count = used_links.len();
+        candidates
+            .push(split_links(&|index| get_used_link(used_count - get_part_start(used_count, thread_count - index))));
+        candidates.push(split_links(&|index| get_used_link(get_part_start(used_count, index))));
+        let count_serial_sends = |thread_links: &Vec<Range<usize>>| -> usize {
+            let count_sends = |sends: &[Vec<usize>]| sends.iter().filter(|sums| !sums.is_empty()).count();
+            let get_maximum =
+                |round: &RoundPlan| thread_links.iter().map(|links| count_sends(&round.sends[links.clone()])).max();
+            rounds.iter().filter_map(get_maximum).sum()
+        };
+        self.thread_links = candidates.into_iter().min_by_key(count_serial_sends).expect("there are two candidates");
     }
 }

@@ -135,3 +135,24 @@ fn cost_model_trades_rounds_against_bytes_and_frames() {
         "tree"
     );
 }
+
+#[test]
+fn the_links_of_a_round_are_spread_over_the_threads() {
+    for (topology, name) in [(Topology::mesh(8), "direct-cliques"), (Topology::cliques(8), "direct")] {
+        let topology = topology.unwrap();
+        let schedule = generate_schedules(&topology).into_iter().find(|schedule| schedule.name == name).unwrap();
+        for (rank, thread_count) in (0..8).flat_map(|rank| [(rank, 3), (rank, 4), (rank, 9)]) {
+            let mut plan = RankPlan::new(&schedule, &topology, rank);
+            plan.assign_links(thread_count);
+            assert!(plan.thread_links.iter().cloned().flatten().eq(0..topology.get_neighbors(rank).len()));
+            for (round, links) in
+                plan.rounds.iter().flat_map(|round| plan.thread_links.iter().map(move |links| (round, links)))
+            {
+                assert!(
+                    round.sends[links.clone()].iter().filter(|sums| !sums.is_empty()).count() <= 1,
+                    "{name}, rank {rank}"
+                );
+            }
+        }
+    }
+}
