@@ -89,6 +89,11 @@ def check_request(calls: list[Call]) -> Iterator[Violation]:
         is_deleted |= call.purpose == "delete" and call.status in (200, 204, 404)
     if request_ids and not outcomes:
         yield Violation("lost_request", f"{key} was acknowledged, and never ended")
+    is_cancelled = any(call.request_status in ("cancelling", "cancelled") for call in calls)
+    if is_cancelled and any(reason != "request_cancelled" for reason, _ in outcomes):
+        yield Violation("cancellation_undone", f"{key} ended as {outcomes} after a confirmed cancellation")
+    if any(call.request_status in ("running", "interrupted") for call in calls):
+        yield Violation("cancellation_undone", f"{key} was still resumable in the answer to its cancellation")
     if len(outcomes) > 1 or any(reason is None or count != len(tokens) for reason, count in outcomes):
         yield Violation("revised_outcome", f"{key} has {len(tokens)} tokens, and ended as {outcomes}")
 

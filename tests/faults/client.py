@@ -92,7 +92,9 @@ class Client:
                 call.has_retry_after = "retry-after" in response.headers
                 if response.status >= 300:
                     call.error, call.ending = (await response.read_json())["error"], "error"
-                elif call.purpose in ("cancel", "delete"):
+                elif call.purpose == "cancel":
+                    call.request_status, call.ending = (await response.read_json())["status"], "done"
+                elif call.purpose == "delete":
                     call.ending = "done"
                 else:
                     call.request_id = response.headers.get("x-request-id", call.request_id)

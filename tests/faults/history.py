@@ -35,6 +35,8 @@ class Call:
     # `closed`: by the client. `broken`: by the node, or no connection. `timeout`: the node was silent.
     ending: Literal["done", "error", "closed", "broken", "timeout"] = "closed"
     ended_at: float = 0.0
+    # The request's `status` in the answer to a cancellation.
+    request_status: str | None = None
 
 
 @dataclass

@@ -20,6 +20,7 @@ OUTAGE_S = HALT_LIMIT_S + 0.4
 LONG_PAUSE_S = 10.0
 RECOVERY_TIMEOUT_S = 60.0
 LONG_PROMPT_TOKEN_COUNT = 4000
+CANCELLED_REQUEST_COUNT = 3
 
 
 @contextlib.asynccontextmanager
@@ -52,6 +53,8 @@ class Injector:
             "kill_and_restart": lambda: self.inject_restart(self.choose_rank()),
             "kill_during_prefill": self.inject_kill_during_prefill,
             "kill_during_recovery": self.inject_kill_during_recovery,
+            "kill_during_catch_up": self.inject_kill_during_catch_up,
+            "kill_and_cancel": self.inject_kill_and_cancel,
             "pause_200_ms": self.inject_short_pause,
             "pause_10_s": self.inject_long_pause,
             "cut_cable_one_way": functools.partial(self.inject_cable_cut, 1),
@@ -172,14 +175,44 @@ class Injector:
         """The second kill comes during formation, or within 50 ms of it."""
         first_rank, second_rank = self.choose_rank(), self.choose_rank()
         await self.inject_restart(first_rank)
+        await self.wait_for_formation(first_rank)
+        await self.inject_kill([second_rank])
+
+    async def inject_kill_during_catch_up(self) -> None:
+        """The second kill hits the node that fills its empty disk, another one, or all."""
+        rank = self.choose_rank()
+        await self.inject_restart(rank, lambda: self.group.erase_disk(rank))
+        await self.wait_for_formation(rank)
+        await self.inject_kill(self.generator.choice([[rank], [self.choose_rank()], self.killable_ranks]))
+
+    async def wait_for_formation(self, rank: int) -> None:
+        """Returns within 50 ms after `rank` has begun to join an epoch."""
         async with limit_time("the restarted node joins an epoch"):
             while True:
-                nodes = (await self.client.fetch_cluster_status(first_rank)).get("nodes")
-                if nodes and nodes[first_rank]["state"] in ("joining", "serving"):
+                nodes = (await self.client.fetch_cluster_status(rank)).get("nodes")
+                if nodes and nodes[rank]["state"] in ("joining", "serving"):
                     break
                 await asyncio.sleep(0.002)
         await asyncio.sleep(self.generator.uniform(0, 0.05))
-        await self.inject_kill([second_rank])
+
+    async def inject_kill_and_cancel(self) -> None:
+        """Clients that have received unsaved tokens cancel before the group can generate those again."""
+        stop, requests = asyncio.Event(), []
+        for _ in range(CANCELLED_REQUEST_COUNT):
+            prompt = self.generator.choices(TOKEN_IDS, k=self.generator.randint(1, 1500))
+            body = create_body(prompt, 2000, self.generator) | {"ignore_eos": True}
+            requests.append(Request(self.load.create_key(), body))
+            generator = random.Random(self.generator.random())
+            self.tasks.create_task(self.load.run_cancelled_request(requests[-1], stop, generator))
+        # The range exceeds the first release limit of 256 tokens.
+        token_count = self.generator.randint(1, 400)
+        async with limit_time(f"a request has {token_count} tokens"):
+            while not all(request.request_id for request in requests) or all(
+                len(request.token_ids) < token_count for request in requests
+            ):
+                await asyncio.sleep(0.002)
+        asyncio.get_running_loop().call_later(0.5, stop.set)
+        await self.inject_kill(self.generator.choice([self.killable_ranks[:1], self.killable_ranks]))
 
     async def inject_short_pause(self) -> None:
         rank = self.generator.choice(RANKS)

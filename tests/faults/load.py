@@ -110,8 +110,31 @@ class Load:
                 await self.repeat_call("delete", request, generator)
             self.ended_requests.append(request)
 
+    async def run_cancelled_request(self, request: Request, stop: asyncio.Event, generator: random.Random) -> None:
+        """Streams until `stop` is set, then cancels as soon as the group serves, and replays the request."""
+        self.open_requests[request.key] = request
+
+        def record_token(call: Call) -> bool:
+            request.request_id, request.token_ids = call.request_id, [token.token_id for token in call.tokens]
+            return False
+
+        async def read_tokens() -> None:
+            while request.request_id is None:
+                call = Call("submit", request.key, generator.choice(RANKS), time.monotonic(), request.body)
+                await self.client.execute_call(call, record_token)
+                await asyncio.sleep(RETRY_DELAY_S)
+
+        stream = asyncio.create_task(read_tokens())
+        await stop.wait()
+        stream.cancel()
+        await self.repeat_call("cancel", request, generator)
+        await self.repeat_call("resume", request, generator)
+        request.ended_at = time.monotonic()
+        del self.open_requests[request.key]
+        self.ended_requests.append(request)
+
     async def repeat_call(
-        self, purpose: Literal["cancel", "delete"], request: Request, generator: random.Random
+        self, purpose: Literal["cancel", "delete", "resume"], request: Request, generator: random.Random
     ) -> None:
         while True:
             call = Call(purpose, request.key, generator.choice(RANKS), time.monotonic(), request_id=request.request_id)

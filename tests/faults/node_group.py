@@ -33,6 +33,8 @@ class NodeGroup:
         self.directory = directory
         self.first_port = first_port
         self.settings = {"model": json.dumps(str(model))} | DEFAULT_SETTINGS | settings
+        # Rank `r` has the value at index `r` modulo the value count.
+        self.node_settings: dict[str, list[str]] = {}
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.cables: list[Link] = []
         self.control_links: list[Link] = []
@@ -85,6 +87,7 @@ class NodeGroup:
             lines.append(f'control = "{HOST}:{control_ports[rank]}"')
             if rank in dial_ports:
                 lines.append(f'control_dial = "{HOST}:{dial_ports[rank]}"')
+            lines += [f"settings.{key} = {values[rank % len(values)]}" for key, values in self.node_settings.items()]
         for cable in self.cables:
             low, high = (f'node = "node-{rank}", address = "{HOST}:{control_ports[rank]}"' for rank in cable.ranks)
             lines += ["[[cable]]", f'a = {{ {low}, dial = "{HOST}:{cable.port}" }}', f"b = {{ {high} }}"]

@@ -69,7 +69,10 @@ def render_report(histories: list[History]) -> str:
     calls = [call for history in histories for call in history.calls]
     request_count = sum(len(group_calls(history)) for history in histories)
     lines = [f"{request_count} requests, {len(calls)} calls, {sum(len(call.tokens) for call in calls)} tokens received"]
-    answers = Counter(f"{call.purpose} {call.status} {(call.error or {}).get('code', call.ending)}" for call in calls)
+    answers = Counter(
+        f"{call.purpose} {call.status} {(call.error or {}).get('code', call.request_status or call.ending)}"
+        for call in calls
+    )
     lines.append(", ".join(f"{answer}: {count}" for answer, count in sorted(answers.items())) + "\n")
     lines += render_times(histories)
     if len(histories) == 1 and histories[0].samples:

@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--kind", action="append", help="inject only this kind; repeatable")
     add("--seed", type=int, default=1, help="determines the faults and the workload, but not their interleaving")
     add("--setting", action="append", default=[], metavar="KEY=TOML", help="a cluster file setting; repeatable")
+    add("--node-setting", action="append", default=[], metavar="KEY=TOML,...", help="values by rank, which repeat")
     add("--surviving-rank", type=int, choices=range(8), help="never kill this rank, so that a leak would accumulate")
     add("--first-port", type=int, default=18000, help=f"the first of {PORT_COUNT} free, non-ephemeral ports")
     add(
@@ -112,9 +113,10 @@ def main() -> int:
     model, history_path = directory / "model.gguf", directory / "history.jsonl"
     subprocess.run([binary, "generate-model", model, "--shape", arguments.shape], check=True)
     settings = dict(setting.split("=", 1) for setting in arguments.setting)
-    asyncio.run(
-        record_history(arguments, NodeGroup(binary, model, directory, arguments.first_port, settings), history_path)
-    )
+    group = NodeGroup(binary, model, directory, arguments.first_port, settings)
+    for key, values in (setting.split("=", 1) for setting in arguments.node_setting):
+        group.node_settings[key] = values.split(",")
+    asyncio.run(record_history(arguments, group, history_path))
 
     history = read_history(history_path)
     violations = check_history(history, has_speed_limits=not arguments.no_speed_limits)

@@ -83,6 +83,14 @@ def plant_shortened_cancellation(history: History) -> None:
     audit.error = {"code": "request_cancelled", "request_id": "req-1", "last_delivered_index": 1}
 
 
+def plant_undone_cancellation(history: History, request_status: str = "cancelling") -> None:
+    history.calls.insert(1, Call("cancel", "key", 2, 13.4, status=200, ending="done", request_status=request_status))
+
+
+def plant_ignored_cancellation(history: History) -> None:
+    plant_undone_cancellation(history, "running")
+
+
 def plant_undone_deletion(history: History) -> None:
     history.calls.insert(2, Call("delete", "key", 0, 13.9, status=200, ending="done"))
 
@@ -148,6 +156,8 @@ def test_correct_history_has_no_violations() -> None:
         (plant_broken_connection, "no_explicit_error"),
         (plant_truncated_replay, "revised_outcome"),
         (plant_shortened_cancellation, "revised_outcome"),
+        (plant_undone_cancellation, "cancellation_undone"),
+        (plant_ignored_cancellation, "cancellation_undone"),
         (plant_undone_deletion, "deletion_undone"),
         (plant_late_token, "late_halt"),
         (plant_late_acknowledgement, "late_refusal"),
