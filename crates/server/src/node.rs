@@ -1,5 +1,6 @@
 //! Connects the server to a running node.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -47,6 +48,7 @@ impl Server {
         started_node: oneshot::Receiver<Node>,
         shutdown: CancellationToken,
     ) -> Result<(), ServeError> {
+        self.keys.set_stale(membership.get_peer_count() > 0);
         let replication = tokio::spawn(replicate_keys(Arc::clone(&membership), Arc::clone(&self.keys)));
         let (view, services) = (Arc::new(NodeView { membership, node: OnceLock::new() }), Arc::new(OnceLock::new()));
         let attachment = tokio::spawn(attach_node(started_node, Arc::clone(&view), Arc::clone(&services)));
@@ -72,17 +74,23 @@ async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>,
 
 async fn replicate_keys(membership: Arc<Membership>, ring: Arc<KeyRing>) {
     let mut peer_lists = membership.subscribe_api_keys();
-    let mut published_keys = None;
+    let (mut published_keys, mut merged_lists) = (None, BTreeMap::new());
     loop {
         let keys = ring.get_keys();
         if published_keys.as_ref() != Some(&keys) {
             membership.publish_api_keys(keys.to_json());
             published_keys = Some(keys);
         }
-        // An error means that older lists were skipped. Lists only grow, and every peer forwards what it learns.
-        if let Ok(Ok(json)) = timeout(KEY_POLL_INTERVAL, peer_lists.recv()).await {
-            let ring = Arc::clone(&ring);
+        let lists = peer_lists.borrow_and_update().clone();
+        if lists == merged_lists {
+            let _ = timeout(KEY_POLL_INTERVAL, peer_lists.changed()).await;
+            continue;
+        }
+        for (_, json) in lists.iter().filter(|&(rank, json)| merged_lists.get(rank) != Some(json)) {
+            let (ring, json) = (Arc::clone(&ring), json.clone());
             let _ = spawn_blocking(move || ring.merge_peer_keys(&json)).await;
         }
+        ring.set_stale(lists.len() < membership.get_peer_count());
+        merged_lists = lists;
     }
 }

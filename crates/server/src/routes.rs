@@ -107,7 +107,7 @@ impl ServerState {
             let message = "the group is draining, and accepts no new request";
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "group_draining", message));
         }
-        if group.is_serving() { Ok(()) } else { Err(RequestError::Unavailable.into()) }
+        if group.is_serving() && !self.access.keys.is_stale() { Ok(()) } else { Err(RequestError::Unavailable.into()) }
     }
 
     fn describe_model(&self) -> Result<Value, ApiError> {
@@ -166,8 +166,14 @@ async fn guard_request(State(state): SharedState, mut request: Request, next: Ne
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     let headers = request.headers();
+    // After a start on an empty or old disk, an unknown key may be valid and a known one revoked. No group is serving
+    // this node then, so only the routes that answer during an outage use the keys that it has.
+    let are_keys_stale = state.access.keys.is_stale();
+    let needs_group = route.starts_with("/v1/requests/") || route.ends_with("/completions");
     let caller = state.access.check_host_and_origin(headers).and_then(|()| match state.access.authenticate(headers) {
         Err(_) if route == HEALTH_PATH => Ok(None),
+        _ if are_keys_stale && needs_group => Err(RequestError::Unavailable.into()),
+        Err(_) if are_keys_stale && headers.contains_key(AUTHORIZATION) => Err(RequestError::Unavailable.into()),
         caller => caller.map(Some),
     });
     let mut response = match caller {

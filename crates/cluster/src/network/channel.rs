@@ -167,7 +167,9 @@ async fn read_frames(
                     state.deliver_message(epoch_id, id.peer_rank, std::mem::take(&mut partial_message));
                 }
             }
-            ChannelMessage::ApiKeys(api_keys) => drop(membership.received_api_keys.send(api_keys)),
+            ChannelMessage::ApiKeys(api_keys) => {
+                membership.received_api_keys.send_modify(|lists| drop(lists.insert(id.peer_rank, api_keys)));
+            }
         }
     }
 }

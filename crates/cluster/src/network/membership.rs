@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use caldera_system::get_monotonic_ns;
 use tokio::net::TcpListener;
-use tokio::sync::{Notify, broadcast, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -79,7 +79,6 @@ pub(super) struct State {
     /// The latest published keys, encoded.
     pub api_key_frame: Option<Vec<u8>>,
     pub straggler_detector: StragglerDetector,
-    first_api_key_receiver: Option<broadcast::Receiver<Vec<u8>>>,
     is_shutting_down: bool,
     ticks_without_epoch: u64,
     logged_problem: String,
@@ -97,7 +96,7 @@ pub struct Membership {
     pub(super) membership_entries: Vec<String>,
     pub(super) link_inbox: LinkInbox,
     pub(super) leader_tick: Notify,
-    pub(super) received_api_keys: broadcast::Sender<Vec<u8>>,
+    pub(super) received_api_keys: watch::Sender<BTreeMap<usize, Vec<u8>>>,
     local: Arc<dyn LocalNode>,
     sessions: mpsc::UnboundedSender<EpochSession>,
     state: Mutex<State>,
@@ -131,7 +130,6 @@ impl Membership {
         });
         let formation = Formation::new(rank, rank_count, &neighbors, incarnation);
         let dialed_ids: Vec<_> = formation.list_channels().filter(|id| id.peer_rank < rank).collect();
-        let (received_api_keys, first_api_key_receiver) = broadcast::channel(4 * rank_count);
         let state = State {
             formation,
             channels: BTreeMap::new(),
@@ -144,7 +142,6 @@ impl Membership {
             last_formation_ns: None,
             api_key_frame: None,
             straggler_detector: StragglerDetector::default(),
-            first_api_key_receiver: Some(first_api_key_receiver),
             is_shutting_down: false,
             ticks_without_epoch: 0,
             logged_problem: String::new(),
@@ -156,7 +153,7 @@ impl Membership {
             membership_entries: config.list_membership_entries(),
             link_inbox: LinkInbox::new(rank_count),
             leader_tick: Notify::new(),
-            received_api_keys,
+            received_api_keys: watch::Sender::default(),
             state: Mutex::new(state),
             tasks: TaskTracker::new(),
             stopped: CancellationToken::new(),
@@ -271,9 +268,13 @@ impl Membership {
         state.api_key_frame = Some(frame);
     }
 
-    /// The first call also receives what peers have published since this node started.
-    pub fn subscribe_api_keys(&self) -> broadcast::Receiver<Vec<u8>> {
-        self.lock_state().first_api_key_receiver.take().unwrap_or_else(|| self.received_api_keys.subscribe())
+    /// The value has, by rank, the latest keys of each peer that has sent any since this node started.
+    pub fn subscribe_api_keys(&self) -> watch::Receiver<BTreeMap<usize, Vec<u8>>> {
+        self.received_api_keys.subscribe()
+    }
+
+    pub fn get_peer_count(&self) -> usize {
+        self.config.nodes.len() - 1
     }
 
     /// Ends the current epoch, closes every connection and returns when the listen addresses are free.

@@ -81,9 +81,10 @@ async fn api_keys_reach_present_and_later_peers() {
     let nodes = [first, TestNode::start(&config, 1).await];
     wait_until_serving(&nodes).await;
     let mut receiver = nodes[1].membership.subscribe_api_keys();
-    nodes[0].membership.publish_api_keys(vec![2]);
-    for expected in [[1], [2]] {
-        assert_eq!(tokio::time::timeout(TIMEOUT, receiver.recv()).await.unwrap().unwrap(), expected);
+    for expected in [1, 2] {
+        let reception = receiver.wait_for(|lists| lists.get(&0) == Some(&vec![expected]));
+        tokio::time::timeout(TIMEOUT, reception).await.unwrap().unwrap();
+        nodes[0].membership.publish_api_keys(vec![2]);
     }
 }
 

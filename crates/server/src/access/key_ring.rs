@@ -1,6 +1,7 @@
 //! The keys that a running node accepts: the union of its key file and of its peers' lists.
 
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::SystemTime;
 
@@ -12,12 +13,22 @@ type FileVersion = Option<(u64, u64, Option<SystemTime>)>;
 pub struct KeyRing {
     file: KeyFile,
     state: Mutex<(FileVersion, Arc<KeyList>)>,
+    is_stale: AtomicBool,
 }
 
 impl KeyRing {
     pub fn open(file: KeyFile) -> Result<Self, KeyError> {
         let state = (get_file_version(&file), Arc::new(file.read()?));
-        Ok(Self { file, state: Mutex::new(state) })
+        Ok(Self { file, state: Mutex::new(state), is_stale: AtomicBool::new(false) })
+    }
+
+    /// Returns whether a peer may have keys or revocations that this node has not merged since it started.
+    pub fn is_stale(&self) -> bool {
+        self.is_stale.load(Ordering::Acquire)
+    }
+
+    pub fn set_stale(&self, is_stale: bool) {
+        self.is_stale.store(is_stale, Ordering::Release);
     }
 
     /// Costs one `stat` unless the file has changed. Deleting or damaging the file never removes a record.
