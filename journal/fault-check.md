@@ -85,3 +85,43 @@ every open request then has a token from after the group served again, so its ga
 later stall counts towards the next fault. The choice inside the window was too lenient, though. It took the end of the longest
 gap of all streams, and a gap that began before the fault could hide another stream that continued too late. Each request is
 now timed separately, from the fault on. The old rule misses the planted case, and the new one reports it.
+
+## The check after format 2, row groups and work stealing
+
+A model that had written none of that code compared the docs with the checker, read the changes, and ran the faults again.
+
+**The changes to the checker since 0.1.0 are stricter.** One removes the exemption for cancellations. The other times each
+request separately: for the request with the formerly longest gap, it selects that gap or a later one, so no time can shrink.
+
+**The checker had four gaps.**
+
+| Gap | Change | Evidence that it can fail |
+|---|---|---|
+| A request that completed after a confirmed cancellation violated no rule | `cancellation_undone` | Two planted defects |
+| Clients cancelled only after a disconnect at a new token, so almost never while delivered tokens were lost (once in 8,335 requests, above). No output exceeded the first release limit | `kill_and_cancel` | On 0.1.0, 6 such faults gave 15 violations |
+| No fault interrupted the copy to an empty disk | `kill_during_catch_up`, and longer runs: 117 of 155 `empty_disk` and `seven_empty_disks` faults came after 800 requests, where the store is copied as a file | None. Nothing records that a kill fell inside a copy |
+| All nodes had equal settings | `--node-setting` | |
+
+Reading the release limit, the file copy, row groups, row tasks, work shares and the attention queues found no defect.
+Eleven runs on 5861d11 (seeds 101 to 111) had 1,383 faults and no violation. Their slowest refusal took 1.44 s.
+
+**A node with an empty disk refused a valid key with 401 (product, also in 0.1.0).** On separate machines, all nodes lost
+power and seven returned empty. For the moment until the eighth had sent its keys, they answered 401, which is not retryable. One
+recorded client gave up a submission, and three cancellations got an error. The one-machine runs use no keys, and an earlier
+replacement of one machine had missed the short window. It lasts as long as every node with the keys is down.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| 503 while the key list is empty | Misses an old disk, and a new group would never say that it needs a key |
+| 503 for every failed authentication outside an epoch | A browser gets no password prompt for the status page during an outage, and an old disk still accepts a revoked key |
+| **503 until the lists of all peers are merged, once per process** | No group can serve that node earlier anyway. A request without a key still gets 401 from the status endpoints |
+
+The same faults with the same seed, and two more, then gave no violation. One of them keeps the window open for 4 s. The
+one-machine runs were repeated on the fix with new seeds, and are in `docs/fault-testing.md`.
+
+Two other failures were not the engine's:
+
+- The docs said that a refused store's file is unchanged, and its bytes did change: SQLite moves the write-ahead log into
+  the file when the refusing program closes it. The rows and the version were equal on all 8 nodes. The docs now say "content".
+- The `network` tests of the cluster crate failed in 4 of 144 runs with "cannot listen". Their fixed ports from 16,500 are
+  inside those machines' ephemeral range, 16384-32767, and outside Linux's default one. They were not changed.
