@@ -39,3 +39,7 @@ and 943 by `scatter-8`. With 16 ranks, `tree` takes 511 us against 1,317 for `di
   with all links active a send takes 9 us. The model was 20-55% too low for large messages. It now scales them by 1.5.
 - It also let the wire time overlap with copying, and chose `scatter-4` on a mesh at 65,536 values (267 us against 209
   for `scatter-8`). Owner groups that save no round never won, so they are no longer generated.
+- The model assumed that a round's frames are spread over the threads. Links were assigned without regard to the schedule,
+  so on a mesh one thread sent the frames of `direct-cliques`. At 0-10 us the model chose it, and it took 75 us for 8,192
+  values against 57 for `direct`. Each plan now splits the links that it uses: 57 us. On `cliques`, the same change took
+  141 us to 135.

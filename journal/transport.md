@@ -56,3 +56,17 @@ early. Against an `LD_PRELOAD` emulator that withholds the bytes (and adds its o
 | 114,688 | 217, 215, 209 | 217, 226, 227 |
 
 That is about 1 ms per decode step.
+
+## A second probe of the send call
+
+Three threads, 6,000 B, median microseconds per send and per exchange in two series:
+
+| Variant | Send | Exchange |
+|---|---|---|
+| As chosen | 9.3, 7.9 | 77.3, 69.2 |
+| Both ends of a link send at the same time | 9.5, 9.0 | 79.3, 71.0 |
+| One connection per direction, with delayed acknowledgements | 9.9, 9.0 | 74.9, 71.4 |
+| The same with 4 MiB socket buffers | 10.6, 9.4 | 76.9, 72.0 |
+
+The fastest tenth of the sends still took 6 us. In the engine, 29 of 419,904 segments were pure acknowledgements, so there
+are none to remove. Half of a send call is the receiver's TCP stack, which a real cable would run on the other machine.
