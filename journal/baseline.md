@@ -15,10 +15,10 @@ The tag `baseline` is commit 9467c48: the first with the whole engine, the exact
 
 One rank of eight holds 813 MB of wide-moe's 5.8 GB, with a peak resident size of 823 MB while loading.
 
-## Later commits against it
+## Release 0.1.0 against it
 
-On an idle machine the steady rate has not measurably changed: `short-16` now gives 39.8-47.4. The `drafting` and wide-moe
-runs above were disturbed, so the difference from today's 27-31 and 39-41 shows tolerance of other load and a quieter host,
+On an idle machine the steady rate had not measurably changed: `short-16` gave 39.8-47.4. The `drafting` and wide-moe
+runs above were disturbed, so the difference from that release's 27-31 and 39-41 shows tolerance of other load and a quieter host,
 not faster code.
 
 An alternating comparison with 681f1c9 (4 threads, 4 KiB prefetch chunks, lane trials) ran `short-16` on a Zen 3 machine:
@@ -30,12 +30,41 @@ An alternating comparison with 681f1c9 (4 threads, 4 KiB prefetch chunks, lane t
 
 The machine slowed down throughout, so this shows no gain and does not exclude a small loss.
 
-## Where the remaining time is
+## Each later change's own gain
 
-| Gap | Evidence | Ideas not yet tried |
+docs/performance.md has the total. Steps are of 16 sessions on narrow-96, compared inside one run unless noted.
+
+| Change | Own gain | Entry |
 |---|---|---|
-| Collectives take 17.6 ms for 9.6 ms of latency | A loopback send costs 10 us, and a thread makes up to three | One multicast or batched send; RDMA |
-| Prefill rows cost about 0.4 ms, half of it in collectives and norms | Step times of a 2,048-token prompt | See [overlap](overlap.md) |
-| `long-documents` spends about half of its step in attention | The kernel is at 57% of its roofline there | Stack the queries of a shared prefix in one tile |
-| Compute for 16 rows is 7 ms, in phases of a few microseconds | Step times of `short-16` | Fuse the norm, gate and down phases |
-| `mesh` is slower than `cliques` at 0-10 us | The latency table | Let the schedule cost model prefer fewer sends there |
+| Four threads on half of the ranks, which send to the others first | About 6% of a step, from noisy separate runs | [spinning](spinning.md) |
+| Norm weights prefetched during the wait | 0.06 ms of a step | |
+| Row groups | 3.7-3.9% | [row-groups](row-groups.md) |
+| Links balanced between threads; rows in pairs | 2.5%; 0.9% | [row-groups](row-groups.md) |
+| Work shares, and prefill in the replica balance | None in decode; a fifth more prefill rows in a step | [spinning](spinning.md) |
+| Attention: work stealing, shared tiles, L1 prefetch | 20-38% of the kernel. `long-documents` went from 22.6 to 28-30 tokens/s with all changes | [attention-kernel](attention-kernel.md) |
+| Service cores | wide-moe on a first start: 24 to 36 tokens/s | [spinning](spinning.md) |
+| Links assigned by schedule | 24% of an all-reduce at 0-10 us, 4% on `cliques` | [all-reduce-schedules](all-reduce-schedules.md) |
+
+## Why `drafting` stays below 40 tokens/s
+
+Its slowest request has 191 gaps, during which the other sessions prefill about 3,400 tokens. Its time is therefore
+`191 d + 3,400 c`, for a decode step `d` and a cost `c` per prefilled token. Now `d` is 21-25 ms and `c` is 0.4 ms. 40
+tokens/s needs, for example, 19.6 and 0.3.
+
+| Part of a stage of 16 short sessions | Microseconds | Evidence |
+|---|---|---|
+| Wire | 51 | |
+| Packing, barrier and encryption until the first send | 5.5 | Trace |
+| The first send call, until the last one starts | 16 on the slowest thread | Trace; [transport](transport.md) |
+| Decryption and the last sum | 5 | Trace |
+| Compute | 23 on a typical rank, 33 on the slowest | Trace. One thread alone needs about 12 |
+| Timer interrupts | 6 | Mean against median |
+
+| Idea | Why it was not built |
+|---|---|
+| Pace prefill up to the first-token limit | The prompts arrive within 4 s and the request lasts 5.7 s, so 1.4 s of delay moves no work out of it |
+| Larger prefill chunks with two-shot all-reduces | The second round costs 13 ms a step, so `c` stays 0.43 ms at 100 rows (calculated) |
+| Prefill in the waits | See [overlap](overlap.md) |
+| Normalize each row once, between the rounds of a two-shot all-reduce | Steps beside decode are one-shot. It would gain up to a tenth of pure prefill |
+
+On `cliques`, two hops are 19.2 ms, compute 9 and the CPU cost of two rounds 7, before any prefill. 30 tokens/s allows 33.

@@ -24,14 +24,14 @@ rank's arena. The partition, the all-reduce schedules and the prefill budget are
 | Euclidean norm of read and arithmetic time | | wide-moe experts in docs/kernels.md. 64 rows: 6.3 ms predicted, 5.7-6.5 measured. 256 rows: 11.3 and 10.1-11.5, where the maximum gives 9.7 and the sum 15.6 |
 | `FLOAT_RATE_RATIO` | 0.4 | F32 against Q4_0 in docs/kernels.md |
 | `ATTENTION_RATE_RATIO`, `SOFTMAX_CHANNEL_COUNT` | 0.75, 22 | The attention benchmark: 1.1 ns per score at head size 32, and 3.0 ns at 128 |
-| `PREFETCH_BYTE_COUNT`, `CACHE_BYTE_COUNT` | 256 KiB, 1 MiB | The engine's prefetch limit, and Zen 5's L2 cache |
+| `PREFETCH_BYTE_COUNT`, `CACHE_BYTE_COUNT` | 256 KiB, 512 KiB | The engine's prefetch limit, and half of Zen 5's L2 cache |
 | `CALL_NS` | 2,500 | The kernel benchmark on narrow-96 |
 | `ACTIVATION_VALUE_NS` | 1.6 | Fitted to the norm time of prefill on both stand-ins |
 | `KERNEL_EFFICIENCY` | 0.75 | Fitted to wide-moe's experts at 16 rows: about 215 GB/s, where the probe reads 285 |
 | `SKEW_SHARE` | 0.25 | Fitted to the wait of 16 sessions and of prefill on both stand-ins |
 | `LOGIT_NS`, `RESTART_S`, `KV_COPY_GB_PER_S` | 2, 0.3, 1 | Estimates. Sampling is underestimated by half on narrow-96, where it is 1% of a step |
 
-The constants were set by hand, in one revision. docs/capacity.md lists the runs, and which were held out.
+The constants were set by estimate, in two revisions. docs/capacity.md lists the runs, and which were held out.
 
 ## Versions
 
@@ -60,10 +60,16 @@ kernel benchmark. The changes were made together, so their separate gains are un
 - **Two runs of 32 sessions tested nothing.** They took 48 and 65 steps for 32 tokens, so the sessions did not decode at
   once. `cold-prompts` (29-33 ms against 22 for its decode alone) is not comparable either, because its steps include prefill.
 
-## Open
+## Second revision
 
-At 0 and 10 us, 16 short sessions on narrow-96 take 21 ms per token against a predicted 15.4. The cause was not found. The
-all-reduce alone measured 78 us there (docs/collectives.md, machine B), and this model allows 55 with all skew.
+After the default became 28 threads, first tokens of 2,048 were predicted 26% and 24% too early on narrow-96 and wide-moe.
+Three changes were made together: a shared machine has the arithmetic of the default thread placement; the sums get half
+of the L2 cache; and a link under 50 us leaves time for only part of the prefetch. The errors became -8% and -16%.
+
+At 0 and 10 us, 16 short sessions took 21 ms against a predicted 15.4. Most of that was an engine fault, described in
+[all-reduce-schedules](all-reduce-schedules.md). They now take 19 ms against 15.7.
+
+## Open
 
 `SKEW_SHARE` is 32 of the 214 ms in the 1T prediction. It was fitted on ranks that compete for one memory system, and may
 be lower on separate machines. The conclusion does not depend on it.

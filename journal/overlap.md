@@ -18,8 +18,7 @@ Tokens/s of the slowest request, 8 ranks of 4 threads, 50 us. Each figure is one
 | Two half-batches | | 22.1 | | 16.5 (median gap 61 ms against 49) | 1,160, 1,130 | 1,020, 1,060 |
 | Prefill as a second lane beside decode | | | 14.7 | | | |
 
-On Zen 5, two half-batches gave 28.1 against 32.8 tokens/s on `short-16`, and 2,300 against 2,050 in prefill. Four sessions
-were not measured.
+On Zen 5, two half-batches gave 28.1 against 32.8 tokens/s on `short-16`, and 2,300 against 2,050 in prefill.
 
 **Prefetch.** The first version issued prefetch instructions, and Zen 5 drops about 90% of such a burst: a 256 KiB read
 took 10.6 us afterwards against 11.7 cold, and 3.8 after one real load per line. With loads, the median gap of `single` fell
@@ -29,16 +28,26 @@ showed no gain end to end on Zen 3.
 **Wrong guess: a second lane is free while the first waits.** On loopback a send call costs 10 us of CPU, so the "wait" is
 about one third work. Two lanes double it, and read the weights twice. They can win only where the wire dominates.
 
+## Variants inside one run
+
+docs/performance.md has the table for 1, 4 and 16 sessions on both models. Weight prefetch gains 8% on narrow-96 at every
+session count, and KV prefetch 3% on the contexts of `drafting`. Neither matters on wide-moe, which has 8 waits per step.
+
+**Two lanes on `cliques`.** With one round in flight at a time, two lanes took 32% longer than one. Letting the lanes take
+turns in every round made that 2% on short contexts and 5% on `drafting`. The calculation had promised a gain of 13%. It
+missed that each round costs about 20 us of CPU time, so two lanes are bound by the CPU. At 300 us they gain 3.7% on a mesh
+and 1.9% on `cliques`.
+
 ## Decision
 
-Prefetch is always on, in 4 KiB chunks. The scheduler starts with one lane, tries the other lane count for a single step at
-growing intervals (32 to 1,024 steps), and switches after three wins of 5% in a row, separately for steps with and without
-prefill. No measured configuration has yet shown a gain from that switch beyond the noise.
+Prefetch is always on, in 8 KiB chunks. The scheduler starts with one lane, tries the other lane count for a single step at
+growing intervals (256 to 1,024 steps), and switches after three wins of 5% in a row, separately for steps with and without
+prefill. No measured configuration gains that much. Two lanes stay, because a model whose compute per stage is far above the
+cost of a round can hide the whole latency. `lanes = 2` forces them.
 
-## Not tried
+## Prefill in the waits
 
-- Prefill rows that compute during a decode wait and travel in the next decode frame. That hides them without more frames,
-  but they advance at half the rate, so a chunk would span two steps.
-- Sending the second round of `cliques` between two lanes' computations (`advance_all_reduce`).
-- Normalizing and quantizing each row once, on its owner between the two rounds of a two-shot all-reduce. It would remove
-  seven eighths of the norm time (10% of prefill) and shrink the second round.
+Measured as a second lane beside decode, it lost 13% (above). The variant without more frames was not built. Its rows would
+compute during one wait and travel in the next decode frame, so they advance at half the rate, and a chunk spans two steps.
+A trace also left it little time. After sends, receives and prefetch, the threads that set the pace have none: they do not
+even finish their prefetch ([row-groups](row-groups.md)).

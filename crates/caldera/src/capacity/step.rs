@@ -27,8 +27,10 @@ const ACTIVATION_VALUE_NS: f64 = 1.6;
 const LOGIT_NS: f64 = 2.0;
 /// The weights that each thread loads into its L2 cache during the all-reduce before a stage.
 const PREFETCH_BYTE_COUNT: f64 = (256 << 10) as f64;
-/// One thread's L2 cache. Activations that exceed it go through memory.
-const CACHE_BYTE_COUNT: f64 = (1 << 20) as f64;
+/// A link with less latency leaves time for a proportional part of those loads.
+const PREFETCH_LATENCY_US: f64 = 50.0;
+/// The half of one thread's L2 cache that the sums get. Those that exceed it go through memory.
+const CACHE_BYTE_COUNT: f64 = (512 << 10) as f64;
 /// The wait for the slowest rank, as a share of the compute time.
 const SKEW_SHARE: f64 = 0.25;
 
@@ -164,8 +166,9 @@ impl<'a> StepModel<'a> {
     fn predict_stage_ns(&self, work: Work) -> f64 {
         let has_all_reduce = self.partition.get_rank_count() > 1;
         let thread_count = if has_all_reduce { self.hardware.link.thread_count as f64 } else { 0.0 };
+        let prefetch_share = (self.hardware.link.latency_us / PREFETCH_LATENCY_US).min(1.0);
         self.predict_work_ns(Work {
-            byte_count: (work.byte_count - thread_count * PREFETCH_BYTE_COUNT).max(0.0),
+            byte_count: (work.byte_count - prefetch_share * thread_count * PREFETCH_BYTE_COUNT).max(0.0),
             ..work
         })
     }

@@ -14,6 +14,7 @@ use crate::capacity::{
     Hardware, Limit, MachineRates, Planner, Prediction, Target, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs,
     measure_link_costs,
 };
+use crate::group::choose_placement;
 use crate::model_source::{KernelArguments, open_checkpoint, parse_weight_type, resolve_model};
 use crate::table::format_table;
 
@@ -170,7 +171,10 @@ impl HardwareArguments {
             true => (core_count / sharing_count).min(MAX_THREAD_COUNT),
             false => get_default_thread_count(core_count, 1),
         };
-        let machine_thread_count = thread_count * sharing_count;
+        let machine_thread_count = match self.shared {
+            true => choose_placement(&Vec::from_iter(0..core_count), sharing_count, None).thread_counts.iter().sum(),
+            false => thread_count,
+        };
         let (rates, link_costs) = match self.memory_gb_per_s {
             Some(memory_gb_per_s) => {
                 let int8_gmac_per_s = ZEN5_CORE_GMAC_PER_S * machine_thread_count as f64;
