@@ -75,7 +75,7 @@ impl Site {
         let nodes: String =
             (0..machine_count).map(|index| format!(" --node ws{index}={}.{}", site.network, index + 1)).collect();
         let addresses =
-            format!("--cable-network 127.{prefix}.{}.0 --cluster-port 16900 --api-port 16901", site_index + 1);
+            format!("--cable-network 127.{prefix}.{}.0 --cluster-port 9900 --api-port 9901", site_index + 1);
         let paths = format!("--output site --model {root}/model.gguf --data-dir {root}/data");
         get_text(site.run_command(&format!("init {paths} --topology {topology} {addresses}{nodes}")), true);
         let (path, settings) = (
@@ -151,7 +151,7 @@ impl Site {
     }
 
     pub fn get_url(&self, index: usize, path: &str) -> String {
-        format!("http://{}.{}:16901{path}", self.network, index + 1)
+        format!("http://{}.{}:9901{path}", self.network, index + 1)
     }
 
     pub fn send_get(&self, index: usize, path: &str) -> reqwest::Result<Response> {
