@@ -36,3 +36,21 @@ earlier epoch), after the last token of a page that another request reused or co
 Erasing each page when it is allocated would cost every step, and still miss free pages. Tracking an owner for each slot would
 not survive the leader. So a purge erases every slot that no request can read, in the pages that were allocated or freed since
 the last purge, at most 96 MiB for each KV head in a step. With whole pages only, the test of 200 seeds fails at the first.
+
+## Purges after the leader dies
+
+Only the leader's memory knew of an unfinished purge, and a purge found pages by the saved tokens. So two kinds of pages
+escaped after its death: those of that purge, and those of output tokens that were lost with it. Reading the code showed a third:
+a recovered page has no known tokens, so one that a step had filled after a stop string was not found after any new epoch.
+
+| Option | Why not |
+|---|---|
+| Discard the recovered pages that no running request uses | Every idle session loses its prefix, which is minutes of prefill at 64,000 tokens |
+| Keep the pages that the saved requests' tokens hash to | Formation would read and hash the whole store |
+| Save unfinished purges in the store | Keeps a deleted request's hashes on disk, and misses the lost tokens |
+| Tag a page with the request that wrote it | The pages of a running request would go with an expired earlier turn |
+
+Chosen: each segment of a plan carries its request's ID, and every rank stores it with the pages that the segment uses. That is
+16 bytes for each segment. At formation the leader looks up the distinct IDs after it has started to serve, and purges the
+absent ones. This replaced the list of purges that the leader repeated in each epoch, which held client text. None of the rejected
+options was built, and the cost in a step was not measured.

@@ -89,6 +89,7 @@ fn create_job<'a>(text_model: &TextModel, record_index: usize, record: &'a Reque
         + DECODE_COST * output_length * (1.0 + prompt_length / ATTENTION_PARITY_LENGTH / 2.0);
     let generation = Generation {
         id: 0,
+        request_tag: [0; 16],
         cache_scope: [0; 32],
         prompt: prompt.into(),
         generated: Vec::new(),

@@ -12,10 +12,14 @@ pub type GenerationId = u64;
 /// Generations share cached KV only if their scopes are equal. It is a hash of the owner.
 pub type CacheScope = [u8; 32];
 
+/// Names the request of a generation in every epoch. Each cached page has the tag of the last request that used it.
+pub type RequestTag = [u8; 16];
+
 /// One request, as far as the engine is concerned.
 #[derive(Clone)]
 pub struct Generation {
     pub id: GenerationId,
+    pub request_tag: RequestTag,
     pub cache_scope: CacheScope,
     pub prompt: Arc<[u32]>,
     /// Tokens of earlier epochs. The first event has the index `generated.len()`.
@@ -98,9 +102,10 @@ pub enum GenerationEvent {
     PermitRequest {
         id: GenerationId,
     },
-    /// Every rank has completed the next `purge_count` calls of `purge_cache`.
-    Purged {
-        purge_count: usize,
+    /// The first event of an epoch: the distinct tags of the cached pages that have survived. An earlier epoch may have
+    /// ended during a purge, so the coordinator passes those of deleted requests to `purge_requests`.
+    CacheRecovered {
+        request_tags: Vec<RequestTag>,
     },
 }
 
@@ -145,7 +150,8 @@ pub enum SchedulerCommand {
     StartWithPermit(Generation),
     PermitStart(GenerationId),
     Cancel(GenerationId),
-    PurgeCache { cache_scope: CacheScope, token_ids: Vec<u32> },
+    PurgePrefix { cache_scope: CacheScope, token_ids: Vec<u32> },
+    PurgeRequests(Vec<RequestTag>),
 }
 
 /// The coordinator's end. Commands take effect in order, and are discarded once the epoch has ended.
@@ -209,9 +215,14 @@ impl SchedulerHandle {
     }
 
     /// Erases the cached KV of `token_ids` (prompt, then output) on every rank, except what a running request uses.
-    /// The following steps also erase all KV that no request can read.
-    pub fn purge_cache(&self, cache_scope: CacheScope, token_ids: Vec<u32>) {
-        self.send_command(SchedulerCommand::PurgeCache { cache_scope, token_ids });
+    pub fn purge_prefix(&self, cache_scope: CacheScope, token_ids: Vec<u32>) {
+        self.send_command(SchedulerCommand::PurgePrefix { cache_scope, token_ids });
+    }
+
+    /// Erases the cached pages with one of `request_tags` on every rank, except those that a running request uses.
+    /// The following steps also erase all KV that no request can read, even if `request_tags` is empty.
+    pub fn purge_requests(&self, request_tags: Vec<RequestTag>) {
+        self.send_command(SchedulerCommand::PurgeRequests(request_tags));
     }
 
     fn send_command(&self, command: SchedulerCommand) {

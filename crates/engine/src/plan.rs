@@ -4,6 +4,8 @@ use caldera_model::AttentionSplit;
 use caldera_sampling::{SampledToken, SamplingParameters};
 use serde::{Deserialize, Serialize};
 
+use crate::api::RequestTag;
+
 /// Identifies the content of a KV page: its cache scope and every token up to its end.
 pub type PageHash = [u8; 16];
 
@@ -51,12 +53,14 @@ pub enum PageOperation {
 pub struct PageTransfer {
     pub page: u32,
     pub hash: PageHash,
+    pub request_tag: RequestTag,
     pub missing_ranks: RankMask,
 }
 
 /// Consecutive positions of one request.
 #[derive(Serialize, Deserialize)]
 pub struct PlannedSegment {
+    pub request_tag: RequestTag,
     pub token_ids: Vec<u32>,
     pub first_position: usize,
     pub pages: Vec<u32>,

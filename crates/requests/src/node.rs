@@ -9,7 +9,7 @@ use caldera_engine::{GenerationEvent, SchedulerHandle};
 use crate::api::RequestId;
 use crate::clients::Clients;
 use crate::epoch::EpochEnd;
-use crate::leader::{Leader, Purge};
+use crate::leader::Leader;
 use crate::message::{LEADER_RANK, Message, ProtocolError};
 use crate::options::Settings;
 use crate::record::Update;
@@ -34,7 +34,6 @@ pub(crate) struct Node {
     leader: Option<Leader>,
     /// Tokens from the leader that are not in the store.
     backups: BTreeMap<RequestId, Update>,
-    purges: Vec<Purge>,
     outputs: Vec<Output>,
     /// Why this node ended the latest epoch.
     pub failure: Option<EpochEnd>,
@@ -50,7 +49,6 @@ impl Node {
             epoch_index: 0,
             leader: None,
             backups: BTreeMap::new(),
-            purges: Vec::new(),
             outputs: Vec::new(),
             failure: None,
         }
@@ -78,10 +76,8 @@ impl Node {
         self.end_epoch();
         self.epoch_index += 1;
         (self.rank, self.failure) = (Some(rank), None);
-        let purges = std::mem::take(&mut self.purges);
         let settings = Arc::clone(&self.settings);
-        self.leader =
-            scheduler.map(|scheduler| Leader::start(settings, counter, node_names, scheduler, purges, self.now));
+        self.leader = scheduler.map(|scheduler| Leader::start(settings, counter, node_names, scheduler, self.now));
     }
 
     /// Saves the tokens that are only in memory, so that the next merge includes them.
@@ -93,7 +89,7 @@ impl Node {
         self.outputs.retain(|output| matches!(output, Output::Store(_)));
         let mut updates: Vec<_> = std::mem::take(&mut self.backups).into_values().collect();
         if let Some(leader) = self.leader.take() {
-            (updates, self.purges) = leader.end_epoch();
+            updates = leader.end_epoch();
         }
         if !updates.is_empty() {
             self.outputs.push(Output::Store(StoreJob { command: StoreCommand::Write(updates), address: None }));

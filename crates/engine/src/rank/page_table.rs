@@ -5,13 +5,16 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::plan::{PageHash, PageTransfer, RankMask};
+use crate::api::RequestTag;
+use crate::plan::{PageHash, PageTransfer, PlannedSegment, RankMask};
 
 #[derive(Clone, Copy, Default)]
 struct PageState {
     /// Cleared before any write to the page, so it is true whenever an epoch ends.
     hash: Option<PageHash>,
     last_use_step: u64,
+    /// Of the last request that used the page. Every replica keeps it, so that a new leader can purge the page.
+    request_tag: RequestTag,
     is_used: bool,
 }
 
@@ -19,6 +22,7 @@ struct PageState {
 pub struct SealedPage {
     page: u32,
     hash: PageHash,
+    request_tag: RequestTag,
     idle_step_count: u64,
 }
 
@@ -54,22 +58,32 @@ impl PageTable {
     pub fn set_hash(&mut self, page: u32, hash: Option<PageHash>) {
         let state = &mut self.pages[page as usize];
         self.used_count += usize::from(!state.is_used);
-        *state = PageState { hash, last_use_step: self.step_index, is_used: true };
+        *state = PageState { hash, last_use_step: self.step_index, is_used: true, ..*state };
+    }
+
+    pub fn record_transfer(&mut self, transfer: &PageTransfer) {
+        self.set_hash(transfer.page, Some(transfer.hash));
+        self.pages[transfer.page as usize].request_tag = transfer.request_tag;
     }
 
     pub fn clear_hashes(&mut self) {
         self.pages.iter_mut().for_each(|state| state.hash = None);
     }
 
-    /// Records one step that reads `pages`.
-    pub fn record_step(&mut self, pages: impl Iterator<Item = u32>) {
+    pub fn record_step(&mut self, segments: &[PlannedSegment]) {
         self.step_index += 1;
-        pages.for_each(|page| self.pages[page as usize].last_use_step = self.step_index);
+        for segment in segments {
+            for &page in &segment.pages {
+                let state = &mut self.pages[page as usize];
+                (state.last_use_step, state.request_tag) = (self.step_index, segment.request_tag);
+            }
+        }
     }
 
     pub fn list_sealed_pages(&self) -> Vec<SealedPage> {
         let describe_page = |(page, state): (u32, &PageState)| {
-            state.hash.map(|hash| SealedPage { page, hash, idle_step_count: self.step_index - state.last_use_step })
+            let idle_step_count = self.step_index - state.last_use_step;
+            state.hash.map(|hash| SealedPage { page, hash, request_tag: state.request_tag, idle_step_count })
         };
         (0..).zip(&self.pages).filter_map(describe_page).collect()
     }
@@ -81,18 +95,22 @@ pub fn merge_reports(reports: &[&[SealedPage]], kv_replicas: &[Range<usize>]) ->
     let replica_masks: Vec<RankMask> =
         kv_replicas.iter().map(|ranks| ranks.clone().map(|rank| 1 << rank).sum()).collect();
     let kv_ranks = replica_masks.iter().fold(0, |ranks, mask| ranks | mask);
-    let mut holders = HashMap::<(u32, PageHash), (RankMask, u64)>::new();
+    let mut holders = HashMap::<(u32, PageHash), (RankMask, (u64, RequestTag))>::new();
     for (rank, report) in reports.iter().enumerate() {
-        for &SealedPage { page, hash, idle_step_count } in *report {
-            let (ranks, min_idle_step_count) = holders.entry((page, hash)).or_insert((0, u64::MAX));
+        for &SealedPage { page, hash, request_tag, idle_step_count } in *report {
+            let (ranks, last_use) = holders.entry((page, hash)).or_insert((0, (idle_step_count, request_tag)));
             *ranks |= 1 << rank;
-            *min_idle_step_count = idle_step_count.min(*min_idle_step_count);
+            *last_use = (idle_step_count, request_tag).min(*last_use);
         }
     }
     let mut pages: Vec<_> =
         holders.into_iter().filter(|(_, (ranks, _))| replica_masks.iter().all(|mask| mask & ranks != 0)).collect();
-    pages.sort_unstable_by_key(|&(identity, (_, idle_step_count))| std::cmp::Reverse((idle_step_count, identity)));
-    let to_transfer =
-        |((page, hash), (ranks, _)): (_, (RankMask, _))| PageTransfer { page, hash, missing_ranks: kv_ranks & !ranks };
+    pages.sort_unstable_by_key(|&(identity, (_, (idle_step_count, _)))| std::cmp::Reverse((idle_step_count, identity)));
+    let to_transfer = |((page, hash), (ranks, (_, request_tag))): (_, (RankMask, _))| PageTransfer {
+        page,
+        hash,
+        request_tag,
+        missing_ranks: kv_ranks & !ranks,
+    };
     pages.into_iter().map(to_transfer).collect()
 }

@@ -109,7 +109,7 @@ impl Rank {
         let bound_ns = self.step_bound.start_step(plan, self.shard.config.layer_count, get_monotonic_ns());
         self.monitor.set_cpu_time_bound(bound_ns);
         self.timer.start_step();
-        self.page_table.record_step(plan.segments.iter().flat_map(|segment| segment.pages.iter().copied()));
+        self.page_table.record_step(&plan.segments);
         let mut segments = Vec::with_capacity(plan.segments.len());
         for planned in &plan.segments {
             let PlannedSegment { token_ids, first_position, pages, attention_split, .. } = planned;

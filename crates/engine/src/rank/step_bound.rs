@@ -51,7 +51,14 @@ mod tests {
 
     fn create_plan(first_position: usize, row_count: usize) -> StepPlan {
         let (token_ids, attention_split) = (vec![0; row_count], AttentionSplit::Heads);
-        let segment = PlannedSegment { token_ids, first_position, pages: Vec::new(), attention_split, sampling: None };
+        let segment = PlannedSegment {
+            request_tag: [0; 16],
+            token_ids,
+            first_position,
+            pages: Vec::new(),
+            attention_split,
+            sampling: None,
+        };
         StepPlan { segments: vec![segment], ..StepPlan::default() }
     }
 

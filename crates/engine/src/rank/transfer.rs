@@ -68,7 +68,7 @@ impl Rank {
                         .map_err(|_| EpochError::InvalidMessage { rank: source_rank })?;
                 }
             }
-            batch.iter().for_each(|transfer| self.page_table.set_hash(transfer.page, Some(transfer.hash)));
+            batch.iter().for_each(|transfer| self.page_table.record_transfer(transfer));
             self.monitor.record_progress();
         }
         Ok(())

@@ -225,6 +225,7 @@ impl Scheduler<'_> {
                 parameters: sequence.token_counts.resolve_penalties(&generation.sampling, &generation.generated),
             });
             PlannedSegment {
+                request_tag: generation.request_tag,
                 token_ids: [&sequence.token_ids[sequence.computed_count..][..entry.row_count], &entry.drafts].concat(),
                 first_position: sequence.computed_count,
                 pages: sequence.pages.clone(),

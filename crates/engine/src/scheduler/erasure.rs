@@ -9,12 +9,12 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 
 use super::Scheduler;
 use super::page_pool::{compute_page_hash, compute_root_hash};
-use crate::api::{CacheScope, GenerationEvent};
+use crate::api::{CacheScope, RequestTag};
 use crate::plan::{PageOperation, RankMask};
 
 impl Scheduler<'_> {
     /// Erases the unreferenced pages that hold a prefix of `token_ids`, or its last partial page, in the next step.
-    pub(super) fn purge_cache(&mut self, cache_scope: &CacheScope, token_ids: &[u32]) {
+    pub(super) fn purge_prefix(&mut self, cache_scope: &CacheScope, token_ids: &[u32]) {
         let mut parent = compute_root_hash(cache_scope);
         for chunk in token_ids.chunks(PAGE_TOKEN_COUNT) {
             let hash = compute_page_hash(&parent, chunk);
@@ -23,24 +23,23 @@ impl Scheduler<'_> {
             pages.sort_unstable();
             pages.dedup();
             pages.retain(|&page| !self.pool.is_referenced(page));
-            for page in pages {
-                self.pool.evict_page(page);
-                self.page_operations.push(PageOperation::Erase { page, first_token: 0, ranks: RankMask::MAX });
-            }
+            self.erase_pages(pages);
             parent = hash;
         }
-        self.erasure_queue.extend(self.pool.take_dirty_pages());
-        self.unreported_purge_count += 1;
     }
 
-    /// Called between steps, when every rank has applied every planned operation.
-    pub(super) fn report_purges(&mut self) {
-        let is_erasure = |operation: &PageOperation| matches!(operation, PageOperation::Erase { .. });
-        if self.unreported_purge_count > 0
-            && self.erasure_queue.is_empty()
-            && !self.page_operations.iter().any(is_erasure)
-        {
-            self.events.push(GenerationEvent::Purged { purge_count: std::mem::take(&mut self.unreported_purge_count) });
+    /// Tags also find the pages of tokens that the coordinator does not know: lost in a crash, or after a stop string.
+    pub(super) fn purge_requests(&mut self, request_tags: &[RequestTag]) {
+        for &request_tag in request_tags {
+            self.erase_pages(self.pool.list_tagged_pages(request_tag));
+        }
+        self.erasure_queue.extend(self.pool.take_dirty_pages());
+    }
+
+    fn erase_pages(&mut self, evictable_pages: Vec<u32>) {
+        for page in evictable_pages {
+            self.pool.evict_page(page);
+            self.page_operations.push(PageOperation::Erase { page, first_token: 0, ranks: RankMask::MAX });
         }
     }
 

@@ -88,7 +88,6 @@ pub struct Scheduler<'a> {
     page_operations: Vec<PageOperation>,
     /// Pages that a purge still has to check for stale KV.
     erasure_queue: BTreeSet<u32>,
-    unreported_purge_count: usize,
     events: Vec<GenerationEvent>,
     /// Generations that have left the queue for good since the last `take_dequeued_count`.
     dequeued_count: usize,
@@ -104,10 +103,12 @@ impl<'a> Scheduler<'a> {
         cost_model: &'a mut CostModel,
         statistics: SchedulerStatistics,
     ) -> Self {
+        let pool = PagePool::new(group.page_count, group.unused_start, recovered_pages);
         Self {
             options,
             cost_model,
-            pool: PagePool::new(group.page_count, group.unused_start, recovered_pages),
+            events: vec![GenerationEvent::CacheRecovered { request_tags: pool.list_request_tags() }],
+            pool,
             group,
             waiting: VecDeque::new(),
             running: Vec::new(),
@@ -116,8 +117,6 @@ impl<'a> Scheduler<'a> {
             lane_selectors: Default::default(),
             page_operations: Vec::new(),
             erasure_queue: BTreeSet::new(),
-            unreported_purge_count: 0,
-            events: Vec::new(),
             dequeued_count: 0,
             statistics,
         }
@@ -139,7 +138,8 @@ impl<'a> Scheduler<'a> {
                 let sequences = self.running.iter_mut().filter(|sequence| sequence.generation.id == id);
                 sequences.for_each(|sequence| sequence.needs_permit = false);
             }
-            SchedulerCommand::PurgeCache { cache_scope, token_ids } => self.purge_cache(&cache_scope, &token_ids),
+            SchedulerCommand::PurgePrefix { cache_scope, token_ids } => self.purge_prefix(&cache_scope, &token_ids),
+            SchedulerCommand::PurgeRequests(request_tags) => self.purge_requests(&request_tags),
         }
     }
 
@@ -155,7 +155,6 @@ impl<'a> Scheduler<'a> {
 
     /// Returns `None` if there is nothing to do. Otherwise `complete_step` must be the next call.
     pub fn plan_step(&mut self, now_ns: u64) -> Option<StepPlan> {
-        self.report_purges();
         self.extend_reservations();
         self.admit_waiting(now_ns);
         if self.running.iter().any(|sequence| sequence.needs_permit) {

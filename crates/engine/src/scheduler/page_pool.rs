@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
 
-use crate::api::CacheScope;
+use crate::api::{CacheScope, RequestTag};
 use crate::plan::{PageHash, PageTransfer, RankMask};
 
 /// Returns the parent hash of the first page of every sequence in `cache_scope`.
@@ -29,6 +29,8 @@ struct Page {
     lineage: Option<(PageHash, Vec<u32>)>,
     missing_ranks: RankMask,
     release_order: u64,
+    /// Of the last request that released the page.
+    request_tag: RequestTag,
 }
 
 /// A page is free, referenced by running sequences, or evictable (cached and unreferenced).
@@ -37,6 +39,8 @@ pub struct PagePool {
     /// Ordered, so that a prompt gets consecutive pages and memory is committed from the start of the cache.
     free_pages: BTreeSet<u32>,
     evictable_pages: BTreeSet<(u64, u32)>,
+    /// The evictable pages again, by their tags.
+    tagged_pages: BTreeSet<(RequestTag, u32)>,
     /// Pages that may have gained stale token slots since `take_dirty_pages`.
     dirty_pages: BTreeSet<u32>,
     pages_by_hash: HashMap<PageHash, u32>,
@@ -52,17 +56,18 @@ impl PagePool {
             pages: (0..page_count).map(|_| Page::default()).collect(),
             free_pages: (0..page_count as u32).collect(),
             evictable_pages: BTreeSet::new(),
+            tagged_pages: BTreeSet::new(),
             dirty_pages: (0..unused_start as u32).collect(),
             pages_by_hash: HashMap::new(),
             children_by_hash: HashMap::new(),
             release_count: 0,
         };
-        for &PageTransfer { page, hash, missing_ranks } in recovered_pages {
+        for &PageTransfer { page, hash, request_tag, missing_ranks } in recovered_pages {
             if !pool.pages_by_hash.contains_key(&hash) && pool.free_pages.remove(&page) {
                 pool.pages_by_hash.insert(hash, page);
                 pool.pages[page as usize] =
                     Page { reference_count: 1, hash: Some(hash), missing_ranks, ..Page::default() };
-                pool.release_page(page);
+                pool.release_page(page, request_tag);
             }
         }
         pool
@@ -105,11 +110,12 @@ impl PagePool {
         let state = &mut self.pages[page as usize];
         if state.reference_count == 0 {
             self.evictable_pages.remove(&(state.release_order, page));
+            self.tagged_pages.remove(&(state.request_tag, page));
         }
         state.reference_count += 1;
     }
 
-    pub fn release_page(&mut self, page: u32) {
+    pub fn release_page(&mut self, page: u32, request_tag: RequestTag) {
         let state = &mut self.pages[page as usize];
         state.reference_count -= 1;
         if state.reference_count > 0 {
@@ -117,8 +123,9 @@ impl PagePool {
         }
         if state.hash.is_some() {
             self.release_count += 1;
-            state.release_order = self.release_count;
+            (state.release_order, state.request_tag) = (self.release_count, request_tag);
             self.evictable_pages.insert((state.release_order, page));
+            self.tagged_pages.insert((request_tag, page));
         } else {
             self.free_pages.insert(page);
             self.dirty_pages.insert(page);
@@ -152,6 +159,18 @@ impl PagePool {
         })
     }
 
+    /// Returns the distinct tags of the evictable pages.
+    pub fn list_request_tags(&self) -> Vec<RequestTag> {
+        let mut request_tags: Vec<_> = self.tagged_pages.iter().map(|&(request_tag, _)| request_tag).collect();
+        request_tags.dedup();
+        request_tags
+    }
+
+    /// Returns the evictable pages with `request_tag`.
+    pub fn list_tagged_pages(&self, request_tag: RequestTag) -> Vec<u32> {
+        self.tagged_pages.range((request_tag, 0)..=(request_tag, u32::MAX)).map(|&(_, page)| page).collect()
+    }
+
     pub fn get_missing_ranks(&self, page: u32) -> RankMask {
         self.pages[page as usize].missing_ranks
     }
@@ -177,13 +196,15 @@ impl PagePool {
     pub fn take_transfer(&mut self, page: u32) -> Option<PageTransfer> {
         let state = &mut self.pages[page as usize];
         let missing_ranks = std::mem::take(&mut state.missing_ranks);
-        state.hash.filter(|_| missing_ranks != 0).map(|hash| PageTransfer { page, hash, missing_ranks })
+        let request_tag = state.request_tag;
+        state.hash.filter(|_| missing_ranks != 0).map(|hash| PageTransfer { page, hash, request_tag, missing_ranks })
     }
 
     /// Frees an unreferenced cached page.
     pub fn evict_page(&mut self, page: u32) {
         let state = std::mem::take(&mut self.pages[page as usize]);
         assert!(self.evictable_pages.remove(&(state.release_order, page)), "page {page} is not evictable");
+        self.tagged_pages.remove(&(state.request_tag, page));
         self.pages_by_hash.remove(&state.hash.expect("an evictable page is cached"));
         if let Some((parent, _)) = state.lineage
             && let Some(siblings) = self.children_by_hash.get_mut(&parent)

@@ -135,7 +135,7 @@ impl Sequence {
     fn share_page(&mut self, pool: &mut PagePool, page_index: usize, page: u32) {
         pool.acquire_page(page);
         match self.pages.get_mut(page_index) {
-            Some(own_page) => pool.release_page(std::mem::replace(own_page, page)),
+            Some(own_page) => pool.release_page(std::mem::replace(own_page, page), self.generation.request_tag),
             None => self.pages.push(page),
         }
         self.cache_full_page(pool, page_index);
@@ -179,7 +179,7 @@ impl Sequence {
             pool.cache_page(self.pages[page_index], compute_page_hash(&parent, tail), parent, tail);
         }
         // The last page is evicted first, because a page is useless without its predecessors.
-        self.pages.drain(..).rev().for_each(|page| pool.release_page(page));
+        self.pages.drain(..).rev().for_each(|page| pool.release_page(page, self.generation.request_tag));
         (self.computed_count, self.sealed_page_count, self.reserved_page_count) = (0, 0, 0);
         self.needs_transfer = false;
         self.timing.last_token_ns = None;

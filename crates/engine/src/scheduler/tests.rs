@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::api::GenerationId;
+use crate::api::{GenerationId, RequestTag};
 
 const INVALID_TOKEN_ID: u32 = u32::MAX;
 const FAILING_TOKEN_ID: u32 = 999;
@@ -29,6 +29,10 @@ fn compute_expected_tokens(prompt: &[u32], count: usize) -> Vec<u32> {
 fn create_prompt(seed: u64, length: usize) -> Vec<u32> {
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     (0..length).map(|_| generator.random_range(0..900)).collect()
+}
+
+fn create_tag(id: GenerationId) -> RequestTag {
+    u128::from(id).to_le_bytes()
 }
 
 #[derive(Default)]
@@ -52,7 +56,6 @@ struct Simulation<'a> {
     pages: Vec<[u32; PAGE_TOKEN_COUNT]>,
     now_ns: u64,
     fixed_step_ns: u64,
-    purged_count: usize,
     records: HashMap<GenerationId, Record>,
 }
 
@@ -73,7 +76,7 @@ impl<'a> Simulation<'a> {
             GroupShape { limits, rank_count: 8, page_count, unused_start: 0, replication, max_transfer_count: 8 };
         let scheduler = Scheduler::new(options, group, &[], cost_model, SchedulerStatistics::default());
         let pages = vec![[INVALID_TOKEN_ID; PAGE_TOKEN_COUNT]; page_count];
-        Self { scheduler, pages, now_ns: 0, fixed_step_ns: 14_000_000, purged_count: 0, records: HashMap::new() }
+        Self { scheduler, pages, now_ns: 0, fixed_step_ns: 14_000_000, records: HashMap::new() }
     }
 
     fn start(&mut self, id: GenerationId, scope: u8, prompt: &[u32], max_token_count: Option<u32>) {
@@ -91,6 +94,7 @@ impl<'a> Simulation<'a> {
         self.records.insert(id, Record::default());
         Generation {
             id,
+            request_tag: create_tag(id),
             cache_scope: [scope; 32],
             prompt: prompt.into(),
             generated: Vec::new(),
@@ -122,7 +126,7 @@ impl<'a> Simulation<'a> {
                 }
                 GenerationEvent::Failed { id, cause } => self.records.get_mut(&id).unwrap().failure = Some(cause),
                 GenerationEvent::PermitRequest { id } => self.records.get_mut(&id).unwrap().permit_request_count += 1,
-                GenerationEvent::Purged { purge_count } => self.purged_count += purge_count,
+                GenerationEvent::CacheRecovered { .. } => {}
             }
         }
         plan.is_some()
@@ -158,6 +162,11 @@ impl<'a> Simulation<'a> {
         plan.segments.iter().map(compute_outcome).collect()
     }
 
+    fn purge_request(&mut self, id: GenerationId, scope: u8, token_ids: Vec<u32>) {
+        self.scheduler.handle_command(SchedulerCommand::PurgePrefix { cache_scope: [scope; 32], token_ids });
+        self.scheduler.handle_command(SchedulerCommand::PurgeRequests(vec![create_tag(id)]));
+    }
+
     fn run_until_idle(&mut self) {
         while self.run_step() {}
     }
@@ -186,8 +195,7 @@ fn random_traffic_gets_the_right_tokens_and_returns_all_pages() {
             simulation.scheduler.handle_command(SchedulerCommand::Cancel(target_id));
             cancelled_ids.push(target_id);
         } else if generator.random_bool(0.1) {
-            let token_ids = prompts[target_id as usize].clone();
-            simulation.scheduler.handle_command(SchedulerCommand::PurgeCache { cache_scope: [0; 32], token_ids });
+            simulation.purge_request(target_id, 0, prompts[target_id as usize].clone());
         }
     }
     simulation.run_until_idle();
@@ -230,7 +238,7 @@ fn the_cache_serves_up_to_the_first_differing_token_of_one_scope_until_it_is_pur
         simulation.run_until_idle();
         let token_ids = [prompt, &simulation.records[&id].token_ids].concat();
         if is_purged {
-            simulation.scheduler.handle_command(SchedulerCommand::PurgeCache { cache_scope: [scope; 32], token_ids });
+            simulation.purge_request(id, scope, token_ids);
         }
         simulation.records[&id].cached_token_count
     };
@@ -335,13 +343,10 @@ fn a_purge_leaves_no_slot_with_a_token_of_the_deleted_request() {
             (0..generator.random_range(0..40)).for_each(|_| _ = simulation.run_step());
         }
         let token_ids = [&secret[..], &simulation.records[&0].token_ids].concat();
-        simulation.scheduler.handle_command(SchedulerCommand::PurgeCache { cache_scope: [0; 32], token_ids });
-        for _ in 0..5 {
-            if simulation.purged_count == 0 {
-                simulation.run_step();
-            }
+        simulation.purge_request(0, 0, token_ids);
+        while !simulation.scheduler.erasure_queue.is_empty() {
+            simulation.run_step();
         }
-        assert_eq!(simulation.purged_count, 1);
         assert!(!simulation.pages.as_flattened().contains(&SECRET_TOKEN_ID), "seed {seed}");
         simulation.run_until_idle();
         for (id, prompt) in (2..).zip(&prompts) {

@@ -177,7 +177,7 @@ fn erased_pages_are_not_cached_and_can_be_reused() {
             generations.each_ref().map(|generation| {
                 let stream = client.run_generations(std::slice::from_ref(generation)).remove(0);
                 let token_ids = generation.prompt.iter().copied().chain(stream.tokens.iter().map(|token| token.0));
-                client.scheduler.purge_cache(generation.cache_scope, token_ids.collect());
+                client.scheduler.purge_prefix(generation.cache_scope, token_ids.collect());
                 stream
             })
         });

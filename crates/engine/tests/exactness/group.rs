@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use caldera_collective::{LinkEmulation, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{
-    EpochError, Generation, GenerationEvent, Numerics, Rank, RankOptions, Refusal, SchedulerHandle, SchedulerOptions,
-    SchedulerStatistics, create_scheduler,
+    EpochError, Generation, GenerationEvent, Numerics, Rank, RankOptions, Refusal, RequestTag, SchedulerHandle,
+    SchedulerOptions, SchedulerStatistics, create_scheduler,
 };
 use caldera_kernels::{Kernels, KvShape, KvType};
 use caldera_model::Partition;
@@ -29,6 +29,8 @@ pub struct Stream {
 
 pub struct Client {
     pub scheduler: SchedulerHandle,
+    /// Set by the first `run_until`.
+    pub recovered_tags: Vec<RequestTag>,
     batches: Receiver<Vec<GenerationEvent>>,
     events: VecDeque<GenerationEvent>,
     has_epoch_ended: bool,
@@ -53,7 +55,7 @@ impl Client {
                 }
                 Some(GenerationEvent::Failed { id, cause }) => streams[find_index(id)].failure = Some(cause),
                 Some(GenerationEvent::PermitRequest { id }) => self.scheduler.permit_start(id),
-                Some(GenerationEvent::Purged { .. }) => {}
+                Some(GenerationEvent::CacheRecovered { request_tags }) => self.recovered_tags = request_tags,
                 None => match self.batches.recv_timeout(EVENT_TIMEOUT) {
                     Ok(batch) => self.events.extend(batch),
                     Err(RecvTimeoutError::Disconnected) => {
@@ -177,6 +179,7 @@ impl Group {
             }
             let mut client = Client {
                 scheduler: schedulers.recv().unwrap(),
+                recovered_tags: Vec::new(),
                 batches,
                 events: VecDeque::new(),
                 has_epoch_ended: false,

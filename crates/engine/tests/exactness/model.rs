@@ -82,6 +82,7 @@ pub fn create_generation(id: u64, prompt_length: usize, max_token_count: u32) ->
     let temperature = if id.is_multiple_of(2) { 0.0 } else { 1.5 };
     Generation {
         id,
+        request_tag: u128::from(id).to_le_bytes(),
         cache_scope: [0; 32],
         prompt: create_token_ids(id, prompt_length).into(),
         generated: Vec::new(),

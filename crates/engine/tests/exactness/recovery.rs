@@ -1,6 +1,6 @@
 //! Requests continue with the reference output in a new epoch, from whatever KV has survived.
 
-use caldera_engine::EpochError;
+use caldera_engine::{EpochError, Generation};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 
 use crate::group::{Group, assert_expected_tokens};
@@ -90,14 +90,45 @@ fn erasing_stale_slots_keeps_the_kv_of_running_and_cached_requests() {
         group.replace_rank(&model, 5);
         let streams = group.run_epoch(|client| {
             let scheduler = client.scheduler.clone();
-            let purge_other_scope = |_: &_| {
-                scheduler.purge_cache([7; 32], vec![1]);
+            let erase_stale_slots = |_: &_| {
+                scheduler.purge_requests(Vec::new());
                 false
             };
-            scheduler.purge_cache([7; 32], vec![1]);
-            [(); 2].map(|()| client.run_until(&generations, purge_other_scope))
+            scheduler.purge_requests(Vec::new());
+            [(); 2].map(|()| client.run_until(&generations, erase_stale_slots))
         });
         streams.iter().for_each(|streams| assert_expected_tokens(streams, &model.list_expected_tokens(&generations)));
         assert_eq!([streams[0][0].cached_token_count, streams[1][0].cached_token_count], [128, 149]);
     }
+}
+
+/// No token of the purged requests is passed, as after the loss of a leader that was purging or had unsaved tokens.
+#[test]
+fn a_new_leader_purges_pages_by_the_request_that_used_them_last() {
+    let model = TestModel::generate("tiny");
+    let [deleted, idle, first_user] = [1, 2, 3].map(|id| create_generation(id, 100, 100));
+    let last_user = Generation { id: 4, request_tag: [4; 16], ..first_user.clone() };
+    let mut group = Group::load_mesh(&model);
+    let streams = group.run_generations(&[deleted.clone(), idle.clone(), first_user.clone()]);
+    let create_follow_up = |index: usize, generation: &Generation| {
+        let output = streams[index].tokens.iter().map(|&(token_id, _)| token_id);
+        let prompt = generation.prompt.iter().copied().chain(output).collect();
+        Generation { prompt, max_token_count: Some(1), ..generation.clone() }
+    };
+    let follow_ups = [create_follow_up(0, &deleted), create_follow_up(1, &idle), create_follow_up(2, &last_user)];
+    group.run_generations(&follow_ups[2..]);
+    // Each replica of the first KV head is replaced in turn, so the second new rank relies on copied pages.
+    group.replace_rank(&model, 1);
+    group.run_generations(&follow_ups);
+    group.replace_rank(&model, 0);
+    let recovered_tags = group.run_epoch(|client| {
+        client.scheduler.purge_requests(vec![deleted.request_tag, first_user.request_tag]);
+        client.run_generations(&[create_generation(5, 10, 3)]);
+        client.recovered_tags.clone()
+    });
+    assert_eq!(recovered_tags, [deleted.request_tag, idle.request_tag, last_user.request_tag]);
+    group.replace_rank(&model, 0);
+    let streams = group.run_generations(&follow_ups);
+    assert_expected_tokens(&streams, &model.list_expected_tokens(&follow_ups));
+    assert_eq!(streams.iter().map(|stream| stream.cached_token_count).collect::<Vec<_>>(), [0, 192, 192]);
 }

@@ -207,6 +207,7 @@ impl Leader {
         let token_ids = request.prompt.iter().copied().chain(entry.tokens.iter().map(|token| token.id)).collect();
         // The write cancels the generation first, since a purge spares the pages of a running one.
         self.write_phase(id, Phase::Deleted);
-        self.purge_cache(request.owner.0, token_ids);
+        self.scheduler.purge_prefix(request.owner.0, token_ids);
+        self.scheduler.purge_requests(vec![id.0]);
     }
 }

@@ -136,6 +136,7 @@ impl Entry {
         let request = &self.body.request;
         Generation {
             id,
+            request_tag: self.id.0,
             cache_scope: request.owner.0,
             prompt: request.prompt.as_slice().into(),
             generated: self.tokens.iter().map(|token| token.id).collect(),

@@ -2,11 +2,12 @@
 
 use caldera_engine::{FinishReason, Generation, GenerationEvent, Refusal};
 
-use super::Leader;
 use super::entry::{Entry, Isolation};
+use super::{Leader, Pending};
 use crate::api::{RequestError, RequestId, Token};
 use crate::message::Event;
 use crate::record::Phase;
+use crate::store::StoreCommand;
 
 impl Leader {
     /// Returns the failure of an unfinished request that other arithmetic would continue.
@@ -72,6 +73,13 @@ impl Leader {
         }
     }
 
+    /// Looks for cached pages whose request is deleted or was never saved, once the stores are merged.
+    pub(super) fn check_recovered_cache(&mut self) {
+        if let Some(ids) = self.cached_ids.take_if(|_| self.serving_since.is_some()) {
+            self.query_store(Pending::ListErased, StoreCommand::ListErased(ids));
+        }
+    }
+
     /// Handles the events of one step.
     pub fn handle_generation_events(&mut self, events: Vec<GenerationEvent>) {
         for event in events {
@@ -80,8 +88,9 @@ impl Leader {
                 | GenerationEvent::Token { id, .. }
                 | GenerationEvent::PermitRequest { id }
                 | GenerationEvent::Failed { id, .. } => id,
-                GenerationEvent::Purged { purge_count } => {
-                    self.purges.drain(..purge_count);
+                GenerationEvent::CacheRecovered { request_tags } => {
+                    self.cached_ids = Some(request_tags.into_iter().map(RequestId).collect());
+                    self.check_recovered_cache();
                     continue;
                 }
             };
@@ -102,7 +111,7 @@ impl Leader {
                     self.append_token(id, index, Token { id: token_id, logprobs, finish });
                 }
                 GenerationEvent::PermitRequest { .. } => self.record_start(id),
-                GenerationEvent::Purged { .. } => {}
+                GenerationEvent::CacheRecovered { .. } => {}
                 GenerationEvent::Failed { cause, .. } => {
                     self.write_phase(id, Phase::Failed(RequestError::Refused(cause)))
                 }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use caldera_engine::{CacheScope, GenerationId, SchedulerHandle};
+use caldera_engine::{GenerationId, SchedulerHandle};
 
 use self::entry::Entry;
 use crate::api::{Owner, RequestId};
@@ -42,12 +42,6 @@ struct RankCall {
     call: Call,
 }
 
-/// The cached KV of a deleted request. Each epoch repeats the purge until the scheduler has reported it.
-pub(crate) struct Purge {
-    cache_scope: CacheScope,
-    token_ids: Vec<u32>,
-}
-
 /// What a store command was sent for.
 enum Pending {
     CheckSpace { submission: RankCall, awaited_count: usize, full_rank: Option<usize> },
@@ -55,6 +49,7 @@ enum Pending {
     Load(RequestId),
     FindKey([u8; 32]),
     ListExpired,
+    ListErased,
 }
 
 pub(crate) struct Leader {
@@ -85,7 +80,8 @@ pub(crate) struct Leader {
     trial_id: Option<RequestId>,
     /// A node whose disk was nearly full in the latest check.
     full_rank: Option<usize>,
-    purges: Vec<Purge>,
+    /// The requests that have cached pages from earlier epochs, until the store is asked about them.
+    cached_ids: Option<Vec<RequestId>>,
     next_backup_at: Duration,
     next_save_at: Duration,
     next_expiry_at: Duration,
@@ -97,7 +93,6 @@ impl Leader {
         counter: u64,
         node_names: Vec<String>,
         scheduler: SchedulerHandle,
-        purges: Vec<Purge>,
         now: Duration,
     ) -> Self {
         let (merge, action) = Merge::start(node_names.len(), counter);
@@ -119,26 +114,23 @@ impl Leader {
             last_sequence: BACKGROUND_TICKET,
             trial_id: None,
             full_rank: None,
-            purges: Vec::new(),
+            cached_ids: None,
             next_backup_at: now,
             next_save_at: now + SAVE_INTERVAL,
             next_expiry_at: now,
         };
-        for purge in purges {
-            leader.purge_cache(purge.cache_scope, purge.token_ids);
-        }
         leader.apply_merge_action(action);
         leader
     }
 
-    /// Returns the tokens that this node's store lacks, and the purges to repeat.
-    pub fn end_epoch(mut self) -> (Vec<Update>, Vec<Purge>) {
+    /// Returns the tokens that this node's store lacks.
+    pub fn end_epoch(mut self) -> Vec<Update> {
         // This leader knows what it has released, which spares a later cancellation the headroom of the limit.
         for entry in self.entries.values_mut().filter(|entry| entry.state.is_running()) {
             entry.state.release_limit = entry.get_final_limit();
             entry.state.increment_version(self.counter);
         }
-        (self.take_unsaved_updates(), self.purges)
+        self.take_unsaved_updates()
     }
 
     pub fn get_running_count(&self) -> usize {
@@ -148,11 +140,7 @@ impl Leader {
     /// Returns the number of records, calls and commands in memory.
     #[cfg(test)]
     pub fn get_item_count(&self) -> usize {
-        self.entries.len()
-            + self.generations.len()
-            + self.loading_calls.len()
-            + self.key_calls.len()
-            + self.purges.len()
+        self.entries.len() + self.generations.len() + self.loading_calls.len() + self.key_calls.len()
     }
 
     pub fn take_messages(&mut self) -> Vec<(usize, Message)> {
@@ -239,6 +227,9 @@ impl Leader {
                     self.route_call(RankCall { rank: LEADER_RANK, call });
                 }
             }
+            (Pending::ListErased, StoreReply::Ids(ids)) => {
+                self.scheduler.purge_requests(ids.into_iter().map(|id| id.0).collect());
+            }
             _ => return Err(ProtocolError),
         }
         Ok(())
@@ -265,6 +256,7 @@ impl Leader {
         self.serving_since = Some(self.now);
         self.update_generations();
         self.broadcast_message(&Message::Serve);
+        self.check_recovered_cache();
     }
 
     fn allocate_sequence(&mut self) -> u64 {
@@ -368,10 +360,5 @@ impl Leader {
         for &(rank, call_id) in &self.entries[&id].subscribers {
             self.rank_events[rank].push((call_id, event.clone()));
         }
-    }
-
-    fn purge_cache(&mut self, cache_scope: CacheScope, token_ids: Vec<u32>) {
-        self.scheduler.purge_cache(cache_scope, token_ids.clone());
-        self.purges.push(Purge { cache_scope, token_ids });
     }
 }

@@ -73,6 +73,8 @@ pub(crate) enum StoreCommand {
     ListExpired {
         retention_ms: u64,
     },
+    /// Returns `Ids` with those that are deleted or unknown.
+    ListErased(Vec<RequestId>),
     SaveClock,
     Image(ImageCommand),
 }
@@ -100,6 +102,7 @@ pub(crate) enum StoreReply {
     Summaries(Vec<Summary>),
     Records(Vec<Update>),
     Key(Option<RequestId>),
+    Ids(Vec<RequestId>),
     ImagePart(Bytes),
 }
 
@@ -210,6 +213,15 @@ impl<D: Database> Store<D> {
                 let latest_ms = clock_ms.saturating_sub_unsigned(*retention_ms);
                 let rows = self.database.list_ended(latest_ms, EXPIRY_BATCH_SIZE)?;
                 return Ok(StoreReply::Summaries(into_summaries(rows).collect()));
+            }
+            StoreCommand::ListErased(ids) => {
+                let mut erased_ids = Vec::new();
+                for &id in ids {
+                    if self.database.read_row(id)?.is_none_or(|row| row.summary.state.is_deleted()) {
+                        erased_ids.push(id);
+                    }
+                }
+                return Ok(StoreReply::Ids(erased_ids));
             }
             StoreCommand::CheckSpace => {
                 return Ok(StoreReply::Space { is_nearly_full: self.database.is_nearly_full()? });

@@ -1,6 +1,6 @@
 //! A scripted engine behind the real scheduler interface. A token is a hash of the prompt's first token and its index.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 
 use caldera_engine::{
@@ -8,7 +8,7 @@ use caldera_engine::{
     SchedulerPort, TokenLogprobs,
 };
 
-use crate::api::{NewRequest, Owner, Token};
+use crate::api::{NewRequest, Owner, RequestId, Token};
 use crate::options::{RequestOptions, Settings, StopDetector};
 use crate::record::Fingerprint;
 
@@ -73,6 +73,9 @@ pub struct ScriptedEngine {
     /// The prompt's first token of each started generation.
     pub started_tags: Vec<u32>,
     pub purged_token_ids: Vec<Vec<u32>>,
+    /// The requests that have cached pages. The first step reports them.
+    pub cached_ids: BTreeSet<RequestId>,
+    has_reported_cache: bool,
     /// A planted fault: it is added to every token ID.
     pub token_offset: u32,
 }
@@ -87,6 +90,8 @@ impl ScriptedEngine {
             max_running_count: usize::MAX,
             started_tags: Vec::new(),
             purged_token_ids: Vec::new(),
+            cached_ids: BTreeSet::new(),
+            has_reported_cache: false,
             token_offset: 0,
         }
     }
@@ -94,6 +99,10 @@ impl ScriptedEngine {
     /// Prefill takes one step per prompt token, and starts again at 0 in each epoch.
     pub fn run_step(&mut self) -> Vec<GenerationEvent> {
         let mut events = Vec::new();
+        if !std::mem::replace(&mut self.has_reported_cache, true) {
+            let request_tags = self.cached_ids.iter().map(|id| id.0).collect();
+            events.push(GenerationEvent::CacheRecovered { request_tags });
+        }
         for command in self.port.commands.try_iter() {
             match command {
                 SchedulerCommand::Start(generation) => self.queue.push_back((generation, false)),
@@ -106,10 +115,8 @@ impl ScriptedEngine {
                     self.port.waiting_count.fetch_sub(previous_count - self.queue.len(), Ordering::Relaxed);
                     self.generations.retain(|(generation, _)| generation.id != id);
                 }
-                SchedulerCommand::PurgeCache { token_ids, .. } => {
-                    self.purged_token_ids.push(token_ids);
-                    events.push(GenerationEvent::Purged { purge_count: 1 });
-                }
+                SchedulerCommand::PurgePrefix { token_ids, .. } => self.purged_token_ids.push(token_ids),
+                SchedulerCommand::PurgeRequests(tags) => self.cached_ids.retain(|id| !tags.contains(&id.0)),
             }
         }
         while self.generations.len() < self.max_running_count
@@ -121,6 +128,7 @@ impl ScriptedEngine {
                 self.unpermitted_ids.push(generation.id);
             }
             self.port.waiting_count.fetch_sub(1, Ordering::Relaxed);
+            self.cached_ids.insert(RequestId(generation.request_tag));
             self.started_tags.push(generation.prompt[0]);
             self.generations.push((generation, 0));
         }

@@ -1,6 +1,6 @@
 //! A group of production `Node`s with simulated links, disks, clock and engine. The caller chooses every step.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -43,6 +43,8 @@ pub struct Group {
     /// By (source rank, destination rank).
     links: BTreeMap<(usize, usize), VecDeque<Vec<u8>>>,
     pub engine: Option<ScriptedEngine>,
+    /// `ScriptedEngine::cached_ids` between epochs. Replicas keep the pages of every rank.
+    cached_ids: BTreeSet<RequestId>,
     engine_events: VecDeque<Vec<GenerationEvent>>,
     submission_count: u32,
 }
@@ -104,7 +106,7 @@ impl Group {
         (0..self.machines.len()).for_each(|rank| self.end_epoch_on(rank));
         self.links.clear();
         self.engine_events.clear();
-        self.engine = None;
+        self.cached_ids.extend(self.engine.take().into_iter().flat_map(|engine| engine.cached_ids));
     }
 
     pub fn start_epoch(&mut self) {
@@ -112,7 +114,7 @@ impl Group {
         let counter = self.machines.iter().map(|machine| machine.store.get_epoch_counter()).max().unwrap() + 1;
         let node_names: Vec<_> = (0..self.machines.len()).map(|rank| format!("node-{rank}")).collect();
         let (handle, port) = create_scheduler(LIMITS, drop);
-        self.engine = Some(ScriptedEngine::new(port));
+        self.engine.insert(ScriptedEngine::new(port)).cached_ids = std::mem::take(&mut self.cached_ids);
         for rank in 0..self.machines.len() {
             self.machines[rank].is_in_epoch = true;
             let scheduler = (rank == 0).then(|| handle.clone());

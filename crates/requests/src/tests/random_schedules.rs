@@ -370,6 +370,9 @@ impl Simulation {
             self.poll_clients()?;
             if self.group.machines[0].node.get_leader().unwrap().get_item_count() == 0 {
                 check!(self.clients.is_empty(), "promise 3: a client waits for a request that is not running");
+                self.group.run_steps(1);
+                let (engine, disk) = (self.group.engine.as_ref().unwrap(), self.group.get_disk(0));
+                check!(engine.cached_ids.iter().all(|id| disk.bodies.contains_key(id)), "an erased request has KV");
                 return Ok(());
             }
         }

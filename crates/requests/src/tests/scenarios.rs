@@ -234,13 +234,13 @@ fn deletion_purges_the_cache_and_streams_and_wins_over_an_old_disk() {
     let old_disk = group.get_disk(0).clone();
     group.call_operation(id, Operation::Delete).unwrap();
     assert!(read_stream(&mut group, call) == (Vec::new(), Some(Err((RequestError::Deleted, -1)))));
-    // The epoch ends before the engine has read the purge.
-    group.restart_node(1, Some(old_disk));
-    group.form_epoch();
     group.run_steps(1);
     let reference = compute_reference(&create_request(7, 3));
     let expected: Vec<_> = [7].into_iter().chain(reference.iter().map(|token| token.id)).collect();
     assert_eq!(group.engine.as_ref().unwrap().purged_token_ids, [expected]);
+    assert!(group.engine.as_ref().unwrap().cached_ids.is_empty());
+    group.restart_node(1, Some(old_disk));
+    group.form_epoch();
     assert_eq!(get_status(&mut group, id), Err(RequestError::NotFound));
     assert!((0..2).all(|rank| group.get_disk(rank).bodies.is_empty() && group.get_disk(rank).tokens.is_empty()));
 }
@@ -421,14 +421,35 @@ fn requests_that_only_wait_in_the_queue_get_no_trial() {
 }
 
 #[test]
-fn completed_purge_is_not_kept_for_later_epochs() {
-    let mut group = Group::start(2);
-    for tag in 0..5 {
-        let (id, _) = group.submit_request(1, create_request(tag, 100)).unwrap();
-        group.call_operation(id, Operation::Delete).unwrap();
-        group.run_steps(1);
-        assert_eq!(group.engine.as_ref().unwrap().purged_token_ids, [[tag]]);
-        group.form_epoch();
+fn new_leader_purges_the_pages_of_deleted_and_unsaved_requests_and_keeps_the_others() {
+    for is_reported_during_merge in [false, true] {
+        let mut group = Group::start(2);
+        let [deleted_id, idle_id, running_id] =
+            [100, 2, 100].map(|count| group.submit_request(1, create_request(1, count)).unwrap().0);
+        group.run_steps(5);
+        // This prefill starts, and its request reaches no disk but the leader's, which is then lost.
+        group.start_submission(0, create_request(2, 100)).unwrap();
+        (0..2).for_each(|rank| _ = group.deliver_message(0, rank));
+        for rank in 0..2 {
+            group.commit_jobs(rank, usize::MAX);
+            group.deliver_store_reply(rank);
+        }
+        group.deliver_message(1, 0);
+        group.run_engine_step();
+        group.restart_node(0, Some(Disk::default()));
+        group.start_epoch();
+        assert_eq!(group.engine.as_ref().unwrap().cached_ids.len(), 4);
+        // The leader dies again before the engine has read the purge.
+        group.deliver_all();
+        group.call_operation(deleted_id, Operation::Delete).unwrap();
+        group.restart_node(0, None);
+        group.start_epoch();
+        if is_reported_during_merge {
+            group.run_engine_step();
+            group.deliver_engine_events();
+        }
+        group.run_steps(2);
+        assert_eq!(group.engine.as_ref().unwrap().cached_ids, [idle_id, running_id].into());
     }
 }
 
