@@ -15,7 +15,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{GROUP_TOKEN_COUNT, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT};
+use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
 use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 
@@ -94,40 +94,35 @@ pub(super) const fn get_quad_byte_count(bits: usize) -> usize {
     bits / 4 * VECTOR_BYTE_COUNT
 }
 
-/// Returns the four vectors of the quad at the start of `bytes`.
+/// Returns vector `index` of `quad`.
 #[inline(always)]
-pub(super) fn unpack_quad<S: Simd, const BITS: usize>(simd: S, bytes: &[u8]) -> [S::I32; 4] {
-    let first = simd.load_bytes(bytes);
-    let second = simd.load_bytes(&bytes[VECTOR_BYTE_COUNT..]);
-    if BITS == 8 {
-        return [
-            extract_field(simd, first, 0, 0xff),
-            extract_field(simd, first, 8, 0xff),
-            extract_field(simd, second, 0, 0xff),
-            extract_field(simd, second, 8, 0xff),
-        ];
+pub(super) fn unpack_vector<S: Simd, const LINE_COUNT: usize>(
+    simd: S,
+    quad: &[Line; LINE_COUNT],
+    index: usize,
+) -> S::I32 {
+    match (LINE_COUNT, index) {
+        (2, 0 | 2) => mask_halves(simd, simd.load_operand(&quad[index / 2]), 0xff),
+        (2, _) => simd.shift_right_u16(simd.load_operand(&quad[index / 2]), 8),
+        (3, 0..3) => mask_halves(simd, simd.load_operand(&quad[index]), 0xfff),
+        // The top nibbles of the three stored vectors form the fourth.
+        (3, _) => {
+            let low = simd.shift_right_u16(simd.load_operand(&quad[0]), 12);
+            let middle = mask_halves(simd, simd.shift_right_u16(simd.load_operand(&quad[1]), 8), 0x0f0);
+            let high = mask_halves(simd, simd.shift_right_u16(simd.load_operand(&quad[2]), 4), 0xf00);
+            simd.or_i32(simd.or_i32(low, middle), high)
+        }
+        _ => simd.load_operand(&quad[index]),
     }
-    let third = simd.load_bytes(&bytes[2 * VECTOR_BYTE_COUNT..]);
-    if BITS == 16 {
-        return [first, second, third, simd.load_bytes(&bytes[3 * VECTOR_BYTE_COUNT..])];
-    }
-    // The top nibbles of the three stored vectors form the fourth.
-    let low_byte = simd.or_i32(extract_field(simd, first, 12, 0x00f), extract_field(simd, second, 8, 0x0f0));
-    [
-        extract_field(simd, first, 0, 0xfff),
-        extract_field(simd, second, 0, 0xfff),
-        extract_field(simd, third, 0, 0xfff),
-        simd.or_i32(low_byte, extract_field(simd, third, 4, 0xf00)),
-    ]
 }
 
-/// Returns `(half >> shift) & mask` for each 16-bit half of each lane.
+/// Applies `mask` to each 16-bit half of each lane.
 #[inline(always)]
-fn extract_field<S: Simd>(simd: S, vector: S::I32, shift: u32, mask: i32) -> S::I32 {
-    simd.and_i32(simd.shift_right_u32(vector, shift), simd.splat_i32(mask * 0x1_0001))
+fn mask_halves<S: Simd>(simd: S, vector: S::I32, mask: i32) -> S::I32 {
+    simd.and_i32(vector, simd.splat_i32(mask * 0x1_0001))
 }
 
-/// The inverse of `unpack_quad` for one lane. Only the first `BITS / 4` results are stored.
+/// The inverse of `unpack_vector` for one lane. Only the first `BITS / 4` results are stored.
 #[inline(always)]
 fn pack_lane<const BITS: usize>([first, second, third, fourth]: [u32; 4]) -> [u32; 4] {
     const TOP_NIBBLES: u32 = 0xf000_f000;
@@ -144,7 +139,7 @@ fn pack_lane<const BITS: usize>([first, second, third, fourth]: [u32; 4]) -> [u3
 }
 
 /// A quantized Q, K or V head. Channel `i` represents `(integers[i] - bias) * scale`.
-#[derive(Clone, Copy, bytemuck::Zeroable)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(64))]
 pub(super) struct QuantizedHead {
     pub(super) integers: [i16; MAX_HEAD_SIZE],
@@ -152,6 +147,7 @@ pub(super) struct QuantizedHead {
     pub(super) scale: f32,
     /// For Q: the initial value of a dot product, which cancels the storage bias of K.
     pub(super) bias_correction: i32,
+    padding: [i32; LANE_COUNT - 2],
 }
 
 /// The byte layout of a group.

@@ -11,6 +11,8 @@ mod execute;
 mod format;
 #[allow(unsafe_code)]
 mod gather;
+#[allow(unsafe_code)]
+mod groups;
 mod head;
 mod partial;
 mod plan;
@@ -21,6 +23,7 @@ mod rope;
 mod rows;
 mod schedule;
 mod softmax;
+#[allow(unsafe_code)]
 mod span;
 #[allow(unsafe_code)]
 mod worker;
@@ -31,7 +34,7 @@ pub use format::{KvType, KvTypeError};
 pub use plan::{AttentionPlan, AttentionSequence, AttentionShape};
 pub use rope::{Rope, RopeLayout};
 
-use crate::simd::LANE_COUNT;
+use crate::simd::Line;
 
 /// The unit of KV allocation and prefix sharing.
 pub const PAGE_TOKEN_COUNT: usize = 64;
@@ -45,11 +48,6 @@ const GROUP_TOKEN_COUNT: usize = 32;
 const SPAN_GROUP_COUNT: usize = SPAN_TOKEN_COUNT / GROUP_TOKEN_COUNT;
 /// The most queries that share the loads of one span.
 const MAX_TILE_SIZE: usize = 8;
-
-/// 16 values in one cache line.
-#[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(C, align(64))]
-struct Line([f32; LANE_COUNT]);
 
 /// Extends `lines` to at least `line_count` elements.
 #[inline(always)]

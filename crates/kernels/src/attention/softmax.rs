@@ -1,6 +1,6 @@
 //! The softmax of a tile of queries over one span: from scores to 16-bit weights.
 
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
 
 use super::format::get_storage_bias;
 use super::partial::MIN_EXPONENT;
@@ -22,9 +22,9 @@ pub(super) type SpanLines = [[Line; 2]; SPAN_GROUP_COUNT];
 
 /// The integer weights (probability times V scale) of one query and group, in pairs of tokens. `Simd::interleave_to_i16`
 /// gives the order: `[token % 16 / 4][token / 16][token % 4 / 2]`.
-#[derive(Clone, Copy, Zeroable)]
+#[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-pub(super) struct GroupWeights(pub(super) [[[i32; 2]; 2]; 4]);
+pub(super) struct GroupWeights([i32; LANE_COUNT]);
 
 #[derive(Zeroable)]
 pub(super) struct TileScratch {
@@ -108,7 +108,7 @@ pub(super) fn compute_weights<S: Simd, const SIZE: usize, const BITS: usize>(
                 simd.round_to_i32(simd.mul_f32(simd.load_f32(&low.0), inverse_scale)),
                 simd.round_to_i32(simd.mul_f32(simd.load_f32(&high.0), inverse_scale)),
             );
-            target.0 = bytemuck::cast(simd.to_array_i32(integers));
+            target.0 = simd.to_array_i32(integers);
             if BITS != 16 {
                 let sums = simd.dot_i16(simd.to_bits(corrections[index]), integers, negated_biases);
                 corrections[index] = simd.cast_bits_to_f32(sums);
@@ -135,7 +135,7 @@ fn find_max_scores<S: Simd, const SIZE: usize>(
     for group_index in 0..full_group_count {
         for (maxima, scores) in maxima.iter_mut().zip(scores) {
             let [low, high] = &scores[group_index];
-            *maxima = simd.max_f32(*maxima, simd.max_f32(simd.load_f32(&low.0), simd.load_f32(&high.0)));
+            *maxima = simd.max_f32(simd.max_f32(*maxima, simd.load_f32(&low.0)), simd.load_f32(&high.0));
         }
     }
     for line_index in 2 * full_group_count..token_counts[SIZE - 1].min(SPAN_TOKEN_COUNT).div_ceil(LANE_COUNT) {
@@ -226,7 +226,8 @@ fn compute_probabilities<S: Simd, const COUNT: usize>(
     let bias = simd.splat_f32(ROUNDING_BIAS + 127.0);
     let (mut fractions, mut powers) = ([bias; COUNT], [bias; COUNT]);
     for (fraction, line) in fractions.iter_mut().zip(scores) {
-        let difference = simd.sub_f32(simd.load_f32(&line.0), simd.splat_f32(exponent));
+        // Unlike a subtraction, the addition takes the score as a memory operand.
+        let difference = simd.add_f32(simd.splat_f32(0.0 - exponent), simd.load_f32(&line.0));
         *fraction = simd.max_f32(simd.splat_f32(MIN_EXPONENT), difference);
     }
     for (fraction, power) in fractions.iter_mut().zip(&mut powers) {

@@ -1,53 +1,84 @@
 //! The partial results of a tile of queries over one span: the dot products before and after the softmax.
+//!
+//! Both multiply a few rows (queries) by a few columns (vectors of 16 keys, or of 16 channels of the values). Each
+//! unpacked vector serves all rows, and each broadcast pair of a row serves all columns.
+//!
+//! The loop over the keys prefetches the values, and the loop over the values prefetches the keys of the next span.
 
-use caldera_system::prefetch_into_l1;
-
-use super::format::{
-    GroupLayout, KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, SCALE_BYTE_COUNT, get_quad_byte_count, unpack_quad,
-};
+use super::format::{KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, SCALE_BYTE_COUNT, unpack_vector};
+use super::groups::{Group, SpanGroups};
 use super::partial::{EXPONENT_LANE, SUM_LANE, get_partial_line_count};
 use super::softmax::{GroupWeights, TileScratch, TileStatistics, compute_weights};
-use super::{Line, MAX_TILE_SIZE, SPAN_GROUP_COUNT};
+use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT};
 use crate::activations::BLOCK_WIDTH;
 use crate::simd::{Simd, VECTOR_BYTE_COUNT};
 
+/// The key columns of a page.
+const MAX_COLUMN_COUNT: usize = 4;
+const SCALE_LINE_COUNT: usize = SCALE_BYTE_COUNT / VECTOR_BYTE_COUNT;
 /// The quads of 32 channels of 16 keys, or of 16 values.
 const BLOCK_QUAD_COUNT: usize = BLOCK_WIDTH / KEY_QUAD_CHANNEL_COUNT;
+/// The distances between the pairs of two queries.
+const QUERY_STRIDE: usize = size_of::<QuantizedHead>() / size_of::<i32>();
+const WEIGHT_STRIDE: usize = size_of::<GroupWeights>() / size_of::<i32>();
+
+/// Repeats `$body` with the constant `$index` set to each value.
+macro_rules! unroll {
+    ($index:ident in [$($value:literal),*] $body:block) => { $({ const $index: usize = $value; $body })* };
+}
 
 /// Queries that share the loads of one span.
 pub(super) struct Tile<'a> {
-    pub(super) layout: &'a GroupLayout,
-    /// The groups that contain the tokens of the last query.
-    pub(super) groups: &'a [&'a [u8]],
-    /// Groups of a later span. Element `i` is prefetched at the rate at which `groups[i]` is read.
-    pub(super) next_groups: &'a [&'a [u8]],
+    pub(super) groups: &'a SpanGroups<'a>,
+    pub(super) next_groups: Option<&'a SpanGroups<'a>>,
     pub(super) queries: &'a [QuantizedHead],
     /// How many tokens of the span each query attends to: at least 1, in ascending order.
     pub(super) token_counts: &'a [usize; MAX_TILE_SIZE],
+    /// The index of this tile among those of the span, which divide the prefetch of `next_groups`.
+    pub(super) tile_index: usize,
+    pub(super) tile_count: usize,
 }
 
-/// Returns how many of `query_count` queries the next tile takes: a power of two whose sums fit in registers.
+/// Returns how many of `query_count` queries the next tile takes: a power of two.
 #[inline(always)]
 pub(super) fn get_tile_size<S: Simd>(query_count: usize) -> usize {
-    let max_size = if S::REGISTER_COUNT >= 32 { MAX_TILE_SIZE } else { 2 };
-    1 << query_count.min(max_size).ilog2()
+    1 << query_count.min(MAX_TILE_SIZE).min(S::REGISTER_COUNT).ilog2()
 }
 
-/// Prefetches and removes the first `byte_count` bytes of `bytes`, if it has that many.
-#[inline(always)]
-fn prefetch_front(bytes: &mut &[u8], byte_count: usize) {
-    if let Some(front) = bytes.split_off(..byte_count) {
-        prefetch_into_l1(front);
+/// Returns the number of vector sums for each of `tile_size` queries. With 32 registers, they take at most half.
+const fn get_sum_count<S: Simd>(tile_size: usize) -> usize {
+    match (S::REGISTER_COUNT, tile_size) {
+        (..32, _) => 1,
+        (_, MAX_TILE_SIZE) => 2,
+        _ => MAX_COLUMN_COUNT,
     }
 }
 
-/// The sums of one query: two vectors, each in two parts that small tiles use to shorten their dependency chains.
-type QuerySums<S> = [[<S as Simd>::I32; 2]; 2];
+type Columns<S> = [<S as Simd>::I32; MAX_COLUMN_COUNT];
 
-/// Returns the part of a sum to which the product with `pair_index` goes.
+/// Adds the products of `vectors` and `pairs[i * STRIDE + PAIR]` to `sums[i][first_sum..]`, for each query `i`.
 #[inline(always)]
-fn select_part<S: Simd, const SIZE: usize>(pair_index: usize) -> usize {
-    if 8 * SIZE <= S::REGISTER_COUNT { pair_index % 2 } else { 0 }
+fn add_products<S: Simd, const STRIDE: usize, const PAIR: usize>(
+    simd: S,
+    vectors: &[S::I32],
+    pairs: &[i32],
+    sums: &mut [Columns<S>],
+    first_sum: usize,
+) {
+    unroll!(QUERY in [0, 1, 2, 3, 4, 5, 6, 7] {
+        if let Some(sums) = sums.get_mut(QUERY) {
+            // A memory operand saves the broadcast instruction, but loads once per column. Using it for every second
+            // query balances the vector dispatch slots against the load ports.
+            let is_operand = QUERY % 2 == 1 && vectors.len() <= 2;
+            let pair = simd.splat_i32(pairs[QUERY * STRIDE + PAIR]);
+            for (sum, &vector) in sums[first_sum..].iter_mut().zip(vectors) {
+                *sum = match is_operand {
+                    true => simd.dot_i16_operand::<STRIDE, QUERY, PAIR>(*sum, vector, pairs),
+                    false => simd.dot_i16(*sum, vector, pair),
+                };
+            }
+        }
+    });
 }
 
 impl Tile<'_> {
@@ -59,15 +90,16 @@ impl Tile<'_> {
                 simd.vectorize(
                     #[inline(always)]
                     || {
+                        let kernel = TileKernel::<S, $size, { $key_bits / 4 }, { $value_bits / 4 }>::new(simd, self);
                         let token_counts = self.token_counts.first_chunk().expect("a tile has at most 8 queries");
-                        self.compute_scores::<S, $size, $key_bits>(simd, scratch);
+                        kernel.compute_scores(scratch);
                         let statistics = compute_weights::<S, $size, $value_bits>(simd, token_counts, scratch);
-                        self.compute_outputs::<S, $size, $value_bits>(simd, scratch, &statistics, partials);
+                        kernel.compute_outputs(scratch, &statistics, partials);
                     },
                 )
             };
             ($size:literal) => {
-                match self.layout.kv_type {
+                match self.groups.get_layout().kv_type {
                     KvType::K8V8 => call_kernel!($size, 8, 8),
                     KvType::K12V8 => call_kernel!($size, 12, 8),
                     KvType::K16V16 => call_kernel!($size, 16, 16),
@@ -75,92 +107,125 @@ impl Tile<'_> {
             };
         }
         match self.queries.len() {
-            8 if const { S::REGISTER_COUNT >= 32 } => call_kernel!(8),
-            4 if const { S::REGISTER_COUNT >= 32 } => call_kernel!(4),
+            8 if const { S::REGISTER_COUNT >= 8 } => call_kernel!(8),
+            4 => call_kernel!(4),
             2 => call_kernel!(2),
             1 => call_kernel!(1),
             size => unreachable!("tile size {size} is not a result of get_tile_size"),
         }
-        self.next_groups.iter().skip(self.groups.len()).for_each(|group| prefetch_into_l1(group));
+    }
+}
+
+/// A tile of `SIZE` queries, whose quads of keys and values have `KEY_QUAD` and `VALUE_QUAD` lines.
+struct TileKernel<'a, S, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: usize> {
+    simd: S,
+    tile: &'a Tile<'a>,
+    /// The groups that contain the tokens of the last query.
+    group_count: usize,
+    /// The blocks of 32 channels of a head.
+    block_count: usize,
+    /// The line of a group at which its values start.
+    first_value_line: usize,
+}
+
+impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: usize>
+    TileKernel<'a, S, SIZE, KEY_QUAD, VALUE_QUAD>
+{
+    #[inline(always)]
+    fn new(simd: S, tile: &'a Tile<'a>) -> Self {
+        let block_count = tile.groups.get_layout().padded_size.min(MAX_HEAD_SIZE) / BLOCK_WIDTH;
+        let quad_count = 2 * block_count * BLOCK_QUAD_COUNT;
+        let first_value_line = SCALE_LINE_COUNT + quad_count * KEY_QUAD;
+        // The unchecked accesses depend on this: a group has `quad_count` quads of keys, and as many of values.
+        let byte_count = (first_value_line + quad_count * VALUE_QUAD) * VECTOR_BYTE_COUNT;
+        assert!(tile.groups.get_layout().byte_count == byte_count);
+        assert!(tile.next_groups.is_none_or(|groups| groups.get_layout().byte_count == byte_count));
+        let group_count = tile.token_counts[SIZE - 1].div_ceil(GROUP_TOKEN_COUNT).min(SPAN_GROUP_COUNT);
+        Self { simd, tile, group_count, block_count, first_value_line }
     }
 
     #[inline(always)]
-    fn compute_scores<S: Simd, const SIZE: usize, const BITS: usize>(&self, simd: S, scratch: &mut TileScratch) {
-        let (queries, layout) = (&self.queries[..SIZE], *self.layout);
-        let quad_byte_count = get_quad_byte_count(BITS);
-        for (group_index, group) in self.groups.iter().take(SPAN_GROUP_COUNT).enumerate() {
-            let mut next_bytes = self.next_groups.get(group_index).copied().unwrap_or_default();
-            prefetch_front(&mut next_bytes, SCALE_BYTE_COUNT);
-            let mut sums: [QuerySums<S>; SIZE] = [[[simd.splat_i32(0); 2]; 2]; SIZE];
-            for (sums, query) in sums.iter_mut().zip(queries) {
-                sums[0] = [simd.splat_i32(query.bias_correction); 2];
+    fn compute_scores(&self, scratch: &mut TileScratch) {
+        let (simd, column_count) = (self.simd, const { get_sum_count::<S>(SIZE) });
+        let queries = &self.tile.queries[..SIZE];
+        for step_index in 0..(2 * self.group_count).div_ceil(column_count) {
+            let first_column = step_index * column_count % (2 * SPAN_GROUP_COUNT);
+            // The group of each column, and which half of its tokens the column has.
+            let mut columns = [(Group::default(), 0); MAX_COLUMN_COUNT];
+            for (index, column) in columns[..column_count].iter_mut().enumerate() {
+                *column = (self.tile.groups.get_group((first_column + index) / 2), (first_column + index) % 2);
             }
-            let (scales, keys) = group.split_at(SCALE_BYTE_COUNT);
-            let (first_quads, second_quads) = keys[..2 * layout.key_stride].split_at(layout.key_stride);
-            let quad_pairs = first_quads.chunks_exact(quad_byte_count).zip(second_quads.chunks_exact(quad_byte_count));
-            for (quad_index, (first, second)) in quad_pairs.enumerate() {
-                prefetch_front(&mut next_bytes, 2 * quad_byte_count);
-                let keys = [unpack_quad::<S, BITS>(simd, first), unpack_quad::<S, BITS>(simd, second)];
-                for pair_index in 0..4 {
-                    for (sums, query) in sums.iter_mut().zip(queries) {
-                        let pairs = query.integers.as_chunks::<2>().0;
-                        let pair = simd.splat_i32(bytemuck::cast(pairs[4 * quad_index + pair_index]));
-                        for (sum, keys) in sums[select_part::<S, SIZE>(pair_index)].iter_mut().zip(&keys) {
-                            *sum = simd.dot_i16(*sum, keys[pair_index], pair);
-                        }
-                    }
-                }
-            }
-            for half in 0..2 {
-                let scales = simd.load_bytes(&scales[half * VECTOR_BYTE_COUNT..]);
-                let key_scales = simd.cast_bits_to_f32(simd.and_i32(scales, simd.splat_i32(!0xffff)));
-                let value_scales = simd.cast_bits_to_f32(simd.shift_left_i32(scales, 16));
-                scratch.value_scales[group_index][half].0 = simd.to_array_f32(value_scales);
+            let sums = self.multiply_keys(queries, &columns[..column_count]);
+            for (index, &(group, half)) in columns[..column_count].iter().enumerate() {
+                // SAFETY: a group starts with its scales.
+                let scales = unsafe { &group.get_lines::<SCALE_LINE_COUNT>(0)[half] };
+                let key_scales =
+                    simd.cast_bits_to_f32(simd.and_i32(simd.load_operand(scales), simd.splat_i32(!0xffff)));
+                let value_scales = simd.cast_bits_to_f32(simd.shift_left_i32(simd.load_operand(scales), 16));
+                scratch.value_scales.as_flattened_mut()[first_column + index].0 = simd.to_array_f32(value_scales);
                 for ((scores, sums), query) in scratch.scores.iter_mut().zip(&sums).zip(queries) {
-                    let products =
-                        simd.mul_f32(simd.convert_to_f32(simd.add_i32(sums[0][half], sums[1][half])), key_scales);
-                    scores[group_index][half].0 =
+                    let products = simd.mul_f32(simd.convert_to_f32(sums[index]), key_scales);
+                    scores.as_flattened_mut()[first_column + index].0 =
                         simd.to_array_f32(simd.mul_f32(products, simd.splat_f32(query.scale)));
                 }
             }
         }
     }
 
+    /// Returns the dot products of `queries` and the keys of `columns`.
     #[inline(always)]
-    fn compute_outputs<S: Simd, const SIZE: usize, const BITS: usize>(
-        &self,
-        simd: S,
-        scratch: &TileScratch,
-        statistics: &TileStatistics<SIZE>,
-        partials: &mut [Line],
-    ) {
-        let layout = *self.layout;
-        let (line_count, quad_byte_count) = (get_partial_line_count(&layout), get_quad_byte_count(BITS));
-        let first_offset = layout.get_value_offset(0);
-        for block_index in 0..layout.padded_size / BLOCK_WIDTH {
-            let mut sums: [QuerySums<S>; SIZE] = [[[simd.splat_i32(0); 2]; 2]; SIZE];
-            for (group_index, (group, weights)) in self.groups.iter().zip(scratch.weights.as_chunks().0).enumerate() {
-                let next_offset = first_offset + block_index * 2 * BLOCK_QUAD_COUNT * quad_byte_count;
-                let mut next_bytes =
-                    self.next_groups.get(group_index).and_then(|next| next.get(next_offset..)).unwrap_or_default();
-                let mut offset = first_offset + block_index * quad_byte_count;
-                for half in 0..2 {
-                    prefetch_front(&mut next_bytes, BLOCK_QUAD_COUNT * quad_byte_count);
-                    for quad_index in 0..BLOCK_QUAD_COUNT {
-                        let values = unpack_quad::<S, BITS>(simd, &group[offset..offset + quad_byte_count]);
-                        add_values::<S, SIZE>(simd, values, weights, [quad_index, half], &mut sums);
-                        offset += layout.value_stride;
+    fn multiply_keys(&self, queries: &[QuantizedHead], columns: &[(Group, usize)]) -> [Columns<S>; SIZE] {
+        let (simd, quad_count, is_first_tile) =
+            (self.simd, self.block_count * BLOCK_QUAD_COUNT, self.tile.tile_index == 0);
+        let mut sums = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; SIZE];
+        for (sums, query) in sums.iter_mut().zip(queries) {
+            *sums = [simd.splat_i32(query.bias_correction); MAX_COLUMN_COUNT];
+        }
+        for quad_index in 0..quad_count {
+            if is_first_tile {
+                for &(group, half) in columns {
+                    // SAFETY: the group has `2 * quad_count` quads of values.
+                    unsafe {
+                        group.prefetch_lines(self.first_value_line + (2 * quad_index + half) * VALUE_QUAD, VALUE_QUAD)
+                    };
+                }
+            }
+            let pairs = &bytemuck::cast_slice(queries)[4 * quad_index..];
+            unroll!(PAIR in [0, 1, 2, 3] {
+                let mut keys = [simd.splat_i32(0); MAX_COLUMN_COUNT];
+                for (index, &(group, half)) in columns.iter().enumerate() {
+                    let first_line = SCALE_LINE_COUNT + (half * quad_count + quad_index) * KEY_QUAD;
+                    // SAFETY: the group has `2 * quad_count` quads of keys.
+                    keys[index] = unpack_vector(simd, unsafe { group.get_lines::<KEY_QUAD>(first_line) }, PAIR);
+                }
+                add_products::<S, QUERY_STRIDE, PAIR>(simd, &keys[..columns.len()], pairs, &mut sums, 0);
+            });
+        }
+        sums
+    }
+
+    #[inline(always)]
+    fn compute_outputs(&self, scratch: &TileScratch, statistics: &TileStatistics<SIZE>, partials: &mut [Line]) {
+        let (simd, line_count) = (self.simd, get_partial_line_count(self.tile.groups.get_layout()));
+        let (sum_count, column_count) = (const { get_sum_count::<S>(SIZE) }, const { get_sum_count::<S>(SIZE) }.min(2));
+        let partials = &mut partials[..SIZE * line_count];
+        for block_index in 0..self.block_count {
+            unroll!(COLUMN in [0, 1] {
+                if COLUMN.is_multiple_of(column_count) {
+                    for (index, sums) in self.multiply_values(scratch, block_index, COLUMN).iter().enumerate() {
+                        let correction = simd.to_bits(simd.splat_f32(statistics.bias_corrections.get_value(index)));
+                        let scale = simd.splat_f32(statistics.weight_scales.get_value(index));
+                        let lines = &mut partials[index * line_count + 2 * block_index + COLUMN..][..column_count];
+                        for (column, line) in lines.iter_mut().enumerate() {
+                            let mut sum = correction;
+                            for part_index in 0..sum_count / column_count {
+                                sum = simd.add_i32(sum, sums[part_index * column_count + column]);
+                            }
+                            line.0 = simd.to_array_f32(simd.mul_f32(simd.convert_to_f32(sum), scale));
+                        }
                     }
                 }
-            }
-            for (index, sums) in sums.iter().enumerate() {
-                let correction = simd.to_bits(simd.splat_f32(statistics.bias_corrections.get_value(index)));
-                let scale = simd.splat_f32(statistics.weight_scales.get_value(index));
-                for (half, line) in partials[index * line_count + 2 * block_index..][..2].iter_mut().enumerate() {
-                    let sum = simd.add_i32(simd.add_i32(sums[0][half], sums[1][half]), correction);
-                    line.0 = simd.to_array_f32(simd.mul_f32(simd.convert_to_f32(sum), scale));
-                }
-            }
+            });
         }
         for index in 0..SIZE {
             let Line(lanes) = &mut partials[(index + 1) * line_count - 1];
@@ -168,23 +233,50 @@ impl Tile<'_> {
             lanes[SUM_LANE] = statistics.probability_sums.get_value(index);
         }
     }
-}
 
-/// Adds the products of `values`, tokens `16 * half + 4 * quad_index..` of a group, and their weights to `sums`.
-#[inline(always)]
-fn add_values<S: Simd, const SIZE: usize>(
-    simd: S,
-    values: [S::I32; 4],
-    weights: &[GroupWeights; SIZE],
-    [quad_index, half]: [usize; 2],
-    sums: &mut [QuerySums<S>; SIZE],
-) {
-    for pair_index in 0..2 {
-        for (sums, weights) in sums.iter_mut().zip(weights) {
-            let pair = simd.splat_i32(weights.0[quad_index][half][pair_index]);
-            for (line_index, sum) in sums[select_part::<S, SIZE>(pair_index)].iter_mut().enumerate() {
-                *sum = simd.dot_i16(*sum, values[2 * line_index + pair_index], pair);
+    /// Returns the weighted sums of the values for the columns of `block_index` from `first_column` on. A block has two
+    /// columns. With four sums per query, each column has two partial sums, which shortens the dependency chains.
+    #[inline(always)]
+    fn multiply_values(&self, scratch: &TileScratch, block_index: usize, first_column: usize) -> [Columns<S>; SIZE] {
+        let (simd, &Tile { groups, tile_index, tile_count, .. }) = (self.simd, self.tile);
+        let (sum_count, column_count) = (const { get_sum_count::<S>(SIZE) }, const { get_sum_count::<S>(SIZE) }.min(2));
+        // The first 1, 2 or 4 tiles prefetch equal shares of each group's keys, in `step_count` steps of each pass.
+        let share_shift = tile_count.clamp(1, BLOCK_QUAD_COUNT).ilog2();
+        let (next_groups, step_count) = match self.tile.next_groups {
+            Some(next_groups) if tile_index < 1 << share_shift => (next_groups, BLOCK_QUAD_COUNT >> share_shift),
+            _ => (groups, 0),
+        };
+        let next_quad = (2 * (tile_index * self.block_count + block_index) + first_column) * step_count;
+
+        let mut sums = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; SIZE];
+        for (group_index, weights) in scratch.weights.as_chunks::<SIZE>().0[..self.group_count].iter().enumerate() {
+            let (group, next_group) = (groups.get_group(group_index), next_groups.get_group(group_index));
+            if step_count > 0 && next_quad == 0 {
+                // SAFETY: a group starts with its scales.
+                unsafe { next_group.prefetch_lines(0, SCALE_LINE_COUNT) };
+            }
+            for step_index in 0..BLOCK_QUAD_COUNT {
+                if step_index < step_count {
+                    let first_line = SCALE_LINE_COUNT + (next_quad + step_index * column_count) * KEY_QUAD;
+                    // SAFETY: `(tile_index + 1) * step_count <= BLOCK_QUAD_COUNT`, so these are quads of the keys.
+                    unsafe { next_group.prefetch_lines(first_line, column_count * KEY_QUAD) };
+                }
+                // The four pairs belong to two quads: those of the tokens `4 * step_index..` of each half of the group.
+                let pairs = &bytemuck::cast_slice(weights)[4 * step_index..];
+                unroll!(PAIR in [0, 1, 2, 3] {
+                    let quad_index = (PAIR / 2 * BLOCK_QUAD_COUNT + step_index) * self.block_count + block_index;
+                    let first_line = self.first_value_line + quad_index * VALUE_QUAD;
+                    // SAFETY: the group has `2 * BLOCK_QUAD_COUNT * block_count` quads of values.
+                    let quad = unsafe { group.get_lines::<VALUE_QUAD>(first_line) };
+                    let mut values = [simd.splat_i32(0); 2];
+                    for (column, value) in values[..column_count].iter_mut().enumerate() {
+                        *value = unpack_vector(simd, quad, 2 * (first_column + column) + PAIR % 2);
+                    }
+                    let first_sum = PAIR * column_count % sum_count;
+                    add_products::<S, WEIGHT_STRIDE, PAIR>(simd, &values[..column_count], pairs, &mut sums, first_sum);
+                });
             }
         }
+        sums
     }
 }

@@ -14,13 +14,14 @@ use caldera_system::Backoff;
 use super::execute::Call;
 use super::format::QuantizedHead;
 use super::gather::{DeferredSpans, GatherScratch, Segment};
+use super::groups::SpanGroups;
 use super::head::BATCH_HEAD_COUNT;
 use super::partial::{get_partial_line_count, merge_partials};
 use super::rows::RowScratch;
 use super::schedule::{Node, Query, Schedule, SpanJob};
 use super::softmax::TileScratch;
 use super::span::{Tile, get_tile_size};
-use super::{GROUP_TOKEN_COUNT, Line, MAX_TILE_SIZE, SPAN_GROUP_COUNT, SPAN_TOKEN_COUNT, grow_lines};
+use super::{Line, MAX_TILE_SIZE, SPAN_TOKEN_COUNT, grow_lines};
 use crate::simd::Simd;
 
 /// The bits of a merge position that hold a span index. The others hold the call index.
@@ -141,18 +142,19 @@ impl<'a, S: Simd> Worker<'a, S> {
         let is_deferred = !self.try_load_states(&segment);
         let mut groups = self.get_groups(&span_jobs[jobs.start]);
         let remaining_jobs = loop {
-            let next_groups =
-                if jobs.len() > 1 { self.get_groups(&span_jobs[jobs.start + 1]) } else { Default::default() };
-            self.compute_span(node, segment.spans.end, &groups, &next_groups);
+            let next_groups = if jobs.len() > 1 { Some(self.get_groups(&span_jobs[jobs.start + 1])) } else { None };
+            self.compute_span(node, segment.spans.end, &groups, next_groups.as_ref());
             if is_deferred {
                 self.deferred_line_count += node.queries.len() * self.line_count;
             } else {
                 self.merge_span(node, segment.spans.end, self.deferred_line_count);
             }
             segment.spans.end += 1;
-            match self.call.queues.pop_job(self.thread_index) {
-                Some(remaining) if segment.spans.end < node.spans.end => (jobs, groups) = (remaining, next_groups),
-                remaining_jobs => break remaining_jobs,
+            match (self.call.queues.pop_job(self.thread_index), next_groups) {
+                (Some(remaining), Some(next)) if segment.spans.end < node.spans.end => {
+                    (jobs, groups) = (remaining, next)
+                }
+                (remaining_jobs, _) => break remaining_jobs,
             }
         };
         if is_deferred {
@@ -176,22 +178,20 @@ impl<'a, S: Simd> Worker<'a, S> {
         self.call.prepare_queries(self.simd, queries, &mut self.scratch.rows, &mut self.scratch.queries);
     }
 
-    /// Returns the groups that `job` reads, followed by empty slices.
     #[inline(always)]
-    fn get_groups(&mut self, job: &SpanJob) -> [&'a [u8]; SPAN_GROUP_COUNT] {
+    fn get_groups(&mut self, job: &SpanJob) -> SpanGroups<'a> {
         let (call, layout) = (self.call, &self.call.step.layout);
         if job.has_new_tokens && !std::mem::replace(&mut self.are_stores_visible, true) {
             call.queues.wait_for_all_threads(call.call_index, call.wait_policy);
         }
-        let mut groups = [&[][..]; SPAN_GROUP_COUNT];
-        for (pair, (page, byte_count)) in
-            groups.as_chunks_mut().0.iter_mut().zip(job.list_pages(&call.step.pages, layout))
-        {
-            let start = call.page_map.get_range(call.layer_index, job.kv_head, page).start;
-            // SAFETY: any store to this page has ended, either on this thread or before `wait_for_all_threads`.
-            *pair = unsafe { call.cache.get(start..start + byte_count) }.split_at(layout.byte_count).into();
-        }
-        groups
+        SpanGroups::new(
+            layout,
+            job.list_pages(&call.step.pages, layout).map(|(page, byte_count)| {
+                let start = call.page_map.get_range(call.layer_index, job.kv_head, page).start;
+                // SAFETY: any store to this page has ended, either on this thread or before `wait_for_all_threads`.
+                unsafe { call.cache.get(start..start + byte_count) }
+            }),
+        )
     }
 
     /// Returns how many queries of `node` have no token in the span `span_index`. They precede the others.
@@ -203,22 +203,18 @@ impl<'a, S: Simd> Worker<'a, S> {
 
     /// Writes the partial results of the queries of `node` after those of the deferred segments.
     #[inline(always)]
-    fn compute_span(
-        &mut self,
-        node: &Node,
-        span_index: usize,
-        groups: &[&[u8]; SPAN_GROUP_COUNT],
-        next_groups: &[&[u8]; SPAN_GROUP_COUNT],
-    ) {
-        let (layout, queries) = (&self.call.step.layout, &self.schedule.queries[node.queries.clone()]);
+    fn compute_span(&mut self, node: &Node, span_index: usize, groups: &SpanGroups, next_groups: Option<&SpanGroups>) {
+        let queries = &self.schedule.queries[node.queries.clone()];
         let mut query_index = self.count_skipped_queries(node, span_index);
         let ThreadScratch { tile: tile_scratch, queries: heads, .. } = self.scratch;
         let partials = &mut self.deferred.partials;
         grow_lines(partials, self.deferred_line_count + queries.len() * self.line_count);
         let heads = &heads[node.queries.start - self.prepared_queries.start..];
-        // The tiles prefetch equal parts of the next span.
-        let tile_count = (queries.len() - query_index).div_ceil(get_tile_size::<S>(queries.len() - query_index));
-        let mut next_parts = next_groups.chunks(SPAN_GROUP_COUNT.div_ceil(tile_count));
+        let tile_count = (queries.len() - query_index) / get_tile_size::<S>(usize::MAX);
+        if let Some(next_groups) = next_groups {
+            next_groups.prefetch_keys_beyond(groups);
+        }
+        let mut tile_index = 0;
         while query_index < queries.len() {
             let tile_size = get_tile_size::<S>(queries.len() - query_index);
             let mut token_counts = [0; MAX_TILE_SIZE];
@@ -226,14 +222,16 @@ impl<'a, S: Simd> Worker<'a, S> {
                 *token_count = (query.position + 1 - span_index * SPAN_TOKEN_COUNT).min(SPAN_TOKEN_COUNT);
             }
             let tile = Tile {
-                layout,
-                groups: &groups[..token_counts[tile_size - 1].div_ceil(GROUP_TOKEN_COUNT)],
+                groups,
+                next_groups,
+                tile_index,
+                tile_count,
                 queries: &heads[query_index..][..tile_size],
-                next_groups: next_parts.next().unwrap_or_default(),
                 token_counts: &token_counts,
             };
             let targets = &mut partials[self.deferred_line_count + query_index * self.line_count..];
             tile.compute_partials(self.simd, tile_scratch, targets);
+            tile_index += 1;
             query_index += tile_size;
         }
     }

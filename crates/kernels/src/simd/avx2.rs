@@ -81,6 +81,9 @@ unsafe impl Simd for Avx2 {
         shift_right_u32(vector: Self::I32, bit_count: u32) -> Self::I32 {
             map_parts!(_mm256_srl_epi32; vector; _mm_cvtsi32_si128(bit_count as i32))
         }
+        shift_right_u16(vector: Self::I32, bit_count: u32) -> Self::I32 {
+            map_parts!(_mm256_srl_epi16; vector; _mm_cvtsi32_si128(bit_count as i32))
+        }
         convert_to_f32(vector: Self::I32) -> Self::F32 { map_parts!(_mm256_cvtepi32_ps; vector) }
         round_to_i32(vector: Self::F32) -> Self::I32 { map_parts!(_mm256_cvtps_epi32; vector) }
         widen_f16(bits: &[u16; LANE_COUNT]) -> Self::F32 {

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 use std::mem::transmute;
 
 use super::avx2::reduce_register;
-use super::{LANE_COUNT, Simd, define_operations};
+use super::{LANE_COUNT, Line, Simd, define_operations};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Avx512(());
@@ -39,6 +39,17 @@ unsafe impl Simd for Avx512 {
         unsafe { call_kernel(kernel) }
     }
 
+    #[inline(always)]
+    fn dot_i16_operand<const STRIDE: usize, const ROW: usize, const COLUMN: usize>(
+        self,
+        sums: __m512i,
+        left: __m512i,
+        pairs: &[i32],
+    ) -> __m512i {
+        // SAFETY: `self` exists only if `detect` found the function's features.
+        unsafe { emit_broadcast_dpwssd::<STRIDE, ROW, COLUMN>(sums, left, pairs) }
+    }
+
     define_operations! {
         splat_f32(value: f32) -> __m512 { _mm512_set1_ps(value) }
         splat_i32(value: i32) -> __m512i { _mm512_set1_epi32(value) }
@@ -64,6 +75,11 @@ unsafe impl Simd for Avx512 {
         shift_right_u32(vector: __m512i, bit_count: u32) -> __m512i {
             _mm512_srl_epi32(vector, _mm_cvtsi32_si128(bit_count as i32))
         }
+        shift_right_u16(vector: __m512i, bit_count: u32) -> __m512i {
+            _mm512_srl_epi16(vector, _mm_cvtsi32_si128(bit_count as i32))
+        }
+        // LLVM would merge two plain loads of `line` into an instruction of its own, which takes a vector dispatch slot.
+        load_operand(line: &Line) -> __m512i { std::ptr::from_ref(line).cast::<__m512i>().read_volatile() }
         convert_to_f32(vector: __m512i) -> __m512 { _mm512_cvtepi32_ps(vector) }
         round_to_i32(vector: __m512) -> __m512i { _mm512_cvtps_epi32(vector) }
         widen_f16(bits: &[u16; LANE_COUNT]) -> __m512 { _mm512_cvtph_ps(_mm256_loadu_si256(bits.as_ptr().cast())) }
@@ -116,6 +132,29 @@ fn emit_dpwssd(mut sums: __m512i, left: __m512i, right: __m512i) -> __m512i {
             left = in(zmm_reg) left,
             right = in(zmm_reg) right,
             options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    sums
+}
+
+/// The index is a constant, so that all calls with the same `pairs` share one address register.
+#[target_feature(enable = "avx512f,avx512vnni")]
+#[inline]
+fn emit_broadcast_dpwssd<const STRIDE: usize, const ROW: usize, const COLUMN: usize>(
+    mut sums: __m512i,
+    left: __m512i,
+    pairs: &[i32],
+) -> __m512i {
+    assert!(ROW * STRIDE + COLUMN < pairs.len());
+    // SAFETY: the function's target features include the instruction, which reads only the element checked above.
+    unsafe {
+        std::arch::asm!(
+            "vpdpwssd {sums}, {left}, dword ptr [{pairs} + {offset}]{{1to16}}",
+            sums = inout(zmm_reg) sums,
+            left = in(zmm_reg) left,
+            pairs = in(reg) pairs.as_ptr(),
+            offset = const size_of::<i32>() * (ROW * STRIDE + COLUMN),
+            options(pure, readonly, nostack, preserves_flags),
         );
     }
     sums

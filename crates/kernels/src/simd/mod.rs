@@ -16,6 +16,11 @@ pub(crate) mod portable;
 pub(crate) const LANE_COUNT: usize = 16;
 pub(crate) const VECTOR_BYTE_COUNT: usize = 64;
 
+/// 16 values in one cache line.
+#[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct Line(pub(crate) [f32; LANE_COUNT]);
+
 /// A token that proves that the CPU supports one backend.
 ///
 /// # Safety
@@ -60,6 +65,11 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     fn shift_left_i32(self, vector: Self::I32, bit_count: u32) -> Self::I32;
     /// Logical shift.
     fn shift_right_u32(self, vector: Self::I32, bit_count: u32) -> Self::I32;
+    /// Logical shift of each 16-bit half. `bit_count` must be below 16.
+    #[inline(always)]
+    fn shift_right_u16(self, vector: Self::I32, bit_count: u32) -> Self::I32 {
+        self.and_i32(self.shift_right_u32(vector, bit_count), self.splat_i32((0xffff >> bit_count) * 0x1_0001))
+    }
 
     /// Rounds to nearest, ties to even.
     fn convert_to_f32(self, vector: Self::I32) -> Self::F32;
@@ -92,6 +102,16 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     }
     /// Adds to each lane the dot product of its two pairs of `i16`.
     fn dot_i16(self, sums: Self::I32, left: Self::I32, right: Self::I32) -> Self::I32;
+    /// `dot_i16` with `pairs[ROW * STRIDE + COLUMN]` in every lane of `right`, as a memory operand if the backend has one.
+    #[inline(always)]
+    fn dot_i16_operand<const STRIDE: usize, const ROW: usize, const COLUMN: usize>(
+        self,
+        sums: Self::I32,
+        left: Self::I32,
+        pairs: &[i32],
+    ) -> Self::I32 {
+        self.dot_i16(sums, left, self.splat_i32(pairs[ROW * STRIDE + COLUMN]))
+    }
 
     #[inline(always)]
     fn is_zero(self, vector: Self::I32) -> bool {
@@ -135,6 +155,11 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     fn load_bytes(self, bytes: &[u8]) -> Self::I32 {
         // SAFETY: as in `load_f32`.
         unsafe { bytes[..VECTOR_BYTE_COUNT].as_ptr().cast::<Self::I32>().read_unaligned() }
+    }
+    /// Loads the bits of `line` for one operation. A backend may repeat the load for each call, as a memory operand.
+    #[inline(always)]
+    fn load_operand(self, line: &Line) -> Self::I32 {
+        self.to_bits(self.load_f32(&line.0))
     }
     #[inline(always)]
     fn store_f32(self, vector: Self::F32, target: &mut [f32]) {
