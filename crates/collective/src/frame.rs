@@ -9,7 +9,7 @@
 //! | 8..16 | epoch |
 //! | 16..24 | sequence number of the operation |
 //! | 24..32 | due time for link emulation; written after encryption and therefore not authenticated |
-//! | 32.. | payload, then a 16-byte AES-256-GCM tag (zeros without encryption) |
+//! | 32.. | payload, then a 16-byte AEGIS-256X4 tag (zeros without encryption) |
 //!
 //! Integers are little-endian. The nonce is the number of earlier frames in the same direction, so a dropped, repeated
 //! or reordered frame fails authentication.
@@ -17,7 +17,7 @@
 use std::fmt;
 use std::mem;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aegis::aegis256x4::{Aegis256X4, Key, Nonce};
 
 use crate::error::LinkError;
 use crate::packing::SLACK_BYTE_COUNT;
@@ -26,7 +26,7 @@ pub const HEADER_BYTE_COUNT: usize = 32;
 pub const TAG_BYTE_COUNT: usize = 16;
 pub const MAX_PAYLOAD_BYTE_COUNT: usize = 256 << 20;
 const AUTHENTICATED_BYTE_COUNT: usize = 24;
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 const ENCRYPTED_FLAG: u8 = 0x80;
 /// The size of a read while the length of the next frame is unknown. Decode-sized frames need one system call.
 const SPECULATIVE_READ_BYTE_COUNT: usize = 64 << 10;
@@ -71,26 +71,26 @@ impl FrameId {
 
 /// The state of one direction of a link.
 struct Cipher {
-    key: Option<LessSafeKey>,
+    key: Option<Key>,
     epoch: u64,
     frame_count: u64,
 }
 
 impl Cipher {
     fn new(key: Option<&[u8; 32]>, epoch: u64) -> Self {
-        let create_key = |key: &[u8; 32]| UnboundKey::new(&AES_256_GCM, key).expect("AES-256 keys have 32 bytes");
-        Self { key: key.map(create_key).map(LessSafeKey::new), epoch, frame_count: 0 }
+        Self { key: key.copied(), epoch, frame_count: 0 }
     }
 
     fn get_version(&self) -> u8 {
         if self.key.is_some() { PROTOCOL_VERSION | ENCRYPTED_FLAG } else { PROTOCOL_VERSION }
     }
 
-    fn take_nonce(&mut self) -> Nonce {
-        let mut nonce = [0; NONCE_LEN];
+    /// Returns the cipher of the next frame, or `None` without encryption.
+    fn advance_nonce(&mut self) -> Option<Aegis256X4<TAG_BYTE_COUNT>> {
+        let mut nonce = Nonce::default();
         nonce[..8].copy_from_slice(&self.frame_count.to_le_bytes());
         self.frame_count += 1;
-        Nonce::assume_unique_for_key(nonce)
+        self.key.as_ref().map(|key| Aegis256X4::new(key, &nonce))
     }
 }
 
@@ -145,13 +145,8 @@ impl FrameWriter {
         header[16..24].copy_from_slice(&id.sequence.to_le_bytes());
         header[AUTHENTICATED_BYTE_COUNT..].fill(0);
         let (payload, tag) = body[..payload_count + TAG_BYTE_COUNT].split_at_mut(payload_count);
-        let nonce = self.cipher.take_nonce();
-        match &self.cipher.key {
-            Some(key) => {
-                let result =
-                    key.seal_in_place_separate_tag(nonce, Aad::from(&header[..AUTHENTICATED_BYTE_COUNT]), payload);
-                tag.copy_from_slice(result.expect("the payload is below the length limit of AES-GCM").as_ref());
-            }
+        match self.cipher.advance_nonce() {
+            Some(cipher) => tag.copy_from_slice(&cipher.encrypt_in_place(payload, &header[..AUTHENTICATED_BYTE_COUNT])),
             None => tag.fill(0),
         }
         self.last_frame_start = self.end;
@@ -262,9 +257,9 @@ impl FrameReader {
         let byte_count = self.parse_frame_byte_count()?.filter(|&byte_count| byte_count <= self.buffered_count);
         let byte_count = byte_count.expect("a complete frame is buffered");
         let (header, body) = self.buffer[..byte_count].split_at_mut(HEADER_BYTE_COUNT);
-        let nonce = self.cipher.take_nonce();
-        if let Some(key) = &self.cipher.key {
-            let result = key.open_in_place(nonce, Aad::from(&header[..AUTHENTICATED_BYTE_COUNT]), body);
+        if let Some(cipher) = self.cipher.advance_nonce() {
+            let (payload, tag) = body.split_last_chunk_mut().expect("a frame ends with a tag");
+            let result = cipher.decrypt_in_place(payload, tag, &header[..AUTHENTICATED_BYTE_COUNT]);
             result.map_err(|_| LinkError::Authentication)?;
         }
         let (sequence, step) = (u64::from_le_bytes(read_array(header, 16)), u16::from_le_bytes(read_array(header, 4)));
