@@ -259,7 +259,7 @@ impl Execution<'_> {
     /// processes next.
     fn get_result_blocks(&self, thread_index: usize) -> Range<usize> {
         if let Some(tasks) = self.call.work.row_tasks {
-            let indexes = tasks.get_value_range(self.values.len(), self.get_thread_count(), thread_index);
+            let indexes = tasks.get_value_range(thread_index);
             return indexes.start / BLOCK_VALUE_COUNT..indexes.end / BLOCK_VALUE_COUNT;
         }
         let block_count = self.values.len().div_ceil(BLOCK_VALUE_COUNT);

@@ -372,12 +372,11 @@ impl Communicator {
         let Some(reduction) = self.reductions[lane].filter(|reduction| reduction.value_count == values.len()) else {
             return self.check_argument(false, || format!("lane {lane} has no all-reduce of {} values", values.len()));
         };
-        if let Some(RowTasks { row_length, .. }) = work.row_tasks {
-            let is_valid = row_length > 0
-                && row_length.is_multiple_of(BLOCK_VALUE_COUNT)
-                && values.len().is_multiple_of(row_length);
+        if let Some(tasks @ RowTasks { row_length, row_bounds, .. }) = work.row_tasks {
+            let is_valid = row_length.is_multiple_of(BLOCK_VALUE_COUNT)
+                && tasks.covers_values(values.len(), pool.get_thread_count());
             self.check_argument(is_valid, || {
-                format!("row_length {row_length} is invalid for {} values", values.len())
+                format!("row_length {row_length} or row_bounds {row_bounds:?} is invalid for {} values", values.len())
             })?;
         }
         let plan = &mut self.plans[reduction.plan_index];

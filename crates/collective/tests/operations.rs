@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use caldera_collective::{LinkEmulation, ThreadWork, Topology, TopologyKind, connect_local_group};
-use caldera_system::{RowTasks, WaitPolicy, split_rows};
+use caldera_system::{RowTasks, WaitPolicy};
 use common::{compute_sum, create_rng, generate_graph, generate_values, run_group, run_ranks};
 use rand::RngExt;
 
@@ -148,16 +148,21 @@ fn row_tasks_produce_and_consume_the_rows_of_their_thread_in_every_schedule() {
                 let (value_count, thread_count) = (row_count * ROW_LENGTH, pool.get_thread_count());
                 let partial_sums = generate_values(1, communicator.get_rank(), value_count);
                 let expected = compute_sum(1, topology.get_rank_count(), value_count);
-                let get_indexes = |thread_index| {
-                    let rows = split_rows(row_count, thread_count, thread_index);
-                    rows.start * ROW_LENGTH..rows.end * ROW_LENGTH
-                };
+                // Uneven parts, some of which are empty.
+                let row_bounds: Vec<_> =
+                    (0..=thread_count).map(|index| row_count * index.pow(2) / thread_count.pow(2)).collect();
+                let get_indexes = |index: usize| row_bounds[index] * ROW_LENGTH..row_bounds[index + 1] * ROW_LENGTH;
                 let produce = |index, values: &mut [i64]| values.copy_from_slice(&partial_sums[get_indexes(index)]);
                 let consume = |index, values: &mut [i64]| {
                     let pairs = values.iter_mut().zip(&expected[get_indexes(index)]);
                     pairs.for_each(|(value, expected)| *value = i64::from(value == expected));
                 };
-                let row_tasks = RowTasks { row_length: ROW_LENGTH, produce: Some(&produce), consume: Some(&consume) };
+                let row_tasks = RowTasks {
+                    row_length: ROW_LENGTH,
+                    row_bounds: &row_bounds,
+                    produce: Some(&produce),
+                    consume: Some(&consume),
+                };
                 let (work, mut values) =
                     (ThreadWork { row_tasks: Some(row_tasks), ..ThreadWork::NONE }, vec![7; value_count]);
                 if is_split {

@@ -64,7 +64,8 @@ pub struct PlannedSegment {
     pub token_ids: Vec<u32>,
     pub first_position: usize,
     pub pages: Vec<u32>,
-    pub attention_split: AttentionSplit,
+    /// One for each KV head. Empty if KV heads have no replicas, so that attention is split by heads.
+    pub attention_splits: Vec<AttentionSplit>,
     pub sampling: Option<PlannedSampling>,
 }
 
@@ -79,10 +80,20 @@ pub struct PlannedSampling {
 #[derive(Serialize, Deserialize)]
 pub struct StepReport {
     pub hidden_state_checksum: u64,
+    /// The time of the attention stages, without the waits for other ranks.
+    pub attention_ns: u64,
     /// The rows in which this rank saw a non-finite or out-of-range value.
     pub failed_rows: Vec<usize>,
     /// For the output rows that this rank sampled. `None` if a logit is not finite.
     pub tokens: Vec<Option<SampledToken>>,
+}
+
+/// What the leader learns from a step.
+#[derive(Default)]
+pub struct StepOutcome {
+    pub segments: Vec<SegmentOutcome>,
+    /// The `attention_ns` of each rank. Empty for a step without segments.
+    pub attention_durations_ns: Vec<u64>,
 }
 
 /// What the leader learns about one segment.

@@ -21,10 +21,18 @@ pub fn get_slice_width(ffn_size: usize) -> usize {
     widths.rev().find(is_balanced).unwrap_or(BLOCK_WIDTH)
 }
 
-/// Returns the part of `0..count` from `parts.start / part_count` to `parts.end / part_count`, cut at multiples of `unit`.
-fn split_in_units(count: usize, unit: usize, part_count: usize, parts: Range<usize>) -> Range<usize> {
-    let get_bound = |part| count.min(count.div_ceil(unit) * part / part_count * unit);
-    get_bound(parts.start)..get_bound(parts.end)
+/// Returns the slice count of each rank that minimizes the greatest ratio of slice count to work share.
+fn apportion_slices(slice_count: usize, work_shares: &[usize]) -> Vec<usize> {
+    let mut counts = vec![0; work_shares.len()];
+    for _ in 0..slice_count {
+        let compare_loads = |&left: &usize, &right: &usize| {
+            ((counts[left] + 1) * work_shares[right]).cmp(&((counts[right] + 1) * work_shares[left]))
+        };
+        // Of equal ranks the last wins, because the leader also runs the scheduler.
+        let rank = (0..counts.len()).rev().min_by(compare_loads).expect("a group has a rank");
+        counts[rank] += 1;
+    }
+    counts
 }
 
 /// What one rank stores and computes. All indexes are global unless noted.
@@ -44,15 +52,17 @@ pub struct RankShare {
     pub replica_index: usize,
     /// The token IDs whose logits this rank computes. Never empty.
     pub vocabulary: Range<usize>,
-    /// The sums of the work shares before this rank and up to it, and the sum of all.
-    work_range: Range<usize>,
-    total_work_share: usize,
+    /// The relative speed of each rank.
+    work_shares: Vec<usize>,
 }
 
 impl RankShare {
     /// Returns the channels that this rank owns of an MLP of width `ffn_size`: a run of whole slices, possibly empty.
     pub fn get_ffn_channels(&self, ffn_size: usize) -> Range<usize> {
-        split_in_units(ffn_size, get_slice_width(ffn_size), self.total_work_share, self.work_range.clone())
+        let slice_width = get_slice_width(ffn_size);
+        let slice_counts = apportion_slices(ffn_size.div_ceil(slice_width), &self.work_shares);
+        let get_start = |rank: usize| ffn_size.min(slice_counts[..rank].iter().sum::<usize>() * slice_width);
+        get_start(self.rank)..get_start(self.rank + 1)
     }
 }
 
@@ -68,7 +78,7 @@ impl Partition {
         Self::with_work_shares(config, &vec![1; rank_count])
     }
 
-    /// Rank `r` owns MLP slices in proportion to `work_shares[r]`. Panics if all work shares are 0.
+    /// Rank `r` owns MLP slices in proportion to `work_shares[r]`.
     pub fn with_work_shares(config: &ModelConfig, work_shares: &[usize]) -> Result<Self, ModelError> {
         let (rank_count, vocabulary_size) = (work_shares.len(), config.vocabulary_size);
         let max_rank_count = MAX_RANK_COUNT.min(vocabulary_size);
@@ -97,8 +107,8 @@ impl Partition {
                 .map(|heads| heads.start - stored_heads.start..heads.end - stored_heads.start)
                 .collect();
             let kv_heads = stored_heads.start / group_size..stored_heads.end.div_ceil(group_size);
-            let vocabulary = split_in_units(vocabulary_size, vocabulary_unit, rank_count, rank..rank + 1);
-            let work_range = work_shares[..rank].iter().sum()..work_shares[..=rank].iter().sum();
+            let units = split_evenly(vocabulary_size.div_ceil(vocabulary_unit), rank_count, rank);
+            let vocabulary = units.start * vocabulary_unit..vocabulary_size.min(units.end * vocabulary_unit);
             RankShare {
                 rank,
                 rank_count,
@@ -108,8 +118,7 @@ impl Partition {
                 kv_heads,
                 replica_index,
                 vocabulary,
-                work_range,
-                total_work_share: work_shares.iter().sum(),
+                work_shares: work_shares.to_vec(),
             }
         };
         Ok(Self {
@@ -130,15 +139,6 @@ impl Partition {
     /// is so when the rank count is a proper multiple of the KV head count.
     pub fn get_replica_count(&self) -> Option<usize> {
         self.replica_count
-    }
-
-    /// Returns, for each replica index, the least work share of its ranks.
-    pub fn list_replica_work_shares(&self) -> Vec<usize> {
-        let mut work_shares = vec![usize::MAX; self.replica_count.unwrap_or(1)];
-        for share in &self.shares {
-            work_shares[share.replica_index] = work_shares[share.replica_index].min(share.work_range.len());
-        }
-        work_shares
     }
 
     /// Returns the ranks that store `kv_head`.

@@ -57,7 +57,11 @@ fn mlp_slices_follow_the_work_shares() {
     let channels: Vec<_> = (0..8).map(|rank| partition.get_share(rank).get_ffn_channels(2048)).collect();
     assert_covered_once(2048, channels.iter().cloned());
     assert_eq!(channels.iter().map(Range::len).collect::<Vec<_>>(), [256, 192, 256, 192, 256, 192, 512, 192]);
-    assert_eq!(partition.list_replica_work_shares(), [4, 3]);
+
+    // Rounding the cumulative shares down would give every rank 6 of the 48 slices.
+    let partition = Partition::with_work_shares(&create_config(32, 4, 1003), &[4, 3].repeat(4)).unwrap();
+    let slice_counts: Vec<_> = (0..8).map(|rank| partition.get_share(rank).get_ffn_channels(1536).len() / 32).collect();
+    assert_eq!(slice_counts, [7, 5].repeat(4));
 }
 
 #[test]

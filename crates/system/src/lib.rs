@@ -19,7 +19,7 @@ pub use memory::{
     CACHE_LINE_BYTE_COUNT, HugeBuffer, load_into_cache, prefetch_bytes, prefetch_into_l1, release_free_memory,
 };
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
-pub use row_tasks::{RowTask, RowTasks, split_rows};
+pub use row_tasks::{RowTask, RowTasks};
 pub use shared_slice::SharedSlice;
 pub use wait::{Backoff, Barrier, WaitPolicy};
 

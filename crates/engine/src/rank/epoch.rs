@@ -14,7 +14,7 @@ use super::page_table::{SealedPage, merge_reports};
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::api::{GroupLimits, SchedulerPort};
 use crate::plan::{LeaderMessage, PageTransfer};
-use crate::scheduler::{CostModel, GroupShape, Replication, Scheduler};
+use crate::scheduler::{CostModel, GroupShape, ReplicaBalancer, Scheduler};
 
 /// How often an idle leader checks whether the epoch has ended.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -92,15 +92,21 @@ impl Rank {
         // Q and the attention output of one query group, at about half a byte per weight.
         let group_weight_byte_count =
             config.layer_count * config.hidden_size * config.head_size * config.head_count / config.kv_head_count;
-        let replication = Replication {
-            work_shares: self.partition.list_replica_work_shares(),
-            min_kv_token_count: MIN_REPLICA_SAVING_RATIO * group_weight_byte_count * PAGE_TOKEN_COUNT
-                / head_page_byte_count,
-        };
+        let min_kv_token_count =
+            MIN_REPLICA_SAVING_RATIO * group_weight_byte_count * PAGE_TOKEN_COUNT / head_page_byte_count;
+        let replica_ranks = kv_replicas.into_iter().filter(|_| self.partition.get_replica_count().is_some());
+        let replica_balancers =
+            replica_ranks.map(|ranks| ReplicaBalancer::new(ranks, expected, min_kv_token_count)).collect();
         let max_transfer_count = (STEP_TRANSFER_BYTE_COUNT / head_page_byte_count).max(1);
         let unused_start = reports.iter().map(|report| report.unused_start.min(page_count)).max().unwrap_or(0);
-        let group =
-            GroupShape { limits, rank_count: reports.len(), page_count, unused_start, replication, max_transfer_count };
+        let group = GroupShape {
+            limits,
+            rank_count: reports.len(),
+            page_count,
+            unused_start,
+            replica_balancers,
+            max_transfer_count,
+        };
         self.leader_start = Some(LeaderStart { group, recovered_pages });
         Ok(EpochStart { limits, has_diverged })
     }
@@ -174,8 +180,8 @@ impl Rank {
             // The events of the previous step leave here, while the plan is on the wire and this rank has time to spare.
             self.publish_state(&mut scheduler, port);
             let LeaderMessage::Step(plan) = message else { unreachable!("the message was built from a plan") };
-            let outcomes = self.execute_plan(communicator, &plan)?;
-            scheduler.complete_step(outcomes, start_ns, get_monotonic_ns());
+            let outcome = self.execute_plan(communicator, &plan)?;
+            scheduler.complete_step(outcome, start_ns, get_monotonic_ns());
         }
     }
 

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use caldera_collective::{CollectiveError, Communicator, ThreadWork};
 use caldera_kernels::PAGE_TOKEN_COUNT;
-use caldera_model::{IdleTask, Reducer, ReductionPart, Segment, StepContext};
+use caldera_model::{AttentionSplit, IdleTask, Reducer, ReductionPart, Segment, StepContext};
 use caldera_sampling::{SampledToken, Sampler};
 use caldera_system::{RowTasks, ThreadPool, get_monotonic_ns, split_evenly};
 
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::monitor::RankMonitor;
-use crate::plan::{PageOperation, PlannedSegment, SegmentOutcome, StepPlan, StepReport};
+use crate::plan::{PageOperation, PlannedSegment, SegmentOutcome, StepOutcome, StepPlan, StepReport};
 
 pub struct GroupReducer<'a> {
     pub communicator: &'a mut Communicator,
@@ -54,19 +54,19 @@ fn count_output_rows(segment: &PlannedSegment) -> usize {
 }
 
 impl Rank {
-    /// Returns the outcome of each segment on rank 0, and nothing on other ranks.
+    /// The outcome is empty except on rank 0.
     pub(super) fn execute_plan(
         &mut self,
         communicator: &mut Communicator,
         plan: &StepPlan,
-    ) -> Result<Vec<SegmentOutcome>, EpochError> {
+    ) -> Result<StepOutcome, EpochError> {
         self.monitor.set_in_step(true);
         plan.page_operations.iter().for_each(|&operation| self.apply_page_operation(operation));
         self.transfer_pages(communicator, &plan.transfers)?;
-        let outcomes = if plan.segments.is_empty() {
+        let outcome = if plan.segments.is_empty() {
             // Tells the leader that every rank has applied the page operations.
             communicator.gather(&self.pool, &[], &mut self.incoming)?;
-            Vec::new()
+            StepOutcome::default()
         } else {
             self.run_segments(communicator, plan)?
         };
@@ -75,7 +75,7 @@ impl Rank {
         statistics.times = self.timer.times;
         statistics.used_page_count = self.page_table.get_used_count();
         self.monitor.set_in_step(false);
-        Ok(outcomes)
+        Ok(outcome)
     }
 
     fn apply_page_operation(&mut self, operation: PageOperation) {
@@ -96,11 +96,7 @@ impl Rank {
         }
     }
 
-    fn run_segments(
-        &mut self,
-        communicator: &mut Communicator,
-        plan: &StepPlan,
-    ) -> Result<Vec<SegmentOutcome>, EpochError> {
+    fn run_segments(&mut self, communicator: &mut Communicator, plan: &StepPlan) -> Result<StepOutcome, EpochError> {
         let used_page_count = plan.segments.iter().flat_map(|segment| &segment.pages).max().map_or(0, |&page| page + 1);
         let is_decoding =
             plan.segments.iter().flat_map(|segment| &segment.sampling).any(|sampling| sampling.first_token_index > 0);
@@ -109,15 +105,17 @@ impl Rank {
         let bound_ns = self.step_bound.start_step(plan, self.shard.config.layer_count, get_monotonic_ns());
         self.monitor.set_cpu_time_bound(bound_ns);
         self.timer.start_step();
+        let previous_attention_ns = self.timer.times.get_attention_stage_ns();
         self.page_table.record_step(&plan.segments);
         let mut segments = Vec::with_capacity(plan.segments.len());
         for planned in &plan.segments {
-            let PlannedSegment { token_ids, first_position, pages, attention_split, .. } = planned;
+            let PlannedSegment { token_ids, first_position, pages, attention_splits, .. } = planned;
             pages[first_position / PAGE_TOKEN_COUNT..].iter().for_each(|&page| self.page_table.set_hash(page, None));
-            let (first_position, attention_split) = (*first_position, *attention_split);
+            let attention_split =
+                attention_splits.get(self.shard.share.kv_heads.start).copied().unwrap_or(AttentionSplit::Heads);
             segments.push(Segment {
                 token_ids,
-                first_position,
+                first_position: *first_position,
                 pages,
                 attention_split,
                 output_row_count: count_output_rows(planned),
@@ -131,11 +129,13 @@ impl Rank {
         let tokens = self.sample_own_rows(communicator, plan)?;
         let failures = self.forward_pass.list_row_failures().enumerate();
         let failed_rows = failures.filter_map(|(row, has_failed)| has_failed.then_some(row)).collect();
-        let report = StepReport { hidden_state_checksum: self.forward_pass.get_checksum(), failed_rows, tokens };
+        let attention_ns = self.timer.times.get_attention_stage_ns() - previous_attention_ns;
+        let report =
+            StepReport { hidden_state_checksum: self.forward_pass.get_checksum(), attention_ns, failed_rows, tokens };
         communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
         self.step_bound.finish_step(get_monotonic_ns());
-        if self.options.rank == 0 { self.collect_outcomes(plan) } else { Ok(Vec::new()) }
+        if self.options.rank == 0 { self.collect_outcomes(plan) } else { Ok(StepOutcome::default()) }
     }
 
     /// Output row `i` is sampled by rank `i % rank_count`, which receives every rank's share of its logits.
@@ -183,19 +183,20 @@ impl Rank {
     }
 
     /// No token leaves unless every rank reports the leader's hidden state.
-    fn collect_outcomes(&self, plan: &StepPlan) -> Result<Vec<SegmentOutcome>, EpochError> {
+    fn collect_outcomes(&self, plan: &StepPlan) -> Result<StepOutcome, EpochError> {
         let (mut tokens_by_rank, mut failed_rows) = (Vec::new(), BTreeSet::new());
+        let mut outcome = StepOutcome::default();
         for (rank, message) in self.incoming.iter().enumerate() {
             let report: StepReport = decode_message(message, rank)?;
             if report.hidden_state_checksum != self.forward_pass.get_checksum() {
                 return Err(EpochError::Diverged { rank });
             }
+            outcome.attention_durations_ns.push(report.attention_ns);
             failed_rows.extend(report.failed_rows);
             tokens_by_rank.push(report.tokens.into_iter());
         }
         let mut row_failures = (0..).map(|row| failed_rows.contains(&row));
         let mut sampling_ranks = (0..self.partition.get_rank_count()).cycle();
-        let mut outcomes = Vec::new();
         for segment in &plan.segments {
             let output_row_count = count_output_rows(segment);
             let failure_count = row_failures
@@ -208,8 +209,8 @@ impl Rank {
                 let token = tokens_by_rank[rank].next().ok_or(EpochError::InvalidMessage { rank })?;
                 tokens.push(token.filter(|_| !has_failed));
             }
-            outcomes.push(SegmentOutcome { has_failed: failure_count > 0, tokens });
+            outcome.segments.push(SegmentOutcome { has_failed: failure_count > 0, tokens });
         }
-        Ok(outcomes)
+        Ok(outcome)
     }
 }

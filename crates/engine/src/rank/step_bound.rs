@@ -44,21 +44,13 @@ impl StepBound {
 
 #[cfg(test)]
 mod tests {
-    use caldera_model::AttentionSplit;
-
     use super::*;
     use crate::plan::PlannedSegment;
 
     fn create_plan(first_position: usize, row_count: usize) -> StepPlan {
-        let (token_ids, attention_split) = (vec![0; row_count], AttentionSplit::Heads);
-        let segment = PlannedSegment {
-            request_tag: [0; 16],
-            token_ids,
-            first_position,
-            pages: Vec::new(),
-            attention_split,
-            sampling: None,
-        };
+        let (token_ids, pages, attention_splits) = (vec![0; row_count], Vec::new(), Vec::new());
+        let segment =
+            PlannedSegment { request_tag: [0; 16], token_ids, first_position, pages, attention_splits, sampling: None };
         StepPlan { segments: vec![segment], ..StepPlan::default() }
     }
 

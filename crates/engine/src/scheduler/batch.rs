@@ -5,6 +5,7 @@ use caldera_model::AttentionSplit;
 
 use super::cost_model::StepLoad;
 use super::replica_assignment::{AttentionWork, assign_replicas, count_kv_reads};
+use super::sequence::Sequence;
 use super::{MAX_STEP_ROW_COUNT, Scheduler, SchedulerOptions};
 use crate::plan::{PlannedSampling, PlannedSegment};
 
@@ -57,6 +58,15 @@ impl Batch {
     }
 }
 
+fn list_attention_work<'a>(running: &'a [Sequence], entries: &[BatchEntry]) -> Vec<AttentionWork<'a>> {
+    let describe_entry = |entry: &BatchEntry| {
+        let sequence = &running[entry.sequence_index];
+        let row_count = entry.row_count + entry.drafts.len();
+        AttentionWork { pages: &sequence.pages, context_length: sequence.computed_count, row_count }
+    };
+    entries.iter().map(describe_entry).collect()
+}
+
 impl SchedulerOptions {
     fn get_step_budget_ns(&self) -> f64 {
         STEP_BUDGET_SHARE * 1e9 / self.min_tokens_per_s
@@ -88,21 +98,12 @@ impl Scheduler<'_> {
             batch.load = batch.load.add_sampled_row(self.running[sequence_index].computed_count);
             batch.entries.push(BatchEntry { sequence_index, row_count: 1, drafts: Vec::new() });
         }
-        batch.load = batch.load.add_kv_read(count_kv_reads(&self.list_attention_work(&batch.entries)));
+        batch.load = batch.load.add_kv_read(count_kv_reads(&list_attention_work(&self.running, &batch.entries)));
         self.add_prefill(&mut batch, &prefill_indexes, now_ns);
         if self.options.is_speculation_enabled {
             self.add_drafts(&mut batch);
         }
         batch
-    }
-
-    fn list_attention_work(&self, entries: &[BatchEntry]) -> Vec<AttentionWork<'_>> {
-        let describe_entry = |entry: &BatchEntry| {
-            let sequence = &self.running[entry.sequence_index];
-            let row_count = entry.row_count + entry.drafts.len();
-            AttentionWork { pages: &sequence.pages, context_length: sequence.computed_count, row_count }
-        };
-        entries.iter().map(describe_entry).collect()
     }
 
     /// `indexes` are the sequences that need prefill, oldest first.
@@ -214,8 +215,11 @@ impl Scheduler<'_> {
 
     /// Allocates the pages of the batch, and returns its segments and the first row of its second lane.
     pub(super) fn plan_segments(&mut self) -> (Vec<PlannedSegment>, Option<usize>) {
-        let splits = assign_replicas(&self.list_attention_work(&self.batch.entries), &self.group.replication);
-        let plan_segment = |(entry, attention_split): (&BatchEntry, AttentionSplit)| {
+        let splits = assign_replicas(
+            &list_attention_work(&self.running, &self.batch.entries),
+            &mut self.group.replica_balancers,
+        );
+        let plan_segment = |(entry, attention_splits): (&BatchEntry, Vec<AttentionSplit>)| {
             let sequence = &mut self.running[entry.sequence_index];
             sequence.allocate_pages(&mut self.pool, entry.row_count + entry.drafts.len());
             let generation = &sequence.generation;
@@ -229,7 +233,7 @@ impl Scheduler<'_> {
                 token_ids: [&sequence.token_ids[sequence.computed_count..][..entry.row_count], &entry.drafts].concat(),
                 first_position: sequence.computed_count,
                 pages: sequence.pages.clone(),
-                attention_split,
+                attention_splits,
                 sampling,
             }
         };

@@ -15,7 +15,7 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 
 pub use cost_model::CostModel;
-pub use replica_assignment::Replication;
+pub use replica_assignment::ReplicaBalancer;
 
 use self::batch::Batch;
 use self::lane_selector::LaneSelector;
@@ -23,7 +23,7 @@ use self::page_pool::PagePool;
 use self::sequence::Sequence;
 use crate::api::{Generation, GenerationEvent, GroupLimits, Refusal, SchedulerCommand};
 use crate::monitor::{SchedulerStatistics, SessionStatistics};
-use crate::plan::{PageOperation, PageTransfer, SegmentOutcome, StepPlan};
+use crate::plan::{PageOperation, PageTransfer, SegmentOutcome, StepOutcome, StepPlan};
 
 /// The most rows in one step.
 pub const MAX_STEP_ROW_COUNT: usize = 1024;
@@ -66,7 +66,8 @@ pub struct GroupShape {
     pub page_count: usize,
     /// No rank has written this page or a later one.
     pub unused_start: usize,
-    pub replication: Replication,
+    /// One for each KV head, or none if KV heads have no replicas.
+    pub replica_balancers: Vec<ReplicaBalancer>,
     /// The most pages that one step copies between replicas, and the most stale pages that it erases.
     pub max_transfer_count: usize,
 }
@@ -190,14 +191,17 @@ impl<'a> Scheduler<'a> {
         transfers
     }
 
-    /// Applies `outcomes`, one for each segment of the plan, which ran from `start_ns` to `end_ns`.
-    pub fn complete_step(&mut self, outcomes: Vec<SegmentOutcome>, start_ns: u64, end_ns: u64) {
+    /// Applies the `outcome` of the plan, which ran from `start_ns` to `end_ns`.
+    pub fn complete_step(&mut self, outcome: StepOutcome, start_ns: u64, end_ns: u64) {
         let batch = std::mem::take(&mut self.batch);
         if batch.is_timed {
             self.record_step_time(&batch, (end_ns - start_ns) as f64);
+            for balancer in &mut self.group.replica_balancers {
+                balancer.record_durations(&outcome.attention_durations_ns);
+            }
         }
         let mut ended_indexes = Vec::new();
-        for (entry, outcome) in batch.entries.iter().zip(outcomes) {
+        for (entry, outcome) in batch.entries.iter().zip(outcome.segments) {
             if self.apply_outcome(entry, outcome, end_ns) {
                 ended_indexes.push(entry.sequence_index);
             }

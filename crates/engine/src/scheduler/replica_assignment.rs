@@ -1,5 +1,7 @@
 //! Gives the attention of each sequence to one replica of each KV head, so that its KV is read once.
 
+use std::ops::Range;
+
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::AttentionSplit;
 
@@ -8,13 +10,22 @@ const ARITHMETIC_COST: f64 = 1.1;
 /// The fixed cost of a row (its query and output projections), in context tokens.
 const ROW_COST: f64 = 64.0;
 
-/// How the group stores KV heads.
+/// The cost of a row on every replica (its key and value projections), in context tokens.
+const SHARED_ROW_COST: f64 = 64.0;
+/// The weight of the last step in the speeds.
+const SMOOTHING: f64 = 0.2;
+
+/// Balances the replicas of one KV head by their measured speed (journal/load-balance.md).
 #[derive(Clone)]
-pub struct Replication {
-    /// The relative speed of each rank that holds a KV head with the weights of its whole query group, or one entry.
-    pub work_shares: Vec<usize>,
+pub struct ReplicaBalancer {
+    /// Each of these ranks holds the weights of the KV head's whole query group.
+    ranks: Range<usize>,
+    /// For each replica, its share of the speed of all.
+    speeds: Vec<f64>,
+    /// For each replica, the cost of its work in the last step. Empty if that step was split by heads.
+    costs: Vec<f64>,
     /// Below this many context tokens in a step, reading KV once saves less than reading more weights costs.
-    pub min_kv_token_count: usize,
+    min_kv_token_count: usize,
 }
 
 pub struct AttentionWork<'a> {
@@ -29,6 +40,12 @@ struct PrefixGroup {
     members: Vec<usize>,
     read_cost: f64,
     arithmetic_cost: f64,
+}
+
+impl PrefixGroup {
+    fn get_cost(&self) -> f64 {
+        self.read_cost + self.arithmetic_cost
+    }
 }
 
 fn group_by_prefix(work: &[AttentionWork]) -> Vec<PrefixGroup> {
@@ -57,35 +74,76 @@ pub fn count_kv_reads(work: &[AttentionWork]) -> usize {
     group_by_prefix(work).iter().map(|group| group.read_cost as usize).sum()
 }
 
-/// Returns the split for each entry of `work` that minimizes the time of the slowest replica.
-pub fn assign_replicas(work: &[AttentionWork], replication: &Replication) -> Vec<AttentionSplit> {
-    let Replication { ref work_shares, min_kv_token_count } = *replication;
-    let replica_count = work_shares.len();
-    let mut groups = group_by_prefix(work);
-    if replica_count == 1 || groups.iter().map(|group| group.read_cost).sum::<f64>() < min_kv_token_count as f64 {
-        return vec![AttentionSplit::Heads; work.len()];
+/// Returns the split of each sequence, and the cost for each replica.
+///
+/// The first `split_count` groups are split by heads, so every replica reads them. Each other group goes to the replica
+/// that would finish it first.
+fn assign_groups(
+    groups: &[PrefixGroup],
+    split_count: usize,
+    speeds: &[f64],
+    shared_cost: f64,
+) -> (Vec<AttentionSplit>, Vec<f64>) {
+    let (split_groups, whole_groups) = groups.split_at(split_count);
+    let get_split_cost = |group: &PrefixGroup| group.read_cost + group.arithmetic_cost / speeds.len() as f64;
+    let mut costs = vec![shared_cost + split_groups.iter().map(get_split_cost).sum::<f64>(); speeds.len()];
+    let mut splits = vec![AttentionSplit::Heads; groups.iter().map(|group| group.members.len()).sum()];
+    for group in whole_groups {
+        let get_end_time = |&replica: &usize| (costs[replica] + group.get_cost()) / speeds[replica];
+        let replica =
+            (0..speeds.len()).min_by(|left, right| get_end_time(left).total_cmp(&get_end_time(right))).unwrap_or(0);
+        costs[replica] += group.get_cost();
+        group.members.iter().for_each(|&index| splits[index] = AttentionSplit::Replica(replica));
     }
-    let get_cost = |group: &PrefixGroup| group.read_cost + group.arithmetic_cost;
-    groups.sort_by(|left, right| get_cost(right).total_cmp(&get_cost(left)));
-    // The `split_count` largest groups are split by heads, so every replica reads them. Each other group goes to the
-    // replica that would finish it first.
-    let assign_groups = |split_count: usize| {
-        let (split_groups, whole_groups) = groups.split_at(split_count);
-        let get_split_cost = |group: &PrefixGroup| group.read_cost + group.arithmetic_cost / replica_count as f64;
-        let mut loads = vec![split_groups.iter().map(get_split_cost).sum::<f64>(); replica_count];
-        let mut splits = vec![AttentionSplit::Heads; work.len()];
-        for group in whole_groups {
-            let get_end_time = |&replica: &usize| (loads[replica] + get_cost(group)) / work_shares[replica] as f64;
-            let replica = (0..replica_count)
-                .min_by(|left, right| get_end_time(left).total_cmp(&get_end_time(right)))
-                .unwrap_or(0);
-            loads[replica] += get_cost(group);
-            group.members.iter().for_each(|&index| splits[index] = AttentionSplit::Replica(replica));
+    (splits, costs)
+}
+
+impl ReplicaBalancer {
+    /// `work_shares` has the initial relative speed of every rank of the group.
+    pub fn new(ranks: Range<usize>, work_shares: &[usize], min_kv_token_count: usize) -> Self {
+        let total_share: usize = work_shares[ranks.clone()].iter().sum();
+        let speeds = work_shares[ranks.clone()].iter().map(|&share| share as f64 / total_share as f64).collect();
+        Self { ranks, speeds, costs: Vec::new(), min_kv_token_count }
+    }
+
+    /// Returns the split for each sequence of `groups` that minimizes the time of the slowest replica.
+    fn assign_sequences(&mut self, groups: &[PrefixGroup], row_count: usize) -> Vec<AttentionSplit> {
+        let speeds = &self.speeds;
+        let assign = |split_count| assign_groups(groups, split_count, speeds, SHARED_ROW_COST * row_count as f64);
+        if groups.iter().map(|group| group.read_cost).sum::<f64>() < self.min_kv_token_count as f64 {
+            let (splits, _) = assign(groups.len());
+            self.costs.clear();
+            return splits;
         }
-        (loads.iter().zip(work_shares).map(|(load, &share)| load / share as f64).fold(0.0, f64::max), splits)
-    };
-    let assignments = (0..=groups.len().min(replica_count)).map(assign_groups);
-    assignments.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, splits)| splits).unwrap_or_default()
+        let get_end_time =
+            |costs: &[f64]| costs.iter().zip(speeds).map(|(cost, speed)| cost / speed).fold(0.0, f64::max);
+        let assignments = (0..=groups.len().min(speeds.len())).map(assign);
+        let best = assignments.min_by(|left, right| get_end_time(&left.1).total_cmp(&get_end_time(&right.1)));
+        let (splits, costs) = best.expect("the range of split counts is not empty");
+        self.costs = costs;
+        splits
+    }
+
+    /// `durations_ns` has the time that every rank of the group spent in the attention stages of the last step.
+    pub fn record_durations(&mut self, durations_ns: &[u64]) {
+        let durations_ns = &durations_ns[self.ranks.clone()];
+        let measured_speeds =
+            self.costs.iter().zip(durations_ns).map(|(cost, &duration_ns)| cost / duration_ns.max(1) as f64);
+        let total_speed: f64 = measured_speeds.clone().sum();
+        for (speed, measured_speed) in self.speeds.iter_mut().zip(measured_speeds) {
+            *speed += SMOOTHING * (measured_speed / total_speed - *speed);
+        }
+    }
+}
+
+/// Returns, for each entry of `work`, its split on each KV head. `balancers` has one element for each KV head, or none.
+pub fn assign_replicas(work: &[AttentionWork], balancers: &mut [ReplicaBalancer]) -> Vec<Vec<AttentionSplit>> {
+    let mut groups = group_by_prefix(work);
+    groups.sort_by(|left, right| right.get_cost().total_cmp(&left.get_cost()));
+    let row_count = work.iter().map(|sequence| sequence.row_count).sum();
+    let head_splits: Vec<_> =
+        balancers.iter_mut().map(|balancer| balancer.assign_sequences(&groups, row_count)).collect();
+    (0..work.len()).map(|index| head_splits.iter().map(|splits| splits[index]).collect()).collect()
 }
 
 #[cfg(test)]
@@ -94,13 +152,40 @@ mod tests {
 
     use super::*;
 
-    fn assign_page_ranges(work_shares: [usize; 2], page_ranges: &[std::ops::Range<u32>]) -> Vec<AttentionSplit> {
+    fn assign_with_balancers(
+        balancers: &mut [ReplicaBalancer],
+        page_ranges: &[Range<u32>],
+    ) -> Vec<Vec<AttentionSplit>> {
         let page_lists: Vec<Vec<u32>> = page_ranges.iter().map(|range| range.clone().collect()).collect();
         let work: Vec<_> = page_lists
             .iter()
             .map(|pages| AttentionWork { pages, context_length: pages.len() * PAGE_TOKEN_COUNT, row_count: 1 })
             .collect();
-        assign_replicas(&work, &Replication { work_shares: work_shares.to_vec(), min_kv_token_count: 1000 })
+        assign_replicas(&work, balancers)
+    }
+
+    fn assign_page_ranges(work_shares: [usize; 2], page_ranges: &[Range<u32>]) -> Vec<AttentionSplit> {
+        assign_with_balancers(&mut [ReplicaBalancer::new(0..2, &work_shares, 1000)], page_ranges).concat()
+    }
+
+    #[test]
+    fn each_kv_head_follows_the_measured_speeds_of_its_own_replicas() {
+        let mut balancers = [0..2, 2..4].map(|ranks| ReplicaBalancer::new(ranks, &[1; 4], 1000));
+        let page_ranges: Vec<_> = (0..12).map(|index| 100 * index..100 * (index + 1)).collect();
+        for (sequence_durations_ns, expected) in
+            [([100, 100, 300, 100], [6, 6, 3, 9]), ([100, 200, 100, 100], [8, 4, 6, 6])]
+        {
+            let mut sequence_counts = [0; 4];
+            for _ in 0..30 {
+                let splits = assign_with_balancers(&mut balancers, &page_ranges);
+                let count_sequences =
+                    |rank: usize| splits.iter().filter(|splits| splits[rank / 2] == Replica(rank % 2)).count();
+                sequence_counts = [0, 1, 2, 3].map(count_sequences);
+                let durations_ns = [0, 1, 2, 3].map(|rank| sequence_counts[rank] as u64 * sequence_durations_ns[rank]);
+                balancers.iter_mut().for_each(|balancer| balancer.record_durations(&durations_ns));
+            }
+            assert_eq!(sequence_counts, expected);
+        }
     }
 
     #[test]

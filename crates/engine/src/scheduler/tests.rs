@@ -71,9 +71,9 @@ impl<'a> Simulation<'a> {
     fn new(cost_model: &'a mut CostModel, page_count: usize, options: SchedulerOptions) -> Self {
         let kv_token_capacity = page_count * PAGE_TOKEN_COUNT;
         let limits = GroupLimits { context_length: 65_536, vocabulary_size: 1000, kv_token_capacity, queue_limit: 128 };
-        let replication = Replication { work_shares: vec![1, 1], min_kv_token_count: 0 };
+        let replica_balancers = vec![ReplicaBalancer::new(0..2, &[1, 1], 0)];
         let group =
-            GroupShape { limits, rank_count: 8, page_count, unused_start: 0, replication, max_transfer_count: 8 };
+            GroupShape { limits, rank_count: 8, page_count, unused_start: 0, replica_balancers, max_transfer_count: 8 };
         let scheduler = Scheduler::new(options, group, &[], cost_model, SchedulerStatistics::default());
         let pages = vec![[INVALID_TOKEN_ID; PAGE_TOKEN_COUNT]; page_count];
         Self { scheduler, pages, now_ns: 0, fixed_step_ns: 14_000_000, records: HashMap::new() }
@@ -109,8 +109,8 @@ impl<'a> Simulation<'a> {
         let start_ns = self.now_ns;
         let plan = self.scheduler.plan_step(start_ns);
         if let Some(plan) = &plan {
-            let outcomes = self.execute_plan(plan);
-            self.scheduler.complete_step(outcomes, start_ns, self.now_ns);
+            let outcome = StepOutcome { segments: self.execute_plan(plan), attention_durations_ns: vec![1; 8] };
+            self.scheduler.complete_step(outcome, start_ns, self.now_ns);
         }
         for event in self.scheduler.take_events() {
             match event {

@@ -7,17 +7,18 @@
 use std::sync::{Mutex, RwLock};
 
 use arrayvec::ArrayVec;
-use caldera_system::{PoolOptions, RowTask, RowTasks, ThreadPool, split_rows};
+use caldera_system::{PoolOptions, RowTask, RowTasks, ThreadPool};
 use crossbeam_utils::CachePadded;
 
 use super::attention::AttentionStage;
 use super::prefetch::{Prefetcher, UpcomingReads};
+use super::row_balance::RowBalancer;
 use super::row_group::{GroupContext, RowGroup};
 use super::{ModelShard, Reducer, ReductionPart, Segment, StepContext, StepTimer};
 
 /// Limits of the row groups per thread. Larger batches gain more from the work stealing of the kernels.
 const MAX_GROUP_COUNT: usize = 16;
-const GROUP_ROW_COUNTS: std::ops::RangeInclusive<usize> = 2..=64;
+const MAX_GROUP_ROW_COUNT: usize = 64;
 /// Every such thread reads all weights of a stage, so they must fit in its L2 cache and serve enough rows.
 const MAX_STAGE_BYTE_COUNT: usize = 512 << 10;
 const MAX_STAGE_BYTE_COUNT_PER_ROW: usize = 24 << 10;
@@ -34,6 +35,7 @@ pub struct Lane {
     groups: Vec<SharedGroup>,
     /// 1 or the thread count.
     group_count: usize,
+    row_balancer: RowBalancer,
     stage_byte_count: usize,
     row_count: usize,
     token_ids: Vec<u32>,
@@ -75,12 +77,13 @@ impl Lane {
         let stage_byte_count = shard.get_max_stage_byte_count();
         let has_thread_groups = stage_byte_count <= MAX_STAGE_BYTE_COUNT && thread_count <= MAX_GROUP_COUNT;
         let create_group = |index| {
-            let capacity = if index == 0 { row_capacity } else { *GROUP_ROW_COUNTS.end() };
+            let capacity = if index == 0 { row_capacity } else { MAX_GROUP_ROW_COUNT };
             CachePadded::new(RwLock::new(RowGroup::new(shard, capacity)))
         };
         Self {
             groups: (0..if has_thread_groups { thread_count } else { 1 }).map(create_group).collect(),
             group_count: 1,
+            row_balancer: RowBalancer::new(thread_count, MAX_GROUP_ROW_COUNT),
             stage_byte_count,
             row_count: 0,
             token_ids: Vec::with_capacity(row_capacity),
@@ -106,12 +109,14 @@ impl Lane {
             self.output_rows.extend(self.token_ids.len() - segment.output_row_count..self.token_ids.len());
         }
         (self.row_count, self.checksum) = (self.token_ids.len(), 0);
-        let has_thread_groups = self.row_count >= GROUP_ROW_COUNTS.start() * self.groups.len()
-            && self.row_count <= GROUP_ROW_COUNTS.end() * self.groups.len()
+        let has_thread_groups = self.groups.len() > 1
+            && self.row_balancer.supports_row_count(self.row_count)
             && self.stage_byte_count <= MAX_STAGE_BYTE_COUNT_PER_ROW * self.row_count;
-        self.group_count = if has_thread_groups { self.groups.len() } else { 1 };
-        for index in 0..self.group_count {
-            let rows = split_rows(self.row_count, self.group_count, index);
+        let row_bounds =
+            if has_thread_groups { self.row_balancer.assign_rows(self.row_count) } else { &[0, self.row_count] };
+        self.group_count = row_bounds.len() - 1;
+        for (index, bounds) in row_bounds.windows(2).enumerate() {
+            let rows = bounds[0]..bounds[1];
             let group = get_group(&mut self.groups, index);
             group.embed_tokens(context.shard, &self.token_ids[rows.clone()]);
             group.attention.assign_rows(context.shard, segments, rows, false);
@@ -185,10 +190,10 @@ impl Lane {
         }
 
         let qkv_row_length = qkv.len() / self.row_count;
-        let qkv_parts: ArrayVec<_, MAX_GROUP_COUNT> = (0..groups.len())
-            .map_while(|index| {
-                qkv.split_off_mut(..split_rows(self.row_count, groups.len(), index).len() * qkv_row_length)
-            })
+        let row_bounds = self.row_balancer.get_row_bounds();
+        let qkv_parts: ArrayVec<_, MAX_GROUP_COUNT> = row_bounds
+            .windows(2)
+            .map_while(|bounds| qkv.split_off_mut(..(bounds[1] - bounds[0]) * qkv_row_length))
             .map(|part| CachePadded::new(Mutex::new(part)))
             .collect();
         let driver_timer = CachePadded::new(Mutex::new(&mut **timer));
@@ -198,7 +203,9 @@ impl Lane {
             let timer = driver_timer.as_mut().map_or(&mut worker_timer, |timer| timer);
             timer.record_part(|times| &mut times.wait_ns);
             let group = &mut groups[thread_index].write().expect(POISONED);
+            let previous_compute_ns = timer.times.get_compute_ns();
             SERIAL_POOL.with(|pool| task(group, &mut GroupContext { shard, pool, timer }));
+            group.compute_ns += timer.times.get_compute_ns() - previous_compute_ns;
         };
         let produce = attention_layer.map(|layer| {
             move |thread_index, sums: &mut [i64]| {
@@ -215,6 +222,7 @@ impl Lane {
         };
         let row_tasks = RowTasks {
             row_length,
+            row_bounds,
             produce: produce.as_ref().map(|task| task as RowTask),
             consume: is_finishing.then_some(&consume),
         };
@@ -233,6 +241,10 @@ impl Lane {
 
     /// Prepares the last layer, which has one row group. There, a row without logits only stores its KV.
     fn merge_groups(&mut self, context: &mut StepContext, segments: &[Segment]) {
+        if self.group_count > 1 {
+            self.row_balancer
+                .record_durations(self.groups.iter().map(|group| group.read().expect(POISONED).compute_ns));
+        }
         let (first_group, other_groups) = self.groups[..self.group_count].split_at_mut(1);
         let group = get_group(first_group, 0);
         (0..other_groups.len()).for_each(|index| group.append_rows(get_group(other_groups, index)));

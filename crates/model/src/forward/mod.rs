@@ -9,6 +9,7 @@ mod mlp;
 mod prefetch;
 mod reducer;
 mod routing;
+mod row_balance;
 mod row_group;
 
 use caldera_checkpoint::ModelConfig;
@@ -72,6 +73,10 @@ pub struct StepTimes {
 }
 
 impl StepTimes {
+    pub fn get_attention_stage_ns(&self) -> u64 {
+        self.projection_ns + self.attention_ns
+    }
+
     pub fn get_compute_ns(&self) -> u64 {
         self.norm_ns + self.projection_ns + self.attention_ns + self.mlp_ns + self.sampling_ns
     }

@@ -37,6 +37,8 @@ pub struct StageOutput<'a> {
 pub struct RowGroup {
     pub input: StageInput,
     pub attention: AttentionRows,
+    /// The time that this group's own thread has spent on it in the current step.
+    pub compute_ns: u64,
     mlp: MlpStage,
     hidden_size: usize,
     residual: Vec<f32>,
@@ -58,6 +60,7 @@ impl RowGroup {
                 multipliers: Vec::with_capacity(padded_capacity),
             },
             attention: AttentionRows::new(shard),
+            compute_ns: 0,
             mlp: MlpStage::new(shard, row_capacity),
             hidden_size,
             residual: vec![0.0; row_capacity * hidden_size],
@@ -86,6 +89,7 @@ impl RowGroup {
 
     /// Replaces the rows with the embeddings of `token_ids`.
     pub fn embed_tokens(&mut self, shard: &ModelShard, token_ids: &[u32]) {
+        self.compute_ns = 0;
         self.set_row_count(0);
         self.set_row_count(token_ids.len());
         for (&token_id, row) in token_ids.iter().zip(self.residual.chunks_mut(self.hidden_size)) {
