@@ -39,10 +39,10 @@ pub(super) struct Tile<'a> {
     pub(super) tile_count: usize,
 }
 
-/// Returns how many of `query_count` queries the next tile takes: a power of two.
+/// Returns how many of `query_count` queries the next tile takes: a power of two whose sums fit in registers.
 #[inline(always)]
 pub(super) fn get_tile_size<S: Simd>(query_count: usize) -> usize {
-    1 << query_count.min(MAX_TILE_SIZE).min(S::REGISTER_COUNT).ilog2()
+    1 << query_count.min(MAX_TILE_SIZE).min(S::REGISTER_COUNT / 2).ilog2()
 }
 
 /// Returns the number of vector sums for each of `tile_size` queries. With 32 registers, they take at most half.
@@ -107,8 +107,8 @@ impl Tile<'_> {
             };
         }
         match self.queries.len() {
-            8 if const { S::REGISTER_COUNT >= 8 } => call_kernel!(8),
-            4 => call_kernel!(4),
+            8 if const { S::REGISTER_COUNT >= 16 } => call_kernel!(8),
+            4 if const { S::REGISTER_COUNT >= 8 } => call_kernel!(4),
             2 => call_kernel!(2),
             1 => call_kernel!(1),
             size => unreachable!("tile size {size} is not a result of get_tile_size"),

@@ -120,8 +120,7 @@ unsafe impl Simd for Avx2 {
             map_parts!(add_byte_products; sums, magnitudes, factors)
         }
         dot_i16(sums: Self::I32, left: Self::I32, right: Self::I32) -> Self::I32 {
-            let products = map_parts!(_mm256_madd_epi16; left, right);
-            map_parts!(_mm256_add_epi32; sums, products)
+            map_parts!(add_pair_products; sums, left, right)
         }
         is_zero(vector: Self::I32) -> bool {
             let bits = _mm256_or_si256(vector[0], vector[1]);
@@ -143,4 +142,23 @@ fn pack_to_i16(vector: [__m256i; 2]) -> __m256i {
 #[inline]
 fn add_byte_products(sums: __m256i, unsigned: __m256i, signed: __m256i) -> __m256i {
     _mm256_add_epi32(sums, _mm256_madd_epi16(_mm256_maddubs_epi16(unsigned, signed), _mm256_set1_epi16(1)))
+}
+
+/// With intrinsics, LLVM reassociates the additions of consecutive calls, and then spills the products.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn add_pair_products(mut sums: __m256i, left: __m256i, right: __m256i) -> __m256i {
+    // SAFETY: the function's target feature includes the instructions, which only access their register operands.
+    unsafe {
+        std::arch::asm!(
+            "vpmaddwd {products}, {left}, {right}",
+            "vpaddd {sums}, {sums}, {products}",
+            sums = inout(ymm_reg) sums,
+            left = in(ymm_reg) left,
+            right = in(ymm_reg) right,
+            products = out(ymm_reg) _,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    sums
 }
