@@ -1,7 +1,7 @@
 //! Process-wide set-up: the async runtime, signals and core dumps.
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -33,11 +33,19 @@ pub fn watch_termination() -> Result<CancellationToken> {
 
 /// A core dump would hold client text.
 pub fn disable_core_dumps() -> Result<()> {
-    // Linux ignores a limit of 0 when it pipes dumps to a program, and treats a limit of 1 as "no dump" in both modes.
-    let set_limit =
-        |byte_count| setrlimit(Resource::Core, Rlimit { current: Some(byte_count), maximum: Some(byte_count) });
-    let is_piped = std::fs::read("/proc/sys/kernel/core_pattern").is_ok_and(|pattern| pattern.starts_with(b"|"));
-    set_limit(u64::from(is_piped)).or_else(|_| set_limit(0)).context("cannot disable core dumps")
+    // Linux ignores a limit of 0 when it pipes dumps to a program, but a limit of 1 prevents both a pipe and a file.
+    let byte_count = getrlimit(Resource::Core).maximum.map_or(1, |maximum| maximum.min(1));
+    setrlimit(Resource::Core, Rlimit { current: Some(byte_count), maximum: Some(byte_count) })
+        .context("cannot disable core dumps")?;
+    // A hard limit of 0, as in the systemd unit, cannot be raised, and no limit applies to a dump to a socket. The flag
+    // is not cleared otherwise, because that also hides the process's descriptors from its own user.
+    #[cfg(target_os = "linux")]
+    if byte_count == 0 || std::fs::read("/proc/sys/kernel/core_pattern").is_ok_and(|pattern| pattern.starts_with(b"@"))
+    {
+        rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)
+            .context("cannot disable core dumps")?;
+    }
+    Ok(())
 }
 
 /// Makes SIGINT and SIGTERM end the process again. The handlers of `watch_termination` outlive their runtime.
@@ -48,4 +56,19 @@ pub fn exit_on_termination() {
             std::process::exit(1)
         })
     });
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::process::{DumpableBehavior, dumpable_behavior};
+
+    use super::*;
+
+    #[test]
+    fn process_with_a_hard_core_limit_of_zero_is_not_dumpable() {
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+        assert_eq!(dumpable_behavior().unwrap(), DumpableBehavior::Dumpable);
+        disable_core_dumps().unwrap();
+        assert_eq!(dumpable_behavior().unwrap(), DumpableBehavior::NotDumpable);
+    }
 }

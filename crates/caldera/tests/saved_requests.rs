@@ -406,6 +406,8 @@ fn client_text_is_only_in_private_files_until_deletion_or_expiry() {
     if cfg!(target_os = "linux") {
         let limits = fs::read_to_string(format!("/proc/{}/limits", group.get_process_id(0))).unwrap();
         let core_limit = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
-        assert_eq!(core_limit.split_whitespace().take(2).collect::<Vec<_>>(), ["0", "0"]);
+        let is_inherited_limit_zero = rustix::process::getrlimit(rustix::process::Resource::Core).maximum == Some(0);
+        let expected_limit = if is_inherited_limit_zero { "0" } else { "1" };
+        assert_eq!(core_limit.split_whitespace().take(2).collect::<Vec<_>>(), [expected_limit; 2]);
     }
 }
