@@ -40,5 +40,10 @@ include loading the tokenizer, which the first row shows alone.
   follow the file, whose digit stage the GGUF name `smollm` also implies. On Granite the two agree.
 - The GGUF name `refact` stands for digit splitting, but Granite 3.1's `tokenizer.json` has none. For Granite architectures
   we read the name as plain GPT-2 splitting, and the IDs then equal those of Transformers.
-- MiniJinja's `string` filter prints a float in a dictionary as `1e-5`, and Python prints `1e-05`. Our `tojson` has Python's
-  form. The `string` filter still differs, so the template test applies it to a message instead of a schema with such a float.
+- A template written by us from the constructs of published ones passed, and hid two differences. 55 published templates
+  with 6 conversations each, against Transformers' renderer, gave 186 equal renderings, 18 different ones and 6 errors; in
+  76 we refuse the tool format, and in 44 Transformers raises. All 6 errors were one cause: MiniJinja iterates over `none`, so
+  Qwen3-Coder's `tools is iterable and tools | length > 0` failed for every request without tools. Ten differences were
+  floats (`0.00001` for `1e-05`). Both are fixed. Passing `tools = []` would also have cured the error, but templates that test
+  `tools is not none` would then print a tool header. The other 8 remain: Granite's calls, which we add to the content on
+  purpose (2), a float inside a printed dictionary (3), and HTML escaping after `safe` (3).

@@ -57,6 +57,10 @@ FEATURE_TEMPLATE = """
 <tool_call>{{ call.name }}{% for key, value in call.arguments.items() %} {{ key }}={{
     value | tojson(ensure_ascii=False) if value is not string else value }}{% endfor %}</tool_call>
 {%- endmacro %}
+{% for value in [documents, absent, "text", 1, 2.0, 0.00001, 1e20, true, [], {}] %}
+    {{ value }} {{ value | string }} {{ value is iterable }} {{ value is sequence }} {{ value is mapping }}
+    {{ value is string }} {{ value is number }} {{ value is none }} {{ value is defined }} {{ not value }}
+{% endfor %}
 {% if tools is not none %}
     {{ tools | tojson(indent=2) }} {{ tools[0] | tojson }} {{ messages[0] | string }}
 {% endif %}

@@ -134,6 +134,14 @@ fn templates_have_the_semantics_of_transformers() {
 }
 
 #[test]
+fn absent_tools_are_not_iterable_and_floats_print_as_in_python() {
+    let template = "{% if tools is iterable and tools | length > 0 %}tools{% endif %}\
+        {{ rate }} {{ rate | string }} {{ 2.0 }} {{ 'a' is sequence }}";
+    let request = json!({"messages": [{"role": "user", "content": "a"}], "arguments": {"rate": 0.00001}});
+    assert_eq!(render_request(template, request).unwrap(), "1e-05 1e-05 2.0 True");
+}
+
+#[test]
 fn template_errors_never_quote_client_text() {
     let describe = |template| render_request(template, create_request("user", "canary")).unwrap_err().to_string();
     assert!(describe("{{ raise_exception('Roles must alternate') }}").contains("Roles must alternate"));

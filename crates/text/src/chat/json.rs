@@ -6,6 +6,7 @@ use minijinja::value::{Kwargs, Value as TemplateValue};
 use minijinja::{Error, ErrorKind};
 use serde_json::Value;
 
+use super::python::format_float;
 use crate::escape::is_escape_character;
 
 struct JsonStyle {
@@ -98,14 +99,5 @@ impl JsonStyle {
                 write!(output, "\\u{unit:04x}").expect("writing to a String cannot fail");
             }
         }
-    }
-}
-
-/// Python's `repr` equals Rust's `Debug`, except that an exponent has a sign and at least two digits.
-fn format_float(number: f64) -> String {
-    let text = format!("{number:?}");
-    match text.split_once('e').and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i32>().ok()?))) {
-        Some((mantissa, exponent)) => format!("{mantissa}e{exponent:+03}"),
-        None => text,
     }
 }

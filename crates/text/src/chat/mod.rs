@@ -2,6 +2,7 @@
 
 mod json;
 mod messages;
+mod python;
 
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::Serde;
@@ -46,7 +47,7 @@ impl ChatTemplate {
         environment.set_syntax(syntax.expect("the default delimiters are valid"));
         // Debug information would copy client text into errors.
         environment.set_debug(false);
-        environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+        python::add_python_semantics(&mut environment);
         environment.add_filter("tojson", json::format_json_filter);
         environment.add_function("raise_exception", |message: String| -> Result<String, Error> {
             Err(Error::new(ErrorKind::InvalidOperation, message))
