@@ -149,4 +149,12 @@ fn node_with_an_old_key_list_gives_a_retryable_refusal_until_it_has_the_lists_of
     site.start_node(2);
     site.wait_until_serving();
     assert_eq!([&newer_key, "wrong"].map(|key| get_status(&request_path, key)), [404, 401]);
+
+    site.stop_node(0, Signal::KILL);
+    std::fs::write(site.get_path("data/ws0/api-keys.json"), "").unwrap();
+    site.start_node(0);
+    wait_until(TIMEOUT, "the node with a damaged list has the keys again", || {
+        assert_ne!(get_status(&request_path, &known_key), 401);
+        get_status(&request_path, &known_key) == 404
+    });
 }

@@ -14,12 +14,27 @@ pub struct KeyRing {
     file: KeyFile,
     state: Mutex<(FileVersion, Arc<KeyList>)>,
     is_stale: AtomicBool,
+    was_file_damaged: bool,
 }
 
 impl KeyRing {
+    /// A damaged file counts as an empty list until a peer's list replaces it.
     pub fn open(file: KeyFile) -> Result<Self, KeyError> {
-        let state = (get_file_version(&file), Arc::new(file.read()?));
-        Ok(Self { file, state: Mutex::new(state), is_stale: AtomicBool::new(false) })
+        let version = get_file_version(&file);
+        let (keys, was_file_damaged) = match file.read() {
+            Err(error @ KeyError::Corrupt { .. }) => {
+                tracing::warn!(%error, "starting without API keys");
+                (KeyList::default(), true)
+            }
+            result => (result?, false),
+        };
+        let state = Mutex::new((version, Arc::new(keys)));
+        Ok(Self { file, state, is_stale: AtomicBool::new(false), was_file_damaged })
+    }
+
+    /// Returns whether a key has ever been created. The file exists only then, so a damaged one counts.
+    pub fn has_had_keys(&self) -> bool {
+        self.was_file_damaged || !self.get_keys().is_empty()
     }
 
     /// Returns whether a peer may have keys or revocations that this node has not merged since it started.
@@ -55,11 +70,7 @@ impl KeyRing {
             Arc::make_mut(keys).merge(&peer_keys);
             Arc::clone(keys)
         };
-        let result = self.file.update(|list| {
-            list.merge(&keys);
-            Ok(())
-        });
-        if let Err(error) = result {
+        if let Err(error) = self.file.merge_keys(&keys) {
             tracing::warn!(%error, "cannot save the API keys of a peer");
         }
     }

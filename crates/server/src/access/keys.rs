@@ -24,7 +24,7 @@ const MAX_NAME_LENGTH: usize = 64;
 pub enum KeyError {
     #[error("cannot access {}: {source}", path.display())]
     Io { path: PathBuf, source: io::Error },
-    #[error("{} is not a key list (line {line}); delete it, and the node copies the list of its peers", path.display())]
+    #[error("{} is not a key list (line {line}); the node replaces it with a peer's list, and if no peer has one, delete it and create the keys again", path.display())]
     Corrupt { path: PathBuf, line: usize },
     #[error("a key name must have 1 to {MAX_NAME_LENGTH} ASCII letters, digits or characters of `._@-`")]
     InvalidName,
@@ -137,15 +137,36 @@ impl KeyFile {
 
     /// Applies `change` under a file lock, and replaces the file atomically and durably if the list changed.
     pub fn update<T>(&self, change: impl FnOnce(&mut KeyList) -> Result<T, KeyError>) -> Result<T, KeyError> {
+        self.update_list(|| self.read(), change)
+    }
+
+    fn update_list<T>(
+        &self,
+        read_list: impl FnOnce() -> Result<KeyList, KeyError>,
+        change: impl FnOnce(&mut KeyList) -> Result<T, KeyError>,
+    ) -> Result<T, KeyError> {
         let create_error = |source| KeyError::Io { path: self.get_path(), source };
         let _lock = self.lock().map_err(create_error)?;
-        let old_list = self.read()?;
+        let old_list = read_list()?;
         let mut list = old_list.clone();
         let result = change(&mut list)?;
         if list != old_list {
             self.write(&list).map_err(create_error)?;
         }
         Ok(result)
+    }
+
+    /// Adds `keys` to the file. A damaged file is replaced, but never by an empty list, with which a node on loopback
+    /// would require no key after its next start.
+    pub(super) fn merge_keys(&self, keys: &KeyList) -> Result<(), KeyError> {
+        let read_list = || match self.read() {
+            Err(KeyError::Corrupt { .. }) => Ok(KeyList::default()),
+            result => result,
+        };
+        self.update_list(read_list, |list| {
+            list.merge(keys);
+            Ok(())
+        })
     }
 
     fn lock(&self) -> io::Result<File> {

@@ -62,10 +62,10 @@ impl AccessPolicy {
 
     /// A key is required off loopback, behind a reverse proxy, and as soon as one has been created.
     pub fn authenticate(&self, headers: &HeaderMap) -> Result<Caller, ApiError> {
-        let keys = self.keys.get_keys();
-        if self.is_loopback && self.allowed_hosts.is_empty() && keys.is_empty() {
+        if self.is_loopback && self.allowed_hosts.is_empty() && !self.keys.has_had_keys() {
             return Ok(Caller(None));
         }
+        let keys = self.keys.get_keys();
         let record = extract_key(headers).and_then(|key| keys.find_active_record(&key).cloned());
         record.map(|record| Caller(Some(record))).ok_or_else(|| {
             let message = "send `Authorization: Bearer KEY` with an active key from `caldera keys create`";

@@ -43,6 +43,22 @@ async fn keys_take_effect_without_a_restart() {
 }
 
 #[test]
+fn damaged_key_file_requires_a_key_until_a_list_with_keys_replaces_it() {
+    let directory = TempDir::new().unwrap();
+    let file = KeyFile::new(directory.path());
+    let key = file.update(|keys| keys.create_key("alice", None)).unwrap();
+    let json = fs::read(file.get_path()).unwrap();
+    for damaged_json in [&[][..], &json[..json.len() / 2], &[0; 4096]] {
+        fs::write(file.get_path(), damaged_json).unwrap();
+        KeyRing::open(file.clone()).unwrap().merge_peer_keys(b"{}");
+        let ring = KeyRing::open(file.clone()).unwrap();
+        assert!(ring.has_had_keys() && ring.get_keys().is_empty());
+        ring.merge_peer_keys(&json);
+        assert!(file.read().unwrap().find_active_record(&key).is_some());
+    }
+}
+
+#[test]
 fn revocation_wins_over_the_list_of_an_old_disk() {
     let directories = [(); 2].map(|()| TempDir::new().unwrap());
     let files = directories.each_ref().map(|directory| KeyFile::new(directory.path()));
