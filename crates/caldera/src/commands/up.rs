@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use caldera_server::ServerOptions;
 use clap::Args;
 
 use crate::group::{GroupArguments, LocalGroup, SupervisorOptions};
@@ -21,12 +22,21 @@ pub struct UpArguments {
     /// Do not restart a node that exits
     #[arg(long)]
     no_restart: bool,
+    /// The host name of a reverse proxy, which makes API keys mandatory. Repeat it for each name
+    #[arg(long = "allowed-host", value_name = "HOST")]
+    allowed_hosts: Vec<String>,
     #[command(flatten)]
     group: GroupArguments,
 }
 
 pub fn run(arguments: UpArguments, logging: &LogArguments) -> Result<()> {
-    let prepared = arguments.group.prepare_group(&arguments.data_dir, Some(arguments.port))?;
+    let mut prepared = arguments.group.prepare_group(&arguments.data_dir, Some(arguments.port))?;
+    if !arguments.allowed_hosts.is_empty() {
+        let config = &mut prepared.cluster.config;
+        config.api.insert("allowed_hosts".into(), arguments.allowed_hosts.into());
+        ServerOptions::from_config(config, 0)?;
+        config.save(&config.directory)?;
+    }
     let options = SupervisorOptions { restarts_nodes: !arguments.no_restart, logging: Some(logging.clone()) };
     block_on(async {
         let termination = watch_termination()?;
