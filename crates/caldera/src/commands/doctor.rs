@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::net::TcpListener;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use caldera_cluster::network::operator::{
@@ -15,6 +16,8 @@ use futures_util::future::join_all;
 use super::status::ClusterArguments;
 
 const MIN_DISK: ByteSize = ByteSize::gib(1);
+/// The unit's `PrivateTmp` replaces these with empty directories.
+const PRIVATE_DIRECTORIES: [&str; 2] = ["/tmp", "/var/tmp"];
 
 #[derive(Args)]
 pub struct DoctorArguments {
@@ -91,11 +94,16 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
         }
     }
     let data_directory = config.get_data_directory(rank);
-    let existing_directory = data_directory.ancestors().find(|path| path.exists()).unwrap_or(&data_directory);
-    if let Err(error) = tempfile::tempfile_in(existing_directory) {
-        let path = data_directory.display();
-        let fix = format!("run `sudo install -d -o caldera -g caldera -m 700 {path}`");
-        findings.add_failure(name, format_args!("cannot write the data directory {path}: {}", error.kind()), &fix);
+    let settings = config.get_settings(rank);
+    check_directory(name, "data", &data_directory, findings);
+    if let Some(cache_directory) = settings.cache_directory.filter(|path| !path.starts_with(&data_directory)) {
+        check_directory(name, "cache", &cache_directory, findings);
+    }
+    for path in [&settings.model, &settings.chat_template, &settings.data_directory].into_iter().flatten() {
+        if PRIVATE_DIRECTORIES.iter().any(|directory| path.starts_with(directory)) {
+            let text = format_args!("the systemd unit hides {}", path.display());
+            findings.add_warning(name, text, "move it out of /tmp and /var/tmp, unless another supervisor is used");
+        }
     }
     let available_disk = get_available_disk(&data_directory).map_err(|error| format!("{error:#}"));
     check_disk(name, &available_disk, findings);
@@ -106,6 +114,20 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
             error,
             "copy the model to this machine, or correct [settings] in the cluster file",
         ),
+    }
+}
+
+fn check_directory(name: &str, purpose: &str, directory: &Path, findings: &mut Findings) {
+    let existing_directory = directory.ancestors().find(|path| path.exists()).unwrap_or(directory);
+    let path = directory.display();
+    let fix = format!("run `sudo install -d -o caldera -g caldera -m 700 '{path}'`");
+    if let Err(error) = tempfile::tempfile_in(existing_directory) {
+        findings.add_failure(name, format_args!("cannot write the {purpose} directory {path}: {}", error.kind()), &fix);
+    } else if existing_directory != directory {
+        let text = format_args!(
+            "the {purpose} directory {path} does not exist, and the systemd unit may not let the node create it"
+        );
+        findings.add_warning(name, text, &fix);
     }
 }
 

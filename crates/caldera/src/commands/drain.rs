@@ -33,9 +33,13 @@ pub async fn run(DrainArguments { cluster, cancel, timeout_s }: DrainArguments) 
         .zip(nodes)
         .filter_map(|(result, node)| Some(format!("{}: {}", node.name, result.as_ref().err()?)))
         .collect();
+    let (state, advice) = match cancel {
+        true => ("accept", "repeat the command for a node that still runs"),
+        false => ("refuse", "repeat the command when all nodes run, or undo it with --cancel"),
+    };
     ensure!(
         failures.is_empty(),
-        "{} of {} nodes changed their state; {}",
+        "{} of {} nodes now {state} new requests; {advice}; {}",
         nodes.len() - failures.len(),
         nodes.len(),
         failures.join("; ")

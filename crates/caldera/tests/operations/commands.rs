@@ -69,11 +69,23 @@ fn doctor_and_status_name_the_machine_and_the_fix() {
     let text = get_text(site.run_on_machine(2, "doctor --local"), false);
     assert!(text.contains("FAIL  ws2: cannot write the data directory"), "{text}");
     std::fs::remove_file(&data_directory).unwrap();
+    site.edit_config(2, |config| {
+        config.settings.cache_directory = Some(site.get_path("model.gguf"));
+        config.settings.chat_template = Some("/var/tmp/absent.jinja".into());
+    });
+    let text = get_text(site.run_on_machine(2, "doctor --local"), false);
+    for expected_part in ["FAIL  ws2: cannot write the cache", "ws2 does not exist", "hides /var/tmp/absent.jinja"] {
+        assert!(text.contains(expected_part), "{text}");
+    }
+    site.edit_config(2, |config| (config.settings.cache_directory, config.settings.chat_template) = (None, None));
 
     (0..2).for_each(|index| site.start_node(index));
     (0..2).for_each(|index| site.wait_for_problem(index, TIMEOUT, "missing: ws2"));
     assert!(get_text(site.run_on_machine(0, "doctor"), false).contains("FAIL  ws2: cannot connect"));
     assert!(get_text(site.run_on_machine(2, "status"), false).contains("ws2 (rank 2)"));
+    let text = get_text(site.run_on_machine(0, "drain"), false);
+    assert!(text.contains("2 of 3 nodes now refuse new requests") && text.contains("--cancel"), "{text}");
+    assert!(get_text(site.run_on_machine(0, "drain --cancel"), false).contains("2 of 3 nodes now accept"));
     site.start_node(2);
     site.wait_until_serving();
     let text = get_text(site.run_on_machine(1, "doctor"), true);
