@@ -6,3 +6,4 @@ mod group;
 mod logits;
 mod model;
 mod recovery;
+mod reduction_count;
