@@ -12,7 +12,7 @@ use super::lane::{POISONED, SharedGroup};
 use super::mlp::{describe_down_job, describe_gated_job};
 
 /// What one call of the idle task requests: about a microsecond of one core's memory bandwidth.
-const CHUNK_BYTE_COUNT: usize = 8 << 10;
+const CHUNK_BYTE_COUNT: usize = 16 << 10;
 /// The weights of one stage stay within the 1 MiB L2 cache of current cores. KV beyond that still gains from the L3.
 const MAX_WEIGHT_BYTE_COUNT: usize = 256 << 10;
 const MAX_KV_BYTE_COUNT: usize = 2 << 20;
