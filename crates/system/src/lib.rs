@@ -16,7 +16,8 @@ use std::ops::Range;
 pub use affinity::restrict_unpinned_threads;
 pub use clock::get_monotonic_ns;
 pub use memory::{
-    CACHE_LINE_BYTE_COUNT, HugeBuffer, load_into_cache, prefetch_bytes, prefetch_into_l1, release_free_memory,
+    CACHE_LINE_BYTE_COUNT, HugeBuffer, fix_allocator_thresholds, load_into_cache, prefetch_bytes, prefetch_into_l1,
+    release_free_memory,
 };
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
 pub use row_tasks::{RowTask, RowTasks};

@@ -51,6 +51,17 @@ impl DerefMut for HugeBuffer {
     }
 }
 
+/// Makes the allocator unmap a freed block of 256 KiB or more, and return that much at the end of a thread's heap.
+/// glibc otherwise raises both thresholds to the largest block that was freed, up to 32 and 64 MiB, and each thread's heap
+/// then stays at its highest size so far. Steps must keep their larger buffers, or each would take page faults.
+pub fn fix_allocator_thresholds() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    for parameter in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+        // SAFETY: `mallopt` takes the main arena's lock, and both parameters are words that only select a strategy.
+        unsafe { libc::mallopt(parameter, 256 << 10) };
+    }
+}
+
 /// Returns the allocator's free pages to the operating system. glibc otherwise keeps those below a live allocation.
 pub fn release_free_memory() {
     // SAFETY: `malloc_trim` is thread-safe and has no preconditions.

@@ -33,6 +33,8 @@ impl RankThread {
             let record_progress = |loaded_count, total_count| observer.set_load_progress(loaded_count, total_count);
             match Rank::load(&plan.checkpoint, plan.rank_options.clone(), &record_progress) {
                 Ok(mut rank) => {
+                    // Loading reuses large blocks, which the default thresholds keep mapped.
+                    caldera_system::fix_allocator_thresholds();
                     if let Some(cores) = &plan.settings.service_cores {
                         caldera_system::restrict_unpinned_threads(cores);
                     }
