@@ -6,11 +6,19 @@ from typing import NamedTuple
 from history import Call, Fault, History
 from measurements import Timeline, group_calls, merge_tokens
 from node_group import RANKS
+from resources import measure_parts
 
 HALT_LIMIT_S = 2.0
 SHORT_PAUSE_S = 0.2
 PAUSE_GAP_LIMIT_S = 0.3
 RESTART_LIMIT_S = 3.0
+# A process that lives this long is checked for growth, from the third sixth of its life to the last.
+SOAK_DURATION_S = 1750.0
+MEMORY_GROWTH_LIMIT_BYTES = 512 << 10
+DESCRIPTOR_GROWTH_LIMIT = 2
+# Besides the tombstones. The file keeps the size of its fullest moment, so a peak of live requests raises it.
+STORE_GROWTH_LIMIT_BYTES = 256 << 10
+TOMBSTONE_LIMIT_BYTES = 32
 
 
 class Violation(NamedTuple):
@@ -133,8 +141,24 @@ def check_speed(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
             )
 
 
+def check_growth(history: History) -> Iterator[Violation]:
+    parts = measure_parts(history)
+    if not parts or parts[-1].elapsed_s < SOAK_DURATION_S:
+        return
+    first, last = parts[2], parts[-1]
+    store_limit = STORE_GROWTH_LIMIT_BYTES + TOMBSTONE_LIMIT_BYTES * (last.request_count - first.request_count)
+    for rule, growth, limit in [
+        ("memory_growth", last.resident_bytes.floor - first.resident_bytes.floor, MEMORY_GROWTH_LIMIT_BYTES),
+        ("descriptor_growth", last.descriptors.floor - first.descriptors.floor, DESCRIPTOR_GROWTH_LIMIT),
+        ("store_growth", last.store_bytes.floor - first.store_bytes.floor, store_limit),
+    ]:
+        if growth > limit:
+            yield Violation(rule, f"the 10th percentile of rank {last.rank} grew by {growth}, expected at most {limit}")
+
+
 def check_history(history: History, has_speed_limits: bool = True) -> list[Violation]:
     violations = [Violation("incident", incident.description) for incident in history.incidents]
+    violations += check_growth(history)
     for call in history.calls:
         violations += check_call(call, history.faults)
     for calls in group_calls(history).values():

@@ -7,11 +7,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from checker import SHORT_PAUSE_S, check_history, list_live_ranks
-from history import Fault, History, Sample, read_history
+from history import Fault, History, read_history
 from measurements import Timeline, group_calls
+from resources import Level, Part, measure_parts
 
 TIME_COLUMNS = ["Last token", "Refusal", "Serving after healing", "Streams after healing", "Gap"]
-TREND_PART_COUNT = 6
 
 
 def measure_fault(fault: Fault, timeline: Timeline) -> Iterator[tuple[str, float]]:
@@ -49,20 +49,18 @@ def render_times(histories: list[History]) -> Iterator[str]:
         yield f"| {kind} | {count} | {' | '.join(format_distribution(times[kind, name]) for name in TIME_COLUMNS)} |"
 
 
-def render_trend(samples: list[Sample]) -> Iterator[str]:
-    """Shows the medians in equal parts of the life of the process that lived longest."""
-    [(pid, count)] = Counter(sample.pid for sample in samples).most_common(1)
-    samples = [sample for sample in samples if sample.pid == pid]
-    if count < TREND_PART_COUNT:
-        return
-    yield f"\n| Rank {samples[0].rank}, until second | RSS, MiB | Descriptors | Store, MiB |\n|---|---|---|---|"
-    for index in range(TREND_PART_COUNT):
-        part = samples[index * count // TREND_PART_COUNT : (index + 1) * count // TREND_PART_COUNT]
-        resident_mib = statistics.median(sample.resident_byte_count for sample in part) / 2**20
-        descriptor_count = statistics.median(sample.descriptor_count for sample in part)
-        store_mib = statistics.median(sample.store_byte_count for sample in part) / 2**20
-        elapsed_s = part[-1].sampled_at - samples[0].sampled_at
-        yield f"| {elapsed_s:.0f} | {resident_mib:.1f} | {descriptor_count:.0f} | {store_mib:.1f} |"
+def format_level(level: Level, unit: int, digit_count: int) -> str:
+    return " / ".join(f"{value / unit:.{digit_count}f}" for value in level)
+
+
+def render_trend(parts: list[Part]) -> Iterator[str]:
+    yield "\n10th percentile / median / maximum\n"
+    yield f"| Rank {parts[0].rank}, until second | Requests | RSS, MiB | Descriptors | Store, MiB |"
+    yield "|---|---|---|---|---|"
+    for part in parts:
+        levels = [(part.resident_bytes, 2**20, 1), (part.descriptors, 1, 0), (part.store_bytes, 2**20, 2)]
+        cells = " | ".join(format_level(*level) for level in levels)
+        yield f"| {part.elapsed_s:.0f} | {part.request_count} | {cells} |"
 
 
 def render_report(histories: list[History]) -> str:
@@ -75,8 +73,8 @@ def render_report(histories: list[History]) -> str:
     )
     lines.append(", ".join(f"{answer}: {count}" for answer, count in sorted(answers.items())) + "\n")
     lines += render_times(histories)
-    if len(histories) == 1 and histories[0].samples:
-        lines += render_trend(histories[0].samples)
+    if len(histories) == 1 and (parts := measure_parts(histories[0])):
+        lines += render_trend(parts)
     return "\n".join(lines)
 
 

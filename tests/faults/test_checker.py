@@ -8,8 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from checker import check_history
-from history import Call, Fault, History, Token, read_history
+from checker import check_growth, check_history
+from history import Call, Fault, History, Sample, Token, read_history
 from reference import check_reference
 
 BINARY = Path(os.environ.get("CALDERA_BINARY", Path(__file__).resolve().parents[2] / "target/release/caldera"))
@@ -174,6 +174,27 @@ def test_planted_defect_is_reported(plant_defect: Callable[[History], None], exp
     history = create_history()
     plant_defect(history)
     assert expected_rule in {violation.rule for violation in check_history(history)}
+
+
+@pytest.mark.parametrize(
+    ("growth_per_s", "expected_rules"),
+    [
+        ((0, 0, 0), []),
+        ((0, 0, 300), []),
+        ((700, 0, 0), ["memory_growth"]),
+        ((0, 0.004, 0), ["descriptor_growth"]),
+        ((0, 0, 700), ["store_growth"]),
+    ],
+)
+def test_slow_leak_is_reported_despite_larger_peaks(growth_per_s: tuple[float, ...], expected_rules: list[str]) -> None:
+    """There are 10 requests a second, and the process uses much more of everything in every other minute."""
+    history = History()
+    for time in range(0, 1800, 2):
+        peak_factor = 1 + time // 60 % 2
+        levels = zip((40 << 20, 30, 1 << 20), growth_per_s, strict=True)
+        history.samples.append(Sample(time, 0, 1, *(int(level * peak_factor + rate * time) for level, rate in levels)))
+        history.calls += [Call("probe", "key", 0, time, request_id=f"{time}-{index}") for index in range(20)]
+    assert [violation.rule for violation in check_growth(history)] == expected_rules
 
 
 def test_token_from_partial_reduction_is_reported(tmp_path: Path) -> None:
