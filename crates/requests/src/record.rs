@@ -119,6 +119,11 @@ pub(crate) struct Summary {
 }
 
 impl Summary {
+    /// Returns whether a join with `other` would change nothing.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.clone().join_with(other) == *self
+    }
+
     pub fn join_with(mut self, other: &Self) -> Self {
         if other.state.supersedes(&self.state) {
             self.state = other.state.clone();

@@ -22,9 +22,9 @@ use crate::message::{CallId, Message, Operation};
 use crate::node::{Node, Output};
 use crate::options::{RequestOptions, Settings, StopDetector};
 use crate::record::{Fingerprint, encode_value};
-use crate::store::StoreError;
 use crate::store::files::StoreFiles;
-use crate::store::worker::{StoreCounters, StoreJob, StoreWorker};
+use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
+use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
 
 struct Connections {
     counter: u64,
@@ -44,6 +44,8 @@ struct Shared {
     started_at: Instant,
     store_jobs: mpsc::Sender<Option<StoreJob>>,
     store_counters: Arc<StoreCounters>,
+    /// `CheckSpace` has its own thread, so that a submission does not wait for a slow disk's syncs twice.
+    space_checks: mpsc::Sender<ReplyAddress>,
     last_epoch_counter: AtomicU64,
     /// Tells `run_epoch` that the node has failed or that its deadline has changed.
     epoch_changed: Notify,
@@ -68,7 +70,11 @@ impl Shared {
                 }
                 (Output::Send(..), None) => {}
                 (Output::Store(job), _) => {
-                    if self.store_jobs.send(Some(job)).is_err() {
+                    let is_queued = match (&job.command, job.address) {
+                        (StoreCommand::CheckSpace, Some(address)) => self.space_checks.send(address).is_ok(),
+                        _ => self.store_jobs.send(Some(job)).is_ok(),
+                    };
+                    if !is_queued {
                         node.fail_epoch(EpochEnd::Store("its thread has exited".into()));
                     }
                 }
@@ -78,6 +84,13 @@ impl Shared {
             self.epoch_changed.notify_one();
         }
         result
+    }
+
+    fn handle_store_result(&self, result: StoreResult<Vec<(ReplyAddress, StoreReply)>>) {
+        self.update_node(|node| match result {
+            Ok(replies) => replies.into_iter().for_each(|(address, reply)| node.handle_store_reply(address, reply)),
+            Err(error) => node.fail_epoch(EpochEnd::Store(error.to_string())),
+        });
     }
 
     fn is_serving(&self) -> bool {
@@ -141,27 +154,32 @@ impl RequestService {
         let min_free_byte_count = settings.options.min_free_byte_count;
         let store_counters = Arc::new(StoreCounters::default());
         let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count };
-        let worker = StoreWorker::open(files, Arc::clone(&store_counters))?;
-        let (jobs, job_receiver) = mpsc::channel();
+        let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
+        let ((jobs, job_receiver), (space_checks, space_check_receiver)) = (mpsc::channel(), mpsc::channel());
         let shared = Arc::new(Shared {
             locked: Mutex::new(Locked { node: Node::new(settings), connections: None }),
             started_at: Instant::now(),
             store_jobs: jobs.clone(),
             store_counters,
+            space_checks,
             last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
             epoch_changed: Notify::new(),
         });
-        let thread_shared = Arc::clone(&shared);
-        let thread = std::thread::Builder::new().name("request-store".into()).spawn(move || {
-            worker.run_jobs(&job_receiver, |result| {
-                thread_shared.update_node(|node| match result {
-                    Ok(replies) => {
-                        replies.into_iter().for_each(|(address, reply)| node.handle_store_reply(address, reply))
-                    }
-                    Err(error) => node.fail_epoch(EpochEnd::Store(error.to_string())),
-                });
-            });
+        // This thread ends when `shared` is dropped.
+        let weak_shared = Arc::downgrade(&shared);
+        std::thread::Builder::new().name("disk-space".into()).spawn(move || {
+            for address in space_check_receiver {
+                let result = files.is_nearly_full().map_err(StoreError::from);
+                let Some(shared) = weak_shared.upgrade() else { return };
+                shared.handle_store_result(
+                    result.map(|is_nearly_full| vec![(address, StoreReply::Space { is_nearly_full })]),
+                );
+            }
         })?;
+        let thread_shared = Arc::clone(&shared);
+        let thread = std::thread::Builder::new()
+            .name("request-store".into())
+            .spawn(move || worker.run_jobs(&job_receiver, |result| thread_shared.handle_store_result(result)))?;
         Ok(Self { shared, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
     }
 

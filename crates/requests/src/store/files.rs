@@ -78,8 +78,8 @@ impl StoreFiles {
     }
 
     /// SQLite holds no POSIX lock on the WAL, so closing this descriptor releases none.
-    pub fn sync_wal(&self) -> io::Result<()> {
-        File::open(get_wal_path(&self.get_database_path()))?.sync_all()
+    pub fn sync_wal(database_path: &Path) -> io::Result<()> {
+        File::open(get_wal_path(database_path))?.sync_all()
     }
 
     /// Returns whether there was a reserve.
@@ -87,15 +87,16 @@ impl StoreFiles {
         fs::remove_file(self.directory.join(RESERVE_NAME)).is_ok()
     }
 
-    /// Renames the database and its WAL. No connection may be open.
-    pub fn set_database_aside(&self) -> io::Result<()> {
+    /// Renames the database and its WAL, and returns their new name prefix. No connection may be open.
+    pub fn set_database_aside(&self) -> io::Result<String> {
         let source = self.get_database_path();
-        let target = self.directory.join(format!("{CORRUPT_PREFIX}{:016x}", rand::random::<u64>()));
+        let name = format!("{CORRUPT_PREFIX}{:016x}", rand::random::<u64>());
+        let target = self.directory.join(&name);
         if get_wal_path(&source).exists() {
             fs::rename(get_wal_path(&source), get_wal_path(&target))?;
         }
         fs::rename(source, target)?;
-        self.sync_directory()
+        self.sync_directory().map(|()| name)
     }
 
     pub fn list_corrupt_databases(&self) -> io::Result<Vec<PathBuf>> {
@@ -117,15 +118,20 @@ impl StoreFiles {
         let file = open_private_file(&self.get_image_path())?;
         file.write_all_at(bytes, offset)?;
         // This keeps the last sync of a large image shorter than the stall timeout.
-        if offset > 0 && offset.is_multiple_of(SYNC_BYTE_COUNT) { file.sync_data() } else { Ok(()) }
+        if (offset + bytes.len() as u64) / SYNC_BYTE_COUNT > offset / SYNC_BYTE_COUNT {
+            file.sync_data()
+        } else {
+            Ok(())
+        }
     }
 
-    /// Replaces the database with the image. No connection may be open, so that neither has a WAL.
-    pub fn install_image(&self) -> io::Result<()> {
-        // The removal of the database's WAL must be durable first, or a crash would apply it to the image.
-        self.sync_directory()?;
+    /// Replaces the database with the image, and erases it. No connection may be open, so that neither has a WAL.
+    /// After a crash in between, the next process salvages the records of the file that is set aside.
+    pub fn install_image(&self, record_progress: &dyn Fn()) -> io::Result<()> {
+        let replaced_name = self.set_database_aside()?;
         fs::rename(self.get_image_path(), self.get_database_path())?;
-        self.sync_directory()
+        self.sync_directory()?;
+        self.erase_files(&[&replaced_name], record_progress)
     }
 
     pub fn remove_image(&self, record_progress: &dyn Fn()) -> io::Result<()> {

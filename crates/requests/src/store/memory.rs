@@ -103,6 +103,11 @@ impl Database for MemoryDatabase {
         Ok(())
     }
 
+    /// There is no file, and this size keeps a merge from asking for it.
+    fn get_file_byte_count(&mut self) -> StoreResult<u64> {
+        Ok(u64::MAX)
+    }
+
     fn is_nearly_full(&mut self) -> StoreResult<bool> {
         Ok(self.is_nearly_full)
     }

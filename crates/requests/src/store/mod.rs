@@ -7,6 +7,7 @@ pub(crate) mod memory;
 pub(crate) mod sqlite;
 #[cfg(test)]
 mod tests;
+mod verification;
 pub(crate) mod worker;
 
 use std::sync::Arc;
@@ -23,7 +24,8 @@ pub(crate) const BUCKET_COUNT: usize = 1 << BUCKET_BIT_COUNT;
 
 /// A `Read` reply ends at the first record that exceeds this size, which bounds memory and heartbeat delay.
 const READ_BYTE_LIMIT: usize = 1 << 20;
-pub(crate) const IMAGE_PART_BYTE_COUNT: usize = 1 << 20;
+/// Every buffer of a part is below the size from which the allocator maps new memory.
+pub(crate) const IMAGE_PART_BYTE_COUNT: usize = 192 << 10;
 const EXPIRY_BATCH_SIZE: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
@@ -79,31 +81,40 @@ pub(crate) enum StoreCommand {
     Image(ImageCommand),
 }
 
-/// Copies a whole database file to an empty store. The worker executes these, since they replace the store.
+/// Copies a whole database file to another node. The worker executes these, since they replace the store.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum ImageCommand {
-    /// Returns `ImagePart`. No command may write to the store between the parts of one image.
-    Read {
-        offset: u64,
-    },
-    Write {
-        offset: u64,
-        bytes: Bytes,
-    },
-    /// Replaces the store if it is empty and the image is whole and undamaged. Otherwise it has no effect.
+    /// Returns `ImagePart`, or `DamagedImage` instead of the last part. No command may write to the store between the
+    /// parts of one image.
+    Read { offset: u64 },
+    /// `bytes` is from `ImagePart`.
+    Write { offset: u64, bytes: Bytes },
+    /// Erases the parts that were written.
+    Discard,
+    /// Replaces the store with its join with the image, if that is whole and can be read. Otherwise it has no effect.
     Install,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum StoreReply {
     Done,
-    Space { is_nearly_full: bool },
-    Digests(Vec<u128>),
+    Space {
+        is_nearly_full: bool,
+    },
+    Digests {
+        digests: Vec<u128>,
+        file_byte_count: u64,
+    },
     Summaries(Vec<Summary>),
     Records(Vec<Update>),
     Key(Option<RequestId>),
     Ids(Vec<RequestId>),
-    ImagePart(Bytes),
+    /// `bytes` is an LZ4 block. Small records shrink by almost half, and the leader's network limits a copy.
+    ImagePart {
+        bytes: Bytes,
+        is_last: bool,
+    },
+    DamagedImage,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -124,6 +135,7 @@ pub(crate) struct Metadata {
 pub(crate) trait Database {
     fn read_metadata(&mut self) -> StoreResult<Metadata>;
     fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>>;
+    /// Returns the rows in the order of their IDs.
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>>;
     fn list_running(&mut self) -> StoreResult<Vec<Row>>;
     fn list_ended(&mut self, latest_ms: i64, limit: usize) -> StoreResult<Vec<Row>>;
@@ -135,6 +147,8 @@ pub(crate) trait Database {
     fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<()>;
     fn erase_content(&mut self, id: RequestId) -> StoreResult<()>;
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()>;
+    /// Returns the size of an image of this database.
+    fn get_file_byte_count(&mut self) -> StoreResult<u64>;
     fn is_nearly_full(&mut self) -> StoreResult<bool>;
     fn remove_unused_files(&mut self) -> StoreResult<()>;
 }
@@ -158,20 +172,45 @@ pub(crate) struct Store<D> {
 }
 
 impl<D: Database> Store<D> {
-    pub fn open(mut database: D) -> StoreResult<Self> {
+    pub fn open(database: D) -> StoreResult<Self> {
+        Self::open_with_visitor(database, |_, _, _| Ok(()))
+    }
+
+    /// Opens `database`, and adds everything that `source` has and it lacks.
+    fn open_joined(database: D, source: &mut Self) -> StoreResult<Self> {
+        let mut store = Self::open_with_visitor(database, |store, bucket, own_rows| {
+            if source.digests[bucket] == 0 || source.digests[bucket] == store.digests[bucket] {
+                return Ok(());
+            }
+            for row in source.database.list_bucket(bucket)? {
+                let index = own_rows.binary_search_by_key(&row.summary.id, |own_row| own_row.summary.id);
+                if !index.is_ok_and(|index| own_rows[index].summary.includes(&row.summary)) {
+                    store.apply_update(&read_record(&mut source.database, row, true, source.metadata.clock_ms)?)?;
+                }
+            }
+            Ok(())
+        })?;
+        store.execute_command(&StoreCommand::BeginEpoch { counter: source.get_epoch_counter() })?;
+        Ok(store)
+    }
+
+    /// `visit_bucket` gets each bucket with its rows when its digest is known, and may write to that bucket.
+    fn open_with_visitor(
+        mut database: D,
+        mut visit_bucket: impl FnMut(&mut Self, usize, &[Row]) -> StoreResult<()>,
+    ) -> StoreResult<Self> {
         let metadata = database.read_metadata()?;
-        let digests = (0..BUCKET_COUNT)
-            .map(|bucket| Ok(database.list_bucket(bucket)?.iter().fold(0, |sum, row| sum ^ hash_summary(&row.summary))))
-            .collect::<StoreResult<_>>()?;
-        Ok(Self { database, metadata, digests, is_dirty: false })
+        let mut store = Self { database, metadata, digests: vec![0; BUCKET_COUNT], is_dirty: false };
+        for bucket in 0..BUCKET_COUNT {
+            let rows = store.database.list_bucket(bucket)?;
+            store.digests[bucket] = rows.iter().fold(0, |sum, row| sum ^ hash_summary(&row.summary));
+            visit_bucket(&mut store, bucket, &rows)?;
+        }
+        Ok(store)
     }
 
     pub fn get_epoch_counter(&self) -> u64 {
         self.metadata.epoch_counter
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.digests.iter().all(|&digest| digest == 0)
     }
 
     pub fn advance_clock(&mut self, elapsed_ms: u64) {
@@ -187,7 +226,8 @@ impl<D: Database> Store<D> {
                 // The commit also syncs what a killed process had written without syncing.
                 self.metadata.epoch_counter = self.metadata.epoch_counter.max(*counter);
                 self.is_dirty = true;
-                return Ok(StoreReply::Digests(self.digests.clone()));
+                let file_byte_count = self.database.get_file_byte_count()?;
+                return Ok(StoreReply::Digests { digests: self.digests.clone(), file_byte_count });
             }
             StoreCommand::ListBuckets(buckets) => {
                 let mut summaries = Vec::new();

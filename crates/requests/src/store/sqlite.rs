@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -10,7 +10,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, Params, params};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::encoding::{seal_row, seal_value, unseal_row, unseal_value, verify_checksum};
+use super::encoding::{seal_row, seal_value, unseal_row, unseal_value};
 use super::files::StoreFiles;
 use super::{BUCKET_BIT_COUNT, Database, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult};
 use crate::api::{RequestId, Token};
@@ -21,6 +21,12 @@ pub const STORE_FORMAT_VERSION: u32 = 2;
 
 /// `application_id` is this plus the format version, which distinguishes another format from a damaged header.
 pub(super) const APPLICATION_ID_BASE: i64 = 0x4341_4c00;
+
+/// SQLite's page cache. The operating system caches the file too, and a larger one would only grow with the tombstones.
+const CACHE_KIB: u32 = 512;
+
+/// SQLite's page cache while an image takes a store's records, which dirty pages all over it.
+pub(super) const MERGE_CACHE_KIB: u32 = 64 << 10;
 
 /// The `first_index` of the chunk that holds the body.
 const BODY_INDEX: i64 = -1;
@@ -63,6 +69,7 @@ pub(crate) struct SqliteDatabase {
     connection: Connection,
     /// The database file. Closing it releases the process's POSIX locks, so it is dropped after `connection`.
     file: File,
+    path: PathBuf,
     files: StoreFiles,
     progress_count: Arc<AtomicU64>,
     /// The WAL holds erased content until it is truncated.
@@ -95,7 +102,15 @@ impl SqliteDatabase {
             }
             _ => return Err(StoreError::Corrupt("user_version and application_id disagree".into())),
         }
-        Ok(Self { connection, file: File::open(path)?, files, progress_count, has_erased_content: true })
+        let database = Self {
+            connection,
+            file: File::open(path)?,
+            path: path.to_owned(),
+            files,
+            progress_count,
+            has_erased_content: true,
+        };
+        database.set_cache_size(CACHE_KIB).map(|()| database)
     }
 
     fn record_progress(&self) {
@@ -135,24 +150,19 @@ impl SqliteDatabase {
         self.query_data(statement, parameters, unseal_row)
     }
 
-    /// With an exclusive lock no reader can block the checkpoint.
-    pub fn truncate_wal(&self) -> StoreResult<()> {
-        Ok(self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
+    pub fn set_cache_size(&self, size_kib: u32) -> StoreResult<()> {
+        Ok(self.connection.execute_batch(&format!("PRAGMA cache_size = -{size_kib}"))?)
     }
 
-    /// Checks the structure of the file and the checksums of the chunks. `Store::open` checks the rows.
-    pub fn verify_contents(&self) -> StoreResult<()> {
-        if self.connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
-            return Err(StoreError::Corrupt("its pages are inconsistent".into()));
-        }
-        self.query_data("SELECT id, data FROM chunks", [], |id, data| verify_checksum(id, data).map(drop)).map(drop)
+    /// With an exclusive lock no reader can block the checkpoint.
+    pub fn truncate_wal(&self) -> StoreResult<()> {
+        self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
+        self.record_progress();
+        Ok(())
     }
 
     /// Returns a part of the database file, which is shorter than the others at its end.
     pub fn read_image(&mut self, offset: u64) -> StoreResult<Vec<u8>> {
-        if offset == 0 {
-            self.truncate_wal()?;
-        }
         let mut bytes = Vec::with_capacity(IMAGE_PART_BYTE_COUNT);
         self.file.seek(SeekFrom::Start(offset))?;
         (&self.file).take(IMAGE_PART_BYTE_COUNT as u64).read_to_end(&mut bytes)?;
@@ -183,7 +193,7 @@ impl Database for SqliteDatabase {
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>> {
         let first_id = (bucket as u128) << (128 - BUCKET_BIT_COUNT);
         let bounds = [first_id, first_id | u128::MAX >> BUCKET_BIT_COUNT].map(u128::to_be_bytes);
-        self.query_rows("SELECT id, data FROM requests WHERE id BETWEEN ? AND ?", bounds)
+        self.query_rows("SELECT id, data FROM requests WHERE id BETWEEN ? AND ? ORDER BY id", bounds)
     }
 
     fn list_running(&mut self) -> StoreResult<Vec<Row>> {
@@ -249,10 +259,15 @@ impl Database for SqliteDatabase {
         if self.has_erased_content {
             // SQLite does not sync the truncation.
             self.truncate_wal()?;
-            self.files.sync_wal()?;
+            StoreFiles::sync_wal(&self.path)?;
             self.has_erased_content = false;
         }
         Ok(())
+    }
+
+    fn get_file_byte_count(&mut self) -> StoreResult<u64> {
+        let statement = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+        Ok(self.connection.query_row(statement, [], |row| row.get::<_, i64>(0))? as u64)
     }
 
     fn is_nearly_full(&mut self) -> StoreResult<bool> {

@@ -75,12 +75,13 @@ fn records_counter_and_digests_survive_reopening() {
     let StoreReply::Records(records) = execute_command(&mut worker, StoreCommand::ReadRunning) else { panic!() };
     assert_eq!(records.len(), 1);
     execute_command(&mut worker, StoreCommand::Write(vec![suffix, create_part(running, 6)]));
-    let digests = encode_value(&execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 5 }));
+    execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 5 });
+    let digests = get_digests(&mut worker);
     drop(worker);
 
     let mut worker = open_worker(directory.path());
     assert_eq!(worker.get_epoch_counter(), 5);
-    assert_eq!(encode_value(&execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 6 })), digests);
+    assert_eq!(get_digests(&mut worker), digests);
     let record = Update { age_ms: 0, ..read_one_record(&mut worker, 1).unwrap().unwrap() };
     assert!(encode_value(&record) == encode_value(&whole));
     assert!(
@@ -191,9 +192,9 @@ fn store_of_format_1_opens_whole_and_accepts_writes() {
         (records[0].state.release_limit, records[0].state.is_cancelling) = (300, true);
         records[3] = Update::from_state(create_id(3), State::TOMBSTONE);
         let commands = [StoreCommand::Write(records.clone()), StoreCommand::BeginEpoch { counter: 41 }];
-        let [digests, new_digests] =
-            [&mut worker, &mut new_worker].map(|worker| worker.execute_batch(&commands).unwrap());
-        assert!(encode_value(&digests) == encode_value(&new_digests));
+        let [digests, new_digests] = [&mut worker, &mut new_worker]
+            .map(|worker| worker.execute_batch(&commands).map(|_| get_digests(worker)).unwrap());
+        assert_eq!(digests, new_digests);
     }
     assert!(files.list_corrupt_databases().unwrap().is_empty());
     let connection = rusqlite::Connection::open(files.get_database_path()).unwrap();
@@ -217,41 +218,143 @@ fn expired_requests_leave_less_than_40_bytes_each() {
     assert!(byte_count < 40.0);
 }
 
+/// Returns `None` if the source finds its file damaged.
+fn read_image(source: &mut StoreWorker) -> Option<Vec<u8>> {
+    let mut image = Vec::new();
+    loop {
+        let command = StoreCommand::Image(ImageCommand::Read { offset: image.len() as u64 });
+        let StoreReply::ImagePart { bytes, is_last } = execute_command(source, command) else { return None };
+        image.extend(lz4_flex::block::decompress(&bytes, IMAGE_PART_BYTE_COUNT).unwrap());
+        if is_last {
+            return Some(image);
+        }
+    }
+}
+
+fn write_image(worker: &mut StoreWorker, image: &[u8]) {
+    for (offset, part) in (0..).step_by(IMAGE_PART_BYTE_COUNT).zip(image.chunks(IMAGE_PART_BYTE_COUNT)) {
+        let write = ImageCommand::Write { offset, bytes: lz4_flex::block::compress(part).into() };
+        execute_command(worker, StoreCommand::Image(write));
+    }
+}
+
+fn install_image(worker: &mut StoreWorker, image: &[u8]) {
+    write_image(worker, image);
+    execute_command(worker, StoreCommand::Image(ImageCommand::Install));
+}
+
+fn get_digests(worker: &mut StoreWorker) -> Vec<u128> {
+    let StoreReply::Digests { digests, .. } = execute_command(worker, StoreCommand::BeginEpoch { counter: 0 }) else {
+        panic!("expected digests");
+    };
+    digests
+}
+
+/// Each record is absent, running with some tokens, finished or deleted, independently in the two stores.
 #[test]
-fn image_replaces_only_an_empty_store_and_only_if_it_is_whole_and_undamaged() {
+fn installing_an_image_equals_writing_its_records() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut draw_record = |index| {
+        let prompt = create_canary_record(index, 3).body.unwrap().request.prompt.clone();
+        let (id, request) = (create_id(index), NewRequest { prompt, ..create_request(0, 4) });
+        match random.random_range(0..7) {
+            token_count @ 0..3 => Some(create_record(id, request, Phase::Running(Suspicion::default()), token_count)),
+            3 => Some(create_record(id, request, COMPLETED, 4)),
+            4 => Some(Update::from_state(id, State::TOMBSTONE)),
+            _ => None,
+        }
+    };
+    let directories = [(); 3].map(|()| tempdir().unwrap());
+    let [mut source, mut target, mut expected] = directories.each_ref().map(|directory| open_worker(directory.path()));
+    for (worker, counter) in [(&mut source, 3), (&mut target, 8)] {
+        let write = StoreCommand::Write((0..3000).filter_map(&mut draw_record).collect());
+        let commands = [write, StoreCommand::BeginEpoch { counter }];
+        worker.execute_batch(&commands).unwrap();
+        expected.execute_batch(&commands).unwrap();
+    }
+    install_image(&mut target, &read_image(&mut source).unwrap());
+    for _ in 0..2 {
+        assert_eq!((get_digests(&mut target), target.get_epoch_counter()), (get_digests(&mut expected), 8));
+        for index in 0..3000 {
+            let [actual, expected] = [&mut target, &mut expected]
+                .map(|worker| read_one_record(worker, index).unwrap().map(|record| Update { age_ms: 0, ..record }));
+            assert!(encode_value(&actual) == encode_value(&expected), "record {index}");
+        }
+        assert_eq!(find_canaries(directories[1].path()), find_canaries(directories[2].path()));
+        drop(target);
+        target = open_worker(directories[1].path());
+    }
+}
+
+#[test]
+fn replaced_store_is_overwritten_and_survives_a_crash_during_the_replacement() {
+    let (source_directory, link_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut source = open_worker(source_directory.path());
+    execute_command(&mut source, StoreCommand::Write(vec![create_canary_record(1, 3)]));
+    let image = read_image(&mut source).unwrap();
+    for rename_count in [Some(1), Some(2), None] {
+        let directory = tempdir().unwrap();
+        let files = get_files(directory.path());
+        execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(2, 3)]));
+        if let Some(rename_count) = rename_count {
+            files.set_database_aside().unwrap();
+            fs::write([files.get_image_path(), files.get_database_path()][rename_count - 1].clone(), &image).unwrap();
+        } else {
+            fs::hard_link(files.get_database_path(), link_directory.path().join("link")).unwrap();
+            install_image(&mut open_worker(directory.path()), &image);
+            assert!(find_canaries(link_directory.path()).is_empty());
+        }
+        let mut worker = open_worker(directory.path());
+        let is_stored = [1, 2].map(|index| read_one_record(&mut worker, index).unwrap().is_some());
+        assert_eq!(is_stored, [rename_count != Some(1), true]);
+    }
+}
+
+#[test]
+fn incomplete_image_is_not_installed_and_leaves_no_content() {
     let source_directory = tempdir().unwrap();
     let mut source = open_worker(source_directory.path());
     execute_command(&mut source, StoreCommand::Write((0..20).map(|index| create_canary_record(index, 30)).collect()));
-    let reply = execute_command(&mut source, StoreCommand::Image(ImageCommand::Read { offset: 0 }));
-    let StoreReply::ImagePart(image) = reply else { panic!("expected an image") };
-    let mut damaged = image.to_vec();
-    damaged[image.windows(11).position(|window| window == b"canary00007").unwrap()] ^= 1;
-    let truncated = image.slice(..image.len() - 4096);
-    for (bytes, own_indexes, expected) in [
-        (image.clone(), vec![], Vec::from_iter(0..20)),
-        (image, vec![50], vec![50]),
-        (damaged.into(), vec![], vec![]),
-        (truncated, vec![], vec![]),
-    ] {
+    let image = read_image(&mut source).unwrap();
+    for (byte_count, expected) in [(image.len(), Vec::from_iter((0..20).chain([50]))), (image.len() - 4096, vec![50])] {
         let directory = tempdir().unwrap();
         let mut worker = open_worker(directory.path());
+        execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(50, 1)]));
         // An epoch ended during an earlier copy.
-        let stale_bytes = b"canary00099".repeat(20_000).into();
-        let commands = [
-            StoreCommand::Write(own_indexes.iter().map(|&index| create_canary_record(index, 1)).collect()),
-            StoreCommand::Image(ImageCommand::Write { offset: 0, bytes: stale_bytes }),
-            StoreCommand::BeginEpoch { counter: 1 },
-            StoreCommand::Image(ImageCommand::Write { offset: 0, bytes }),
-            StoreCommand::Image(ImageCommand::Install),
-            StoreCommand::FinishMerge,
-        ];
-        worker.execute_batch(&commands).unwrap();
+        write_image(&mut worker, &b"canary00099".repeat(20_000));
+        install_image(&mut worker, &image[..byte_count]);
         drop(worker);
         let mut worker = open_worker(directory.path());
         let indexes = (0..100).filter(|&index| read_one_record(&mut worker, index).unwrap().is_some());
         assert_eq!(indexes.collect::<Vec<_>>(), expected);
         assert_eq!(Vec::from_iter(find_canaries(directory.path())), expected);
     }
+}
+
+/// A request's ID is in its row, in its chunks and in their indexes, and its key hash is in its body and an index.
+#[test]
+fn source_reports_a_flipped_bit_in_content_or_in_any_index() {
+    let template = tempdir().unwrap();
+    let records = create_format_records();
+    execute_command(&mut open_worker(template.path()), StoreCommand::Write(records.clone()));
+    let original = fs::read(get_files(template.path()).get_database_path()).unwrap();
+    let key_hash = records[2].body.as_ref().unwrap().request.idempotency.as_ref().unwrap().key_hash;
+    let mut reported_count = 0;
+    for pattern in [&records[0].id.0[..], &records[2].id.0, &key_hash] {
+        for offset in (0..original.len()).filter(|&offset| original[offset..].starts_with(pattern)) {
+            let (directory, mut bytes) = (tempdir().unwrap(), original.clone());
+            bytes[offset + 15] ^= 1;
+            let files = get_files(directory.path());
+            fs::write(files.get_database_path(), bytes).unwrap();
+            let mut worker = open_worker(directory.path());
+            // A damaged row is found when the store opens.
+            if files.list_corrupt_databases().unwrap().is_empty() {
+                assert!(read_image(&mut worker).is_none(), "offset {offset}");
+                reported_count += 1;
+            }
+        }
+    }
+    assert_eq!(reported_count, 13);
 }
 
 #[test]

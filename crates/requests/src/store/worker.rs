@@ -1,15 +1,18 @@
 //! The thread that owns the SQLite connection: group commit, and recovery from a full disk or a corrupt file.
 
 use std::fs::File;
+use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use super::files::StoreFiles;
-use super::sqlite::SqliteDatabase;
+use super::sqlite::{MERGE_CACHE_KIB, SqliteDatabase};
+use super::verification::Verification;
 use super::{
-    BUCKET_COUNT, Database, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult, read_record,
+    BUCKET_COUNT, Database, IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply,
+    StoreResult, read_record,
 };
 
 /// Says where the reply of a store command goes.
@@ -40,11 +43,20 @@ pub(crate) struct StoreWorker {
     clock_advanced_at: Instant,
     /// The bytes of the image that were written without an error or a gap.
     image_byte_count: u64,
+    /// Of this store's own file, while its image is read.
+    verification: Verification,
 }
 
 impl StoreWorker {
     pub fn open(files: StoreFiles, counters: Arc<StoreCounters>) -> StoreResult<Self> {
-        let mut worker = Self { files, counters, store: None, clock_advanced_at: Instant::now(), image_byte_count: 0 };
+        let mut worker = Self {
+            files,
+            counters,
+            store: None,
+            clock_advanced_at: Instant::now(),
+            image_byte_count: 0,
+            verification: Verification::default(),
+        };
         match worker.execute_batch(&[]) {
             Ok(_) => {}
             Err(StoreError::Corrupt(_)) => drop(worker.execute_batch(&[])?),
@@ -107,10 +119,8 @@ impl StoreWorker {
         for command in commands {
             let mut reply = StoreReply::Done;
             match command {
-                StoreCommand::Image(ImageCommand::Read { offset }) => {
-                    store.commit_commands()?;
-                    reply = StoreReply::ImagePart(store.database.read_image(*offset)?.into());
-                }
+                StoreCommand::Image(ImageCommand::Read { offset }) => reply = self.read_image(&mut store, *offset)?,
+                StoreCommand::Image(ImageCommand::Discard) => self.discard_image()?,
                 StoreCommand::Image(ImageCommand::Write { offset, bytes }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
                 _ => reply = store.execute_command(command)?,
@@ -126,45 +136,78 @@ impl StoreWorker {
         self.counters.progress_count.fetch_add(1, Ordering::Relaxed);
     }
 
+    /// The source verifies its file during the transfer, which takes no time and is one check for all targets.
+    fn read_image(&mut self, store: &mut Store<SqliteDatabase>, offset: u64) -> StoreResult<StoreReply> {
+        if offset == 0 {
+            // An epoch may have ended during an earlier copy.
+            let _ = self.verification.wait_for_result();
+            store.commit_commands()?;
+            store.database.truncate_wal()?;
+            self.verification = Verification::start(&self.files.get_database_path(), &self.counters.progress_count)?;
+        }
+        let bytes = store.database.read_image(offset)?;
+        let is_last = bytes.len() < IMAGE_PART_BYTE_COUNT;
+        if is_last && let Err(error) = self.verification.wait_for_result() {
+            tracing::warn!(%error, "cannot send an image of the request store; sending its records");
+            return Ok(StoreReply::DamagedImage);
+        }
+        Ok(StoreReply::ImagePart { bytes: lz4_flex::block::compress(&bytes).into(), is_last })
+    }
+
+    fn discard_image(&mut self) -> StoreResult<()> {
+        self.image_byte_count = 0;
+        Ok(self.files.remove_image(&|| self.record_progress())?)
+    }
+
     /// An image also has the source's free pages, so it may not fit on a disk that can hold the records.
-    fn write_image(&mut self, offset: u64, bytes: &[u8]) -> StoreResult<()> {
+    fn write_image(&mut self, offset: u64, block: &[u8]) -> StoreResult<()> {
         if offset != 0 && offset != self.image_byte_count {
             return Ok(());
         }
-        self.image_byte_count = offset + bytes.len() as u64;
-        if let Err(error) = self.files.write_image(offset, bytes, &|| self.record_progress()) {
+        let bytes = lz4_flex::block::decompress(block, IMAGE_PART_BYTE_COUNT).map_err(io::Error::other);
+        let result = bytes.and_then(|bytes| {
+            self.image_byte_count = offset + bytes.len() as u64;
+            self.files.write_image(offset, &bytes, &|| self.record_progress())
+        });
+        if let Err(error) = result {
             tracing::warn!(%error, "cannot write the image of another node's request store; copying its records");
-            self.image_byte_count = 0;
-            self.files.remove_image(&|| self.record_progress())?;
+            self.discard_image()?;
         }
         Ok(())
     }
 
     /// Returns the store to continue with.
     fn install_image(&mut self, mut store: Store<SqliteDatabase>) -> StoreResult<Store<SqliteDatabase>> {
-        if std::mem::take(&mut self.image_byte_count) == 0 || !store.is_empty() {
+        if std::mem::take(&mut self.image_byte_count) == 0 {
             return Ok(store);
         }
-        if let Err(error) = self.verify_image() {
-            tracing::warn!(%error, "cannot use the image of another node's request store; copying its records");
-            self.files.remove_image(&|| self.record_progress())?;
-            return Ok(store);
-        }
+        let Store { database, metadata, digests, is_dirty } = match self.complete_image(&mut store) {
+            Ok(image) => image,
+            Err(error) => {
+                tracing::warn!(%error, "cannot use the image of another node's request store; copying its records");
+                return self.discard_image().map(|()| store);
+            }
+        };
         store.commit_commands()?;
         store.database.truncate_wal()?;
-        drop(store);
-        self.files.install_image()?;
-        self.open_store()
+        drop((store, database));
+        self.files.install_image(&|| self.record_progress())?;
+        Ok(Store { database: self.open_database(&self.files.get_database_path())?, metadata, digests, is_dirty })
     }
 
-    /// Syncs the image meanwhile. Without the check, replacing disks one by one would spread one disk's damage to all.
-    fn verify_image(&self) -> StoreResult<()> {
+    /// Returns the image, once its file is synced and also holds every record and tombstone of `store`.
+    fn complete_image(&self, store: &mut Store<SqliteDatabase>) -> StoreResult<Store<SqliteDatabase>> {
         let path = self.files.get_image_path();
         let file = File::open(&path)?;
         std::thread::scope(|scope| {
             let sync = scope.spawn(|| file.sync_all());
-            self.open_database(&path)?.verify_contents()?;
-            Ok(sync.join().expect("a sync does not panic")?)
+            let database = self.open_database(&path)?;
+            database.set_cache_size(MERGE_CACHE_KIB)?;
+            let mut image = Store::open_joined(database, store)?;
+            image.commit_commands()?;
+            image.database.truncate_wal()?;
+            sync.join().expect("a sync does not panic")?;
+            Ok(image)
         })
     }
 

@@ -1,6 +1,8 @@
 //! Tests of `RequestService` on SQLite files, connected by channels.
 
-use std::path::Path;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -14,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::engine::{LIMITS, OWNER, ScriptedEngine, compute_reference, create_settings};
 use super::{create_id, create_record, create_request};
-use crate::record::{Fingerprint, Phase};
+use crate::record::{Fingerprint, Phase, State, Update};
 use crate::store::StoreCommand;
 use crate::store::files::StoreFiles;
 use crate::store::worker::StoreWorker;
@@ -173,73 +175,81 @@ async fn finished_request_expires_on_every_node() {
     epoch.end_epoch().await;
 }
 
-fn write_finished_requests(directory: &TempDir, indexes: std::ops::Range<u32>) {
+fn write_updates(directory: &TempDir, updates: Vec<Update>) {
     let files = StoreFiles { directory: directory.path().to_owned(), min_free_byte_count: 0 };
+    StoreWorker::open(files, Arc::default()).unwrap().execute_batch(&[StoreCommand::Write(updates)]).unwrap();
+}
+
+fn write_finished_requests(directory: &TempDir, indexes: std::ops::Range<u32>) {
     let create_finished_record = |index| {
         let request = NewRequest { prompt: vec![index; 64], ..create_request(index, 8) };
         create_record(create_id(index), request, Phase::Completed(FinishReason::Length), 8)
     };
-    let command = StoreCommand::Write(indexes.map(create_finished_record).collect());
-    StoreWorker::open(files, Arc::default()).unwrap().execute_batch(&[command]).unwrap();
+    write_updates(directory, indexes.map(create_finished_record).collect());
 }
 
-/// Returns the bytes that the nodes exchanged.
-async fn measure_formation(label: &str, services: &[RequestService]) -> usize {
-    let started_at = Instant::now();
-    let epoch = RunningEpoch::start(services).await;
+fn get_store_path(directory: &TempDir) -> PathBuf {
+    directory.path().join("requests.sqlite3")
+}
+
+/// Forms a group, and returns the bytes that its nodes exchanged and whether each node's store file was replaced.
+async fn merge_stores(directories: &[TempDir]) -> (usize, Vec<bool>) {
+    let services = open_services(directories);
+    // An open file keeps its inode number from being reused.
+    let files: Vec<_> = directories.iter().map(|directory| File::open(get_store_path(directory)).unwrap()).collect();
+    let epoch = RunningEpoch::start(&services).await;
     let byte_count = epoch.sent_byte_count.load(Ordering::Relaxed);
-    println!("{label}: {:?}, {byte_count} bytes", started_at.elapsed());
     epoch.end_epoch().await;
-    byte_count
+    (byte_count, files.iter().map(|file| file.metadata().unwrap().nlink() == 0).collect())
+}
+
+/// Checks each store alone for the requests of `write_finished_requests`.
+async fn assert_stored_requests(directories: &[TempDir], end_index: u32, deleted_indexes: &[u32]) {
+    for service in open_services(directories) {
+        let epoch = RunningEpoch::start(std::slice::from_ref(&service)).await;
+        for index in 0..end_index {
+            let token_count = service.get_request(OWNER, create_id(index)).await.map(|request| request.tokens.len());
+            let expected = if deleted_indexes.contains(&index) { Err(RequestError::NotFound) } else { Ok(8) };
+            assert_eq!(token_count, expected, "request {index}");
+        }
+        epoch.end_epoch().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn disks_merge_in_batches_and_equal_disks_exchange_only_digests() {
-    let directories = create_directories(3);
-    write_finished_requests(&directories[1], 0..3000);
-    write_finished_requests(&directories[2], 2000..4000);
-    let services = open_services(&directories);
-    assert!(measure_formation("merge", &services).await > 1 << 20);
-    assert!(measure_formation("equal disks", &services).await < 2 * 20 * 1024);
-    let epoch = RunningEpoch::start(&services[..1]).await;
-    for index in 0..4000 {
-        assert_eq!(services[0].get_request(OWNER, create_id(index)).await.unwrap().tokens.len(), 8);
-    }
-    epoch.end_epoch().await;
+async fn stale_disks_get_an_image_and_keep_the_records_and_tombstones_that_only_they_have() {
+    let directories = create_directories(4);
+    write_finished_requests(&directories[0], 0..1000);
+    write_finished_requests(&directories[0], 4000..4010);
+    write_updates(&directories[0], vec![Update::from_state(create_id(2000), State::TOMBSTONE)]);
+    write_finished_requests(&directories[2], 0..4000);
+    write_updates(&directories[2], vec![Update::from_state(create_id(7), State::TOMBSTONE)]);
+    write_finished_requests(&directories[3], 0..3900);
+    assert_eq!(merge_stores(&directories).await.1, [true, true, false, false]);
+    assert!(merge_stores(&directories).await.0 < 3 * 20 * 1024, "equal stores exchange only their digests");
+    assert_stored_requests(&directories, 4010, &[7, 2000]).await;
 }
 
-/// `cargo test --release -p caldera-requests measure_formation -- --ignored --nocapture`
-#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
-#[ignore = "a benchmark that writes 500 MB"]
-async fn measure_formation_with_100_000_requests() {
-    let empty_directories = create_directories(8);
-    let mut directories = create_directories(8);
-    write_finished_requests(&directories[0], 0..100_000);
-    let get_path = |directory: &TempDir| directory.path().join("requests.sqlite3");
-    println!("store: {} bytes", std::fs::metadata(get_path(&directories[0])).unwrap().len());
-    for directory in &directories[1..] {
-        std::fs::copy(get_path(&directories[0]), get_path(directory)).unwrap();
-        std::fs::File::open(get_path(directory)).unwrap().sync_all().unwrap();
-    }
-    for run in 0..3 {
-        measure_formation("empty stores", &open_services(&empty_directories)).await;
-        let started_at = Instant::now();
-        let services = open_services(&directories);
-        println!("opening one store: {:?}", started_at.elapsed() / 8);
-        measure_formation("equal stores", &services).await;
-        drop(services);
-        write_finished_requests(&directories[3], 100_000 + 16 * run..100_016 + 16 * run);
-        measure_formation("16 records differ", &open_services(&directories)).await;
-    }
-    for (label, ranks) in [("an empty follower", 7..8), ("an empty leader", 0..1), ("seven empty disks", 0..7)] {
-        for _ in 0..3 {
-            directories[ranks.clone()].fill_with(|| tempdir().unwrap());
-            measure_formation(label, &open_services(&directories)).await;
-        }
-    }
-    for _ in 0..3 {
-        directories[7] = tempdir().unwrap();
-        write_finished_requests(&directories[7], 0..10);
-        measure_formation("a disk with 10 records", &open_services(&directories)).await;
-    }
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn disks_that_both_lack_much_exchange_two_images() {
+    let directories = create_directories(2);
+    write_finished_requests(&directories[0], 0..3000);
+    write_finished_requests(&directories[1], 2000..4500);
+    assert_eq!(merge_stores(&directories).await.1, [true, true]);
+    assert_stored_requests(&directories, 4500, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_store_does_not_replace_the_only_good_copy_of_a_record() {
+    let directories = create_directories(2);
+    let request = NewRequest { presentation: b"canary".to_vec(), ..create_request(0, 8) };
+    let record = create_record(create_id(0), request, Phase::Completed(FinishReason::Length), 8);
+    directories.iter().for_each(|directory| write_updates(directory, vec![record.clone()]));
+    write_finished_requests(&directories[0], 1..3000);
+    let mut bytes = std::fs::read(get_store_path(&directories[0])).unwrap();
+    let offset = bytes.windows(6).position(|window| window == b"canary").unwrap();
+    bytes[offset] ^= 1;
+    std::fs::write(get_store_path(&directories[0]), bytes).unwrap();
+    assert_eq!(merge_stores(&directories).await.1, [false, false]);
+    assert_stored_requests(&directories[1..], 3000, &[]).await;
 }

@@ -3,28 +3,22 @@
 //! It compares bucket digests, lists the buckets that differ a few at a time, reads each differing record from the
 //! node with the most tokens, and writes the join to the nodes that lack part of it. Memory is bounded by one round.
 //!
-//! An empty store first gets a copy of another's file, which is much faster than records. To the merge that follows,
-//! it is just a disk that has returned.
+//! If the first round shows that a store lacks much, it first gets a copy of another's file.
+
+mod image;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use self::image::{ImageCopy, Sample};
 use crate::api::RequestId;
 use crate::message::{LEADER_RANK, ProtocolError};
 use crate::record::{Summary, Update};
-use crate::store::{BUCKET_COUNT, IMAGE_PART_BYTE_COUNT, ImageCommand, ReadRange, StoreCommand, StoreReply};
+use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
 
 const ROUND_BUCKET_COUNT: usize = 32;
 
-/// A store is copied as a file if this many of its buckets have records, which takes about 700 records.
-const MIN_IMAGE_BUCKET_COUNT: usize = BUCKET_COUNT / 2;
-
-#[cfg_attr(test, derive(Clone, serde::Serialize))]
-struct ImageCopy {
-    source_rank: usize,
-    target_ranks: Vec<usize>,
-    /// Of the part that is being read.
-    offset: u64,
-}
+/// If a target of the first copy had many records of its own, it is the source of the second.
+const MAX_IMAGE_COPY_COUNT: usize = 2;
 
 /// A record of which some node lacks a part.
 #[cfg_attr(test, derive(Clone, serde::Serialize))]
@@ -39,9 +33,10 @@ struct Repair {
 #[cfg_attr(test, derive(serde::Serialize))]
 enum Step {
     Digests,
-    /// Reads one part while the previous one is written.
-    CopyImage,
-    InstallImage,
+    /// The first `List` after `Digests`, which may lead to an image copy.
+    Sample {
+        differing_bucket_count: usize,
+    },
     List,
     Read,
     Write,
@@ -59,8 +54,11 @@ pub(crate) enum MergeAction {
 pub(crate) struct Merge {
     rank_count: usize,
     counter: u64,
-    /// Stays `Some` after the copy, which is attempted once.
+    /// While it is `Some`, it gets every reply.
     image_copy: Option<ImageCopy>,
+    image_copy_count: usize,
+    /// By rank.
+    file_byte_counts: Vec<u64>,
     step: Step,
     awaited_ranks: Vec<usize>,
     replies: BTreeMap<usize, StoreReply>,
@@ -77,6 +75,8 @@ impl Merge {
             rank_count,
             counter,
             image_copy: None,
+            image_copy_count: 0,
+            file_byte_counts: Vec::new(),
             step: Step::Digests,
             awaited_ranks: Vec::new(),
             replies: BTreeMap::new(),
@@ -94,6 +94,11 @@ impl Merge {
     }
 
     pub fn handle_reply(&mut self, rank: usize, reply: StoreReply) -> Result<MergeAction, ProtocolError> {
+        if let Some(copy) = &mut self.image_copy {
+            let commands = copy.handle_reply(rank, reply)?;
+            let is_finished = self.image_copy.take_if(|copy| copy.is_finished()).is_some();
+            return Ok(if is_finished { self.request_digests() } else { MergeAction::Send(commands) });
+        }
         let index = self.awaited_ranks.iter().position(|&awaited_rank| awaited_rank == rank).ok_or(ProtocolError)?;
         self.awaited_ranks.remove(index);
         self.replies.insert(rank, reply);
@@ -102,10 +107,8 @@ impl Merge {
         }
         let mut replies = std::mem::take(&mut self.replies);
         match self.step {
-            Step::Digests => return self.compare_digests(replies),
-            Step::CopyImage => return self.forward_image_part(replies),
-            Step::InstallImage => return Ok(self.request_digests()),
-            Step::List => self.compare_summaries(replies)?,
+            Step::Digests => self.compare_digests(replies)?,
+            Step::Sample { .. } | Step::List => self.compare_summaries(replies)?,
             Step::Read => return self.write_repairs(replies),
             Step::Write => {}
             Step::ReadRunning => {
@@ -126,6 +129,9 @@ impl Merge {
     }
 
     fn start_next_step(&mut self) -> MergeAction {
+        if let Some(copy) = &mut self.image_copy {
+            return MergeAction::Send(copy.request_parts());
+        }
         if let Some(source_rank) = self.repairs.values().map(|repair| repair.source_rank).min() {
             let repairs = self.repairs.values().filter(|repair| repair.source_rank == source_rank);
             let command = StoreCommand::Read(repairs.map(|repair| repair.range.clone()).collect());
@@ -134,55 +140,35 @@ impl Merge {
         if self.buckets.is_empty() {
             return self.start_step(Step::ReadRunning, [(LEADER_RANK, StoreCommand::ReadRunning)]);
         }
+        let step = match self.step {
+            Step::Digests if self.image_copy_count < MAX_IMAGE_COPY_COUNT => {
+                Step::Sample { differing_bucket_count: self.buckets.len() }
+            }
+            _ => Step::List,
+        };
         let round: Vec<_> = self.buckets.drain(..ROUND_BUCKET_COUNT.min(self.buckets.len())).collect();
         let are_equal = |rank: usize, other: usize| round.iter().all(|(_, digests)| digests[rank] == digests[other]);
         self.representative_ranks =
             (0..self.rank_count).map(|rank| (0..rank).find(|&other| are_equal(rank, other)).unwrap_or(rank)).collect();
         let command = StoreCommand::ListBuckets(round.iter().map(|(bucket, _)| *bucket).collect());
         let ranks = (0..self.rank_count).filter(|&rank| self.representative_ranks[rank] == rank);
-        self.start_step(Step::List, ranks.map(|rank| (rank, command.clone())).collect::<Vec<_>>())
+        self.start_step(step, ranks.map(|rank| (rank, command.clone())).collect::<Vec<_>>())
     }
 
-    fn compare_digests(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<MergeAction, ProtocolError> {
+    fn compare_digests(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<(), ProtocolError> {
         let get_digests = |reply| match reply {
-            StoreReply::Digests(digests) if digests.len() == BUCKET_COUNT => Ok(digests),
+            StoreReply::Digests { digests, file_byte_count } if digests.len() == BUCKET_COUNT => {
+                Ok((digests, file_byte_count))
+            }
             _ => Err(ProtocolError),
         };
-        let rank_digests = replies.into_values().map(get_digests).collect::<Result<Vec<_>, _>>()?;
-        if self.image_copy.is_none()
-            && let Some(copy) = plan_image_copy(&rank_digests)
-        {
-            let command = (copy.source_rank, StoreCommand::Image(ImageCommand::Read { offset: 0 }));
-            self.image_copy = Some(copy);
-            return Ok(self.start_step(Step::CopyImage, [command]));
-        }
+        let rank_digests: Vec<_>;
+        (rank_digests, self.file_byte_counts) = replies.into_values().map(get_digests).collect::<Result<_, _>>()?;
         self.buckets = (0..BUCKET_COUNT)
             .filter(|&bucket| rank_digests.iter().any(|digests| digests[bucket] != rank_digests[0][bucket]))
             .map(|bucket| (bucket, rank_digests.iter().map(|digests| digests[bucket]).collect()))
             .collect();
-        Ok(self.start_next_step())
-    }
-
-    fn forward_image_part(&mut self, mut replies: BTreeMap<usize, StoreReply>) -> Result<MergeAction, ProtocolError> {
-        let ImageCopy { source_rank, target_ranks, offset } = self.image_copy.as_mut().ok_or(ProtocolError)?;
-        let address_targets = |command: ImageCommand| -> Vec<_> {
-            target_ranks.iter().map(|&rank| (rank, StoreCommand::Image(command.clone()))).collect()
-        };
-        let bytes = match replies.remove(source_rank) {
-            Some(StoreReply::ImagePart(bytes)) => bytes,
-            Some(_) => return Err(ProtocolError),
-            None => {
-                let commands = address_targets(ImageCommand::Install);
-                return Ok(self.start_step(Step::InstallImage, commands));
-            }
-        };
-        let is_last_part = bytes.len() < IMAGE_PART_BYTE_COUNT;
-        let mut commands = address_targets(ImageCommand::Write { offset: *offset, bytes });
-        *offset += IMAGE_PART_BYTE_COUNT as u64;
-        if !is_last_part {
-            commands.insert(0, (*source_rank, StoreCommand::Image(ImageCommand::Read { offset: *offset })));
-        }
-        Ok(self.start_step(Step::CopyImage, commands))
+        Ok(())
     }
 
     fn compare_summaries(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<(), ProtocolError> {
@@ -193,8 +179,19 @@ impl Merge {
                 listed.entry(summary.id).or_default().insert(rank, summary);
             }
         }
-        for (id, summaries) in listed {
-            let copies: Vec<_> = self.representative_ranks.iter().map(|rank| summaries.get(rank)).collect();
+        let records: Vec<Vec<_>> = (listed.values())
+            .map(|summaries| self.representative_ranks.iter().map(|rank| summaries.get(rank)).collect())
+            .collect();
+        if let Step::Sample { differing_bucket_count } = self.step {
+            let bucket_count = differing_bucket_count - self.buckets.len();
+            let sample = Sample { records: &records, bucket_count, differing_bucket_count };
+            self.image_copy = ImageCopy::plan(&sample, &self.file_byte_counts);
+            if self.image_copy.is_some() {
+                self.image_copy_count += 1;
+                return Ok(());
+            }
+        }
+        for ((&id, summaries), copies) in listed.iter().zip(records) {
             let joined = summaries.values().cloned().reduce(|joined, summary| joined.join_with(&summary));
             let joined = joined.expect("an ID is listed with a summary");
             let target_ranks: Vec<_> = (0..self.rank_count).filter(|&rank| copies[rank] != Some(&joined)).collect();
@@ -236,12 +233,4 @@ impl Merge {
         let commands = rank_updates.into_iter().map(|(rank, updates)| (rank, StoreCommand::Write(updates)));
         Ok(self.start_step(Step::Write, commands))
     }
-}
-
-/// The source is the lowest rank with a large store, since all parts pass through the leader.
-fn plan_image_copy(rank_digests: &[Vec<u128>]) -> Option<ImageCopy> {
-    let count_used_buckets = |&rank: &usize| rank_digests[rank].iter().filter(|&&digest| digest != 0).count();
-    let source_rank = (0..rank_digests.len()).find(|rank| count_used_buckets(rank) >= MIN_IMAGE_BUCKET_COUNT)?;
-    let target_ranks: Vec<_> = (0..rank_digests.len()).filter(|rank| count_used_buckets(rank) == 0).collect();
-    (!target_ranks.is_empty()).then_some(ImageCopy { source_rank, target_ranks, offset: 0 })
 }
