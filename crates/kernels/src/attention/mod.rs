@@ -25,6 +25,7 @@ mod schedule;
 mod softmax;
 #[allow(unsafe_code)]
 mod span;
+mod unpack;
 #[allow(unsafe_code)]
 mod worker;
 
