@@ -22,7 +22,6 @@ use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 pub(super) const KEY_QUAD_CHANNEL_COUNT: usize = 8;
 pub(super) const VALUE_QUAD_TOKEN_COUNT: usize = 4;
 pub(super) const SCALE_BYTE_COUNT: usize = 4 * GROUP_TOKEN_COUNT;
-pub(super) const SCALE_LINE_COUNT: usize = SCALE_BYTE_COUNT / VECTOR_BYTE_COUNT;
 
 /// The bit widths of cached keys and values. See `journal/kv-type.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -60,11 +60,6 @@ impl<'a> SpanGroups<'a> {
         Group(self.groups[index])
     }
 
-    #[inline(always)]
-    pub(super) fn list_groups(&self) -> &[&'a [Line]] {
-        &self.groups[..self.group_count]
-    }
-
     /// Prefetches the scales and keys of the groups for which `previous`, a shorter span, has no loop iteration.
     #[inline(always)]
     pub(super) fn prefetch_keys_beyond(&self, previous: &Self) {

@@ -25,7 +25,6 @@ mod schedule;
 mod softmax;
 #[allow(unsafe_code)]
 mod span;
-mod unpack;
 #[allow(unsafe_code)]
 mod worker;
 

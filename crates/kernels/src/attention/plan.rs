@@ -167,7 +167,7 @@ impl AttentionPlan {
         self.merge_positions.clear();
         self.merge_positions.resize_with(schedule.nodes.len(), CachePadded::default);
         grow_lines(&mut self.shared_states, schedule.queries.len() * get_partial_line_count(&step.layout));
-        self.scratches.resize_with(thread_count, || ThreadScratch::new(step.shape.head_size));
+        self.scratches.resize_with(thread_count, ThreadScratch::new);
         self.deferred_spans.resize_with(thread_count, CachePadded::default);
     }
 

@@ -5,17 +5,17 @@
 //!
 //! The loop over the keys prefetches the values, and the loop over the values prefetches the keys of the next span.
 
-use super::format::{KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, SCALE_LINE_COUNT, unpack_vector};
+use super::format::{KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, SCALE_BYTE_COUNT, unpack_vector};
 use super::groups::{Group, SpanGroups};
 use super::partial::{EXPONENT_LANE, SUM_LANE, get_partial_line_count};
 use super::softmax::{GroupWeights, TileScratch, TileStatistics, compute_weights};
-use super::unpack::supports_unpacking;
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT};
 use crate::activations::BLOCK_WIDTH;
 use crate::simd::{Simd, VECTOR_BYTE_COUNT};
 
 /// The key columns of a page.
 const MAX_COLUMN_COUNT: usize = 4;
+const SCALE_LINE_COUNT: usize = SCALE_BYTE_COUNT / VECTOR_BYTE_COUNT;
 /// The quads of 32 channels of 16 keys, or of 16 values.
 const BLOCK_QUAD_COUNT: usize = BLOCK_WIDTH / KEY_QUAD_CHANNEL_COUNT;
 /// The distances between the pairs of two queries.
@@ -30,8 +30,6 @@ macro_rules! unroll {
 /// Queries that share the loads of one span.
 pub(super) struct Tile<'a> {
     pub(super) groups: &'a SpanGroups<'a>,
-    /// Whether `groups` is a result of `UnpackedSpan::unpack_groups`, whose values have only 8 significant bits.
-    pub(super) is_unpacked: bool,
     pub(super) next_groups: Option<&'a SpanGroups<'a>>,
     pub(super) queries: &'a [QuantizedHead],
     /// How many tokens of the span each query attends to: at least 1, in ascending order.
@@ -88,26 +86,23 @@ impl Tile<'_> {
     #[inline(always)]
     pub(super) fn compute_partials<S: Simd>(&self, simd: S, scratch: &mut TileScratch, partials: &mut [Line]) {
         macro_rules! call_kernel {
-            ($size:literal, $key_bits:literal, $value_bits:literal, $quantized_bits:literal) => {
+            ($size:literal, $key_bits:literal, $value_bits:literal) => {
                 simd.vectorize(
                     #[inline(always)]
                     || {
                         let kernel = TileKernel::<S, $size, { $key_bits / 4 }, { $value_bits / 4 }>::new(simd, self);
                         let token_counts = self.token_counts.first_chunk().expect("a tile has at most 8 queries");
                         kernel.compute_scores(scratch);
-                        let statistics = compute_weights::<S, $size, $quantized_bits>(simd, token_counts, scratch);
+                        let statistics = compute_weights::<S, $size, $value_bits>(simd, token_counts, scratch);
                         kernel.compute_outputs(scratch, &statistics, partials);
                     },
                 )
             };
             ($size:literal) => {
                 match self.groups.get_layout().kv_type {
-                    KvType::K8V8 => call_kernel!($size, 8, 8, 8),
-                    KvType::K12V8 => call_kernel!($size, 12, 8, 8),
-                    KvType::K16V16 if const { supports_unpacking::<S>() } && self.is_unpacked => {
-                        call_kernel!($size, 16, 16, 8)
-                    }
-                    KvType::K16V16 => call_kernel!($size, 16, 16, 16),
+                    KvType::K8V8 => call_kernel!($size, 8, 8),
+                    KvType::K12V8 => call_kernel!($size, 12, 8),
+                    KvType::K16V16 => call_kernel!($size, 16, 16),
                 }
             };
         }
@@ -144,10 +139,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
         // The unchecked accesses depend on this: a group has `quad_count` quads of keys, and as many of values.
         let byte_count = (first_value_line + quad_count * VALUE_QUAD) * VECTOR_BYTE_COUNT;
         assert!(tile.groups.get_layout().byte_count == byte_count);
-        assert!(
-            tile.next_groups
-                .is_none_or(|groups| groups.get_layout().byte_count >= first_value_line * VECTOR_BYTE_COUNT)
-        );
+        assert!(tile.next_groups.is_none_or(|groups| groups.get_layout().byte_count == byte_count));
         let group_count = tile.token_counts[SIZE - 1].div_ceil(GROUP_TOKEN_COUNT).min(SPAN_GROUP_COUNT);
         Self { simd, tile, group_count, block_count, first_value_line }
     }
@@ -266,7 +258,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
             for step_index in 0..BLOCK_QUAD_COUNT {
                 if step_index < step_count {
                     let first_line = SCALE_LINE_COUNT + (next_quad + step_index * column_count) * KEY_QUAD;
-                    // SAFETY: `(tile_index + 1) * step_count <= BLOCK_QUAD_COUNT`, so the lines precede `first_value_line`.
+                    // SAFETY: `(tile_index + 1) * step_count <= BLOCK_QUAD_COUNT`, so these are quads of the keys.
                     unsafe { next_group.prefetch_lines(first_line, column_count * KEY_QUAD) };
                 }
                 // The four pairs belong to two quads: those of the tokens `4 * step_index..` of each half of the group.

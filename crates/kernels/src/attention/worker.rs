@@ -21,7 +21,6 @@ use super::rows::RowScratch;
 use super::schedule::{Node, Query, Schedule, SpanJob};
 use super::softmax::TileScratch;
 use super::span::{Tile, get_tile_size};
-use super::unpack::{UnpackedSpan, should_unpack};
 use super::{Line, MAX_TILE_SIZE, SPAN_TOKEN_COUNT, grow_lines};
 use crate::simd::Simd;
 
@@ -31,7 +30,6 @@ const SPAN_BIT_COUNT: u32 = 24;
 pub(super) struct ThreadScratch {
     rows: RowScratch,
     tile: TileScratch,
-    unpacked_span: UnpackedSpan,
     /// The queries of `Worker::prepared_queries`.
     queries: Vec<QuantizedHead>,
     /// The states of `finished_queries`, followed by those of the segment that is being merged.
@@ -42,11 +40,10 @@ pub(super) struct ThreadScratch {
 }
 
 impl ThreadScratch {
-    pub(super) fn new(head_size: usize) -> Self {
+    pub(super) fn new() -> Self {
         Self {
             rows: Zeroable::zeroed(),
             tile: Zeroable::zeroed(),
-            unpacked_span: UnpackedSpan::new(head_size),
             queries: Vec::new(),
             states: Vec::new(),
             finished_queries: Vec::new(),
@@ -211,7 +208,7 @@ impl<'a, S: Simd> Worker<'a, S> {
     fn compute_span(&mut self, node: &Node, span_index: usize, groups: &SpanGroups, next_groups: Option<&SpanGroups>) {
         let queries = &self.schedule.queries[node.queries.clone()];
         let mut query_index = self.count_skipped_queries(node, span_index);
-        let ThreadScratch { tile: tile_scratch, unpacked_span, queries: heads, .. } = self.scratch;
+        let ThreadScratch { tile: tile_scratch, queries: heads, .. } = self.scratch;
         let partials = &mut self.deferred.partials;
         grow_lines(partials, self.deferred_line_count + queries.len() * self.line_count);
         let heads = &heads[node.queries.start - self.prepared_queries.start..];
@@ -219,8 +216,6 @@ impl<'a, S: Simd> Worker<'a, S> {
         if let Some(next_groups) = next_groups {
             next_groups.prefetch_keys_beyond(groups);
         }
-        let is_unpacked = should_unpack::<S>(groups.get_layout().kv_type, tile_count);
-        let groups = if is_unpacked { &unpacked_span.unpack_groups(self.simd, groups) } else { groups };
         let mut tile_index = 0;
         while query_index < queries.len() {
             let tile_size = get_tile_size::<S>(queries.len() - query_index);
@@ -230,7 +225,6 @@ impl<'a, S: Simd> Worker<'a, S> {
             }
             let tile = Tile {
                 groups,
-                is_unpacked,
                 next_groups,
                 tile_index,
                 tile_count,
