@@ -8,161 +8,144 @@ permits that.
 
 import argparse
 import bisect
+import itertools
 import json
-from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+import math
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
+
+from request_rules import Call, Event, Request, RequestChecker
 
 HALT_LIMIT_S = 2.0
 MIN_OUTAGE_S = 1.0
+# Covers the interval between health probes, and the time for which nodes disagree at formation.
+PROBE_MARGIN_S = 0.5
+# Longer than any injected fault, such as the replacement of a machine. A longer outage is a failure to recover.
+MAX_OUTAGE_S = 90.0
+# `group_draining` is absent, since it is a state of one node, and a restarted node no longer drains.
+GROUP_REFUSAL_CODES = ("group_unavailable", "disk_full")
+WRITE_PURPOSES = ("submit", "cancel", "delete")
 
 
-@dataclass
-class Request:
-    body: dict[str, Any]
-    request_id: str | None = None
-    token_ids: list[int] = field(default_factory=list)
-    text: str = ""
-    is_done: bool = False
-    is_read_back: bool = False
+class HealthInterval(NamedTuple):
+    node: str
+    state: str
+    start_time: float
+    end_time: float
 
 
-@dataclass
-class History:
-    requests: list[Request] = field(default_factory=list)
-    token_times: list[float] = field(default_factory=list)
-    # The times of the submission and of its acknowledgement.
-    acknowledgements: list[tuple[float, float]] = field(default_factory=list)
-    health_changes: dict[str, list[tuple[float, int]]] = field(default_factory=lambda: defaultdict(list))
-    event_counts: Counter[str] = field(default_factory=Counter)
-    violations: list[str] = field(default_factory=list)
+def read_events(path: Path) -> Iterator[Event]:
+    with path.open() as file:
+        yield from map(json.loads, file)
 
-    def check_condition(self, condition: bool, event: dict[str, Any], message: str) -> None:
-        if not condition:
-            self.violations.append(f"{message}: {json.dumps(event)[:400]}")
 
-    def check_stream_line(self, request: Request, event: dict[str, Any]) -> None:
-        data = event["line"].removeprefix("data: ")
-        if data.startswith(":"):
-            return
-        if data == "[DONE]":
-            request.is_done = True
-            self.check_condition(len(request.token_ids) == request.body["max_tokens"], event, "wrong token count")
-            return
-        chunk = json.loads(data)
-        if error := chunk.get("error"):
-            self.event_counts[f"stream error {error['code']}"] += 1
-            self.check_condition(error["retryable"], event, "permanent error")
-            is_index_correct = error["last_delivered_index"] == len(request.token_ids) - 1
-            self.check_condition(is_index_correct, event, "wrong last_delivered_index")
-            return
-        self.check_condition(chunk["id"] == request.request_id, event, "event of another request")
-        choice = chunk["choices"][0]
-        request.text += choice["text"]
-        if "token_index" in choice:
-            expected_index = len(request.token_ids)
-            self.check_condition(choice["token_index"] == expected_index, event, f"expected index {expected_index}")
-            request.token_ids.append(choice["token_id"])
-            self.token_times.append(event["time"])
+def read_health_intervals(path: Path) -> Iterator[HealthInterval]:
+    for event, next_event in itertools.pairwise([*read_events(path), {"time": math.inf}]):
+        yield HealthInterval(event["node"], event["state"], event["time"], next_event["time"])
 
-    def check_saved_request(self, request: Request, event: dict[str, Any]) -> None:
-        saved = json.loads(event["body"])
-        choice = saved["result"]["choices"][0]
-        is_equal = (choice["token_ids"], choice["text"]) == (request.token_ids, request.text)
-        self.check_condition(
-            saved["status"] == "completed" and is_equal, event, "saved request differs from its stream"
-        )
-        request.is_read_back = True
 
-    def read_client_file(self, path: Path) -> None:
-        requests_by_key: dict[str, Request] = {}
-        requests_by_id: dict[str, Request] = {}
-        request, call = Request({}), {}
-        for event in map(json.loads, path.open()):
-            kind = event["event"]
-            if kind == "line":
-                self.check_stream_line(request, event)
-            elif kind == "health":
-                self.health_changes[event["node"]].append((event["time"], event["status"]))
-            elif kind == "send":
-                call = event
-                if call["key"]:
-                    request = requests_by_key.setdefault(call["key"], Request(call["body"]))
-                else:
-                    request = requests_by_id[call["path"].split("/")[3]]
-            elif kind != "response":
-                self.event_counts[kind] += 1
-            elif event["status"] != 200:
-                error = json.loads(event["body"])["error"]
-                self.event_counts[f"{event['status']} {error['code']}"] += 1
-                self.check_condition(error["retryable"] and event["retry_after"], event, "refusal is not retryable")
-            elif call["key"]:
-                request.request_id = event["request_id"]
-                requests_by_id[event["request_id"]] = request
-                self.acknowledgements.append((call["time"], event["time"]))
-            elif event["body"]:
-                self.check_saved_request(request, event)
-            else:
-                self.event_counts["resume"] += 1
-        for key, request in requests_by_key.items():
-            self.check_condition(request.is_done and request.is_read_back, {"key": key}, "unfinished or lost request")
-        self.requests += requests_by_key.values()
+def check_token_gap(start_time: float, end_time: float, intervals: list[HealthInterval]) -> Iterator[str]:
+    """Check the time between two tokens. Every step needs every rank, so start_time is when the fault began."""
+    first_failures: dict[str, HealthInterval] = {}
+    for interval in intervals:
+        if interval.state != "serving" and interval.end_time > start_time and interval.start_time <= end_time:
+            first_failures.setdefault(interval.node, interval)
+    refusals = [interval for interval in first_failures.values() if interval.state != "unreachable"]
+    delays = [max(interval.start_time - start_time, 0) for interval in refusals]
+    accepting_count = len({interval.node for interval in intervals}) - len(first_failures)
+    print(
+        f"{start_time:.2f}: no token for {end_time - start_time:.2f} s; {len(refusals)} nodes refuse within "
+        f"{max(delays, default=0):.2f} s; {len(first_failures) - len(refusals)} unreachable; {accepting_count} accept"
+    )
+    if max(delays, default=0) > HALT_LIMIT_S or (accepting_count and end_time - start_time > HALT_LIMIT_S):
+        yield f"no refusal within {HALT_LIMIT_S} s of the token at {start_time:.2f}"
+    if end_time - start_time > MAX_OUTAGE_S:
+        yield f"no recovery within {MAX_OUTAGE_S} s of the token at {start_time:.2f}"
 
-    def check_outage(self, start_time: float, end_time: float) -> None:
-        """Check the interval between two tokens. Every step needs every rank, so start_time is when the fault began."""
-        refusal_delays, silent_count, accepting_count = [], 0, 0
-        for changes in self.health_changes.values():
-            first_index = max(bisect.bisect(changes, (start_time, 0)) - 1, 0)
-            change = next(((time, status) for time, status in changes[first_index:] if status != 200), None)
-            if change is None or change[0] > end_time:
-                accepting_count += 1
-            elif change[1] == 0:
-                silent_count += 1
-            else:
-                refusal_delays.append(max(change[0] - start_time, 0))
-        delays = f"{min(refusal_delays):.2f} to {max(refusal_delays):.2f} s" if refusal_delays else "-"
-        print(
-            f"{start_time:.2f}: no token for {end_time - start_time:.2f} s; 503 from {len(refusal_delays)} nodes "
-            f"after {delays}; {silent_count} silent; {accepting_count} still accepting"
-        )
-        is_late = max(refusal_delays, default=0) > HALT_LIMIT_S
-        is_missing = accepting_count > 0 and end_time - start_time > HALT_LIMIT_S
-        self.check_condition(not (is_late or is_missing), {"time": start_time}, f"no refusal within {HALT_LIMIT_S} s")
 
-    def check_acknowledgements(self) -> None:
-        """An acknowledgement needs every node, so no submission may succeed while one node reports 503 throughout."""
-        for node, changes in self.health_changes.items():
-            for (start_time, status), (end_time, _) in zip(changes, changes[1:], strict=False):
-                # The margin covers the interval between probes and the time for which nodes disagree at formation.
-                count = sum(start_time < sent and received < end_time - 0.5 for sent, received in self.acknowledgements)
-                event = {"node": node, "time": start_time, "count": count}
-                self.check_condition(status != 503 or count == 0, event, "acknowledgement during an outage")
+def check_refusal_interval(interval: HealthInterval, calls: list[Call], token_times: list[float]) -> Iterator[str]:
+    """A write and a step need every node, so neither may succeed while one node refuses."""
+    end_time = interval.end_time - PROBE_MARGIN_S
+    is_outage = interval.state == "group_unavailable"
+    for call in calls:
+        is_inside = interval.start_time < call.sent_time and (call.answered_time or math.inf) < end_time
+        is_write = call.purpose in WRITE_PURPOSES if is_outage else call.is_new_request
+        if is_inside and is_write and call.status and call.status < 300:
+            yield f"{call.purpose} on {call.node} at {call.sent_time:.2f} succeeded during {interval}"
+    index = bisect.bisect(token_times, interval.start_time + HALT_LIMIT_S)
+    if is_outage and index < len(token_times) and token_times[index] < end_time:
+        yield f"a new token arrived at {token_times[index]:.2f} during {interval}"
+
+
+def check_broken_call(call: Call, broken_time: float, intervals: list[HealthInterval]) -> Iterator[str]:
+    """A node that is reachable throughout a call must end it with an answer, `[DONE]` or an error event."""
+    if not any(
+        (interval.node, interval.state) == (call.node, "unreachable")
+        and interval.start_time < broken_time + PROBE_MARGIN_S
+        and interval.end_time > call.sent_time
+        for interval in intervals
+    ):
+        yield f"{call.purpose} at {call.sent_time:.2f} broke at {broken_time:.2f} on the reachable node {call.node}"
+
+
+def is_waiting_for_slow_disk(call: Call, slow_disk_times: list[list[float]], intervals: list[HealthInterval]) -> bool:
+    """The wait for response headers has no bound while a disk is slow, unless the node is outside a group."""
+    end_time = call.broken_time or math.inf
+    is_refusal_late = any(
+        (interval.node, interval.state) == (call.node, "group_unavailable")
+        and min(interval.end_time, end_time) - max(interval.start_time, call.sent_time) > HALT_LIMIT_S
+        for interval in intervals
+    )
+    is_disk_slow = any(start_time < end_time < stop_time for start_time, stop_time in slow_disk_times)
+    return is_disk_slow and call.is_timed_out and call.status is None and not is_refusal_late
+
+
+def write_records(requests: list[Request], path: Path) -> None:
+    with path.open("w") as file:
+        for request in requests:
+            if request.choices and (request.body["seed"] is not None or request.body["temperature"] == 0):
+                is_complete = request.outcome == "completed" and request.final_token_count is not None
+                ending = {"text": request.get_text()} if is_complete else {"error": "incomplete"}
+                print(json.dumps({"body": request.body, "token_ids": request.get_token_ids(), **ending}), file=file)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history_directory", type=Path)
     parser.add_argument("--records", type=Path, required=True)
+    parser.add_argument(
+        "--slow-disk",
+        type=float,
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("START", "STOP"),
+        help="Unix times between which a disk was slow, so that a call may time out before its headers; repeatable",
+    )
     options = parser.parse_args()
-    history = History()
+    checker = RequestChecker()
+    intervals: list[HealthInterval] = []
     for path in sorted(options.history_directory.glob("*.jsonl")):
-        history.read_client_file(path)
-    times = sorted(history.token_times)
-    history.check_condition(bool(times), {}, "the history has no tokens")
-    for start_time, end_time in zip(times, times[1:], strict=False):
+        if path.name.startswith("health-"):
+            intervals += read_health_intervals(path)
+        else:
+            checker.check_client(read_events(path))
+    violations, times = checker.violations, sorted(checker.token_times)
+    checker.check_condition(times and intervals, {}, "the history has no tokens or no health probes")
+    for start_time, end_time in itertools.pairwise(times):
         if end_time - start_time > MIN_OUTAGE_S:
-            history.check_outage(start_time, end_time)
-    history.check_acknowledgements()
-    with options.records.open("w") as records_file:
-        for request in history.requests:
-            print(
-                json.dumps({"body": request.body, "token_ids": request.token_ids, "text": request.text}),
-                file=records_file,
-            )
-    print(f"{len(history.requests)} requests, {len(times)} tokens, {dict(history.event_counts)}")
-    print(*history.violations[:40], f"Violations: {len(history.violations)}", sep="\n")
-    raise SystemExit(bool(history.violations))
+            violations += check_token_gap(start_time, end_time, intervals)
+    for interval in intervals:
+        if interval.state in GROUP_REFUSAL_CODES and interval.end_time < math.inf:
+            violations += check_refusal_interval(interval, checker.calls, times)
+    for call in checker.calls:
+        if call.broken_time and not is_waiting_for_slow_disk(call, options.slow_disk, intervals):
+            violations += check_broken_call(call, call.broken_time, intervals)
+    write_records(checker.requests, options.records)
+    print(f"{len(checker.requests)} requests, {len(times)} tokens, {dict(sorted(checker.event_counts.items()))}")
+    print(*violations[:40], f"Violations: {len(violations)}", sep="\n")
+    raise SystemExit(bool(violations))
 
 
 if __name__ == "__main__":
