@@ -5,6 +5,7 @@
 
 use bytemuck::Zeroable;
 
+use super::execute::AttentionInput;
 use super::format::{QuantizedHead, get_storage_bias};
 use super::rope::{Rope, RopeLayout};
 use super::{Line, MAX_HEAD_SIZE};
@@ -91,18 +92,28 @@ impl<'a> HeadBatch<'a> {
         self.get_head(self.head_count - 1)
     }
 
-    /// Appends the head at `column` of `row`, plus the same columns of `bias`.
+    /// Replaces the batch with `heads`, each a row of `input.qkv` and the index of a head in that row, plus their bias.
     #[inline(always)]
-    pub(super) fn load_head<S: Simd>(&mut self, simd: S, row: &[f32], bias: Option<&[f32]>, column: usize) {
+    pub(super) fn load_heads<S: Simd>(
+        &mut self,
+        simd: S,
+        AttentionInput { qkv, bias, .. }: AttentionInput,
+        row_width: usize,
+        heads: impl Iterator<Item = (usize, usize)>,
+    ) {
+        self.clear();
         let head_size = self.head_size;
-        let head = self.push_head();
-        for (index, line) in head.iter_mut().enumerate() {
-            line.0 = simd.to_array_f32(load_padded(simd, &row[column..][..head_size], index));
-        }
-        let Some(bias) = bias else { return };
-        for (index, line) in head.iter_mut().enumerate() {
-            let addend = load_padded(simd, &bias[column..][..head_size], index);
-            line.0 = simd.to_array_f32(simd.add_f32(simd.load_f32(&line.0), addend));
+        for (row, head_index) in heads.take(BATCH_HEAD_COUNT) {
+            let (head, column) = (self.push_head(), head_index * head_size);
+            let values = &qkv[row * row_width + column..][..head_size];
+            for (index, line) in head.iter_mut().enumerate() {
+                line.0 = simd.to_array_f32(load_padded(simd, values, index));
+            }
+            let Some(bias) = bias else { continue };
+            for (index, line) in head.iter_mut().enumerate() {
+                let addend = load_padded(simd, &bias[column..][..head_size], index);
+                line.0 = simd.to_array_f32(simd.add_f32(simd.load_f32(&line.0), addend));
+            }
         }
     }
 
@@ -118,29 +129,35 @@ impl<'a> HeadBatch<'a> {
         }
     }
 
-    /// `get_table(head_index)` is the output of `Rope::write_table` for the position of that head.
+    /// `tables` has the output of `Rope::write_table` for each row, and `rows` has the row of each head.
     #[inline(always)]
-    pub(super) fn apply_rope<'t, S: Simd>(&mut self, simd: S, rope: &Rope, get_table: impl Fn(usize) -> &'t [Line]) {
-        let line_count = self.line_count;
+    pub(super) fn apply_rope<S: Simd>(
+        &mut self,
+        simd: S,
+        rope: &Rope,
+        tables: &[Line],
+        rows: impl Iterator<Item = usize>,
+    ) {
+        let (line_count, layout, pair_count) = (self.line_count, rope.layout, rope.frequencies.len());
         let partners = &mut self.scratch.partners[..line_count];
-        for head_index in 0..self.head_count {
-            let head = &mut self.scratch.lines.as_flattened_mut()[head_index * line_count..][..line_count];
-            partners.copy_from_slice(head);
-            match (rope.layout, rope.frequencies.len()) {
-                (RopeLayout::Interleaved, _) => {
-                    for line in partners.iter_mut() {
-                        line.0 = simd.to_array_f32(swap_lanes::<S, 1>(simd, simd.load_f32(&line.0)));
-                    }
+        for (head, row) in self.scratch.lines.as_flattened_mut().chunks_exact_mut(line_count).zip(rows) {
+            if layout == RopeLayout::Halves {
+                partners.copy_from_slice(head);
+                match pair_count == self.head_size / 2 {
+                    // The same as the next case, but with a count that is constant if the head size is.
+                    true => swap_halves(partners, self.head_size / 2),
+                    false => swap_halves(partners, pair_count),
                 }
-                // The same as the next case, but with a count that is constant if the head size is.
-                (RopeLayout::Halves, count) if count == self.head_size / 2 => swap_halves(partners, self.head_size / 2),
-                (RopeLayout::Halves, count) => swap_halves(partners, count),
             }
-            let (cosines, sines) = get_table(head_index)[..2 * line_count].split_at(line_count);
+            let (cosines, sines) = tables[2 * line_count * row..][..2 * line_count].split_at(line_count);
             for (index, line) in head.iter_mut().enumerate() {
-                let product = simd.mul_f32(simd.load_f32(&line.0), simd.load_f32(&cosines[index].0));
-                let (partner, sine) = (simd.load_f32(&partners[index].0), simd.load_f32(&sines[index].0));
-                line.0 = simd.to_array_f32(simd.fma_f32(partner, sine, product));
+                let vector = simd.load_f32(&line.0);
+                let partner = match layout {
+                    RopeLayout::Interleaved => swap_lanes::<S, 1>(simd, vector),
+                    RopeLayout::Halves => simd.load_f32(&partners[index].0),
+                };
+                let product = simd.mul_f32(vector, simd.load_f32(&cosines[index].0));
+                line.0 = simd.to_array_f32(simd.fma_f32(partner, simd.load_f32(&sines[index].0), product));
             }
         }
     }

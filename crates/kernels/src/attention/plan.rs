@@ -57,16 +57,10 @@ pub(super) struct StepData {
     /// One more than the last row of any sequence.
     pub(super) row_count: usize,
     pub(super) schedule: Schedule,
-    rope_tables: Vec<Line>,
+    pub(super) rope_tables: Vec<Line>,
 }
 
 impl StepData {
-    #[inline(always)]
-    pub(super) fn get_rope_table(&self, row: usize) -> &[Line] {
-        &self.rope_tables[self.get_rope_range(row)]
-    }
-
-    #[inline(always)]
     fn get_rope_range(&self, row: usize) -> Range<usize> {
         let line_count = 2 * self.layout.padded_size / LANE_COUNT;
         row * line_count..(row + 1) * line_count

@@ -38,26 +38,19 @@ impl Call<'_> {
         queries.iter().for_each(|query| prefetch_head(query.row, query.head));
     }
 
-    /// Appends head `head_index` of `row`, counted over the Q, K and V heads.
-    #[inline(always)]
-    fn load_head<S: Simd>(&self, simd: S, row: usize, head_index: usize, batch: &mut HeadBatch) {
-        let values = &self.input.qkv[row * self.row_width..][..self.row_width];
-        batch.load_head(simd, values, self.input.bias, head_index * self.step.shape.head_size);
-    }
-
-    /// Applies the steps that Q and K have in common. Head `i` of `batch` belongs to `get_row(i)`.
+    /// Applies the steps that Q and K have in common. Head `i` of `batch` belongs to element `i` of `rows`.
     #[inline(always)]
     fn transform_heads<S: Simd>(
         &self,
         simd: S,
         norm: Option<&[f32]>,
-        get_row: impl Fn(usize) -> usize,
+        rows: impl Iterator<Item = usize>,
         batch: &mut HeadBatch,
     ) {
         if let Some(weights) = norm {
             batch.apply_rms_norm(simd, weights, self.input.epsilon);
         }
-        batch.apply_rope(simd, &self.step.shape.rope, |index| self.step.get_rope_table(get_row(index)));
+        batch.apply_rope(simd, &self.step.shape.rope, &self.step.rope_tables, rows);
         batch.apply_hadamard(simd);
     }
 
@@ -66,22 +59,19 @@ impl Call<'_> {
     pub(super) fn store_tokens<S: Simd>(&self, simd: S, jobs: &[StoreJob], scratch: &mut RowScratch) {
         let StepData { shape, layout, .. } = self.step;
         let first_key = shape.query_head_kv_heads.len();
+        let list_heads = |first_head: usize| jobs.iter().map(move |job| (job.row, first_head + job.kv_head));
         with_head_batch!(simd, shape.head_size, &mut scratch.heads, |batch| {
-            for job in jobs {
-                self.load_head(simd, job.row, first_key + job.kv_head, batch);
-            }
-            self.transform_heads(simd, self.input.key_norm, |index| jobs[index].row, batch);
+            batch.load_heads(simd, self.input, self.row_width, list_heads(first_key));
+            self.transform_heads(simd, self.input.key_norm, jobs.iter().map(|job| job.row), batch);
             batch.quantize_keys(simd, layout.kv_type.get_key_bits(), &mut scratch.keys);
 
-            batch.clear();
-            for job in jobs {
-                self.load_head(simd, job.row, first_key + shape.kv_head_count + job.kv_head, batch);
-            }
+            batch.load_heads(simd, self.input, self.row_width, list_heads(first_key + shape.kv_head_count));
             batch.apply_hadamard(simd);
             batch.quantize_values(simd, layout.kv_type.get_value_bits(), &mut scratch.values);
 
+            let (page_map, layout) = (self.page_map, *layout);
             for ((job, key), value) in jobs.iter().zip(&scratch.keys).zip(&scratch.values) {
-                let page_start = self.page_map.get_range(self.layer_index, job.kv_head, job.page).start;
+                let page_start = page_map.get_range(self.layer_index, job.kv_head, job.page).start;
                 let start = page_start + job.group_index * layout.byte_count;
                 // SAFETY: `prepare` checked that the page occurs once in the batch, and gave all stores to this group
                 // to one thread. Any other thread that reads the group first waits for this thread.
@@ -102,11 +92,8 @@ impl Call<'_> {
         let key_bits = self.step.layout.kv_type.get_key_bits();
         with_head_batch!(simd, self.step.shape.head_size, &mut scratch.heads, |batch| {
             for (queries, targets) in queries.chunks(BATCH_HEAD_COUNT).zip(targets.chunks_mut(BATCH_HEAD_COUNT)) {
-                batch.clear();
-                for query in queries {
-                    self.load_head(simd, query.row, query.head, batch);
-                }
-                self.transform_heads(simd, self.input.query_norm, |index| queries[index].row, batch);
+                batch.load_heads(simd, self.input, self.row_width, queries.iter().map(|query| (query.row, query.head)));
+                self.transform_heads(simd, self.input.query_norm, queries.iter().map(|query| query.row), batch);
                 batch.quantize_queries(simd, self.step.score_factor, key_bits, targets);
             }
         });
