@@ -1,6 +1,6 @@
 # Installs the tools of the checks. Concurrent stages may call these functions. Source it in the root of the checkout.
 
-# Python environments, llama.cpp and the Arm toolchain. They are kept between runs, and are outside the checkout.
+# Python environments, llama.cpp, nginx and the Arm toolchain. They are kept between runs, and are outside the checkout.
 TOOL_DIRECTORY=${CALDERA_CI_TOOLS:-${XDG_CACHE_HOME:-$HOME/.cache}/caldera-ci}
 TARGET_DIRECTORY=${CARGO_TARGET_DIR:-$PWD/target}
 mkdir -p "$TOOL_DIRECTORY"
