@@ -114,3 +114,17 @@ pub fn merge_reports(reports: &[&[SealedPage]], kv_replicas: &[Range<usize>]) ->
     };
     pages.into_iter().map(to_transfer).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The epoch can end between the copy and the first step that uses the page.
+    #[test]
+    fn copied_page_has_its_tag_when_its_source_is_lost() {
+        let mut table = PageTable::new(4);
+        table.record_transfer(&PageTransfer { page: 2, hash: [5; 16], request_tag: [7; 16], missing_ranks: 0b10 });
+        let pages = merge_reports(&[&[], &table.list_sealed_pages()], std::slice::from_ref(&(0..2)));
+        assert!(matches!(pages[..], [PageTransfer { page: 2, request_tag: [7, ..], missing_ranks: 0b01, .. }]));
+    }
+}
