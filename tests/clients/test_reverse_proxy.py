@@ -24,7 +24,7 @@ MIB = 1 << 20
 
 
 def write_nginx_config(directory: Path, port: int, upstream_url: str) -> Path:
-    """Workers cannot create temporary files, so a request fails if nginx buffers it on disk."""
+    """nginx cannot create temporary files, so a request fails if nginx buffers it on disk."""
     [location] = re.findall(r"```nginx\n(.*?)```", (REPOSITORY / "docs/clients.md").read_text(), re.DOTALL)
     temporary_path = directory / "not-a-directory"
     temporary_path.touch()
@@ -32,7 +32,8 @@ def write_nginx_config(directory: Path, port: int, upstream_url: str) -> Path:
     temporary_paths = "".join(f"{module}_temp_path {temporary_path};" for module in modules)
     path = directory / "nginx.conf"
     path.write_text(
-        f"daemon off; master_process off; pid nginx.pid; events {{}} http {{ access_log off; {temporary_paths}"
+        f"user {directory.owner()} {directory.group()}; daemon off; master_process off; pid nginx.pid; events {{}}"
+        f"http {{ access_log off; {temporary_paths}"
         f"server {{ listen 127.0.0.1:{port}; {location.replace('http://127.0.0.1:8080', upstream_url)} }} }}"
     )
     return path
@@ -53,8 +54,9 @@ def client(proxied_group: Group, tmp_path_factory: pytest.TempPathFactory) -> It
     directory, port = tmp_path_factory.mktemp("nginx"), find_free_ports(1)
     config_path = write_nginx_config(directory, port, proxied_group.get_url())
     url = f"http://127.0.0.1:{port}"
-    with run_process(["nginx", "-e", "stderr", "-p", str(directory), "-c", str(config_path)]):
-        wait_until(lambda: fetch_status_code(f"{url}/health") == 200, "nginx serves")
+    with run_process(["nginx", "-e", "stderr", "-p", str(directory), "-c", str(config_path)]) as process:
+        wait_until(lambda: process.poll() is not None or fetch_status_code(f"{url}/health") == 200, "nginx serves")
+        assert process.poll() is None, "nginx exited"
         headers = {"Host": HOST_NAME, "Origin": f"https://{HOST_NAME}"}
         yield openai.OpenAI(base_url=f"{url}/v1", api_key=key, max_retries=0, default_headers=headers)
 
