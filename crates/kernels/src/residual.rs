@@ -98,9 +98,11 @@ impl SharedUpdate<'_> {
                 )
             };
             if let Some(sums) = sums {
-                let quantum = *quantum;
-                for (value, sum) in values.iter_mut().zip(sums) {
-                    *value += std::mem::take(sum) as f32 * quantum;
+                let quantum = simd.splat_f32(*quantum);
+                for (values, sums) in values.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(sums.as_chunks_mut().0) {
+                    let addends = simd.mul_f32(simd.convert_i64_to_f32(sums), quantum);
+                    simd.store_f32(simd.add_f32(simd.load_f32(values), addends), values);
+                    sums.fill(0);
                 }
             }
             for (value, bias) in values.iter_mut().zip(self.bias.unwrap_or_default()) {

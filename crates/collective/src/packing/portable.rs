@@ -6,7 +6,7 @@ use crate::frame::read_array;
 /// Returns the width for `transition_bits`, the bitwise OR of `value ^ (value << 1)` over a block. The highest set bit
 /// of that expression is the position of the lowest sign bit.
 #[inline(always)]
-pub(super) fn select_width(transition_bits: i64) -> usize {
+fn select_width(transition_bits: i64) -> usize {
     match 64 - transition_bits.leading_zeros() as usize {
         width @ ..=MAX_NARROW_WIDTH => width,
         17..=32 => 32,
@@ -15,7 +15,7 @@ pub(super) fn select_width(transition_bits: i64) -> usize {
 }
 
 #[inline(always)]
-pub(super) fn pack_wide_block(block: &Block, width: usize, bytes: &mut [u8]) {
+fn pack_wide_block(block: &Block, width: usize, bytes: &mut [u8]) {
     let bytes = &mut bytes[..4 * width];
     if width == 32 {
         bytes.as_chunks_mut().0.iter_mut().zip(block).for_each(|(field, &value)| *field = (value as i32).to_le_bytes());
@@ -74,13 +74,20 @@ fn add_narrow_block<const WIDTH: usize>(sums: &mut [i32; BLOCK_VALUE_COUNT], byt
     }
 }
 
+/// Packs narrow blocks with `pack_narrow_block(block, width, bytes)`. See `select_width` for the transition bits.
 #[inline(always)]
-pub(super) fn pack_blocks(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
+pub(super) fn pack_blocks_with(
+    blocks: &[Block],
+    widths: &mut [u8],
+    output: &mut [u8],
+    find_transition_bits: impl Fn(&Block) -> i64,
+    pack_narrow_block: impl Fn(&Block, usize, &mut [u8]),
+) -> usize {
     let mut offset = 0;
     for (block, stored_width) in iterate_prefetched(blocks).zip(widths) {
-        let width = select_width(block.iter().fold(0, |bits, value| bits | (value ^ (value << 1))));
+        let width = select_width(find_transition_bits(block));
         if width <= MAX_NARROW_WIDTH {
-            dispatch_width!(width, pack_narrow_block(block, &mut output[offset..]));
+            pack_narrow_block(block, width, &mut output[offset..]);
         } else {
             pack_wide_block(block, width, &mut output[offset..]);
         }
@@ -88,6 +95,13 @@ pub(super) fn pack_blocks(blocks: &[Block], widths: &mut [u8], output: &mut [u8]
         offset += 4 * width;
     }
     offset
+}
+
+pub(super) fn pack_blocks(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
+    let find_transition_bits = |block: &Block| block.iter().fold(0, |bits, value| bits | (value ^ (value << 1)));
+    let pack_block =
+        |block: &Block, width: usize, bytes: &mut [u8]| dispatch_width!(width, pack_narrow_block(block, bytes));
+    pack_blocks_with(blocks, widths, output, find_transition_bits, pack_block)
 }
 
 /// Sums narrow blocks in 32-bit lanes with `add_narrow_block(sums, width, bytes)`, and widens once per block.

@@ -5,8 +5,8 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::portable::{self, add_blocks_with, pack_wide_block, select_width};
-use super::{Block, MAX_NARROW_WIDTH, PackedReader, Packer, iterate_prefetched};
+use super::portable::{add_blocks_with, pack_blocks_with};
+use super::{Block, MAX_NARROW_WIDTH, PackedReader, Packer};
 use crate::frame::read_array;
 
 pub(super) fn detect_packers() -> Vec<Packer> {
@@ -99,7 +99,34 @@ const fn build_width_table(width: usize) -> WidthTable {
 
 #[target_feature(enable = "avx2,bmi2,lzcnt")]
 fn pack_blocks_avx2(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
-    portable::pack_blocks(blocks, widths, output)
+    let find_transition_bits = |block: &Block| {
+        let add_vector = |bits, vector| _mm256_or_si256(bits, _mm256_xor_si256(vector, _mm256_slli_epi64::<1>(vector)));
+        let bits = cast::<_, [__m256i; 8]>(*block).into_iter().fold(_mm256_setzero_si256(), add_vector);
+        cast::<_, [i64; 4]>(bits).into_iter().fold(0, |bits, lane| bits | lane)
+    };
+    let pack_narrow_block = |block: &Block, width: usize, bytes: &mut [u8]| {
+        let (table, bytes) = (&WIDTH_TABLES[width], &mut bytes[..3 * width + 16]);
+        let (width_count, word_bit_count) = (_mm_cvtsi32_si128(width as i32), 4 * width as i32);
+        for (half, [first, second]) in cast::<_, [[[__m256; 2]; 2]; 2]>(*block).into_iter().enumerate() {
+            let narrow = |[low, high]: [__m256; 2]| _mm256_castps_si256(_mm256_shuffle_ps::<0x88>(low, high));
+            let fields = _mm256_packs_epi32(narrow(first), narrow(second));
+            let fields = _mm256_permutevar8x32_epi32(fields, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
+            let fields = _mm256_and_si256(fields, cast::<_, [__m256i; 2]>(table.field_masks)[0]);
+            // Join neighbors three times: 16 fields, 8 pairs, 4 words, 2 groups of `width` bytes.
+            let zero = _mm256_setzero_si256();
+            let high = _mm256_sll_epi32(_mm256_srli_epi32::<16>(fields), width_count);
+            let pairs = _mm256_or_si256(_mm256_blend_epi16::<0xaa>(fields, zero), high);
+            let high = _mm256_sllv_epi64(_mm256_srli_epi64::<32>(pairs), cast::<_, [__m256i; 2]>(table.word_shifts)[0]);
+            let words = _mm256_or_si256(_mm256_blend_epi32::<0xaa>(pairs, zero), high);
+            let carried = _mm256_sll_epi64(_mm256_bsrli_epi128::<8>(words), _mm_cvtsi32_si128(word_bit_count));
+            let remainders = _mm256_srl_epi64(words, _mm_cvtsi32_si128(64 - word_bit_count));
+            let groups = _mm256_blend_epi32::<0xcc>(_mm256_or_si256(words, carried), remainders);
+            for (index, group) in cast::<_, [[u8; 16]; 2]>(groups).iter().enumerate() {
+                bytes[(2 * half + index) * width..][..16].copy_from_slice(group);
+            }
+        }
+    };
+    pack_blocks_with(blocks, widths, output, find_transition_bits, pack_narrow_block)
 }
 
 #[target_feature(enable = "avx2,bmi2,lzcnt")]
@@ -121,37 +148,27 @@ fn add_blocks_avx2(blocks: &mut [Block], is_added: bool, sources: &mut [PackedRe
 #[target_feature(enable = "avx512bw,avx512vbmi,bmi2,lzcnt")]
 fn pack_blocks_avx512(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
     let low_halfwords: __m512i = cast(std::array::from_fn::<u16, 32, _>(|index| (index % 16 * 4) as u16));
-    let mut offset = 0;
-    for (block, stored_width) in iterate_prefetched(blocks).zip(widths) {
-        let vectors: [__m512i; 4] = cast(*block);
-        let mut transition_bits = _mm512_setzero_si512();
-        for vector in vectors {
-            transition_bits =
-                _mm512_or_si512(transition_bits, _mm512_xor_si512(vector, _mm512_slli_epi64::<1>(vector)));
-        }
-        let width = select_width(_mm512_reduce_or_epi64(transition_bits));
-        if width <= MAX_NARROW_WIDTH {
-            let table = &WIDTH_TABLES[width];
-            let first = _mm512_permutex2var_epi16(vectors[0], low_halfwords, vectors[1]);
-            let second = _mm512_permutex2var_epi16(vectors[2], low_halfwords, vectors[3]);
-            let fields = _mm512_mask_blend_epi64(0xf0, first, second);
-            let fields = _mm512_and_si512(fields, cast(table.field_masks));
-            // Join neighbors twice: 32 fields, 16 pairs, 8 words of four fields.
-            let high = _mm512_sllv_epi32(_mm512_srli_epi32::<16>(fields), cast(table.pair_shifts));
-            let pairs = _mm512_or_si512(_mm512_and_si512(fields, _mm512_set1_epi32(0xffff)), high);
-            let high = _mm512_sllv_epi64(_mm512_srli_epi64::<32>(pairs), cast(table.word_shifts));
-            let words = _mm512_or_si512(_mm512_and_si512(pairs, _mm512_set1_epi64(0xffff_ffff)), high);
-            let words = _mm512_sllv_epi64(words, cast(table.alignment_shifts));
-            let even = _mm512_maskz_permutexvar_epi8(table.word_byte_masks[0], cast(table.word_bytes[0]), words);
-            let odd = _mm512_maskz_permutexvar_epi8(table.word_byte_masks[1], cast(table.word_bytes[1]), words);
-            output[offset..][..64].copy_from_slice(&cast::<_, [u8; 64]>(_mm512_or_si512(even, odd)));
-        } else {
-            pack_wide_block(block, width, &mut output[offset..]);
-        }
-        *stored_width = width as u8;
-        offset += 4 * width;
-    }
-    offset
+    let find_transition_bits = |block: &Block| {
+        let add_vector = |bits, vector| _mm512_or_si512(bits, _mm512_xor_si512(vector, _mm512_slli_epi64::<1>(vector)));
+        _mm512_reduce_or_epi64(cast::<_, [__m512i; 4]>(*block).into_iter().fold(_mm512_setzero_si512(), add_vector))
+    };
+    let pack_narrow_block = |block: &Block, width: usize, bytes: &mut [u8]| {
+        let (table, vectors): (_, [__m512i; 4]) = (&WIDTH_TABLES[width], cast(*block));
+        let first = _mm512_permutex2var_epi16(vectors[0], low_halfwords, vectors[1]);
+        let second = _mm512_permutex2var_epi16(vectors[2], low_halfwords, vectors[3]);
+        let fields = _mm512_mask_blend_epi64(0xf0, first, second);
+        let fields = _mm512_and_si512(fields, cast(table.field_masks));
+        // Join neighbors twice: 32 fields, 16 pairs, 8 words of four fields.
+        let high = _mm512_sllv_epi32(_mm512_srli_epi32::<16>(fields), cast(table.pair_shifts));
+        let pairs = _mm512_or_si512(_mm512_and_si512(fields, _mm512_set1_epi32(0xffff)), high);
+        let high = _mm512_sllv_epi64(_mm512_srli_epi64::<32>(pairs), cast(table.word_shifts));
+        let words = _mm512_or_si512(_mm512_and_si512(pairs, _mm512_set1_epi64(0xffff_ffff)), high);
+        let words = _mm512_sllv_epi64(words, cast(table.alignment_shifts));
+        let even = _mm512_maskz_permutexvar_epi8(table.word_byte_masks[0], cast(table.word_bytes[0]), words);
+        let odd = _mm512_maskz_permutexvar_epi8(table.word_byte_masks[1], cast(table.word_bytes[1]), words);
+        bytes[..64].copy_from_slice(&cast::<_, [u8; 64]>(_mm512_or_si512(even, odd)));
+    };
+    pack_blocks_with(blocks, widths, output, find_transition_bits, pack_narrow_block)
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi,bmi2,lzcnt")]

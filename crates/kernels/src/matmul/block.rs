@@ -1,5 +1,7 @@
 //! The product of one packed block (32 inputs by 32 outputs) and a tile of input rows, for each weight type.
 
+use std::ops::Range;
+
 use crate::activations::{Activations, BLOCK_WIDTH, FloatBlock, QuantizedBlock};
 use crate::matrix::{FIRST_HIGH_BIT_LINE, FIRST_QUANT_LINE, Line};
 use crate::simd::Simd;
@@ -74,26 +76,44 @@ impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
         simd.or_i32(low_bits, simd.and_i32(aligned, simd.splat_i32(mask)))
     }
 
-    /// Returns the dot products of half `half` (16 inputs) plus `dots`.
+    /// Returns the number of groups whose products `dot_u7_i8_pairs` can sum without overflow.
+    const fn get_pair_group_count() -> usize {
+        match Self::TYPE {
+            WeightType::Q6K => 2,
+            WeightType::Q5K => 4,
+            _ => 8,
+        }
+    }
+
+    /// Returns the dot products of `groups` with the bias of the quants cancelled, for the vectors `START..END`.
     #[inline(always)]
-    fn multiply_half<S: Simd, const R: usize>(
+    fn multiply_groups<S: Simd, const R: usize, const START: usize, const END: usize>(
         simd: S,
         block: &[Line],
         inputs: [&QuantizedBlock; R],
-        half: usize,
-        mut dots: Tile<S::I32, R>,
+        groups: Range<usize>,
     ) -> Tile<S::I32, R> {
-        unroll!(index in [0, 1, 2, 3] {
-            let group = 4 * half + index;
-            let quants = [Self::load_quants(simd, block, group, 0), Self::load_quants(simd, block, group, 1)];
-            for row in 0..R {
-                let values = simd.splat_i32(inputs[row].groups[group]);
-                for (dot, quants) in dots[row].iter_mut().zip(quants) {
-                    *dot = if const { matches!(Self::TYPE, WeightType::Q8_0) } {
-                        simd.dot_offset_i8(*dot, quants, values)
-                    } else {
-                        simd.dot_u7_i8(*dot, quants, values)
-                    };
+        let mut dots = Self::load_offsets(simd, inputs, groups.start / 4);
+        let mut pairs = [[simd.splat_i32(0); 2]; R];
+        unroll!(group in [0, 1, 2, 3, 4, 5, 6, 7] {
+            if groups.contains(&group) {
+                let quants = [Self::load_quants(simd, block, group, 0), Self::load_quants(simd, block, group, 1)];
+                for row in 0..R {
+                    let values = simd.splat_i32(inputs[row].groups[group]);
+                    // With an index instead of this iterator, AVX-512 spills the tiles of K-quants and loses 20%.
+                    for (vector, dot) in dots[row].iter_mut().enumerate().take(END).skip(START) {
+                        let pair = &mut pairs[row][vector];
+                        if const { matches!(Self::TYPE, WeightType::Q8_0) } {
+                            *dot = simd.dot_offset_i8(*dot, quants[vector], values);
+                        } else if const { S::HAS_BYTE_DOT } {
+                            *dot = simd.dot_u7_i8(*dot, quants[vector], values);
+                        } else {
+                            *pair = simd.dot_u7_i8_pairs(*pair, quants[vector], values);
+                            if (group + 1).is_multiple_of(Self::get_pair_group_count()) {
+                                *dot = simd.add_pairs(*dot, std::mem::replace(pair, simd.splat_i32(0)));
+                            }
+                        }
+                    }
                 }
             }
         });
@@ -115,10 +135,40 @@ impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
         }
         offsets
     }
+
+    /// Does the work of `accumulate_block` for the vectors `START..END` of the outputs.
+    #[inline(always)]
+    fn accumulate_vectors<S: Simd, const R: usize, const START: usize, const END: usize>(
+        simd: S,
+        header: &[Line],
+        block: &[Line],
+        inputs: [&QuantizedBlock; R],
+        sums: &mut Tile<S::F32, R>,
+    ) {
+        if const { matches!(Self::TYPE, WeightType::Q6K) } {
+            unroll!(half in [0, 1] {
+                let dots = Self::multiply_groups::<S, R, START, END>(simd, block, inputs, 4 * half..4 * half + 4);
+                add_scaled_dots::<S, R, START, END>(simd, dots, load_sub_scales(simd, &header[0], block, half), inputs, sums);
+            });
+            return;
+        }
+        let dots = Self::multiply_groups::<S, R, START, END>(simd, block, inputs, 0..8);
+        if const { matches!(Self::TYPE, WeightType::Q4K | WeightType::Q5K) } {
+            add_scaled_dots::<S, R, START, END>(simd, dots, load_sub_scales(simd, &header[0], block, 0), inputs, sums);
+            let minima = load_sub_scales(simd, &header[1], block, 1);
+            for row in 0..R {
+                for (sum, &minimum) in sums[row][START..END].iter_mut().zip(&minima[START..END]) {
+                    *sum = simd.fma_f32(minimum, simd.splat_f32(inputs[row].negated_scaled_sum), *sum);
+                }
+            }
+        } else {
+            add_scaled_dots::<S, R, START, END>(simd, dots, load_f16_pair(simd, &block[0]), inputs, sums);
+        }
+    }
 }
 
 #[inline(always)]
-fn add_scaled_dots<S: Simd, const R: usize>(
+fn add_scaled_dots<S: Simd, const R: usize, const START: usize, const END: usize>(
     simd: S,
     dots: Tile<S::I32, R>,
     weight_scales: [S::F32; 2],
@@ -126,7 +176,7 @@ fn add_scaled_dots<S: Simd, const R: usize>(
     sums: &mut Tile<S::F32, R>,
 ) {
     for row in 0..R {
-        for vector in 0..2 {
+        for vector in START..END {
             let scale = simd.mul_f32(weight_scales[vector], simd.splat_f32(inputs[row].scale));
             sums[row][vector] = simd.fma_f32(simd.convert_to_f32(dots[row][vector]), scale, sums[row][vector]);
         }
@@ -150,24 +200,13 @@ impl<const TYPE_INDEX: usize> Format for Quantized<TYPE_INDEX> {
         inputs: [&QuantizedBlock; R],
         sums: &mut Tile<S::F32, R>,
     ) {
-        let dots = Self::multiply_half(simd, block, inputs, 0, Self::load_offsets(simd, inputs, 0));
-        if const { matches!(Self::TYPE, WeightType::Q6K) } {
-            add_scaled_dots(simd, dots, load_sub_scales(simd, &header[0], block, 0), inputs, sums);
-            let dots = Self::multiply_half(simd, block, inputs, 1, Self::load_offsets(simd, inputs, 1));
-            add_scaled_dots(simd, dots, load_sub_scales(simd, &header[0], block, 1), inputs, sums);
-        } else if const { matches!(Self::TYPE, WeightType::Q4K | WeightType::Q5K) } {
-            let dots = Self::multiply_half(simd, block, inputs, 1, dots);
-            add_scaled_dots(simd, dots, load_sub_scales(simd, &header[0], block, 0), inputs, sums);
-            let minima = load_sub_scales(simd, &header[1], block, 1);
-            for row in 0..R {
-                for (sum, minimum) in sums[row].iter_mut().zip(minima) {
-                    *sum = simd.fma_f32(minimum, simd.splat_f32(inputs[row].negated_scaled_sum), *sum);
-                }
-            }
-        } else {
-            let dots = Self::multiply_half(simd, block, inputs, 1, dots);
-            add_scaled_dots(simd, dots, load_f16_pair(simd, &block[0]), inputs, sums);
+        if const { S::HAS_BYTE_DOT || R <= 2 } {
+            return Self::accumulate_vectors::<S, R, 0, 2>(simd, header, block, inputs, sums);
         }
+        // The dot products of only one vector fit in registers. Without the fence, both passes would share their
+        // broadcasts of the inputs, and spill them.
+        Self::accumulate_vectors::<S, R, 0, 1>(simd, header, block, inputs, sums);
+        Self::accumulate_vectors::<S, R, 1, 2>(simd, header, block, std::hint::black_box(inputs), sums);
     }
 }
 

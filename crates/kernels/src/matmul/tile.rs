@@ -28,6 +28,7 @@ const fn get_max_tile_height<S: Simd>(weight_type: WeightType) -> usize {
     match (S::REGISTER_COUNT, weight_type.is_quantized()) {
         (32.., true) => 6,
         (32.., false) => MAX_TILE_HEIGHT,
+        (8.., true) if !S::HAS_BYTE_DOT => 4,
         (8.., _) => 2,
         _ => 1,
     }

@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{LANE_COUNT, Simd, define_operations};
+use super::{LANE_COUNT, Simd, convert_lanes_to_f32, define_operations};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Avx2(());
@@ -41,6 +41,7 @@ unsafe impl Simd for Avx2 {
 
     const REGISTER_COUNT: usize = 8;
     const DOT_OFFSET: i32 = 0;
+    const HAS_BYTE_DOT: bool = false;
 
     #[inline(always)]
     fn vectorize<T>(self, kernel: impl FnOnce() -> T) -> T {
@@ -85,6 +86,21 @@ unsafe impl Simd for Avx2 {
             map_parts!(_mm256_srl_epi16; vector; _mm_cvtsi32_si128(bit_count as i32))
         }
         convert_to_f32(vector: Self::I32) -> Self::F32 { map_parts!(_mm256_cvtepi32_ps; vector) }
+        convert_i64_to_f32(values: &[i64; LANE_COUNT]) -> Self::F32 {
+            // AVX2 converts only 32-bit integers, which almost all values are.
+            let [first, second] = transmute::<[i64; LANE_COUNT], [[__m256; 2]; 2]>(*values);
+            let (even, odd) = ([first[0], second[0]], [first[1], second[1]]);
+            let low_halves = transmute::<Self::F32, Self::I32>(map_parts!(_mm256_shuffle_ps::<0x88>; even, odd));
+            let high_halves = transmute::<Self::F32, Self::I32>(map_parts!(_mm256_shuffle_ps::<0xdd>; even, odd));
+            let signs = map_parts!(_mm256_srai_epi32::<31>; low_halves);
+            let differences = map_parts!(_mm256_xor_si256; signs, high_halves);
+            let bits = _mm256_or_si256(differences[0], differences[1]);
+            if _mm256_testz_si256(bits, bits) == 0 {
+                return transmute::<[f32; LANE_COUNT], Self::F32>(convert_lanes_to_f32(values));
+            }
+            let narrow = map_parts!(_mm256_permute4x64_epi64::<0b11_01_10_00>; low_halves);
+            map_parts!(_mm256_cvtepi32_ps; narrow)
+        }
         round_to_i32(vector: Self::F32) -> Self::I32 { map_parts!(_mm256_cvtps_epi32; vector) }
         widen_f16(bits: &[u16; LANE_COUNT]) -> Self::F32 {
             map_parts!(_mm256_cvtph_ps; transmute::<[u16; LANE_COUNT], [__m128i; 2]>(*bits))
@@ -113,6 +129,15 @@ unsafe impl Simd for Avx2 {
         dot_u7_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             map_parts!(add_byte_products; sums, unsigned, signed)
         }
+        dot_u7_i8_pairs(partial_sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
+            let products = map_parts!(_mm256_maddubs_epi16; unsigned, signed);
+            let sums = map_parts!(_mm256_add_epi16; partial_sums, products);
+            map_parts!(pin_register; sums)
+        }
+        add_pairs(sums: Self::I32, partial_sums: Self::I32) -> Self::I32 {
+            let totals = map_parts!(_mm256_madd_epi16; partial_sums; _mm256_set1_epi16(1));
+            map_parts!(_mm256_add_epi32; sums, totals)
+        }
         dot_offset_i8(sums: Self::I32, biased: Self::I32, signed: Self::I32) -> Self::I32 {
             let values = map_parts!(_mm256_xor_si256; biased; _mm256_set1_epi8(i8::MIN));
             let magnitudes = map_parts!(_mm256_abs_epi8; values);
@@ -135,6 +160,15 @@ unsafe impl Simd for Avx2 {
 #[inline]
 fn pack_to_i16(vector: [__m256i; 2]) -> __m256i {
     _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packs_epi32(vector[0], vector[1]))
+}
+
+/// Returns `value`, but hides its origin. The optimizer would otherwise regroup a chain of additions, and spill its terms.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn pin_register(mut value: __m256i) -> __m256i {
+    // SAFETY: the template is only a comment.
+    unsafe { std::arch::asm!("/* {0} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
+    value
 }
 
 /// The bytes of `unsigned` must not exceed 128, so that `vpmaddubsw` cannot saturate.

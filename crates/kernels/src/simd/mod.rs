@@ -35,6 +35,9 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     /// See `dot_offset_i8`.
     const DOT_OFFSET: i32;
 
+    /// Whether one instruction adds the dot products of bytes to 32-bit lanes. Otherwise `dot_u7_i8_pairs` is faster.
+    const HAS_BYTE_DOT: bool = true;
+
     /// Calls `kernel`, an `#[inline(always)]` closure, in a separate function that has the backend's target features.
     fn vectorize<T>(self, kernel: impl FnOnce() -> T) -> T;
 
@@ -73,6 +76,11 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
 
     /// Rounds to nearest, ties to even.
     fn convert_to_f32(self, vector: Self::I32) -> Self::F32;
+    /// Rounds to nearest, ties to even.
+    #[inline(always)]
+    fn convert_i64_to_f32(self, values: &[i64; LANE_COUNT]) -> Self::F32 {
+        self.load_f32(&convert_lanes_to_f32(values))
+    }
     /// Rounds to nearest, ties to even. The result is backend-specific for NaN and outside the range of `i32`.
     fn round_to_i32(self, vector: Self::F32) -> Self::I32;
 
@@ -93,6 +101,17 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     #[inline(always)]
     fn dot_u7_i8(self, sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
         self.dot_u8_i8(sums, unsigned, signed)
+    }
+    /// Like `dot_u7_i8`, but for a partial sum in the backend's own form, which starts as zero. It may be kept as two
+    /// `i16`, so the sum of the products of each pair of bytes must fit in that type.
+    #[inline(always)]
+    fn dot_u7_i8_pairs(self, partial_sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
+        self.dot_u7_i8(partial_sums, unsigned, signed)
+    }
+    /// Adds to each lane of `sums` a result of `dot_u7_i8_pairs`.
+    #[inline(always)]
+    fn add_pairs(self, sums: Self::I32, partial_sums: Self::I32) -> Self::I32 {
+        self.add_i32(sums, partial_sums)
     }
     /// Adds to each lane the sum of `(biased - 128 + DOT_OFFSET) * signed` over its 4 bytes: the fastest product of
     /// two signed bytes, one of them stored with a bias of 128. Bytes of `signed` must not be -128.
@@ -194,6 +213,15 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     fn to_magnitude_bits(self, vector: Self::F32) -> Self::I32 {
         self.and_i32(self.to_bits(vector), self.splat_i32(i32::MAX))
     }
+}
+
+#[inline(always)]
+fn convert_lanes_to_f32(values: &[i64; LANE_COUNT]) -> [f32; LANE_COUNT] {
+    let mut lanes = [0.0; LANE_COUNT];
+    for (lane, &value) in lanes.iter_mut().zip(values) {
+        *lane = value as f32;
+    }
+    lanes
 }
 
 #[inline(always)]

@@ -74,6 +74,32 @@ fn extreme_quants_do_not_saturate() {
     }
 }
 
+/// AVX2 sums several products in 16 bits, which these inputs fill as far as possible.
+#[test]
+fn greatest_quants_do_not_overflow_in_any_tile() {
+    let configurations = Configurations::new();
+    let scale_offsets: [(_, &[usize]); 4] =
+        [(WeightType::Q4_0, &[0]), (WeightType::Q4K, &[0, 2]), (WeightType::Q5K, &[0, 2]), (WeightType::Q6K, &[208])];
+    for (weight_type, offsets) in scale_offsets {
+        let mut block = vec![0xff; weight_type.get_block_byte_count()];
+        offsets.iter().for_each(|&offset| block[offset..offset + 2].copy_from_slice(&half::f16::ONE.to_le_bytes()));
+        let row_bytes = block.repeat(weight_type.get_row_byte_count(256) / block.len());
+        let tensor = Tensor::from_bytes(weight_type, row_bytes.repeat(32), 256);
+        let (matrix, weight_sum) = (tensor.pack(0..32), tensor.values[0][..32].iter().sum::<f32>());
+        for (row_count, value) in (1..=6).flat_map(|row_count| [(row_count, 127.0), (row_count, -127.0)]) {
+            let rows = Vec::from_iter(0..row_count as u32);
+            let actual = configurations.compute_everywhere(&format!("{weight_type:?}"), |kernels, pool| {
+                let input = create_activations(kernels, &vec![value; 32 * row_count], 32);
+                let (job, mut output) =
+                    (Projection { matrix: &matrix, rows: &rows, output_column: 0 }, vec![0.0; 32 * row_count]);
+                kernels.project(pool, &input, 1, |_| job, &mut output, 32);
+                output
+            });
+            assert_eq!(actual, vec![weight_sum * value; 32 * row_count], "{weight_type:?}");
+        }
+    }
+}
+
 #[test]
 fn gated_projections_are_near_the_f64_formula_and_confine_nan_to_its_row() {
     let (configurations, mut random) = (Configurations::new(), Random::new(4));

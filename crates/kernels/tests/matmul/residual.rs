@@ -57,6 +57,8 @@ fn rows_are_updated_and_normalized() {
             (random.draw_values(row_count * width), random.draw_values(width), random.draw_values(width));
         let mut sums: Vec<i64> = residual.iter().map(|_| (random.draw_value() * 1e5) as i64).collect();
         sums[7] = -(1 << 45) - 12_345;
+        // The least value that does not fit in 32 bits.
+        sums[19] = 1 << 31;
         let outcome = configurations.compute_everywhere("residual", |kernels, pool| {
             advance_rows(kernels, pool, &residual, Some(&sums), Some(&bias), &weights)
         });
