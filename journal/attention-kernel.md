@@ -161,13 +161,104 @@ The ratio is the experiment's time over that of the kept design, each summed ove
 - I began to lower the arithmetic cost in the replica assignment from 1.1 to 0.3, from cold measurements. With a wait of
   140 us the fitted ratio is about 1.5, because the reads are hidden, so 1.1 stays.
 
+## Third round: instruction counts
+
+### Why head size 128 reached half of its roofline
+
+The virtual machine has no performance counters, so the evidence is timer samples and loops in assembly. The dot product
+loops had no vector spills and took 78% of the time, and the softmax 10%. A context of 64,000 tokens ran at the same share
+as prefill, so memory and the TLB were not the limit. The loops showed that a vCPU has two states. Nanoseconds per
+iteration, 26 vCPUs at 2.9 GHz:
+
+| Iteration | 5th percentile | 90th percentile |
+|---|---|---|
+| 2 `vpdpwssd` | 0.35 | 0.52 |
+| The same and a broadcast from memory | 0.35 | 0.73 |
+| The same, a broadcast and an `and` | 0.36 | 0.94 |
+| 4 `and` | 0.35 | 0.86 |
+| 2 `vpdpwssd` with broadcast memory operands | 0.42 | 0.53 |
+
+In the slow state, every vector instruction costs about 0.22 ns, loads included. I assume that another hardware thread
+shares the core, but could not check it. The roofline counts only the multiply-adds, and the kernel had 2 vector
+instructions for each. The slowest rank is usually in that state, so the instruction count is what matters.
+
+### Each change
+
+The method is that of the second design, with a wait of 120 us. A ratio is the median of paired calls, new over old. Equal
+code gave 0.99 to 1.01. "Hot" is one thread per rank with its KV in the cache. "Uneven" is one replica's part of 16 contexts
+of up to 8,327 tokens at head size 32, and "prefill" is 40 rows at position 2,300.
+
+| Change | Case | Ratio |
+|---|---|---|
+| 4 key columns per broadcast, unpacking from memory operands, 4 queries per AVX2 tile, all with bounds checks (**no gain on AVX-512**) | Uneven, prefill, 16 heads of 128; hot | 1.01, 1.07, 1.06 |
+| | The same with AVX2 | 0.92, 0.91, 0.88 |
+| The same without bounds checks, and with the pairs unrolled by a macro | The same cases | 0.95, 1.01, 1.00 |
+| | The same with AVX2 | 0.88, 0.86, 0.85 |
+| Broadcast memory operands for every second query | 16 heads of 128, hot: median, 90th percentile | 1.01, 0.89 |
+| | Slowest rank: uneven, with prefill, at head size 128 | 0.98, 0.95, 0.94 |
+| Prefetch half a span ahead instead of a whole span | Uneven: after the wait, cold | 0.96, 1.00 |
+| AVX2 multiply and add in inline assembly, which removed all spills | Uneven, prefill, 16 heads of 128; hot, Zen 3 | 0.95 to 0.96, 0.92 to 0.95, 0.92 to 0.97 |
+| Arena offset hoisted out of the page loop | Uneven, hot | 0.99 to 1.00 |
+| Fewer checks and copies when loading and rotating heads | 16 short contexts, 64 rows at 0; hot | 0.98, 0.95 |
+
+All changes together: microseconds of the slowest rank, in three rounds on Zen 5 and three runs on Zen 3 (AVX2, before the
+last change). The outputs of both versions were equal in every case that I compared, and the golden values are unchanged.
+
+| Case | Zen 5, before | After | Zen 3, before | After |
+|---|---|---|---|---|
+| 16 contexts of 150 to 315 | 10.3, 9.9, 9.6 | 9.7, 9.3, 9.1 | 24, 24, 23 | 18, 17, 18 |
+| Uneven | 40, 40, 40 | 37, 37, 37 | 96, 93, 90 | 71, 71, 68 |
+| The other replica's part, and 40 rows at 750 | 68, 68, 68 | 63, 64, 64 | 165, 163, 159 | 124, 126, 122 |
+| Uneven and prefill | 122, 121, 118 | 115, 112, 112 | 310, 296, 323 | 247, 229, 257 |
+| Uneven with 16 heads of 128 | 312, 303, 305 | 277, 270, 275 | 897, 936, 944 | 680, 723, 715 |
+| 16 rows at 2,000 with 8 heads of 128 | 339, 338, 333 | 313, 313, 310 | 997, 954, 957 | 783, 726, 727 |
+| 64,000 tokens with 16 heads of 128, cold | 1,340, 1,406, 1,342 | 1,195, 1,242, 1,181 | 4,049, 4,017, 4,081 | 3,111, 3,126, 3,135 |
+| The same with 8 heads | 754, 738, 759 | 753, 712, 736 | 2,459, 2,544, 2,720 | 2,095, 2,116, 2,289 |
+
+### Where a call's time goes
+
+Mean microseconds per thread, from time stamps in a modified build. Planning takes 9 to 26 us per step, not per call.
+
+| Case | Start | Store K and V | Prepare Q | Spans | Steal, merge and write | Wait for the other threads |
+|---|---|---|---|---|---|---|
+| 16 short contexts | 0.5 | 0.9 | 0.5 | 3.1 | 0.5 | 1.5 |
+| Uneven | 0.4 | 0.9 | 0.9 | 23.2 | 1.7 | 2.3 |
+| Uneven and prefill | 0.5 | 2.5 | 2.1 | 71.0 | 3.0 | 2.9 |
+
+### Experiments that were not kept
+
+| Experiment | Ratio |
+|---|---|
+| Broadcast memory operands for every query, instead of every second | Slowest rank 0.96 to 1.00, but 1.12 for the median hot call at head size 128: it is bound by the load ports |
+| The same operands through the intrinsic | LLVM did not fold the load, and split the instruction again |
+| No software prefetch | 0.95 to 0.98 hot, 1.04 to 1.11 after the wait |
+| Prefetch a whole span ahead into L2 | 1.04 to 1.10 after the wait |
+| Half of the key prefetch during the exponential | Cold: 0.95 at head size 32, 1.05 at 128. After the wait: 1.01 to 1.04 |
+| Prefetch in strict address order, or also in the second tile's key loop | 0.98 to 1.00 at 64,000 tokens |
+| Prefetch of the keys of a thread's first or stolen span | 0.99 to 1.04 |
+| Exponential with `vrndscaleps` and `vscalefps`, or with `vreduceps` | 0.99, 1.00 |
+| Exponential over 4 lines instead of 2 with AVX2 | 0.99 to 1.00 on Zen 3 |
+| AVX2 tiles of 8 queries with their sums in memory | 1.01 to 1.09 on Zen 3 |
+| AVX2: unpack a span once for 8 or more tiles (commit 1ca2223) | 0.91 to 0.95 on Zen 5, but 0.98 to 1.05 on Zen 3 |
+| Initial assignment weighted by each thread's measured speed | Mean 0.97 to 1.01, slowest rank 0.98 to 1.01 |
+| Least stolen cost of 1,500 or 2,500, blocks of 8 or 16 queries, lower memory costs | 0.98 to 1.02 |
+| A queue without atomic operations | 0.99 to 1.00 |
+| One horizontal reduction for 16 heads when quantizing | 1.00 to 1.03, and 1.07 for one sequence |
+
+### Wrong guesses
+
+- I expected the uneven prefetch rate of two tiles to stall the 64,000-token case. Its memory time was already hidden.
+- I took scalar instructions to be free next to the multiply-adds. The first rewrite spent its whole gain on index checks.
+- I expected unequal threads to explain the slowest rank. Weighting them did not move it, probably because all three of
+  its threads are slow.
+
 ## Remaining gap
 
-- At head size 128 with 64,000 tokens, the kernel reaches 48% to 58% of the roofline, against a target of 75%. The earlier
-  65% used limits that the slowest thread set. The memory and arithmetic limits are about equal, and arithmetic alone
-  reaches only 60% of its limit, as the prefill cases show.
+- With 16 heads of size 128 at 64,000 tokens, the kernel reaches 57% to 60% of the roofline, against a target of 75%. It
+  has about 1.7 vector instructions per multiply-add. With 8 heads it is bound by memory, at 82% to 84%.
 - The exponential and the dot products run in separate loops. Interleaving them could use idle ports, for an estimated 10%
   on a core that is not shared. Not built.
-- Ranks differ: in one engine run their attention times were 17 to 26 ms per step, warm-up prefill included. The replica
-  assignment does not use measured speeds.
-- One span is never split, so a single context under 256 tokens runs on one thread: 18 to 26 us with 16 heads of size 128.
+- A thread is idle for about 3 us at the end of an uneven call. Running the parts of a long context first would take their
+  merge off the critical path, for an estimated 1 us. Not built.
+- One span is never split, so a single context of 263 tokens takes 18 to 23 us with 16 heads of size 128.
+- NEON has the new tiles, and is tested under emulation only. Its speed is not measured.

@@ -82,9 +82,13 @@ fn list_cases() -> Vec<Case> {
         push_case("drafting", create_decode_requests(&drafting, 1, group_size));
         push_case("long-documents", create_decode_requests(&long_documents, 1, group_size));
         push_case("64k and 15 short", create_decode_requests(&one_long, 1, group_size));
+        push_case("64k and 15 short, half of the heads", create_decode_requests(&one_long, 1, group_size / 2));
         push_case("drafting, 4 rows each", create_decode_requests(&drafting, 4, group_size));
-        let mixed = [create_decode_requests(&drafting, 1, group_size), vec![create_prefill(64, 2000)]].concat();
-        push_case("drafting and 64 rows at 2000", mixed);
+        for (row_count, position) in [(40, 750), (64, 2000)] {
+            let requests =
+                [create_decode_requests(&drafting, 1, group_size), vec![create_prefill(row_count, position)]];
+            push_case(&format!("drafting and {row_count} rows at {position}"), requests.concat());
+        }
         for (row_count, position) in [(64, 0), (512, 0), (512, 1536), (16, 20_000), (128, 20_000)] {
             push_case(&format!("{row_count} rows at {position}"), vec![create_prefill(row_count, position)]);
         }
