@@ -100,7 +100,8 @@ impl Lane {
 
     pub fn begin_step(&mut self, context: &mut StepContext, segments: &[Segment]) {
         if !std::mem::replace(&mut self.are_sums_zero, false) {
-            self.sums.fill(0);
+            // Only the interrupted step's rows, since a write would commit the memory of the others.
+            self.sums[..self.token_ids.len() * context.shard.config.hidden_size].fill(0);
         }
         self.token_ids.clear();
         self.output_rows.clear();
