@@ -50,6 +50,40 @@ The checksums are verified although that takes time, or replacing disks one by o
 | 8 processes with TLS, one disk to fill | 5.3-5.4 s (0.1.0) | 0.70-0.80 s |
 | 8 processes, seven disks to fill, all on one device | not run | 1.02-1.24 s |
 
+**A stale disk gets the file too.** It still got records: 2.5 s for 50,000, and 13 s for a disk whose 100,000 requests had
+all expired, since each round of deletions also truncates the WAL. Replacing its file outright was rejected, because it may hold
+the only copy of a record or tombstone. So the target joins its store into the image before the rename, and the copy is again
+just a write. Catching up in the background was rejected too: a node must not answer before it has caught up.
+
+Digests cannot tell how much a store lacks, since all 1,024 differ from about 7,000 records on. The first round of 32 listed buckets
+is a random sample, and gives that count for every pair of ranks without a new message. A rule by the share of records alone
+would send gigabytes of long prompts to repair 3% of them, so the rule compares bytes: a record costs its size plus 20 KB, which is
+the 130 us of a deletion at an image's speed.
+
+Medians in ms of 3 to 8 runs of `tests/faults/measure_formation.py`, each column with the changes before it. The same binary
+varied by up to 400 ms from one minute to the next on this virtual machine, so only the larger differences count.
+
+| Case | 0.2.0 | Image and join; targets verify | The source verifies | Fixed allocator thresholds | One scan opens and joins | LZ4 |
+|---|---|---|---|---|---|---|
+| A follower is empty | 589 | 677 | 540 | 377 | 381 | 480 |
+| Seven are empty | 1,151 | 1,323 | 857 | 898-1,238 | 1,053-1,222 | 740 |
+| A follower lacks 50,000 | 2,495 | 391 | 733 | 508 | | 679 |
+| A follower has 100,000 expired ones | 13,161 | 618 | 1,062 | 749-878 | 618-659 | 605-1,037 |
+| Seven lack 50,000 | 4,364 | 1,549 | 1,225 | 1,114-1,212 | 1,163-1,438 | 932-1,080 |
+| A follower has 50,000 of another group | 6,304 | 3,879 | 3,322 | 3,499 | | 3,492 |
+
+- A profile of seven targets showed 0.42 s of transfer with half of the cores idle, and then 0.5 s in which all 8 verified the
+  same bytes seven times. The source now verifies once, during the transfer. The targets' check had read their page cache, not
+  their disks, so it never found more than that.
+- An image now replaces good copies, so the indexes are verified too. `PRAGMA integrity_check` took 0.54 s against 0.12 s for
+  `quick_check` (SQLite 3.40), so two scans compare sums of hashes instead.
+- The leader's two runtime threads then limit seven targets, with about a quarter of their samples in page faults since the
+  allocator returns memory early. A window of 6 parts instead of 16 did not help. LZ4 at the source did.
+- Two unrelated stores still miss 1 s. The join inserts 50,000 records in 1.4 s, commits them in 0.3 s, and a second image follows.
+
+**The disk space check has its own thread.** With one disk at 20 IOPS, the independent check saw submissions wait 4 to 6 s. The
+check queued behind a batch of syncs and waited for its own batch's commit, and the write then did both again.
+
 ## Checks on real processes
 
 Two nodes, the tiny model, 16 clients. Resident memory after 4,800 and after 28,800 finished requests was 48,384 and
@@ -79,6 +113,8 @@ The first 5,000 schedules passed at once, which proves little, so the code was m
 | The stop detector does not replay saved tokens | Caught, seed 6 |
 | No control period before a trial | Caught by `unrelated_faults_fail_no_request` |
 | No WAL truncation | Caught: 334 remnants in the first round |
+| An image takes only the records that it lacks entirely, in its non-empty buckets | Caught by 5 tests |
+| A damaged image is sent as whole | Caught by 2 tests |
 | No check for a running request that already has its last token | **Not caught.** The last token only reaches a store together with the final state, so the check was dead code and was removed |
 
 The stateright model passed once with larger bounds than CI uses: 2 nodes, 4 writes and 4 faults (2,749,734 states), and
