@@ -133,7 +133,7 @@ def main() -> None:
             checker.check_client(read_events(path))
     violations, times = checker.violations, sorted(checker.token_times)
     checker.check_condition(times and intervals, {}, "the history has no tokens or no health probes")
-    for start_time, end_time in itertools.pairwise(times):
+    for start_time, end_time in itertools.pairwise(sorted(checker.live_token_times)):
         if end_time - start_time > MIN_OUTAGE_S:
             violations += check_token_gap(start_time, end_time, intervals)
     for interval in intervals:

@@ -21,6 +21,7 @@ from recording_client import CONNECTION_ERRORS, RecordingClient, Request
 
 TOKEN_IDS = range(300, 2000)
 MAX_CONTEXT_TOKEN_COUNT = 1500
+MAX_TURN_TOKEN_COUNT = 200
 POLL_INTERVAL_S = 0.5
 HEALTH_INTERVAL_S = 0.03
 
@@ -69,12 +70,13 @@ def run_session(options: argparse.Namespace, name: str, scenario: Callable[[Reco
     client = RecordingClient(options, name)
     requests: list[Request] = []
     context: list[int] = []
+    max_turn_token_count = options.max_turn_token_count if scenario is run_stream else MAX_TURN_TOKEN_COUNT
     while time.time() < client.end_time:
         if len(context) > MAX_CONTEXT_TOKEN_COUNT or client.random.random() < 0.5:
             context = []
         key = f"{client.name}-{len(requests)}"
         body: dict[str, Any] = {
-            "prompt": context + client.random.choices(TOKEN_IDS, k=client.random.randint(4, 200)),
+            "prompt": context + client.random.choices(TOKEN_IDS, k=client.random.randint(4, max_turn_token_count)),
             "temperature": client.random.choice([0, 0.8, 1.0]),
             "seed": client.random.getrandbits(32) if client.random.random() < 0.9 else None,
             "logprobs": client.random.choice([None, None, None, 2]),
@@ -118,6 +120,9 @@ def main() -> None:
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--session-count", type=int, default=16)
+    parser.add_argument(
+        "--max-turn-token-count", type=int, default=MAX_TURN_TOKEN_COUNT, help="new prompt tokens in a session's turn"
+    )
     parser.add_argument("--seed", type=int, required=True, help="part of each Idempotency-Key, so use each seed once")
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True)

@@ -53,6 +53,8 @@ class RequestChecker:
     calls: list[Call] = field(default_factory=list)
     # When each index of each request first arrived.
     token_times: list[float] = field(default_factory=list)
+    # Without replays: a background request's tokens arrive long after they were generated.
+    live_token_times: list[float] = field(default_factory=list)
     event_counts: Counter[str] = field(default_factory=Counter)
     violations: list[str] = field(default_factory=list)
 
@@ -105,6 +107,8 @@ class RequestChecker:
         else:
             request.choices.append(choice)
             self.token_times.append(event["time"])
+            if call.purpose != "replay":
+                self.live_token_times.append(event["time"])
 
     def check_saved_request(self, request: Request, saved: dict[str, Any], event: Event) -> None:
         if saved["status"] == "running" and request.outcome is None and not request.body["stream"]:
