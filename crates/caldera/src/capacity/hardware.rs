@@ -21,7 +21,7 @@ pub const ZEN5_CORE_GMAC_PER_S: f64 = 195.0;
 
 /// Returns what `measure_link_costs` measures on Zen 5.
 pub fn get_zen5_link_costs() -> LinkModel {
-    LinkModel { message_cpu_us: 6.7, byte_cpu_ns: 0.2, value_cpu_ns: 0.27, ..LinkModel::default() }
+    LinkModel { message_cpu_us: 6.7, byte_cpu_ns: 0.14, value_cpu_ns: 0.27, ..LinkModel::default() }
 }
 
 /// The resources of one rank.

@@ -20,7 +20,7 @@ const ATTENTION_RATE_RATIO: f64 = 0.75;
 /// The softmax of one score costs as much as this many more channels of the head.
 const SOFTMAX_CHANNEL_COUNT: f64 = 22.0;
 /// The fork, the join and the first cache misses of one kernel call.
-const CALL_NS: f64 = 2500.0;
+const CALL_NS: f64 = 2000.0;
 /// One thread's time for one activation value that a kernel call writes and the next call reads.
 const ACTIVATION_VALUE_NS: f64 = 1.6;
 /// One thread's time to sample from one logit.
@@ -32,7 +32,7 @@ const PREFETCH_LATENCY_US: f64 = 50.0;
 /// The half of one thread's L2 cache that the sums get. Those that exceed it go through memory.
 const CACHE_BYTE_COUNT: f64 = (512 << 10) as f64;
 /// The wait for the slowest rank, as a share of the compute time.
-const SKEW_SHARE: f64 = 0.25;
+const SKEW_SHARE: f64 = 0.1;
 
 /// The rows of one step: one for each decoding session, and a chunk of one prompt.
 #[derive(Clone, Copy, Debug, Default)]
