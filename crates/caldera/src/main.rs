@@ -1,5 +1,9 @@
 //! The `caldera` command.
 
+// Unlike the standard macros, these do not panic when the reader of a pipe has exited.
+#[macro_use(print, println, eprintln)]
+extern crate anstream;
+
 mod capacity;
 mod client;
 mod commands;

@@ -30,6 +30,15 @@ fn get_stdout(command: &mut Command) -> String {
 }
 
 #[test]
+fn a_closed_output_pipe_causes_no_panic() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let arguments = "plan --shape tiny --cores 4 --memory-gb-per-s 20".split(' ');
+    let Output { status, stderr, .. } = create_command().args(arguments).stdout(writer).output().unwrap();
+    assert_eq!((status.code(), String::from_utf8(stderr).unwrap().as_str()), (Some(0), ""));
+}
+
+#[test]
 fn up_refuses_bad_input_with_one_line() {
     let (directory, ports) = (TempDir::new().unwrap(), reserve_ports());
     let model_bytes = std::fs::read(generate_model(directory.path(), "tiny")).unwrap();
