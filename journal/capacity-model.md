@@ -69,7 +69,12 @@ of the L2 cache; and a link under 50 us leaves time for only part of the prefetc
 At 0 and 10 us, 16 short sessions took 21 ms against a predicted 15.4. Most of that was an engine fault, described in
 [all-reduce-schedules](all-reduce-schedules.md). They now take 19 ms against 15.7.
 
+## Third revision
+
+After [balancing](load-balance.md) and the [new cipher](link-cipher.md), and on a quieter host, `drafting` was predicted at 27.6 ms
+against 20.0-20.8, and wide-moe `short-16` at 25.9 against 18.1-20.1. The skew fell from 25% to 10%, a kernel call from 2.5 to 2 us,
+and a byte from 0.2 to 0.14 ns. The constants aim between the host's quiet and busy phases, which differ by up to a quarter.
+
 ## Open
 
-`SKEW_SHARE` is 32 of the 214 ms in the 1T prediction. It was fitted on ranks that compete for one memory system, and may
-be lower on separate machines. The conclusion does not depend on it.
+`SKEW_SHARE` was fitted on ranks that compete for one memory system, and may differ on separate machines. The conclusion does not depend on it.

@@ -35,7 +35,30 @@ of 4 threads. They are medians unless stated.
 | AVX2: tiles of 4 rows instead of 2, Q8_0 and Q6_K | 417, 349 | 336, 489 | 1 | No |
 
 Differences under 10% in single runs are within this machine's drift. The AVX2 attempt saves a quarter of the dot-product
-instructions on paper. Register spills are the likely reason why it did not pay; that was not checked.
+instructions on paper. It did not pay because of register spills; see below.
+
+## AVX2 in 16 bits
+
+On a Zen 3 machine `drafting` missed the floor of 25 tokens/s, and the matrix kernel ran at half of what its instructions allow.
+The spills were real: 2 rows by 32 outputs need all 16 registers for the two sets of accumulators alone.
+
+A tile is now 4 rows, in two passes of 16 outputs. Its 8 integer accumulators stay in registers, and the float sums are updated
+in memory once per block. Eight `vpmaddubsw` of 4-bit weights fit in 16 bits, four of Q5_K and two of Q6_K. An empty `asm!` keeps
+the additions in order, and `black_box` keeps the second pass from sharing the first one's broadcasts.
+
+| 256 rows, GMAC/s; AVX2 on 32 Zen 5 vCPUs, three alternating runs | Q4_0 | Q8_0 | Q4_K | Q5_K | Q6_K |
+|---|---|---|---|---|---|
+| Before | 924-1,064 | 743-814 | 810-929 | 701-760 | 668-728 |
+| After | 1,463-1,595 | 753-876 | 1,398-1,503 | 1,053-1,102 | 889-960 |
+
+One row from memory is unchanged, except that Q5_K and Q6_K were 9-15% slower in two of the three runs.
+
+AVX2 also has no conversion from 64-bit integers, and its packing was scalar. Values that fit in 32 bits now take a vector path.
+The residual step fell from 20% to 15% of the time of gate and up, although those became 1.45 times as fast. Packing fell from
+74% to 50% of the portable kernel's time.
+
+**A regression on the way.** The shared loop first indexed its accumulators instead of iterating over them. That alone made LLVM
+spill the AVX-512 tiles of Q4_K and Q5_K, which lost 20%. No test sees this, so compare all types after any change of `block.rs`.
 
 ## What remains
 

@@ -40,7 +40,7 @@ and 1.9% on `cliques`.
 
 ## Decision
 
-Prefetch is always on, in 8 KiB chunks. The scheduler starts with one lane, tries the other lane count for a single step at
+Prefetch is always on, in chunks of 16 KiB ([load-balance](load-balance.md)). The scheduler starts with one lane, tries the other lane count for a single step at
 growing intervals (256 to 1,024 steps), and switches after three wins of 5% in a row, separately for steps with and without
 prefill. No measured configuration gains that much. Two lanes stay, because a model whose compute per stage is far above the
 cost of a round can hide the whole latency. `lanes = 2` forces them.
