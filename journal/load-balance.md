@@ -7,7 +7,7 @@ threads of one rank, for over a second at a time. Shared physical cores are the 
 17-21 us on one rank and 37-41 us on another.
 
 The critical path was found by walking the trace backwards, from each wait to the event that ended it. Mean microseconds of one
-layer, for 16 sessions with the contexts of `drafting`, in two separate runs:
+layer, for 16 sessions with the contexts of `drafting`, in two separate runs. The first alternated between three [ciphers](link-cipher.md).
 
 | Part | Before | After |
 |---|---|---|

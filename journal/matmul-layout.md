@@ -51,10 +51,10 @@ the additions in order, and `black_box` keeps the second pass from sharing the f
 | Before | 924-1,064 | 743-814 | 810-929 | 701-760 | 668-728 |
 | After | 1,463-1,595 | 753-876 | 1,398-1,503 | 1,053-1,102 | 889-960 |
 
-One row from memory is unchanged, except that Q5_K and Q6_K were 9-15% slower in two of the three runs.
+One row from memory is unchanged. Q5_K and Q6_K were 11-15% slower there in two runs, but not in five others.
 
 AVX2 also has no conversion from 64-bit integers, and its packing was scalar. Values that fit in 32 bits now take a vector path.
-The residual step fell from 20% to 15% of the time of gate and up, although those became 1.45 times as fast. Packing fell from
+The residual step fell from 20% to 15% of the time of gate and up. Packing fell from
 74% to 50% of the portable kernel's time.
 
 **A regression on the way.** The shared loop first indexed its accumulators instead of iterating over them. That alone made LLVM
