@@ -153,7 +153,7 @@ def check_growth(history: History) -> Iterator[Violation]:
         ("store_growth", last.store_bytes.floor - first.store_bytes.floor, store_limit),
     ]:
         if growth > limit:
-            yield Violation(rule, f"the 10th percentile of rank {last.rank} grew by {growth}, expected at most {limit}")
+            yield Violation(rule, f"the floor of rank {last.rank} grew by {growth}, expected at most {limit}")
 
 
 def check_history(history: History, has_speed_limits: bool = True) -> list[Violation]:

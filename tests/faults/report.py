@@ -54,7 +54,7 @@ def format_level(level: Level, unit: int, digit_count: int) -> str:
 
 
 def render_trend(parts: list[Part]) -> Iterator[str]:
-    yield "\n10th percentile / median / maximum\n"
+    yield "\nFloor (10th percentile; minimum for descriptors) / median / maximum\n"
     yield f"| Rank {parts[0].rank}, until second | Requests | RSS, MiB | Descriptors | Store, MiB |"
     yield "|---|---|---|---|---|"
     for part in parts:

@@ -11,7 +11,7 @@ PART_COUNT = 6
 
 
 class Level(NamedTuple):
-    # The 10th percentile. A leak raises it, unlike the buffers of one epoch, open connections or the write-ahead log.
+    # A low quantile. A leak raises it, unlike the buffers of one epoch, open connections or the write-ahead log.
     floor: float
     median: float
     maximum: float
@@ -28,9 +28,9 @@ class Part(NamedTuple):
     store_bytes: Level
 
 
-def measure_level(samples: list[Sample], get_value: Callable[[Sample], int]) -> Level:
+def measure_level(samples: list[Sample], get_value: Callable[[Sample], int], floor_quantile: float = 0.1) -> Level:
     values = sorted(map(get_value, samples))
-    return Level(values[len(values) // 10], statistics.median(values), values[-1])
+    return Level(values[int(len(values) * floor_quantile)], statistics.median(values), values[-1])
 
 
 def measure_parts(history: History) -> list[Part]:
@@ -47,7 +47,8 @@ def measure_parts(history: History) -> list[Part]:
             ended_at - samples[0].sampled_at,
             len({call.request_id for call in history.calls if call.request_id and call.sent_at <= ended_at}),
             measure_level(part, lambda sample: sample.resident_byte_count),
-            measure_level(part, lambda sample: sample.descriptor_count),
+            # Peers are disconnected in about a tenth of the samples, so the 10th percentile jumps between two levels.
+            measure_level(part, lambda sample: sample.descriptor_count, floor_quantile=0),
             measure_level(part, lambda sample: sample.store_byte_count),
         )
 
