@@ -108,6 +108,8 @@ pub struct EndReason {
 pub struct Announcement {
     pub nonce: Nonce,
     pub stage: Stage,
+    /// Set while a write or a step makes no progress, and a raised timeout keeps the epoch alive. No node then serves.
+    pub is_stalled: bool,
     /// A hash of the model and the numerics, once it is known.
     pub identity: Option<u64>,
     pub last_epoch_counter: u64,

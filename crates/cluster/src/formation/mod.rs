@@ -68,6 +68,7 @@ impl Formation {
         let own = Announcement {
             nonce: Nonce { incarnation, attempt: 0 },
             stage: Stage::Loading,
+            is_stalled: false,
             identity: None,
             last_epoch_counter: 0,
             leader_nonce: None,
@@ -121,7 +122,11 @@ impl Formation {
     }
 
     pub fn is_serving(&self, now_ns: u64) -> bool {
-        self.own.stage == Stage::Serving && self.has_lease(now_ns)
+        self.own.stage == Stage::Serving && self.has_lease(now_ns) && self.find_stalled_rank().is_none()
+    }
+
+    pub fn find_stalled_rank(&self) -> Option<usize> {
+        (0..self.rank_count).find(|&rank| self.get_announcement(rank).is_some_and(|node| node.is_stalled))
     }
 
     /// Returns false if the process `incarnation` of that peer must be refused, because another process holds one of
@@ -204,6 +209,11 @@ impl Formation {
         if self.own.stage == Stage::Joining {
             self.own.stage = Stage::Serving;
         }
+        self.advance(now_ns, |_| false);
+    }
+
+    pub fn handle_stall_state(&mut self, is_stalled: bool, now_ns: u64) {
+        self.own.is_stalled = is_stalled;
         self.advance(now_ns, |_| false);
     }
 

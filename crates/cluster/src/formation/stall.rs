@@ -47,8 +47,7 @@ impl StallDetector {
         let is_stalled = activity.is_busy && activity == self.previous;
         self.previous = activity;
         self.stalled_tick_count = if is_stalled { self.stalled_tick_count + 1 } else { 0 };
-        let is_slow = self.stalled_tick_count >= BASE_TIMEOUT_TICK_COUNT;
-        self.healthy_tick_count = if is_slow { 0 } else { self.healthy_tick_count.saturating_add(1) };
+        self.healthy_tick_count = if self.is_slow() { 0 } else { self.healthy_tick_count.saturating_add(1) };
         if self.healthy_tick_count >= RESET_TICK_COUNT {
             self.timeout_tick_count = BASE_TIMEOUT_TICK_COUNT;
         }
@@ -58,6 +57,11 @@ impl StallDetector {
             self.stalled_tick_count = 0;
         }
         has_expired
+    }
+
+    /// Returns whether the current work has made no progress for the base timeout.
+    pub fn is_slow(&self) -> bool {
+        self.stalled_tick_count >= BASE_TIMEOUT_TICK_COUNT
     }
 
     pub fn get_stalled_ns(&self) -> u64 {

@@ -79,6 +79,12 @@ impl Membership {
         }
         let (route, hello) =
             (self.get_route(ChannelId::for_cable(peer_rank)), self.create_hello(Purpose::Data { epoch_id }));
-        leave_client_tls(self.credentials.connect(route, &hello).await?.0).await
+        // One lost SYN on any cable would otherwise end the epoch. `connect_links` limits the attempts.
+        loop {
+            match self.credentials.connect(route, &hello).await {
+                Err(error) if error.is_connect_timeout() => {}
+                result => return leave_client_tls(result?.0).await,
+            }
+        }
     }
 }

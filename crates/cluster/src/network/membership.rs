@@ -396,6 +396,8 @@ impl Membership {
         if let Some(cause) = state.detect_stall(self.rank, progress) {
             self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
         }
+        let is_stalled = state.store_detector.is_slow() || state.compute_detector.is_slow();
+        self.apply_event(&mut state, |formation, now_ns| formation.handle_stall_state(is_stalled, now_ns));
         state.update_straggler();
         self.log_new_problem(&mut state);
     }

@@ -46,6 +46,9 @@ impl Membership {
 
     /// Returns what prevents a group, most fundamental cause first.
     pub(super) fn describe_problem(&self, state: &State) -> String {
+        if let Some(rank) = state.formation.find_stalled_rank() {
+            return format!("no progress in a write or a step: {} (rank {rank})", self.config.nodes[rank].name);
+        }
         let nodes: Vec<_> = (0..self.config.nodes.len()).map(|rank| self.get_node_status(state, rank)).collect();
         let describe_nodes = |node_state: NodeState| {
             let matching = nodes.iter().filter(|node| node.state == node_state);

@@ -45,6 +45,14 @@ pub enum ConnectError {
     Failed(#[from] anyhow::Error),
 }
 
+impl ConnectError {
+    /// Returns whether the peer did not answer at the TCP level, so that it has seen no `Hello`.
+    pub fn is_connect_timeout(&self) -> bool {
+        let Self::Failed(error) = self else { return false };
+        error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::TimedOut)
+    }
+}
+
 /// The route of one outgoing connection.
 #[derive(Clone, Copy)]
 pub struct Route<'a> {

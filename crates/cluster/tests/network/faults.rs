@@ -80,6 +80,29 @@ async fn work_without_progress_halts_every_node() {
 }
 
 #[tokio::test]
+async fn stall_under_a_raised_timeout_is_refused_without_a_new_epoch() {
+    let (config, _directory) = create_config(3);
+    let nodes = start_group(&config).await;
+    let set_store_busy = |is_busy| nodes[2].rank.0.lock().unwrap().progress.store.is_busy = is_busy;
+    // Two expired timeouts raise the third to 5.6 s.
+    for ended_count in 1..=2 {
+        set_store_busy(true);
+        wait_until(TIMEOUT, "the epoch ends", || {
+            nodes.iter().all(|node| node.get_status().ended_epoch_count == ended_count)
+        })
+        .await;
+        set_store_busy(false);
+        wait_until_serving(&nodes).await;
+    }
+    set_store_busy(true);
+    wait_until(HALT_TIMEOUT, "all nodes refuse", || nodes.iter().all(|node| !node.membership.is_serving())).await;
+    assert_eq!(nodes[0].get_problem(), "no progress in a write or a step: node-2 (rank 2)");
+    set_store_busy(false);
+    wait_until_serving(&nodes).await;
+    assert!(nodes.iter().all(|node| node.get_status().ended_epoch_count == 2));
+}
+
+#[tokio::test]
 async fn busy_rank_and_slow_disk_end_no_epoch() {
     let (config, _directory) = create_config(2);
     let nodes = start_group(&config).await;
