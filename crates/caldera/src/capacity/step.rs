@@ -33,6 +33,8 @@ const PREFETCH_LATENCY_US: f64 = 50.0;
 const CACHE_BYTE_COUNT: f64 = (512 << 10) as f64;
 /// The wait for the slowest rank, as a share of the compute time.
 const SKEW_SHARE: f64 = 0.1;
+/// The same for a step with prefill. Both are fitted to measured runs.
+const PREFILL_SKEW_SHARE: f64 = 0.3;
 
 /// The rows of one step: one for each decoding session, and a chunk of one prompt.
 #[derive(Clone, Copy, Debug, Default)]
@@ -220,7 +222,8 @@ impl<'a> StepModel<'a> {
         if share.rank_count > 1 {
             // The broadcast of the plan and the collection of the tokens each cost about one small all-reduce.
             let compute_ms = parts.get_total_ms() - parts.wait_ms;
-            parts.wait_ms += SKEW_SHARE * compute_ms + 2.0 * self.predict_all_reduce_ns(1) / 1e6;
+            let skew_share = if load.prefill_row_count > 0 { PREFILL_SKEW_SHARE } else { SKEW_SHARE };
+            parts.wait_ms += skew_share * compute_ms + 2.0 * self.predict_all_reduce_ns(1) / 1e6;
         }
         parts
     }
