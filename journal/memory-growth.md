@@ -37,13 +37,50 @@ keeps the pages of the old ones. A fixed `M_MMAP_THRESHOLD` was not tried, since
 It lowers the level by 9 to 16 MiB and leaves the recovery time unchanged (medians of 0.37 s with and 0.38 s without on the
 mesh). The guess that it would also remove the slope was wrong.
 
-## What remains
+## The remaining slope
 
-Two more profiles of 8 minutes found no growing site but SQLite's page cache, which stops at 2 MiB. The leader's live heap was
-24.6, 24.6 and 23.4 MB at thirds of 536 restarts, and 23.6 and 23.3 MB at the first and last third of 146 mixed faults. Without
-the profiler, RSS was 57.2, 58.7, 59.4, 59.5, 59.7 and 59.7 MiB over 567 restarts. So the soak's 2 to 3 MiB after minute 10 are
-not a leak for each epoch. Buffers that reach a new maximum in rare faults are a guess. A soak of several hours would tell, and
-was not run.
+The live heap was flat in two more profiles, yet RSS rose by 2 to 3 MiB after minute 10. Sampling `smaps` every 20 s found it.
+Files, stacks and KV were constant. The leader's two runtime threads' arenas each went from 1.8 to 3.8 MiB in 20 minutes, and the
+store thread's to 4 MiB.
+
+When glibc frees a mapped block, it raises its mmap threshold to that size and its trim threshold to twice that. `malloc_trim`
+does not shrink the end of a thread's arena, so each arena stayed at its highest size so far, and rare peaks kept raising that.
+Over two hours the unchanged program levelled off: the leader's 10-minute medians stayed between 54.0 and 55.6 MiB from minute 20 on,
+and the worker's between 49.7 and 52.6, though the leader's 10th percentile still wandered from 50.3 to 53.5.
+
+Each variant ran the same soak of the leader. The figures are the 10th percentile of RSS in MiB, by 5 minutes. The median was
+misleading, since it flips by 8 MiB with the share of epochs that have a step of 1,024 rows.
+
+| Variant | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|
+| Unchanged | 43.2 | 50.4 | 52.4 | 53.5 | 53.8 | 52.9 |
+| One arena | 42.2 | 44.2 | 44.3 | 44.3 | 44.4 | 44.4 |
+| Both thresholds fixed at 256 KiB | 42.1 | 43.8 | 44.0 | 44.2 | 44.2 | 44.2 |
+| Both of these | 41.8 | 43.5 | 43.6 | 43.7 | 43.7 | 43.9 |
+| One arena, 128 KiB, no thread cache or fast bins | 40.8 | 42.3 | 42.5 | 42.6 | 42.7 | 42.7 |
+
+One arena had seemed useless before, when the leak above hid its effect. It was rejected, without a measurement, because the rank
+thread would share a lock with the HTTP and store threads. The thresholds are fixed after loading. The fear of page faults in steps
+was mostly wrong: in a second run of `short-16` on `narrow-96`, the leader's compute threads took 137 in 264 steps, against 140 before. On
+`wide-moe` they took 13 a decode step and 800 a prefill step of 0.4 s; the old count there was not measured. A store image for
+seven nodes became about 0.1 s slower. SQLite's page cache went from 2 MiB to 512 KiB, so that it stops following the tombstones;
+its own gain was not measured.
+
+Two of the next five soaks had one step of 1 MiB, at minutes 7 and 21, and one failed the new check for it. That is the size of a lane's
+sums. After an interrupted step a lane cleared all of them, which committed the second lane's buffer the first time that
+a fault hit one of its rare trial steps. It now clears that step's rows, and none of eight later soaks had such a step after minute 10. Recreating
+all step buffers after each epoch lowered the floor by another 4 MiB with the same slope, and was dropped: it only hides their
+highest size, and costs page faults during recovery.
+
+A floor still rises by 0.1 to 0.3 MiB between minutes 15 and 30. Arenas of short-lived threads, 164 KiB each, appear at new peaks
+of their number, and buffers reach new maxima; the rest was not traced.
+
+## The check
+
+The limits were fixed before the final runs. The descriptors' floor was at first the 10th percentile too, which reported
+growth of 7 to 9 in four soaks: peers are disconnected in about a tenth of the samples, so it jumped between 23 and 32. In 18 soaks the
+minimum varied by 1 after the first sixth, so it replaced the percentile, with the same limit and after an independent review.
+One preliminary soak, with three groups on 8 cores, also had a `long_gap` of 0.301 s against the limit of 0.3 s.
 
 ## Tombstones
 

@@ -82,7 +82,8 @@ varied by up to 400 ms from one minute to the next on this virtual machine, so o
 - Two unrelated stores still miss 1 s. The join inserts 50,000 records in 1.4 s, commits them in 0.3 s, and a second image follows.
 
 **The disk space check has its own thread.** With one disk at 20 IOPS, the independent check saw submissions wait 4 to 6 s. The
-check queued behind a batch of syncs and waited for its own batch's commit, and the write then did both again.
+check queued behind a batch of syncs and waited for its own batch's commit, and the write then did both again. That was read from the
+code, and the change did not help measurably: 35 calls waited over 6 s in the next such run, against 2 before (one run each).
 
 ## Checks on real processes
 
