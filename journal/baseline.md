@@ -44,11 +44,18 @@ docs/performance.md has the total. Steps are of 16 sessions on narrow-96, compar
 | Attention: work stealing, shared tiles, L1 prefetch | 20-38% of the kernel. `long-documents` went from 22.6 to 28-30 tokens/s with all changes | [attention-kernel](attention-kernel.md) |
 | Service cores | wide-moe on a first start: 24 to 36 tokens/s | [spinning](spinning.md) |
 | Links assigned by schedule | 24% of an all-reduce at 0-10 us, 4% on `cliques` | [all-reduce-schedules](all-reduce-schedules.md) |
+| AEGIS-256X4 on the cables | 2.7% | [link-cipher](link-cipher.md) |
+| Rows and replicas by measured speed; larger prefetch chunks | 1% in decode and 2-4% with prefill; about 1% | [load-balance](load-balance.md) |
+| Attention with fewer vector instructions | 5-10% of the kernel, and 15-25% with AVX2 | [attention-kernel](attention-kernel.md) |
+| AVX2 products in 16 bits | 1.5 times the kernel's rate | [matmul-layout](matmul-layout.md) |
+
+Release 0.2.0 ran `drafting` at 30.8-31.2 tokens/s against the baseline's 25.3-28.6, and `short-16` at 43.5-46.7 against 38.2-38.7, in
+three alternating runs. Its prefill was 8% slower, because the baseline spares no core.
 
 ## Why `drafting` stays below 40 tokens/s
 
 Its slowest request has 191 gaps, during which the other sessions prefill about 3,400 tokens. Its time is therefore
-`191 d + 3,400 c`, for a decode step `d` and a cost `c` per prefilled token. Now `d` is 21-25 ms and `c` is 0.4 ms. 40
+`191 d + 3,400 c`, for a decode step `d` and a cost `c` per prefilled token. `d` is 20-31 ms, depending on the host's load, and `c` is about 0.37 ms. 40
 tokens/s needs, for example, 19.6 and 0.3.
 
 | Part of a stage of 16 short sessions | Microseconds | Evidence |

@@ -73,7 +73,10 @@ At 0 and 10 us, 16 short sessions took 21 ms against a predicted 15.4. Most of t
 
 After [balancing](load-balance.md) and the [new cipher](link-cipher.md), and on a quieter host, `drafting` was predicted at 27.6 ms
 against 20.0-20.8, and wide-moe `short-16` at 25.9 against 18.1-20.1. The skew fell from 25% to 10%, a kernel call from 2.5 to 2 us,
-and a byte from 0.2 to 0.14 ns. The constants aim between the host's quiet and busy phases, which differ by up to a quarter.
+and a byte from 0.2 to 0.14 ns. The constants aim between the host's quiet and busy phases, which differ by up to a third.
+
+**Wrong guess: one skew fits both kinds of step.** With 10%, narrow-96's first token of 2,048 was predicted 33% too early on a
+busy host. Steps with prefill now get 30%.
 
 ## Open
 

@@ -54,3 +54,13 @@ process).
 
 The first version kept its moving averages across epochs. After a SIGSTOP of 1 s the woken rank showed 34.5 ms of compute per
 step against 10.5 ms, and was named the straggler. The averages now restart in each epoch.
+
+## Two gaps that separate machines showed
+
+**A raised timeout delayed the refusal.** With one disk at 20 operations per second, the third stalled write had a timeout of
+5.6 s. Tokens stopped at their release limit, and nodes refused requests only 2.4 s later. Ending the epoch at 1.4 s every time
+would never let a slow write finish. A node now announces a stall of 1.4 s, and all nodes answer 503 while the epoch goes on.
+
+**One lost SYN failed a formation.** The connect timeout of 0.9 s suits control connections, which retry. Data connections did
+not, and a mesh opens 28 at once. With 5% loss on every node, formation failed over 11 times in a row, for 18 s. They now retry
+within the link timeout of 3 s, but only a connect that timed out, since the peer has then seen no `Hello`.
