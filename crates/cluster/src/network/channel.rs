@@ -72,7 +72,7 @@ pub async fn run_dialer(membership: Arc<Membership>, id: ChannelId) {
             Err(ConnectError::Refused(reason)) => membership.record_refusal(id.peer_rank, reason),
             Err(error) => drop(membership.lock_state().dial_errors.insert(id, format!("{error:#}"))),
         }
-        sleep((outage_start.elapsed() / 50).clamp(MIN_REDIAL_INTERVAL, MAX_REDIAL_INTERVAL)).await;
+        sleep((outage_start.elapsed() / 20).clamp(MIN_REDIAL_INTERVAL, MAX_REDIAL_INTERVAL)).await;
     }
 }
 
