@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from recording_client import HEALTH_TIMEOUT_S
 from request_rules import Call, Event, Request, RequestChecker
 
 HALT_LIMIT_S = 2.0
@@ -24,7 +25,7 @@ PROBE_MARGIN_S = 0.5
 # Longer than any injected fault, such as the replacement of a machine. A longer outage is a failure to recover.
 MAX_OUTAGE_S = 90.0
 # `group_draining` is absent, since it is a state of one node, and a restarted node no longer drains.
-GROUP_REFUSAL_CODES = ("group_unavailable", "disk_full")
+GROUP_REFUSAL_CODES = ("group_unavailable", "stalled", "disk_full")
 WRITE_PURPOSES = ("submit", "cancel", "delete")
 
 
@@ -33,6 +34,8 @@ class HealthInterval(NamedTuple):
     state: str
     start_time: float
     end_time: float
+    # Earlier than `end_time` if the next probe failed, since it may have waited for its timeout.
+    confirmed_time: float
 
 
 def read_events(path: Path) -> Iterator[Event]:
@@ -42,7 +45,8 @@ def read_events(path: Path) -> Iterator[Event]:
 
 def read_health_intervals(path: Path) -> Iterator[HealthInterval]:
     for event, next_event in itertools.pairwise([*read_events(path), {"time": math.inf}]):
-        yield HealthInterval(event["node"], event["state"], event["time"], next_event["time"])
+        confirmed_time = next_event["time"] - (HEALTH_TIMEOUT_S if next_event.get("state") == "unreachable" else 0)
+        yield HealthInterval(event["node"], event["state"], event["time"], next_event["time"], confirmed_time)
 
 
 def check_token_gap(start_time: float, end_time: float, intervals: list[HealthInterval]) -> Iterator[str]:
@@ -65,16 +69,15 @@ def check_token_gap(start_time: float, end_time: float, intervals: list[HealthIn
 
 
 def check_refusal_interval(interval: HealthInterval, calls: list[Call], token_times: list[float]) -> Iterator[str]:
-    """A write and a step need every node, so neither may succeed while one node refuses."""
-    end_time = interval.end_time - PROBE_MARGIN_S
-    is_outage = interval.state == "group_unavailable"
+    """No write may succeed while one node refuses. Steps continue in a stall, but not outside an epoch."""
+    end_time = interval.confirmed_time - PROBE_MARGIN_S
     for call in calls:
         is_inside = interval.start_time < call.sent_time and (call.answered_time or math.inf) < end_time
-        is_write = call.purpose in WRITE_PURPOSES if is_outage else call.is_new_request
+        is_write = call.is_new_request if interval.state == "disk_full" else call.purpose in WRITE_PURPOSES
         if is_inside and is_write and call.status and call.status < 300:
             yield f"{call.purpose} on {call.node} at {call.sent_time:.2f} succeeded during {interval}"
     index = bisect.bisect(token_times, interval.start_time + HALT_LIMIT_S)
-    if is_outage and index < len(token_times) and token_times[index] < end_time:
+    if interval.state == "group_unavailable" and index < len(token_times) and token_times[index] < end_time:
         yield f"a new token arrived at {token_times[index]:.2f} during {interval}"
 
 
@@ -90,15 +93,20 @@ def check_broken_call(call: Call, broken_time: float, intervals: list[HealthInte
 
 
 def is_waiting_for_slow_disk(call: Call, slow_disk_times: list[list[float]], intervals: list[HealthInterval]) -> bool:
-    """The wait for response headers has no bound while a disk is slow, unless the node is outside a group."""
+    """The wait for headers has no bound while a disk is slow, unless the epoch ends or the call arrives in a stall."""
     end_time = call.broken_time or math.inf
+    node_intervals = [interval for interval in intervals if interval.node == call.node]
     is_refusal_late = any(
-        (interval.node, interval.state) == (call.node, "group_unavailable")
+        interval.state == "group_unavailable"
         and min(interval.end_time, end_time) - max(interval.start_time, call.sent_time) > HALT_LIMIT_S
-        for interval in intervals
+        for interval in node_intervals
+    )
+    is_sent_in_stall = any(
+        interval.state == "stalled" and interval.start_time < call.sent_time < interval.confirmed_time - PROBE_MARGIN_S
+        for interval in node_intervals
     )
     is_disk_slow = any(start_time < end_time < stop_time for start_time, stop_time in slow_disk_times)
-    return is_disk_slow and call.is_timed_out and call.status is None and not is_refusal_late
+    return is_disk_slow and call.is_timed_out and call.status is None and not (is_refusal_late or is_sent_in_stall)
 
 
 def write_records(requests: list[Request], path: Path) -> None:

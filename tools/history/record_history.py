@@ -12,18 +12,21 @@ import argparse
 import http.client
 import json
 import multiprocessing
+import os
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from recording_client import CONNECTION_ERRORS, RecordingClient, Request
+from recording_client import CONNECTION_ERRORS, HEALTH_TIMEOUT_S, RecordingClient, Request
 
 TOKEN_IDS = range(300, 2000)
 MAX_CONTEXT_TOKEN_COUNT = 1500
 MAX_TURN_TOKEN_COUNT = 200
 POLL_INTERVAL_S = 0.5
 HEALTH_INTERVAL_S = 0.03
+# The message of /health, for a caller with a key, while the nodes refuse calls because of a stall.
+STALL_MESSAGE = b"no progress in a write or a step"
 
 
 def run_stream(client: RecordingClient, request: Request) -> None:
@@ -93,16 +96,19 @@ def run_session(options: argparse.Namespace, name: str, scenario: Callable[[Reco
 
 
 def run_health_probe(options: argparse.Namespace, name: str, node: str) -> None:
-    """Record each change in the answer of the node's /health: `serving`, an error code, or `unreachable`."""
+    """Record each change in the answer of the node's /health: `serving`, `stalled`, an error code or `unreachable`."""
     client = RecordingClient(options, name)
-    connection = http.client.HTTPSConnection(node, timeout=1.0, context=client.tls_context)
+    connection = http.client.HTTPSConnection(node, timeout=HEALTH_TIMEOUT_S, context=client.tls_context)
+    headers = {"Authorization": f"Bearer {os.environ['CALDERA_API_KEY']}"}
     previous_state = None
     while time.time() < client.end_time:
         try:
-            connection.request("GET", "/health")
+            connection.request("GET", "/health", headers=headers)
             response = connection.getresponse()
             content = response.read()
             state = "serving" if response.status == 200 else json.loads(content)["error"]["code"]
+            if STALL_MESSAGE in content:
+                state = "stalled"
         except CONNECTION_ERRORS:
             connection.close()
             state = "unreachable"

@@ -13,6 +13,7 @@ from typing import Any
 
 # Three times the default keep_alive_s, so a timeout means that the node or the network has failed.
 READ_TIMEOUT_S = 6.0
+HEALTH_TIMEOUT_S = 1.0
 RETRY_DELAY_S = 0.1
 COMPLETION_TIMEOUT_S = 120.0
 DISCONNECT_PROBABILITY = 0.001
