@@ -125,3 +125,51 @@ Two other failures were not the engine's:
   the file when the refusing program closes it. The rows and the version were equal on all 8 nodes. The docs now say "content".
 - The `network` tests of the cluster crate failed in 4 of 144 runs with "cannot listen". Their fixed ports from 16,500 are
   inside those machines' ephemeral range, 16384-32767, and outside Linux's default one. They were not changed.
+
+## The check of 0.3.0
+
+A model that wrote no product code ran every machine fault on 8 separate machines, first on 0.2.0 and then on each release
+candidate, with the same seeds and fault times. `docs/separate-machines.md` has the last figures.
+
+**`tools/history` checked only streams that complete.** It had no cancellation, deletion, background request, repeated
+submission, replay or second owner. It accepted a broken connection on a reachable node, a token during a refusal, and an outage of any
+length. All of these are checked now. A stop string is saved as text, so a marker in it lets `grep` check deletion on the disks.
+Sixteen defects were planted in real histories, one at a time, and each was reported. The late refusal was missed at first, since it was planted after
+a restart of that node; it was reported when planted at a power loss of another node. These plants are not in CI.
+
+### Findings in the product
+
+| Found in | Finding | Evidence | Fix |
+|---|---|---|---|
+| 0.2.0 | A damaged `api-keys.json` kept one node in a restart loop, and so the whole group down. `doctor --local` passed | A restored directory lost power before it was synced: no token for 211 s, until the machine was replaced. The log was lost with it, and repeating those steps gave an empty key file | The node takes a peer's list. The same faults then cost 4.0 s |
+| 0.2.0 | `drain` with one node unreachable failed, and left the others draining without saying so | 3,861 refusals after the node returned | The error says it |
+| 0.2.0 | The docs gave no cost for a slow disk | At 20 operations per second, submissions took up to 5.6 s, and 2 calls over 6 s | Documented. The space check left the store's queue, but the waits did not shrink: 35 and 8 calls took over 6 s in the two later runs |
+| fd0a010 | After two stalled writes had doubled the stall timeout twice, tokens stopped 2.39 s before the nodes refused | The 2 s rule. `formation.md` admitted it, but guarantee 4 did not | Nodes refuse from 1.4 s into any stall. Then at most 0.91 s |
+| fd0a010 | With 5% loss on every node, formation failed over 10 times in a row | Each data connection timed out after 0.9 s, before TCP's first retransmission of a SYN: no token for 18.2 s | The connect is retried. Then 4.2 s (one run each) |
+| 913e154 | During a stall only submissions are refused, although the docs said every new call | A frozen file system under a raised timeout: 120 of 120 submissions got 503 at once, and resumes, reads, cancellations and deletions waited for up to 10 s | **Open.** The docs were corrected, and the rule still reports it |
+
+The first guess for the 211 s outage was the corrupt store that was injected at the same moment. Forty random corruptions of the
+leader's store each recovered in about a second, which ruled that out. The checker had passed that history, and now limits an outage to 90 s.
+
+### Rules that were wrong
+
+Each was corrected after it had failed. The first three were run again on the same history.
+
+| Flagged | Cause | Change |
+|---|---|---|
+| 2 calls without an answer for 6 s (0.2.0) | The rule was stricter than any promise | Exempt inside a declared `--slow-disk` interval. The store's author reviewed it |
+| An outage of 3 s after the load had ended | A background request's replay counted as the time of generation | Replays are left out of the gaps, which can only widen them. Reviewed likewise |
+| 2 writes during a refusal (913e154) | Under 20% loss a health probe timed out, and that second counted as refusing | A refusal is confirmed only until the start of a failed probe |
+| A token 2 s into a refusal, reported for each of 8 nodes (913e154) | Since the stall fix, nodes refuse while the epoch continues | The probe records `stalled` from the message of `/health`, and only that state is exempt |
+| 8 calls that waited through such a refusal (913e154) | Calls in progress wait, as documented | Exempt in the state `stalled`, unless the call was sent during it |
+
+The last two were first exempted throughout a `--slow-disk` interval. The store's author accepted the probe correction, and objected
+that those two would also pass a token after an ended epoch. So the `stalled` state was added, and the slow-disk faults were recorded
+again. That last form was specified by the engine's author, and its code was not reviewed. The open finding came from a fault added to that recording.
+
+Two more were errors of the test scripts: one did not pass the declared `--slow-disk` intervals to the checker, and one searched
+the metrics for a straggler value of `1`, which is printed as `1.0`. The straggler run was repeated for that reason.
+
+`tests/faults` passed on both candidates, with 1,388 faults each, and found none of the findings above, since it has no
+keys, slow disks or packet loss. Its changes in this release only add the growth rules of a soak. Their descriptor floor moved from the 10th
+percentile to the minimum, which a leak raises by as much.
