@@ -114,15 +114,17 @@ impl Formation {
         self.get_channel(id)?.round_trip_ns
     }
 
-    /// Returns whether this node is in an epoch, and every peer has echoed a recent heartbeat on every channel.
+    /// Returns whether this node is in an epoch without a stall, and has a recent echo on every channel.
     /// It needs no tick, so it is false as soon as a frozen process wakes.
     pub fn has_lease(&self, now_ns: u64) -> bool {
         let is_echoed = |channel: &Channel| now_ns.saturating_sub(channel.echoed_ns) < LEASE_DURATION_NS;
-        self.own.epoch.is_some() && self.channels.values().all(|channel| channel.as_ref().is_some_and(is_echoed))
+        self.own.epoch.is_some()
+            && self.find_stalled_rank().is_none()
+            && self.channels.values().all(|channel| channel.as_ref().is_some_and(is_echoed))
     }
 
     pub fn is_serving(&self, now_ns: u64) -> bool {
-        self.own.stage == Stage::Serving && self.has_lease(now_ns) && self.find_stalled_rank().is_none()
+        self.own.stage == Stage::Serving && self.has_lease(now_ns)
     }
 
     pub fn find_stalled_rank(&self) -> Option<usize> {

@@ -14,7 +14,7 @@ use super::tls::{ConnectError, Route};
 use super::wire::{ChannelMessage, Purpose, read_message};
 use crate::formation::{ChannelId, ChannelKind, LEADER_RANK};
 
-/// The retry interval is a fiftieth of the outage, within these bounds: a restarted peer is found at once, and a long
+/// The retry interval is a twentieth of the outage, within these bounds: a restarted peer is found at once, and a long
 /// outage costs no CPU.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(15);
 const MAX_REDIAL_INTERVAL: Duration = Duration::from_millis(400);

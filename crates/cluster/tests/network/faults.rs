@@ -96,6 +96,8 @@ async fn stall_under_a_raised_timeout_is_refused_without_a_new_epoch() {
     }
     set_store_busy(true);
     wait_until(HALT_TIMEOUT, "all nodes refuse", || nodes.iter().all(|node| !node.membership.is_serving())).await;
+    // The lease admits resumes, reads, cancellations and deletions.
+    assert!(nodes.iter().all(|node| !node.membership.has_lease(node.get_epoch_id())));
     assert_eq!(nodes[0].get_problem(), "no progress in a write or a step: node-2 (rank 2)");
     set_store_busy(false);
     wait_until_serving(&nodes).await;
