@@ -146,7 +146,7 @@ a restart of that node; it was reported when planted at a power loss of another 
 | 0.2.0 | The docs gave no cost for a slow disk | At 20 operations per second, submissions took up to 5.6 s, and 2 calls over 6 s | Documented. The space check left the store's queue, but the waits did not shrink: 35 and 8 calls took over 6 s in the two later runs |
 | fd0a010 | After two stalled writes had doubled the stall timeout twice, tokens stopped 2.39 s before the nodes refused | The 2 s rule. `formation.md` admitted it, but guarantee 4 did not | Nodes refuse from 1.4 s into any stall. Then at most 0.91 s |
 | fd0a010 | With 5% loss on every node, formation failed over 10 times in a row | Each data connection timed out after 0.9 s, before TCP's first retransmission of a SYN: no token for 18.2 s | The connect is retried. Then 4.2 s (one run each) |
-| 913e154 | During a stall only submissions are refused, although the docs said every new call | A frozen file system under a raised timeout: 120 of 120 submissions got 503 at once, and resumes, reads, cancellations and deletions waited for up to 10 s | **Open.** The docs were corrected, and the rule still reports it |
+| 913e154 | During a stall only submissions are refused, although the docs said every new call | A frozen file system under a raised timeout: 120 of 120 submissions got 503 at once, and resumes, reads, cancellations and deletions waited for up to 10 s | A stall suspends the lease, which admits every call (4d7102f). The check was not repeated afterwards |
 
 The first guess for the 211 s outage was the corrupt store that was injected at the same moment. Forty random corruptions of the
 leader's store each recovered in about a second, which ruled that out. The checker had passed that history, and now limits an outage to 90 s.
