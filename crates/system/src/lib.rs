@@ -2,6 +2,9 @@
 
 mod affinity;
 mod clock;
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+mod interface;
 #[allow(unsafe_code)]
 mod memory;
 #[allow(unsafe_code)]
@@ -15,6 +18,8 @@ use std::ops::Range;
 
 pub use affinity::restrict_unpinned_threads;
 pub use clock::get_monotonic_ns;
+#[cfg(target_os = "linux")]
+pub use interface::find_direct_interface;
 pub use memory::{
     CACHE_LINE_BYTE_COUNT, HugeBuffer, fix_allocator_thresholds, load_into_cache, prefetch_bytes, prefetch_into_l1,
     release_free_memory,

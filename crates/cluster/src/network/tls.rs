@@ -177,6 +177,18 @@ async fn open_socket(route: Route<'_>) -> std::io::Result<TcpStream> {
     if let Some(source_ip) = route.source_ip {
         socket.bind((source_ip, 0).into())?;
     }
+    // The source address alone does not fix the interface. If the cable's route disappears, Linux uses any other route,
+    // and the peer answers ARP for the cable's address on all its interfaces.
+    #[cfg(target_os = "linux")]
+    if let (Some(IpAddr::V4(source)), IpAddr::V4(destination)) = (route.source_ip, route.address.ip())
+        && !source.is_loopback()
+        && let Some(name) = caldera_system::find_direct_interface(std::os::fd::AsFd::as_fd(&socket), source, destination)?
+        && let Err(error) = socket.bind_device(Some(&name))
+        // Before Linux 5.7, SO_BINDTODEVICE needs CAP_NET_RAW.
+        && error.kind() != std::io::ErrorKind::PermissionDenied
+    {
+        return Err(error);
+    }
     timeout(CONNECT_TIMEOUT, socket.connect(route.address)).await.map_err(|_| std::io::ErrorKind::TimedOut)?
 }
 
