@@ -120,12 +120,6 @@ unsafe impl Simd for Avx2 {
             transmute::<__m256i, [i16; LANE_COUNT]>(pack_to_i16(vector))
         }
         interleave_to_i16(left: Self::I32, right: Self::I32) -> Self::I32 { map_parts!(_mm256_packs_epi32; left, right) }
-        dot_u8_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
-            let low_bits = map_parts!(_mm256_and_si256; unsigned; _mm256_set1_epi8(0x7f));
-            let high_bits = map_parts!(_mm256_xor_si256; unsigned, low_bits);
-            let sums = map_parts!(add_byte_products; sums, low_bits, signed);
-            map_parts!(add_byte_products; sums, high_bits, signed)
-        }
         dot_u7_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             map_parts!(add_byte_products; sums, unsigned, signed)
         }

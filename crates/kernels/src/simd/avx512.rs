@@ -94,8 +94,8 @@ unsafe impl Simd for Avx512 {
             transmute::<__m256i, [i16; LANE_COUNT]>(_mm512_cvtepi32_epi16(vector))
         }
         interleave_to_i16(left: __m512i, right: __m512i) -> __m512i { _mm512_packs_epi32(left, right) }
-        dot_u8_i8(sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
-            _mm512_dpbusd_epi32(sums, unsigned, signed)
+        dot_offset_i8(sums: __m512i, biased: __m512i, signed: __m512i) -> __m512i {
+            _mm512_dpbusd_epi32(sums, biased, signed)
         }
         dot_i16(sums: __m512i, left: __m512i, right: __m512i) -> __m512i { emit_dpwssd(sums, left, right) }
         reduce_sum_f32(vector: __m512) -> f32 {

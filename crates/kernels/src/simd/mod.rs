@@ -95,12 +95,12 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     /// Narrows like `narrow_to_i16`, and alternates runs of 4 lanes: `left[0..4]`, `right[0..4]`, `left[4..8]`, ...
     fn interleave_to_i16(self, left: Self::I32, right: Self::I32) -> Self::I32;
 
-    /// Adds to each lane the dot product of its 4 unsigned bytes and its 4 signed bytes. Fast only on AVX-512.
-    fn dot_u8_i8(self, sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32;
-    /// `dot_u8_i8` for unsigned bytes of at most 127. Fast on every backend.
+    /// Adds to each lane the dot product of its 4 unsigned bytes, which are at most 127, and its 4 signed bytes.
+    /// The default is correct only for a `DOT_OFFSET` of 128.
     #[inline(always)]
     fn dot_u7_i8(self, sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
-        self.dot_u8_i8(sums, unsigned, signed)
+        const { assert!(Self::DOT_OFFSET == 128) };
+        self.dot_offset_i8(sums, unsigned, signed)
     }
     /// Like `dot_u7_i8`, but for a partial sum in the backend's own form, which starts as zero. It may be kept as two
     /// `i16`, so the sum of the products of each pair of bytes must fit in that type.
@@ -115,10 +115,7 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     }
     /// Adds to each lane the sum of `(biased - 128 + DOT_OFFSET) * signed` over its 4 bytes: the fastest product of
     /// two signed bytes, one of them stored with a bias of 128. Bytes of `signed` must not be -128.
-    #[inline(always)]
-    fn dot_offset_i8(self, sums: Self::I32, biased: Self::I32, signed: Self::I32) -> Self::I32 {
-        self.dot_u8_i8(sums, biased, signed)
-    }
+    fn dot_offset_i8(self, sums: Self::I32, biased: Self::I32, signed: Self::I32) -> Self::I32;
     /// Adds to each lane the dot product of its two pairs of `i16`.
     fn dot_i16(self, sums: Self::I32, left: Self::I32, right: Self::I32) -> Self::I32;
     /// `dot_i16` with `pairs[ROW * STRIDE + COLUMN]` in every lane of `right`, as a memory operand if the backend has one.

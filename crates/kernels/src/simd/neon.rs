@@ -109,14 +109,6 @@ unsafe impl Simd for Neon {
             let low_halves = map_parts!(vmovn_s32; left);
             transmute::<[int16x8_t; 4], [int32x4_t; 4]>(map_parts!(vmovn_high_s32; low_halves, right))
         }
-        dot_u8_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
-            // `sdot` reads a high bit as -128, so its products are subtracted.
-            let low_bits = map_parts!(vandq_s32; unsigned; vdupq_n_s32(0x7f7f_7f7f));
-            let high_bits = map_parts!(veorq_s32; unsigned, low_bits);
-            let low_sums = map_parts!(emit_sdot; sums, low_bits, signed);
-            let high_sums = map_parts!(emit_sdot; [vdupq_n_s32(0); 4], high_bits, signed);
-            map_parts!(vsubq_s32; low_sums, high_sums)
-        }
         dot_u7_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             map_parts!(emit_sdot; sums, unsigned, signed)
         }

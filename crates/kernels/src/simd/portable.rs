@@ -125,11 +125,11 @@ unsafe impl Simd for Portable {
     }
 
     #[inline]
-    fn dot_u8_i8(self, mut sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
+    fn dot_offset_i8(self, mut sums: Self::I32, biased: Self::I32, signed: Self::I32) -> Self::I32 {
         for shift in [0, 8, 16, 24] {
             for index in 0..LANE_COUNT {
                 let product =
-                    i32::from((unsigned[index] >> shift) as u8).wrapping_mul(((signed[index] >> shift) as i8).into());
+                    i32::from((biased[index] >> shift) as u8).wrapping_mul(((signed[index] >> shift) as i8).into());
                 sums[index] = sums[index].wrapping_add(product);
             }
         }
