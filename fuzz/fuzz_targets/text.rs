@@ -60,7 +60,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         parses_reasoning: true,
         starts_in_reasoning: selector >= 128,
         tool_call_format: Some([Hermes, Glm, QwenCoder, Granite, Llama3][usize::from(selector) % 5]),
-        string_parameters: Vec::new(),
+        ..ChatOutputOptions::default()
     };
     let options = OutputOptions { stop_strings: Vec::new(), chat: Some(chat) };
     assert!(decode_reply(&token_ids, &options) == decode_reply(&byte_ids, &options));

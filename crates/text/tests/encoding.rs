@@ -137,7 +137,7 @@ fn templates_have_the_semantics_of_transformers() {
 fn absent_tools_are_not_iterable_and_floats_print_as_in_python() {
     let template = "{% if tools is iterable and tools | length > 0 %}tools{% endif %}\
         {{ rate }} {{ rate | string }} {{ 2.0 }} {{ 'a' is sequence }}";
-    let request = json!({"messages": [{"role": "user", "content": "a"}], "arguments": {"rate": 0.00001}});
+    let request = json!({"messages": [{"role": "user", "content": ""}], "arguments": {"rate": 0.00001}});
     assert_eq!(render_request(template, request).unwrap(), "1e-05 1e-05 2.0 True");
 }
 
@@ -181,6 +181,40 @@ fn content_parts_and_the_developer_role_are_normalized() {
     assert_eq!(render("user", Value::Null).unwrap_err().get_parameter(), "messages[0].content");
     let image = json!([{"type": "image_url", "image_url": {"url": "data:,"}}]);
     assert_eq!(render("user", image).unwrap_err().get_parameter(), "messages[0].content[0]");
+}
+
+#[test]
+fn message_that_the_template_omits_is_refused() {
+    let template =
+        "{% for m in messages %}{% if m.role == 'user' or loop.first %}{{ m.content | tojson }}{% endif %}{% endfor %}";
+    let render_second_message = |role: &str| {
+        let messages = json!([{"role": "system", "content": "a\nb"}, {"role": role, "content": "c\nd"}]);
+        render_request(template, json!({"messages": messages}))
+    };
+    assert_eq!(render_second_message("user").unwrap(), r#""a\nb""c\nd""#);
+    for role in ["system", "developer", "tool"] {
+        assert_eq!(render_second_message(role).unwrap_err().get_parameter(), "messages[1]");
+    }
+}
+
+#[test]
+fn digits_in_a_nullable_string_parameter_stay_a_string() {
+    let model = TextModel::from_plain_vocabulary(&[], Some("<arg_key>"));
+    for (schema, text, expected_value) in [
+        (json!({"type": ["string", "null"]}), "10234567", json!("10234567")),
+        (json!({"anyOf": [{"type": "string"}, {"type": "null"}]}), "1.10", json!("1.10")),
+        (json!({"type": ["string", "null"]}), "null", json!(null)),
+        (json!({"type": "string"}), "null", json!("null")),
+        (json!({"type": ["string", "integer"]}), "7", json!(7)),
+    ] {
+        let mut request = create_request("user", "");
+        request["tools"] = json!([{"function": {"name": "f", "parameters": {"properties": {"k": schema}}}}]);
+        let saved_options = serde_json::to_string(&encode_request(&model, &request).unwrap().output_options).unwrap();
+        let mut decoder = OutputDecoder::new(&model, &serde_json::from_str(&saved_options).unwrap());
+        let reply = format!("<tool_call>f<arg_key>k</arg_key><arg_value>{text}</arg_value></tool_call>");
+        let calls: Vec<_> = reply.bytes().flat_map(|byte| decoder.push(byte.into(), false).tool_calls).collect();
+        assert_eq!(calls[0].arguments, json!({"k": expected_value}).to_string());
+    }
 }
 
 #[test]

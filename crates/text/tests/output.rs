@@ -36,7 +36,13 @@ fn join_deltas(deltas: &[OutputDelta]) -> (String, String, Vec<String>) {
 
 fn create_chat_options(starts_in_reasoning: bool, tool_call_format: Option<ToolCallFormat>) -> OutputOptions {
     let string_parameters = vec![("find".into(), "number".into())];
-    let chat = ChatOutputOptions { parses_reasoning: true, starts_in_reasoning, tool_call_format, string_parameters };
+    let chat = ChatOutputOptions {
+        parses_reasoning: true,
+        starts_in_reasoning,
+        tool_call_format,
+        string_parameters,
+        ..Default::default()
+    };
     OutputOptions { stop_strings: Vec::new(), chat: Some(chat) }
 }
 

@@ -28,16 +28,29 @@ pub(super) fn validate_tools(tools: &[Value]) -> Result<(), TextError> {
     }
 }
 
-/// Returns the (function, parameter) pairs whose schema has the type `string`.
-pub(super) fn list_string_parameters(tools: &[Value]) -> Vec<(String, String)> {
+/// Returns the (function, parameter) pairs whose schema allows exactly `sorted_types`.
+pub(super) fn list_parameters(tools: &[Value], sorted_types: &[&str]) -> Vec<(String, String)> {
     let mut pairs = Vec::new();
     for function in tools.iter().map(|tool| &tool["function"]) {
         let properties = function["parameters"]["properties"].as_object().into_iter().flatten();
-        for (parameter, _) in properties.filter(|(_, schema)| schema["type"] == "string") {
+        for (parameter, _) in properties.filter(|(_, schema)| list_types(schema) == sorted_types) {
             pairs.push((function["name"].as_str().unwrap_or_default().to_owned(), parameter.clone()));
         }
     }
     pairs
+}
+
+/// Returns the types that a JSON schema allows, sorted. An empty name stands for any type.
+fn list_types(schema: &Value) -> Vec<&str> {
+    let alternatives = schema["anyOf"].as_array().or(schema["oneOf"].as_array());
+    let mut types: Vec<&str> = match (&schema["type"], alternatives) {
+        (Value::Array(names), _) => names.iter().filter_map(Value::as_str).collect(),
+        (Value::Null, Some(alternatives)) => alternatives.iter().flat_map(list_types).collect(),
+        (name, _) => vec![name.as_str().unwrap_or_default()],
+    };
+    types.sort_unstable();
+    types.dedup();
+    types
 }
 
 pub(super) fn normalize_messages(

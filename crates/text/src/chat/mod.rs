@@ -12,7 +12,7 @@ use serde_json::{Map, Value};
 use crate::error::TextError;
 use crate::escape::Escaper;
 use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_START, ToolCallFormat};
-use messages::{escape_value, list_string_parameters, normalize_messages, validate_tools};
+use messages::{escape_value, list_parameters, normalize_messages, validate_tools};
 
 const TEMPLATE_NAME: &str = "chat";
 
@@ -90,15 +90,45 @@ impl ChatTemplate {
         let tools = has_tools.then(|| input.tools.iter().map(|tool| escape_value(tool, escaper)).collect::<Value>());
         context.insert("tools".into(), tools.into());
 
-        let template = self.environment.get_template(TEMPLATE_NAME);
-        let text = template.and_then(|t| t.render(Serde(&context))).map_err(|error| self.describe_failure(&error))?;
+        let text = self.render_context(&context).map_err(|error| self.describe_failure(&error))?;
+        self.refuse_omitted_messages(&mut context, &text)?;
         let options = ChatOutputOptions {
             parses_reasoning: self.source.contains(REASONING_START) || self.source.contains(REASONING_END),
             starts_in_reasoning: text.trim_end().ends_with(REASONING_START),
             tool_call_format: self.tool_call_format.filter(|_| has_tools).map(ToolCallFormat::get_reply_format),
-            string_parameters: list_string_parameters(input.tools),
+            string_parameters: list_parameters(input.tools, &["string"]),
+            nullable_string_parameters: list_parameters(input.tools, &["null", "string"]),
         };
         Ok((text, options))
+    }
+
+    fn render_context(&self, context: &Map<String, Value>) -> Result<String, Error> {
+        self.environment.get_template(TEMPLATE_NAME)?.render(Serde(context))
+    }
+
+    /// Many templates skip a role that they do not know, or all but one system message. This checks the first and the
+    /// last message of each role, which bounds the number of renderings. Templates may shorten assistant messages.
+    fn refuse_omitted_messages(&self, context: &mut Map<String, Value>, text: &str) -> Result<(), TextError> {
+        for role in ["system", "developer", "user", "tool"] {
+            let messages = context["messages"].as_array().map_or(&[][..], Vec::as_slice);
+            let has_role = |message: &Value| message["role"] == role;
+            for index in [messages.iter().position(has_role), messages.iter().rposition(has_role)].into_iter().flatten()
+            {
+                let content = context["messages"][index]["content"].as_str().unwrap_or_default();
+                if text.contains(content.trim()) {
+                    continue;
+                }
+                // The template may have transformed the content. It is omitted only if changing it has no effect.
+                let changed_content = format!("0{content}0").into();
+                let content = std::mem::replace(&mut context["messages"][index]["content"], changed_content);
+                if self.render_context(context).is_ok_and(|changed_text| changed_text == text) {
+                    let problem = "would be omitted by the model's chat template; move its text into a user message";
+                    return Err(TextError::for_parameter(format!("messages[{index}]"), problem));
+                }
+                context["messages"][index]["content"] = content;
+            }
+        }
+        Ok(())
     }
 
     /// An error's detail may quote client text, so it is reported only if it is a literal of the template.

@@ -34,6 +34,9 @@ pub struct ChatOutputOptions {
     pub tool_call_format: Option<ToolCallFormat>,
     /// The (function, parameter) pairs of type string. Tagged formats write those without quotes.
     pub string_parameters: Vec<(String, String)>,
+    /// The pairs that are either a string or `null`. Requests saved by version 0.3.0 have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub nullable_string_parameters: Vec<(String, String)>,
 }
 
 /// What one token adds to the output.

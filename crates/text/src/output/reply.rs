@@ -137,7 +137,7 @@ impl ReplyParser {
         }
         let body = std::mem::take(&mut self.buffer);
         let is_cut_short = !is_closed && ending == Some(Ending::Limit);
-        match format.parse_calls(&body, &self.options.string_parameters).filter(|_| !is_cut_short) {
+        match format.parse_calls(&body, &self.options).filter(|_| !is_cut_short) {
             Some(calls) => {
                 self.trimmer.trim_here();
                 for (name, arguments) in calls {

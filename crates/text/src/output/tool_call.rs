@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
+use super::ChatOutputOptions;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToolCallFormat {
     /// `<tool_call>{"name": "f", "arguments": {"k": "v"}}</tool_call>`, also used by Qwen. It may also start with
@@ -57,7 +59,7 @@ impl ToolCallFormat {
     }
 
     /// Parses the text between the markers. Returns `None` unless all of it is one or more valid calls.
-    pub(super) fn parse_calls(self, body: &str, string_parameters: &[(String, String)]) -> Option<Vec<ParsedCall>> {
+    pub(super) fn parse_calls(self, body: &str, options: &ChatOutputOptions) -> Option<Vec<ParsedCall>> {
         let body = body.trim();
         let (name, arguments, delimiters) = match self {
             Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(body),
@@ -83,7 +85,9 @@ impl ToolCallFormat {
                 text = text.strip_prefix('\n').unwrap_or(text);
                 text = text.strip_suffix('\n').unwrap_or(text);
             }
-            let is_string = string_parameters.iter().any(|(function, parameter)| function == name && parameter == key);
+            let is_parameter = |(function, parameter): &(String, String)| function == name && parameter == key;
+            let is_string = options.string_parameters.iter().any(is_parameter)
+                || (text.trim() != "null" && options.nullable_string_parameters.iter().any(is_parameter));
             let parsed = if is_string { None } else { serde_json::from_str(text).ok() };
             fields.insert(key.to_owned(), parsed.unwrap_or_else(|| text.into()));
             remainder = after_value.trim_start();
