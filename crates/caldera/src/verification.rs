@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use caldera_checkpoint::Checkpoint;
 use caldera_cluster::resources::get_core_count;
 use caldera_engine::{Generation, Reference};
-use caldera_server::{Endpoint, Prompt, parse_request};
+use caldera_server::{Endpoint, encode_prompt, parse_request};
 use caldera_system::MAX_THREAD_COUNT;
 use caldera_text::{OutputDecoder, OutputOptions, TextModel, TextOptions};
 use indicatif::ProgressBar;
@@ -77,11 +77,7 @@ fn create_job<'a>(text_model: &TextModel, record_index: usize, record: &'a Reque
     let body = serde_json::to_vec(&record.body)?;
     let request = parse_request(Endpoint::Completions, &body).map_err(|error| anyhow!(error.message))?;
     ensure!(request.has_seed || request.sampling.temperature == 0.0, "a sampled request needs a seed");
-    let prompt = match request.prompt {
-        Prompt::TokenIds(token_ids) => token_ids,
-        Prompt::Text(text) => text_model.encode_prompt(&text)?,
-        _ => bail!("the body has no prompt"),
-    };
+    let (prompt, _) = encode_prompt(text_model, request.prompt)?;
     // One token more than the record has is enough to show that the record ends too early.
     let max_token_count = request.max_token_count.unwrap_or(u32::MAX).min(record.token_ids.len() as u32 + 1);
     let (prompt_length, output_length) = (prompt.len() as f64, f64::from(max_token_count));

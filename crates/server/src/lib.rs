@@ -37,7 +37,8 @@ pub use crate::access::node_origins::NodeOrigin;
 pub use crate::error::ApiError;
 pub use crate::listener::TlsFiles;
 pub use crate::options::ServerOptions;
-pub use crate::parse::{CompletionRequest, Endpoint, Prompt, parse_request};
+pub use crate::parse::{CompletionRequest, Endpoint, Prompt, extract_prompt, parse_request};
+pub use crate::prepare::encode_prompt;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {

@@ -66,7 +66,8 @@ pub fn prepare_request(services: &Services, submission: Submission, body: &[u8])
     Ok(PreparedRequest { request, is_streamed: parsed.is_streamed })
 }
 
-fn encode_prompt(text_model: &TextModel, prompt: Prompt) -> Result<(Vec<u32>, OutputOptions), TextError> {
+/// Returns the token IDs, and how to decode the reply apart from its stop strings.
+pub fn encode_prompt(text_model: &TextModel, prompt: Prompt) -> Result<(Vec<u32>, OutputOptions), TextError> {
     Ok(match prompt {
         Prompt::TokenIds(token_ids) => (token_ids, OutputOptions::default()),
         Prompt::Text(text) => (text_model.encode_prompt(&text)?, OutputOptions::default()),

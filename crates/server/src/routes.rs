@@ -8,7 +8,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, MatchedPath, Path, Query, Request, State};
 use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::request::Parts;
-use axum::http::{HeaderName, HeaderValue, Method, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -211,8 +211,7 @@ async fn create_completion(
     let workers = state.get_workers(body.is_small());
     let PreparedRequest { mut request, is_streamed } =
         workers.run(move || prepare_request(worker_state.get_services()?, submission, body.get_bytes())).await?;
-    let responds_early = !is_streamed
-        && headers.get("prefer").is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"respond-async"));
+    let responds_early = !is_streamed && prefers_async_response(&headers);
     request.is_background |= responds_early;
     let stream = state.get_services()?.backend.submit(request).await?;
     if is_streamed {
@@ -228,6 +227,13 @@ async fn create_completion(
     } else {
         respond_with_completion(state, stream).await
     }
+}
+
+/// By RFC 7240, `Prefer` is a list that may span several headers, and each preference may have parameters.
+fn prefers_async_response(headers: &HeaderMap) -> bool {
+    let lists = headers.get_all("prefer").iter().filter_map(|list| list.to_str().ok());
+    let mut names = lists.flat_map(|list| list.split(',')).filter_map(|preference| preference.split(';').next());
+    names.any(|name| name.trim().eq_ignore_ascii_case("respond-async"))
 }
 
 /// The request that a path under `/v1/requests` names.

@@ -3,10 +3,11 @@
 use std::io::{BufRead, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, bail};
-use caldera_text::{ChatInput, TextModel, TextOptions};
+use anyhow::{Context, Result, anyhow};
+use caldera_server::{encode_prompt, extract_prompt};
+use caldera_text::{TextModel, TextOptions};
 use clap::Args;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::model_source::{open_checkpoint, resolve_model};
 
@@ -46,13 +47,6 @@ pub fn run(arguments: TokenizeArguments) -> Result<()> {
 }
 
 fn encode_request(model: &TextModel, line: &str) -> Result<Vec<u32>> {
-    let body: Value =
-        serde_json::from_str(line).map_err(|error| anyhow!("invalid JSON in column {}", error.column()))?;
-    if let Some(prompt) = body["prompt"].as_str() {
-        return Ok(model.encode_prompt(prompt)?);
-    }
-    let Some(messages) = body["messages"].as_array() else { bail!("expected a prompt string or a messages array") };
-    let tools = body["tools"].as_array().map_or(&[][..], Vec::as_slice);
-    let input = ChatInput { messages, tools, template_arguments: body["chat_template_kwargs"].as_object() };
-    Ok(model.encode_chat(&input)?.token_ids)
+    let prompt = extract_prompt(line.as_bytes()).map_err(|error| anyhow!(error.message))?;
+    Ok(encode_prompt(model, prompt)?.0)
 }

@@ -123,7 +123,7 @@ impl<'a> Fields<'a> {
     }
 }
 
-fn normalize_name(name: &str) -> String {
+pub fn normalize_name(name: &str) -> String {
     name.trim().to_ascii_lowercase()
 }
 

@@ -1,6 +1,7 @@
 //! Validates the body of a completion request. It needs no model. The text crate validates each message.
 
 mod fields;
+mod messages;
 #[cfg(test)]
 mod tests;
 mod unsupported;
@@ -88,6 +89,12 @@ pub fn parse_request(endpoint: Endpoint, body: &[u8]) -> Result<CompletionReques
     })
 }
 
+/// Reads only what determines the prompt, from a body for either endpoint.
+pub fn extract_prompt(body: &[u8]) -> Result<Prompt, ApiError> {
+    let body = Fields::parse_body(body)?;
+    if body.get_raw("prompt")?.is_some() { parse_prompt(&body) } else { parse_chat(&body) }
+}
+
 fn parse_prompt(body: &Fields) -> Result<Prompt, ApiError> {
     let json = body.get_raw("prompt")?.map_or("", |prompt| prompt.get());
     // Client libraries wrap a single prompt in a batch of one.
@@ -107,7 +114,9 @@ fn parse_chat(body: &Fields) -> Result<Prompt, ApiError> {
         template_variables.entry("reasoning_effort").or_insert(effort.into());
     }
     let messages = body.get_structured("messages", "an array of messages without unpaired surrogates")?;
-    Ok(Prompt::Chat { messages: messages.unwrap_or_default(), tools: parse_tools(body)?, template_variables })
+    let mut messages: Vec<Value> = messages.unwrap_or_default();
+    messages.iter_mut().enumerate().try_for_each(|(index, message)| messages::normalize_message(index, message))?;
+    Ok(Prompt::Chat { messages, tools: parse_tools(body)?, template_variables })
 }
 
 /// Returns the tools that the model may call, which is none for `tool_choice: "none"`.

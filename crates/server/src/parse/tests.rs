@@ -40,6 +40,20 @@ fn null_and_neutral_values_equal_omitted_ones() {
 }
 
 #[test]
+fn messages_ignore_the_letter_case_of_names_and_keywords() {
+    let parse_message = |message: Value| parse_chat_with(json!({"messages": [message]}));
+    let expected = parse_message(json!({"role": "assistant", "content": [{"type": "text", "text": "A"}]})).unwrap();
+    let message = json!({"role": "Assistant ", "Content": [{"Type": "TEXT", "Text": "A"}], "content": null});
+    assert!(parse_message(message).unwrap() == expected);
+    for (message, expected_parameter) in [
+        (json!({"role": "user", "content": "a", "Content": "b"}), "messages[0]"),
+        (json!({"role": "assistant", "function_call": {"name": "f"}}), "messages[0].function_call"),
+    ] {
+        assert_eq!(parse_message(message).err().unwrap().parameter.unwrap(), expected_parameter);
+    }
+}
+
+#[test]
 fn saved_forms_of_a_body_equal_the_clean_form() {
     let expected = parse_completion(r#"{"prompt":"a","max_tokens":5,"stop":["x"]}"#).unwrap();
     for body in [

@@ -107,6 +107,15 @@ async fn prefill_and_queueing_send_comments_after_the_acknowledgement() {
 }
 
 #[tokio::test]
+async fn respond_async_is_recognized_among_other_preferences() {
+    let server = start_stalled_server(Setup::new(&["a"]), 10).await;
+    for (preferences, expected_status) in [("wait=10, Respond-Async; x=1", 202), ("wait=10", 200)] {
+        let body = fetch_json(server.post(COMPLETIONS, json!({})).header("Prefer", preferences), expected_status).await;
+        assert_eq!(body["object"] == "request", expected_status == 202);
+    }
+}
+
+#[tokio::test]
 async fn closed_connection_interrupts_all_but_background_requests() {
     let server = start_stalled_server(Setup::new(&["a", "b", "c"]), 2).await;
     let mut ids = Vec::new();

@@ -1,0 +1,31 @@
+//! Normalizes the letter case of the names and keywords in chat messages.
+
+use serde_json::Value;
+
+use super::fields::normalize_name;
+use crate::error::ApiError;
+
+pub fn normalize_message(index: usize, message: &mut Value) -> Result<(), ApiError> {
+    normalize_object(index, message, "role")?;
+    let mut parts = message.get_mut("content").and_then(Value::as_array_mut).into_iter().flatten();
+    parts.try_for_each(|part| normalize_object(index, part, "type"))?;
+    if !message["function_call"].is_null() {
+        return Err(ApiError::unsupported_parameter(&format!("messages[{index}].function_call"), "use `tool_calls`"));
+    }
+    Ok(())
+}
+
+/// Normalizes every name and the value of `keyword_name`, and removes the members that are `null`.
+fn normalize_object(message_index: usize, object: &mut Value, keyword_name: &str) -> Result<(), ApiError> {
+    let Value::Object(members) = object else { return Ok(()) };
+    for (name, value) in std::mem::take(members) {
+        if !value.is_null() && members.insert(normalize_name(&name), value).is_some() {
+            let expected = "free of member names that differ only in letter case";
+            return Err(ApiError::invalid_parameter(&format!("messages[{message_index}]"), expected));
+        }
+    }
+    if let Some(Value::String(keyword)) = members.get_mut(keyword_name) {
+        *keyword = normalize_name(keyword);
+    }
+    Ok(())
+}
