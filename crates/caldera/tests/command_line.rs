@@ -154,12 +154,22 @@ fn bench_workload_runs_a_file_and_writes_records_for_the_reference() {
 }
 
 #[test]
+fn generate_model_replaces_only_a_generated_model() {
+    let directory = TempDir::new().unwrap();
+    let path = generate_model(directory.path(), "tiny");
+    get_stdout(create_command().args(["generate-model", "--shape", "tiny-moe"]).arg(&path));
+    std::fs::write(&path, "other weights").unwrap();
+    assert_fails_with_one_line(create_command().arg("generate-model").arg(&path), "is not a generated model");
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), "other weights");
+}
+
+#[test]
 fn tokenize_encodes_prompts_and_conversations() {
     let directory = TempDir::new().unwrap();
     let mut command = create_command();
     command.args(["tokenize", "--model"]).arg(generate_model(directory.path(), "tiny"));
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    let chat = json!({"messages": [{"role": "user", "content": "a claim"}]});
+    let chat = json!({"messages": [{"role": "user", "content": "a claim"}], "tools": [{"function": {"name": "f"}}], "tool_choice": "none"});
     write!(child.stdin.take().unwrap(), "{}\r\n\n{chat}", json!({"prompt": "5 µm"})).unwrap();
     let output = String::from_utf8(child.wait_with_output().unwrap().stdout).unwrap();
     let texts: Vec<_> =

@@ -11,7 +11,7 @@ use toml::Spanned;
 use crate::settings::Settings;
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
-pub const MAX_NODE_COUNT: usize = 64;
+pub const MAX_NODE_COUNT: usize = caldera_system::MAX_RANK_COUNT;
 const MAX_NAME_LENGTH: usize = 63;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

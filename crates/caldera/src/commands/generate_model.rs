@@ -2,12 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use caldera_checkpoint::{GeneratedShape, WeightTypeMix, generate_model};
+use anyhow::{Result, ensure};
+use caldera_checkpoint::{Checkpoint, GeneratedShape, WeightTypeMix, generate_model};
 use caldera_kernels::WeightType;
 use clap::Args;
 
-use crate::model_source::parse_weight_type;
+use crate::model_source::{open_checkpoint, parse_weight_type};
 
 #[derive(Args)]
 pub struct GenerateModelArguments {
@@ -24,6 +24,13 @@ pub struct GenerateModelArguments {
 }
 
 pub fn run(arguments: GenerateModelArguments) -> Result<()> {
+    let is_generated = |checkpoint: Checkpoint| GeneratedShape::PRESET_NAMES.contains(&checkpoint.get_name());
+    ensure!(
+        arguments.path.metadata().map_or(true, |metadata| metadata.len() == 0)
+            || open_checkpoint(&arguments.path, None).is_ok_and(is_generated),
+        "{} exists and is not a generated model; delete it, or choose another path",
+        arguments.path.display()
+    );
     let mut shape = GeneratedShape::from_name(&arguments.shape.to_lowercase())?;
     if let Some(weight_type) = arguments.weight_type {
         shape.weight_types = WeightTypeMix::Uniform(weight_type);

@@ -10,6 +10,7 @@ use caldera_cluster::{
 };
 use caldera_collective::TopologyKind;
 use clap::Args;
+use rustls_pki_types::ServerName;
 
 use crate::table::format_table;
 use crate::text_file::read_text_file;
@@ -57,7 +58,7 @@ pub struct InitArguments {
     data_dir: PathBuf,
     /// A further DNS name or IP address for every API certificate, such as that of a load balancer. Later runs keep
     /// the names, unless they give others
-    #[arg(long = "api-name", value_name = "HOST")]
+    #[arg(long = "api-name", value_name = "HOST", value_parser = parse_host_name)]
     api_names: Vec<String>,
     /// Remove a machine and its cables from the cluster file
     #[arg(long, value_name = "NAME", conflicts_with = "nodes")]
@@ -70,6 +71,14 @@ pub struct InitArguments {
 fn parse_assignment<T: std::str::FromStr>(text: &str) -> Result<(String, T), String> {
     let parts = text.split_once('=').and_then(|(name, value)| Some((normalize_name(name), value.trim().parse().ok()?)));
     parts.ok_or_else(|| "expected NAME=IP, such as ws1=192.168.1.11".to_owned())
+}
+
+fn parse_host_name(text: &str) -> Result<String, &'static str> {
+    let name = text.trim();
+    match ServerName::try_from(name.strip_prefix("*.").unwrap_or(name)) {
+        Ok(_) => Ok(name.to_owned()),
+        Err(_) => Err("expected an IP address or an ASCII DNS name, without a scheme or port"),
+    }
 }
 
 fn parse_cable(text: &str) -> Result<[(String, IpAddr); 2], String> {

@@ -18,15 +18,15 @@ pub const SLOW_LINKS: &str = "link_latency_us = 1000";
 fn twenty_restarts_need_no_other_restart_and_change_no_token() {
     let mut site = Site::start(8, "mesh", SLOW_LINKS);
     for round in 0..20 {
-        let victim = round % 8;
+        let killed_rank = round % 8;
         let (mut own_stream, mut other_stream) =
-            (site.open_stream(victim, 70, 40), site.open_stream((victim + 3) % 8, 5, 40));
+            (site.open_stream(killed_rank, 70, 40), site.open_stream((killed_rank + 3) % 8, 5, 40));
         own_stream.read_tokens(3).unwrap();
         other_stream.read_tokens(1).unwrap();
-        site.stop_node(victim, Signal::KILL);
-        site.start_node(victim);
+        site.stop_node(killed_rank, Signal::KILL);
+        site.start_node(killed_rank);
         site.wait_until_serving();
-        site.resume_stream((victim + round) % 8, &mut own_stream);
+        site.resume_stream((killed_rank + round) % 8, &mut own_stream);
         site.finish_stream(own_stream);
         site.finish_stream(other_stream);
         let pids: Vec<_> = site.get_status(0).nodes.iter().map(|node| node.pid.unwrap()).collect();
