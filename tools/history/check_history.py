@@ -11,7 +11,7 @@ import bisect
 import itertools
 import json
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,9 +24,14 @@ MIN_OUTAGE_S = 1.0
 PROBE_MARGIN_S = 0.5
 # Longer than any injected fault, such as the replacement of a machine. A longer outage is a failure to recover.
 MAX_OUTAGE_S = 90.0
+# The states in which a node refuses every call.
+UNAVAILABLE_STATES = ("group_unavailable", "stalled")
 # `group_draining` is absent, since it is a state of one node, and a restarted node no longer drains.
-GROUP_REFUSAL_CODES = ("group_unavailable", "stalled", "disk_full")
+GROUP_REFUSAL_STATES = (*UNAVAILABLE_STATES, "disk_full")
 WRITE_PURPOSES = ("submit", "cancel", "delete")
+
+# The start and stop times of each injected fault of one kind.
+TimeRanges = Sequence[Sequence[float]]
 
 
 class HealthInterval(NamedTuple):
@@ -44,9 +49,13 @@ def read_events(path: Path) -> Iterator[Event]:
 
 
 def read_health_intervals(path: Path) -> Iterator[HealthInterval]:
-    for event, next_event in itertools.pairwise([*read_events(path), {"time": math.inf}]):
-        confirmed_time = next_event["time"] - (HEALTH_TIMEOUT_S if next_event.get("state") == "unreachable" else 0)
+    for event, next_event in itertools.pairwise(read_events(path)):
+        confirmed_time = next_event["time"] - (HEALTH_TIMEOUT_S if next_event["state"] == "unreachable" else 0)
         yield HealthInterval(event["node"], event["state"], event["time"], next_event["time"], confirmed_time)
+
+
+def is_in_ranges(time: float, ranges: TimeRanges) -> bool:
+    return any(start_time < time < stop_time for start_time, stop_time in ranges)
 
 
 def check_token_gap(start_time: float, end_time: float, intervals: list[HealthInterval]) -> Iterator[str]:
@@ -68,17 +77,35 @@ def check_token_gap(start_time: float, end_time: float, intervals: list[HealthIn
         yield f"no recovery within {MAX_OUTAGE_S} s of the token at {start_time:.2f}"
 
 
-def check_refusal_interval(interval: HealthInterval, calls: list[Call], token_times: list[float]) -> Iterator[str]:
-    """No write may succeed while one node refuses. Steps continue in a stall, but not outside an epoch."""
+def check_writes_in_refusal(interval: HealthInterval, calls: list[Call]) -> Iterator[str]:
+    """No write may succeed on any node while one node refuses."""
     end_time = interval.confirmed_time - PROBE_MARGIN_S
     for call in calls:
         is_inside = interval.start_time < call.sent_time and (call.answered_time or math.inf) < end_time
         is_write = call.is_new_request if interval.state == "disk_full" else call.purpose in WRITE_PURPOSES
         if is_inside and is_write and call.status and call.status < 300:
             yield f"{call.purpose} on {call.node} at {call.sent_time:.2f} succeeded during {interval}"
-    index = bisect.bisect(token_times, interval.start_time + HALT_LIMIT_S)
-    if interval.state == "group_unavailable" and index < len(token_times) and token_times[index] < end_time:
-        yield f"a new token arrived at {token_times[index]:.2f} during {interval}"
+
+
+def check_tokens_in_refusal(
+    interval: HealthInterval, token_times: list[float], slow_disk_times: TimeRanges
+) -> Iterator[str]:
+    """Steps may continue during a refusal only if its cause is a stalled write to a slow disk."""
+    start_index = bisect.bisect(token_times, interval.start_time + HALT_LIMIT_S)
+    end_index = bisect.bisect(token_times, interval.confirmed_time - PROBE_MARGIN_S)
+    for token_time in token_times[start_index:end_index]:
+        if interval.state != "stalled" or not is_in_ranges(token_time, slow_disk_times):
+            yield f"a new token arrived at {token_time:.2f} during {interval}"
+            return
+
+
+def check_calls_in_refusal(interval: HealthInterval, calls: list[Call]) -> Iterator[str]:
+    """A node that refuses must answer every new call with 503 within HALT_LIMIT_S."""
+    end_time = interval.confirmed_time - PROBE_MARGIN_S
+    for call in calls:
+        is_inside = call.node == interval.node and interval.start_time < call.sent_time < end_time
+        if is_inside and (call.status != 503 or (call.answered_time or math.inf) > call.sent_time + HALT_LIMIT_S):
+            yield f"{call.purpose} at {call.sent_time:.2f} got no 503 within {HALT_LIMIT_S} s during {interval}"
 
 
 def check_broken_call(call: Call, broken_time: float, intervals: list[HealthInterval]) -> Iterator[str]:
@@ -92,7 +119,7 @@ def check_broken_call(call: Call, broken_time: float, intervals: list[HealthInte
         yield f"{call.purpose} at {call.sent_time:.2f} broke at {broken_time:.2f} on the reachable node {call.node}"
 
 
-def is_waiting_for_slow_disk(call: Call, slow_disk_times: list[list[float]], intervals: list[HealthInterval]) -> bool:
+def is_waiting_for_slow_disk(call: Call, slow_disk_times: TimeRanges, intervals: list[HealthInterval]) -> bool:
     """The wait for headers has no bound while a disk is slow, unless the epoch ends or the call arrives in a stall."""
     end_time = call.broken_time or math.inf
     node_intervals = [interval for interval in intervals if interval.node == call.node]
@@ -105,8 +132,38 @@ def is_waiting_for_slow_disk(call: Call, slow_disk_times: list[list[float]], int
         interval.state == "stalled" and interval.start_time < call.sent_time < interval.confirmed_time - PROBE_MARGIN_S
         for interval in node_intervals
     )
-    is_disk_slow = any(start_time < end_time < stop_time for start_time, stop_time in slow_disk_times)
+    is_disk_slow = any(
+        start_time - HALT_LIMIT_S < call.sent_time and start_time < end_time < stop_time
+        for start_time, stop_time in slow_disk_times
+    )
     return is_disk_slow and call.is_timed_out and call.status is None and not (is_refusal_late or is_sent_in_stall)
+
+
+def check_history(directory: Path, slow_disk_times: TimeRanges, packet_loss_times: TimeRanges) -> RequestChecker:
+    checker = RequestChecker()
+    intervals: list[HealthInterval] = []
+    for path in sorted(directory.glob("*.jsonl")):
+        if path.name.startswith("health-"):
+            intervals += read_health_intervals(path)
+        else:
+            checker.check_client(read_events(path))
+    violations, token_times = checker.violations, sorted(checker.token_times)
+    checker.check_condition(token_times and intervals, {}, "the history has no tokens or no health probes")
+    for start_time, end_time in itertools.pairwise(sorted(checker.live_token_times)):
+        if end_time - start_time > MIN_OUTAGE_S:
+            violations += check_token_gap(start_time, end_time, intervals)
+    # A retransmission can delay a call until after the refusal during which it was sent.
+    lossless_calls = [call for call in checker.calls if not is_in_ranges(call.sent_time, packet_loss_times)]
+    for interval in intervals:
+        if interval.state in GROUP_REFUSAL_STATES:
+            violations += check_writes_in_refusal(interval, checker.calls)
+        if interval.state in UNAVAILABLE_STATES:
+            violations += check_tokens_in_refusal(interval, token_times, slow_disk_times)
+            violations += check_calls_in_refusal(interval, lossless_calls)
+    for call in checker.calls:
+        if call.broken_time and not is_waiting_for_slow_disk(call, slow_disk_times, intervals):
+            violations += check_broken_call(call, call.broken_time, intervals)
+    return checker
 
 
 def write_records(requests: list[Request], path: Path) -> None:
@@ -122,36 +179,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history_directory", type=Path)
     parser.add_argument("--records", type=Path, required=True)
-    parser.add_argument(
-        "--slow-disk",
-        type=float,
-        nargs=2,
-        action="append",
-        default=[],
-        metavar=("START", "STOP"),
-        help="Unix times between which a disk was slow, so that a call may time out before its headers; repeatable",
-    )
+    for option, description in [
+        ("--slow-disk", "a disk was slow, so that a call may time out before its headers, and a stall may have tokens"),
+        ("--packet-loss", "packets were lost, so that a call may arrive long after it was sent"),
+    ]:
+        help_text = f"Unix times between which {description}; repeatable"
+        parser.add_argument(
+            option, type=float, nargs=2, action="append", default=[], metavar=("START", "STOP"), help=help_text
+        )
     options = parser.parse_args()
-    checker = RequestChecker()
-    intervals: list[HealthInterval] = []
-    for path in sorted(options.history_directory.glob("*.jsonl")):
-        if path.name.startswith("health-"):
-            intervals += read_health_intervals(path)
-        else:
-            checker.check_client(read_events(path))
-    violations, times = checker.violations, sorted(checker.token_times)
-    checker.check_condition(times and intervals, {}, "the history has no tokens or no health probes")
-    for start_time, end_time in itertools.pairwise(sorted(checker.live_token_times)):
-        if end_time - start_time > MIN_OUTAGE_S:
-            violations += check_token_gap(start_time, end_time, intervals)
-    for interval in intervals:
-        if interval.state in GROUP_REFUSAL_CODES and interval.end_time < math.inf:
-            violations += check_refusal_interval(interval, checker.calls, times)
-    for call in checker.calls:
-        if call.broken_time and not is_waiting_for_slow_disk(call, options.slow_disk, intervals):
-            violations += check_broken_call(call, call.broken_time, intervals)
+    checker = check_history(options.history_directory, options.slow_disk, options.packet_loss)
+    violations, token_count = checker.violations, len(checker.token_times)
     write_records(checker.requests, options.records)
-    print(f"{len(checker.requests)} requests, {len(times)} tokens, {dict(sorted(checker.event_counts.items()))}")
+    print(f"{len(checker.requests)} requests, {token_count} tokens, {dict(sorted(checker.event_counts.items()))}")
     print(*violations[:40], f"Violations: {len(violations)}", sep="\n")
     raise SystemExit(bool(violations))
 

@@ -116,6 +116,7 @@ def run_health_probe(options: argparse.Namespace, name: str, node: str) -> None:
             client.record_event("health", node=node, state=state)
         previous_state = state
         time.sleep(HEALTH_INTERVAL_S)
+    client.record_event("health", node=node, state="probe_ended")
 
 
 def main() -> None:
