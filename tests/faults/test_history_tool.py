@@ -15,6 +15,7 @@ REFUSAL = {"code": "group_unavailable", "retryable": True}
 CANCELLATION = {"code": "request_cancelled", "retryable": False}
 NOT_FOUND = {"error": {"code": "request_not_found"}}
 SLOW_DISK = ["--slow-disk", "10", "20"]
+PACKET_LOSS = ["--packet-loss", "10", "20"]
 
 Events = list[dict[str, Any]]
 # The events of each file, by its name.
@@ -31,8 +32,8 @@ def create_call(time: float, purpose: str, status: int = 200, body: object = Non
     return [*create_send(time, purpose), {"time": time + delay_s, "event": "response", **fields}]
 
 
-def create_timeout(time: float, purpose: str) -> Events:
-    return [*create_send(time, purpose), {"time": time + 6, "event": "broken", "cause": "TimeoutError()"}]
+def create_broken_call(time: float, purpose: str, cause: str = "TimeoutError()") -> Events:
+    return [*create_send(time, purpose), {"time": time + 6, "event": "broken", "cause": cause}]
 
 
 def create_line(time: float, data: object) -> Events:
@@ -83,7 +84,7 @@ VALID_HISTORY: History = {
 }
 STALL: History = {"health-0": create_health({11: "stalled", 20: "serving"})}
 LATE_TOKEN: History = {"client": create_stream(9.5, 14) + create_read(21)}
-WAITING_READ: History = {"client": FINISHED + create_timeout(10.5, "read")}
+WAITING_READ: History = {"client": FINISHED + create_broken_call(10.5, "read")}
 LATE_REFUSAL: History = {"client": FINISHED + create_call(12, "read", 503, {"error": REFUSAL}, delay_s=3)}
 
 # The expected message, and the events of one more client.
@@ -107,12 +108,13 @@ CLIENT_DEFECTS: list[tuple[str, Events]] = [
     ("refusal is not retryable", FINISHED + create_call(12, "read", 503, {"error": REFUSAL | {"retryable": False}})),
     ("succeeded during", FINISHED + create_call(12, "delete")),
     ("got no 503", FINISHED + create_read(12)),
-    ("on the reachable node", FINISHED + create_timeout(21, "read")),
+    ("on the reachable node", FINISHED + create_broken_call(21, "read")),
 ]
 # The expected message, the added or replaced files, and the checker's options.
 DEFECTS: list[tuple[str, History, list[str]]] = [
     *[(message, {"client": events}, []) for message, events in CLIENT_DEFECTS],
     ("no tokens or no health probes", {"health-0": []}, []),
+    ("incomplete health probe", {"health-0": VALID_HISTORY["health-0"][:-1]}, []),
     ("no refusal within", {"health-0": create_health({})}, []),
     ("no refusal within", {"health-0": create_health({12.1: "group_unavailable", 20: "serving"})}, []),
     ("no recovery within", {"stream": create_stream(9.9, 101) + create_read(102)}, []),
@@ -124,7 +126,9 @@ DEFECTS: list[tuple[str, History, list[str]]] = [
     ("on the reachable node", STALL | WAITING_READ, []),
     ("on the reachable node", STALL | WAITING_READ, ["--slow-disk", "16", "20"]),
     ("on the reachable node", WAITING_READ, SLOW_DISK),
-    ("on the reachable node", STALL | {"client": FINISHED + create_timeout(12, "read")}, SLOW_DISK),
+    ("on the reachable node", WAITING_READ, ["--packet-loss", "11", "20"]),
+    ("on the reachable node", {"client": FINISHED + create_broken_call(12, "read", "end of file")}, PACKET_LOSS),
+    ("on the reachable node", STALL | {"client": FINISHED + create_broken_call(12, "read")}, SLOW_DISK),
 ]
 
 
@@ -141,7 +145,8 @@ def run_checker(directory: Path, changes: History, options: list[str]) -> subpro
         ({}, []),
         (STALL | LATE_TOKEN, SLOW_DISK),
         (STALL | WAITING_READ, SLOW_DISK),
-        (LATE_REFUSAL, ["--packet-loss", "10", "20"]),
+        (LATE_REFUSAL, PACKET_LOSS),
+        (WAITING_READ, PACKET_LOSS),
     ],
 )
 def test_valid_history_passes(tmp_path: Path, changes: History, options: list[str]) -> None:

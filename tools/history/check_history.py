@@ -15,7 +15,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from recording_client import HEALTH_TIMEOUT_S
+from recording_client import HEALTH_TIMEOUT_S, READ_TIMEOUT_S
 from request_rules import Call, Event, Request, RequestChecker
 
 HALT_LIMIT_S = 2.0
@@ -48,8 +48,8 @@ def read_events(path: Path) -> Iterator[Event]:
         yield from map(json.loads, file)
 
 
-def read_health_intervals(path: Path) -> Iterator[HealthInterval]:
-    for event, next_event in itertools.pairwise(read_events(path)):
+def list_health_intervals(events: list[Event]) -> Iterator[HealthInterval]:
+    for event, next_event in itertools.pairwise(events):
         confirmed_time = next_event["time"] - (HEALTH_TIMEOUT_S if next_event["state"] == "unreachable" else 0)
         yield HealthInterval(event["node"], event["state"], event["time"], next_event["time"], confirmed_time)
 
@@ -144,7 +144,10 @@ def check_history(directory: Path, slow_disk_times: TimeRanges, packet_loss_time
     intervals: list[HealthInterval] = []
     for path in sorted(directory.glob("*.jsonl")):
         if path.name.startswith("health-"):
-            intervals += read_health_intervals(path)
+            events = list(read_events(path))
+            is_complete = events and events[-1]["state"] == "probe_ended"
+            checker.check_condition(is_complete, {"file": path.name}, "incomplete health probe")
+            intervals += list_health_intervals(events)
         else:
             checker.check_client(read_events(path))
     violations, token_times = checker.violations, sorted(checker.token_times)
@@ -161,7 +164,10 @@ def check_history(directory: Path, slow_disk_times: TimeRanges, packet_loss_time
             violations += check_tokens_in_refusal(interval, token_times, slow_disk_times)
             violations += check_calls_in_refusal(interval, lossless_calls)
     for call in checker.calls:
-        if call.broken_time and not is_waiting_for_slow_disk(call, slow_disk_times, intervals):
+        if not call.broken_time or is_waiting_for_slow_disk(call, slow_disk_times, intervals):
+            continue
+        # TCP's backoff can delay an answer that was sent during packet loss by more than READ_TIMEOUT_S.
+        if not (call.is_timed_out and is_in_ranges(call.broken_time - READ_TIMEOUT_S, packet_loss_times)):
             violations += check_broken_call(call, call.broken_time, intervals)
     return checker
 
@@ -181,7 +187,7 @@ def main() -> None:
     parser.add_argument("--records", type=Path, required=True)
     for option, description in [
         ("--slow-disk", "a disk was slow, so that a call may time out before its headers, and a stall may have tokens"),
-        ("--packet-loss", "packets were lost, so that a call may arrive long after it was sent"),
+        ("--packet-loss", "packets of clients' connections were lost, so that a call or its answer may be late"),
     ]:
         help_text = f"Unix times between which {description}; repeatable"
         parser.add_argument(
