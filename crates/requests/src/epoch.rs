@@ -15,7 +15,7 @@ pub struct Epoch {
     pub send: Box<dyn Fn(usize, Vec<u8>) + Send + Sync>,
     /// (source rank, message). It must also hold the messages that arrived before `run_epoch` was called.
     pub receiver: mpsc::UnboundedReceiver<(usize, Vec<u8>)>,
-    /// Returns whether this node's heartbeats are still echoed.
+    /// Returns whether this node's heartbeats are still echoed, and no node reports a stall.
     pub lease: Box<dyn Fn() -> bool + Send + Sync>,
     pub ended: CancellationToken,
 }

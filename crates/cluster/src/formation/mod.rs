@@ -127,7 +127,9 @@ impl Formation {
         self.own.stage == Stage::Serving && self.has_lease(now_ns)
     }
 
+    /// Returns `None` outside an epoch, although a peer's latest announcement may still report a stall.
     pub fn find_stalled_rank(&self) -> Option<usize> {
+        self.own.epoch.as_ref()?;
         (0..self.rank_count).find(|&rank| self.get_announcement(rank).is_some_and(|node| node.is_stalled))
     }
 

@@ -2,4 +2,5 @@
 
 mod model;
 mod simulation;
+mod stalls;
 mod world;
