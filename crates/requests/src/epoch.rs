@@ -4,7 +4,7 @@ use caldera_engine::{GenerationEvent, GroupLimits, SchedulerHandle, SchedulerPor
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
-/// Messages are exchanged only between rank 0 and each other rank, and reach 64 MiB.
+/// Messages reach 64 MiB. Only the parts of a store image pass between two ranks other than 0.
 pub struct Epoch {
     /// Equal on all nodes, and greater than every node's `RequestService::get_last_epoch_counter`.
     pub counter: u64,

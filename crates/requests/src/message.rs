@@ -57,6 +57,7 @@ pub(crate) enum Message {
         ticket: u64,
         reply: StoreReply,
     },
+    /// From the leader, or an `ImageCommand::Write` that another node forwards.
     Store {
         ticket: u64,
         command: StoreCommand,

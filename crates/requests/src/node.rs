@@ -14,7 +14,7 @@ use crate::message::{LEADER_RANK, Message, ProtocolError};
 use crate::options::Settings;
 use crate::record::Update;
 use crate::store::worker::{ReplyAddress, StoreJob};
-use crate::store::{StoreCommand, StoreReply};
+use crate::store::{ImageCommand, StoreCommand, StoreReply};
 
 pub(crate) enum Output {
     /// (destination rank, message), for the current epoch.
@@ -150,14 +150,19 @@ impl Node {
             Message::StoreReply { ticket, reply } => {
                 self.leader.as_mut().ok_or(ProtocolError)?.handle_store_reply(source_rank, ticket, reply)?;
             }
+            Message::Store { ticket, command: StoreCommand::Image(command @ ImageCommand::Write { .. }) } => {
+                if let Some((next_rank, command)) = command.create_forwarded_write() {
+                    self.send_message(next_rank, Message::Store { ticket, command });
+                }
+                self.queue_store_command(ticket, StoreCommand::Image(command));
+            }
             _ if source_rank != LEADER_RANK => return Err(ProtocolError),
             Message::Store { ticket, command } => {
                 if let StoreCommand::Write(updates) = &command {
                     // A write includes every token that was sent as a backup.
                     updates.iter().for_each(|update| drop(self.backups.remove(&update.id)));
                 }
-                let address = Some(ReplyAddress { epoch_index: self.epoch_index, ticket });
-                self.outputs.push(Output::Store(StoreJob { command, address }));
+                self.queue_store_command(ticket, command);
             }
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
             Message::Serve => self.clients.start_serving(),
@@ -168,6 +173,11 @@ impl Node {
             Message::Deleted(id) => self.clients.erase_request(id),
         }
         Ok(())
+    }
+
+    fn queue_store_command(&mut self, ticket: u64, command: StoreCommand) {
+        let address = Some(ReplyAddress { epoch_index: self.epoch_index, ticket });
+        self.outputs.push(Output::Store(StoreJob { command, address }));
     }
 
     fn append_backup(&mut self, update: Update) -> Result<(), ProtocolError> {

@@ -1,8 +1,11 @@
 //! Sends one store's file to the stores that lack much of it, which is many times faster than their records.
 //!
+//! Each part goes from the source to the leader, and then from each target to the next.
+//!
 //! A target adds its own records to the image before it installs it, so a copy only ever adds to a store, as a write
 //! does. The merge then starts again, and repairs whatever still differs.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crate::message::ProtocolError;
@@ -16,7 +19,7 @@ const MIN_LACKING_COUNT: u64 = 700;
 const RECORD_COST_BYTE_COUNT: u64 = 20_000;
 
 /// The parts that are being read or written at one time.
-const WINDOW_PART_COUNT: usize = 8;
+const WINDOW_PART_COUNT: usize = 32;
 
 /// The first buckets that a merge lists. IDs are random, so these represent all buckets that differ.
 pub(super) struct Sample<'a> {
@@ -40,44 +43,41 @@ impl Sample<'_> {
     }
 }
 
+/// Concurrent copies. Each rank is the source of at most one, and a target of at most one.
 #[cfg_attr(test, derive(Clone, serde::Serialize))]
-pub(super) struct ImageCopy {
-    source_rank: usize,
-    /// By target rank, the number of commands that it has executed.
-    reply_counts: BTreeMap<usize, usize>,
-    requested_count: usize,
-    received_count: usize,
-    /// The number of commands for each target, which is known at the last part.
-    command_count: Option<usize>,
-}
+pub(super) struct ImageRound(Vec<ImageCopy>);
 
-impl ImageCopy {
-    /// Returns a copy from the store that has the most, if that is faster than records for any rank.
-    /// `file_byte_counts` is indexed by rank.
+impl ImageRound {
+    /// Returns `None` if records are faster for every rank. `file_byte_counts` is indexed by rank.
+    ///
+    /// The first source is the store that has the most. The second is the one that would add the most to it, so that
+    /// two unrelated stores are joined on all nodes at the same time.
     pub fn plan(sample: &Sample, file_byte_counts: &[u64]) -> Option<Self> {
         let ranks = 0..file_byte_counts.len();
-        let count_lacked = |&rank: &usize| ranks.clone().map(|other| sample.count_lacking(other, rank)).max();
         // Ties go to the lowest rank, since all parts pass through the leader.
-        let source_rank = ranks.clone().min_by_key(count_lacked)?;
-        let file_byte_count = file_byte_counts[source_rank];
+        let find_best_source = |rank| ranks.clone().min_by_key(|&other| Reverse(sample.count_lacking(other, rank)));
+        let rank_pairs = ranks.clone().filter_map(|rank| Some([rank, find_best_source(rank)?]));
+        let source_ranks = rank_pairs.min_by_key(|&[rank, other]| sample.count_lacking(other, rank))?;
         let record_count = sample.scale_count(sample.records.len() as u64, BUCKET_COUNT);
-        let repair_byte_count = RECORD_COST_BYTE_COUNT + file_byte_count / record_count.max(1);
-        let is_target = |&rank: &usize| {
-            let count = sample.scale_count(sample.count_lacking(source_rank, rank), sample.differing_bucket_count);
-            count >= MIN_LACKING_COUNT && count.saturating_mul(repair_byte_count) >= file_byte_count
-        };
-        let reply_counts: BTreeMap<_, _> = ranks.clone().filter(is_target).map(|rank| (rank, 0)).collect();
-        let copy = Self { source_rank, reply_counts, requested_count: 0, received_count: 0, command_count: None };
-        (!copy.reply_counts.is_empty()).then_some(copy)
+        let (mut unassigned_ranks, mut copies) = (Vec::from_iter(ranks), Vec::new());
+        for source_rank in source_ranks {
+            let file_byte_count = file_byte_counts[source_rank];
+            let repair_byte_count = RECORD_COST_BYTE_COUNT.saturating_add(file_byte_count / record_count.max(1));
+            let is_target = |&mut rank: &mut usize| {
+                let count = sample.scale_count(sample.count_lacking(source_rank, rank), sample.differing_bucket_count);
+                count >= MIN_LACKING_COUNT && count.saturating_mul(repair_byte_count) >= file_byte_count
+            };
+            let written_counts: BTreeMap<_, _> =
+                unassigned_ranks.extract_if(.., is_target).map(|rank| (rank, 0)).collect();
+            if !written_counts.is_empty() {
+                copies.push(ImageCopy { source_rank, written_counts, ..ImageCopy::default() });
+            }
+        }
+        (!copies.is_empty()).then_some(Self(copies))
     }
 
-    /// Returns the reads that the window allows.
     pub fn request_parts(&mut self) -> Vec<(usize, StoreCommand)> {
-        let written_count = self.reply_counts.values().copied().min().filter(|_| self.command_count.is_none());
-        let indexes = self.requested_count..written_count.map_or(0, |count| count + WINDOW_PART_COUNT);
-        self.requested_count += indexes.len();
-        let create_read = |index| StoreCommand::Image(ImageCommand::Read { offset: get_part_offset(index) });
-        indexes.map(|index| (self.source_rank, create_read(index))).collect()
+        self.0.iter_mut().flat_map(ImageCopy::request_parts).collect()
     }
 
     /// Returns the commands to send.
@@ -86,40 +86,78 @@ impl ImageCopy {
         rank: usize,
         reply: StoreReply,
     ) -> Result<Vec<(usize, StoreCommand)>, ProtocolError> {
-        if matches!(reply, StoreReply::Done) {
-            *self.reply_counts.get_mut(&rank).ok_or(ProtocolError)? += 1;
-            return Ok(self.request_parts());
+        for copy in &mut self.0 {
+            if matches!(reply, StoreReply::Done) {
+                let Some(written_count) = copy.written_counts.get_mut(&rank) else { continue };
+                *written_count += 1;
+                return Ok(copy.request_parts());
+            } else if rank == copy.source_rank {
+                return copy.handle_part(reply);
+            }
         }
-        if rank != self.source_rank || self.received_count == self.requested_count {
+        Err(ProtocolError)
+    }
+
+    /// Returns each target's last command, once every other command has its reply. No image is installed earlier,
+    /// since its target may be the source of the other copy.
+    pub fn list_final_commands(&self) -> Option<Vec<(usize, StoreCommand)>> {
+        let commands = self.0.iter().flat_map(|copy| {
+            let command = if copy.is_damaged { ImageCommand::Discard } else { ImageCommand::Install };
+            copy.written_counts.keys().map(move |&rank| (rank, StoreCommand::Image(command.clone())))
+        });
+        self.0.iter().all(ImageCopy::is_finished).then(|| commands.collect())
+    }
+}
+
+#[derive(Default)]
+#[cfg_attr(test, derive(Clone, serde::Serialize))]
+struct ImageCopy {
+    source_rank: usize,
+    /// By target rank, the number of parts that it has written.
+    written_counts: BTreeMap<usize, usize>,
+    requested_count: usize,
+    received_count: usize,
+    /// The number of parts that the targets get, which is known at the last one.
+    part_count: Option<usize>,
+    is_damaged: bool,
+}
+
+impl ImageCopy {
+    /// Returns the reads that the window allows.
+    fn request_parts(&mut self) -> Vec<(usize, StoreCommand)> {
+        let written_count = self.written_counts.values().copied().min().filter(|_| self.part_count.is_none());
+        let indexes = self.requested_count..written_count.map_or(0, |count| count + WINDOW_PART_COUNT);
+        self.requested_count += indexes.len();
+        let create_read = |index| StoreCommand::Image(ImageCommand::Read { offset: get_part_offset(index) });
+        indexes.map(|index| (self.source_rank, create_read(index))).collect()
+    }
+
+    /// Takes the source's reply to a read, and returns the commands to send.
+    fn handle_part(&mut self, reply: StoreReply) -> Result<Vec<(usize, StoreCommand)>, ProtocolError> {
+        let part_index = self.received_count;
+        if part_index == self.requested_count {
             return Err(ProtocolError);
         }
-        let offset = get_part_offset(self.received_count);
         self.received_count += 1;
-        let commands = match reply {
-            StoreReply::ImagePart { .. } if self.command_count.is_some() => Vec::new(),
-            StoreReply::ImagePart { bytes, is_last: false } => {
-                vec![ImageCommand::Write { offset, bytes }]
-            }
-            StoreReply::ImagePart { bytes, is_last: true } => {
-                self.command_count = Some(self.received_count + 1);
-                vec![ImageCommand::Write { offset, bytes }, ImageCommand::Install]
+        match reply {
+            StoreReply::ImagePart { .. } if self.part_count.is_some() => Ok(Vec::new()),
+            StoreReply::ImagePart { bytes, is_last } => {
+                self.part_count = is_last.then_some(self.received_count);
+                let target_ranks = Vec::from_iter(self.written_counts.keys().copied());
+                Ok(Vec::from_iter(ImageCommand::create_write(get_part_offset(part_index), bytes, &target_ranks)))
             }
             StoreReply::DamagedImage => {
-                self.command_count = Some(self.received_count);
-                vec![ImageCommand::Discard]
+                (self.part_count, self.is_damaged) = (Some(part_index), true);
+                Ok(Vec::new())
             }
-            _ => return Err(ProtocolError),
-        };
-        let address_targets = |command: ImageCommand| {
-            self.reply_counts.keys().map(move |&rank| (rank, StoreCommand::Image(command.clone())))
-        };
-        Ok(commands.into_iter().flat_map(address_targets).collect())
+            _ => Err(ProtocolError),
+        }
     }
 
     /// Returns whether every command has its reply.
-    pub fn is_finished(&self) -> bool {
+    fn is_finished(&self) -> bool {
         self.received_count == self.requested_count
-            && self.command_count.is_some_and(|total| self.reply_counts.values().all(|&count| count == total))
+            && self.written_counts.values().all(|&count| Some(count) == self.part_count)
     }
 }
 

@@ -9,7 +9,7 @@ mod image;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use self::image::{ImageCopy, Sample};
+use self::image::{ImageRound, Sample};
 use crate::api::RequestId;
 use crate::message::{LEADER_RANK, ProtocolError};
 use crate::record::{Summary, Update};
@@ -17,8 +17,8 @@ use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
 
 const ROUND_BUCKET_COUNT: usize = 32;
 
-/// If a target of the first copy had many records of its own, it is the source of the second.
-const MAX_IMAGE_COPY_COUNT: usize = 2;
+/// A store that lacks much of two others, such as an empty one, needs a second round.
+const MAX_IMAGE_ROUND_COUNT: usize = 2;
 
 /// A record of which some node lacks a part.
 #[cfg_attr(test, derive(Clone, serde::Serialize))]
@@ -37,6 +37,7 @@ enum Step {
     Sample {
         differing_bucket_count: usize,
     },
+    InstallImages,
     List,
     Read,
     Write,
@@ -55,8 +56,8 @@ pub(crate) struct Merge {
     rank_count: usize,
     counter: u64,
     /// While it is `Some`, it gets every reply.
-    image_copy: Option<ImageCopy>,
-    image_copy_count: usize,
+    image_round: Option<ImageRound>,
+    image_round_count: usize,
     /// By rank.
     file_byte_counts: Vec<u64>,
     step: Step,
@@ -74,8 +75,8 @@ impl Merge {
         let mut merge = Self {
             rank_count,
             counter,
-            image_copy: None,
-            image_copy_count: 0,
+            image_round: None,
+            image_round_count: 0,
             file_byte_counts: Vec::new(),
             step: Step::Digests,
             awaited_ranks: Vec::new(),
@@ -94,10 +95,11 @@ impl Merge {
     }
 
     pub fn handle_reply(&mut self, rank: usize, reply: StoreReply) -> Result<MergeAction, ProtocolError> {
-        if let Some(copy) = &mut self.image_copy {
-            let commands = copy.handle_reply(rank, reply)?;
-            let is_finished = self.image_copy.take_if(|copy| copy.is_finished()).is_some();
-            return Ok(if is_finished { self.request_digests() } else { MergeAction::Send(commands) });
+        if let Some(round) = &mut self.image_round {
+            let commands = round.handle_reply(rank, reply)?;
+            let Some(final_commands) = round.list_final_commands() else { return Ok(MergeAction::Send(commands)) };
+            self.image_round = None;
+            return Ok(self.start_step(Step::InstallImages, final_commands));
         }
         let index = self.awaited_ranks.iter().position(|&awaited_rank| awaited_rank == rank).ok_or(ProtocolError)?;
         self.awaited_ranks.remove(index);
@@ -109,6 +111,7 @@ impl Merge {
         match self.step {
             Step::Digests => self.compare_digests(replies)?,
             Step::Sample { .. } | Step::List => self.compare_summaries(replies)?,
+            Step::InstallImages => return Ok(self.request_digests()),
             Step::Read => return self.write_repairs(replies),
             Step::Write => {}
             Step::ReadRunning => {
@@ -129,8 +132,8 @@ impl Merge {
     }
 
     fn start_next_step(&mut self) -> MergeAction {
-        if let Some(copy) = &mut self.image_copy {
-            return MergeAction::Send(copy.request_parts());
+        if let Some(round) = &mut self.image_round {
+            return MergeAction::Send(round.request_parts());
         }
         if let Some(source_rank) = self.repairs.values().map(|repair| repair.source_rank).min() {
             let repairs = self.repairs.values().filter(|repair| repair.source_rank == source_rank);
@@ -141,7 +144,7 @@ impl Merge {
             return self.start_step(Step::ReadRunning, [(LEADER_RANK, StoreCommand::ReadRunning)]);
         }
         let step = match self.step {
-            Step::Digests if self.image_copy_count < MAX_IMAGE_COPY_COUNT => {
+            Step::Digests if self.image_round_count < MAX_IMAGE_ROUND_COUNT => {
                 Step::Sample { differing_bucket_count: self.buckets.len() }
             }
             _ => Step::List,
@@ -185,9 +188,9 @@ impl Merge {
         if let Step::Sample { differing_bucket_count } = self.step {
             let bucket_count = differing_bucket_count - self.buckets.len();
             let sample = Sample { records: &records, bucket_count, differing_bucket_count };
-            self.image_copy = ImageCopy::plan(&sample, &self.file_byte_counts);
-            if self.image_copy.is_some() {
-                self.image_copy_count += 1;
+            self.image_round = ImageRound::plan(&sample, &self.file_byte_counts);
+            if self.image_round.is_some() {
+                self.image_round_count += 1;
                 return Ok(());
             }
         }

@@ -2,6 +2,7 @@
 
 mod encoding;
 pub(crate) mod files;
+mod join;
 #[cfg(test)]
 pub(crate) mod memory;
 pub(crate) mod sqlite;
@@ -87,12 +88,26 @@ pub(crate) enum ImageCommand {
     /// Returns `ImagePart`, or `DamagedImage` instead of the last part. No command may write to the store between the
     /// parts of one image.
     Read { offset: u64 },
-    /// `bytes` is from `ImagePart`.
-    Write { offset: u64, bytes: Bytes },
+    /// `bytes` is from `ImagePart`. The node also forwards the command to the first of `next_ranks`, so that no node
+    /// sends a part twice.
+    Write { offset: u64, bytes: Bytes, next_ranks: Vec<usize> },
     /// Erases the parts that were written.
     Discard,
     /// Replaces the store with its join with the image, if that is whole and can be read. Otherwise it has no effect.
     Install,
+}
+
+impl ImageCommand {
+    /// Returns the first of `target_ranks`, and the `Write` that reaches all of them through it.
+    pub fn create_write(offset: u64, bytes: Bytes, target_ranks: &[usize]) -> Option<(usize, StoreCommand)> {
+        let (&rank, next_ranks) = target_ranks.split_first()?;
+        Some((rank, StoreCommand::Image(Self::Write { offset, bytes, next_ranks: next_ranks.to_vec() })))
+    }
+
+    pub fn create_forwarded_write(&self) -> Option<(usize, StoreCommand)> {
+        let Self::Write { offset, bytes, next_ranks } = self else { return None };
+        Self::create_write(*offset, bytes.clone(), next_ranks)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -109,7 +124,7 @@ pub(crate) enum StoreReply {
     Records(Vec<Update>),
     Key(Option<RequestId>),
     Ids(Vec<RequestId>),
-    /// `bytes` is an LZ4 block. Small records shrink by almost half, and the leader's network limits a copy.
+    /// `bytes` is an LZ4 block. Small records shrink by almost half, and the control network limits a copy.
     ImagePart {
         bytes: Bytes,
         is_last: bool,
@@ -122,6 +137,12 @@ pub(crate) struct Row {
     pub summary: Summary,
     /// On this store's clock. `None` for a running or deleted request.
     pub ended_at_ms: Option<i64>,
+}
+
+impl Row {
+    fn get_age_ms(&self, clock_ms: i64) -> u64 {
+        self.ended_at_ms.map_or(0, |ended_at_ms| (clock_ms - ended_at_ms).max(0) as u64)
+    }
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -174,24 +195,6 @@ pub(crate) struct Store<D> {
 impl<D: Database> Store<D> {
     pub fn open(database: D) -> StoreResult<Self> {
         Self::open_with_visitor(database, |_, _, _| Ok(()))
-    }
-
-    /// Opens `database`, and adds everything that `source` has and it lacks.
-    fn open_joined(database: D, source: &mut Self) -> StoreResult<Self> {
-        let mut store = Self::open_with_visitor(database, |store, bucket, own_rows| {
-            if source.digests[bucket] == 0 || source.digests[bucket] == store.digests[bucket] {
-                return Ok(());
-            }
-            for row in source.database.list_bucket(bucket)? {
-                let index = own_rows.binary_search_by_key(&row.summary.id, |own_row| own_row.summary.id);
-                if !index.is_ok_and(|index| own_rows[index].summary.includes(&row.summary)) {
-                    store.apply_update(&read_record(&mut source.database, row, true, source.metadata.clock_ms)?)?;
-                }
-            }
-            Ok(())
-        })?;
-        store.execute_command(&StoreCommand::BeginEpoch { counter: source.get_epoch_counter() })?;
-        Ok(store)
     }
 
     /// `visit_bucket` gets each bucket with its rows when its digest is known, and may write to that bucket.
@@ -319,22 +322,29 @@ impl<D: Database> Store<D> {
                 self.database.append_tokens(id, stored_count, &update.tokens[known_count as usize..])?;
             }
         }
-        let ended_at_ms = match &previous {
+        self.write_summary(previous.as_ref(), summary, update.age_ms)
+    }
+
+    /// Replaces the row `previous`, and updates its bucket's digest.
+    fn write_summary(&mut self, previous: Option<&Row>, summary: Summary, age_ms: u64) -> StoreResult<()> {
+        let ended_at_ms = match previous {
             Some(row) if row.summary.state == summary.state => row.ended_at_ms,
             _ if summary.state.is_running() || summary.state.is_deleted() => None,
-            _ => Some(self.metadata.clock_ms.saturating_sub_unsigned(update.age_ms)),
+            _ => Some(self.metadata.clock_ms.saturating_sub_unsigned(age_ms)),
         };
-        self.digests[get_bucket(id)] ^= previous_summary.map_or(0, hash_summary) ^ hash_summary(&summary);
+        self.digests[get_bucket(summary.id)] ^=
+            previous.map_or(0, |row| hash_summary(&row.summary)) ^ hash_summary(&summary);
         self.is_dirty = true;
         self.database.write_row(&Row { summary, ended_at_ms })
     }
 }
 
 fn read_record(database: &mut impl Database, row: Row, includes_body: bool, clock_ms: i64) -> StoreResult<Update> {
-    let Row { summary: Summary { id, state, token_count }, ended_at_ms } = row;
+    let age_ms = row.get_age_ms(clock_ms);
+    let Summary { id, state, token_count } = row.summary;
     let mut record = Update::from_state(id, state);
     if !record.state.is_deleted() {
-        record.age_ms = ended_at_ms.map_or(0, |ended_at_ms| (clock_ms - ended_at_ms).max(0) as u64);
+        record.age_ms = age_ms;
         record.body = includes_body.then(|| database.read_body(id)).transpose()?;
         record.tokens = database.read_tokens(id)?;
     }

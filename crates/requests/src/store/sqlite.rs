@@ -1,5 +1,6 @@
 //! The SQLite format of the store.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
@@ -7,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, params};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::encoding::{seal_row, seal_value, unseal_row, unseal_value};
@@ -25,8 +25,8 @@ pub(super) const APPLICATION_ID_BASE: i64 = 0x4341_4c00;
 /// SQLite's page cache. The operating system caches the file too, and a larger one would only grow with the tombstones.
 const CACHE_KIB: u32 = 512;
 
-/// SQLite's page cache while an image takes a store's records, which dirty pages all over it.
-pub(super) const MERGE_CACHE_KIB: u32 = 64 << 10;
+/// SQLite's page cache while an image takes a store's records, which dirty pages all over its indexes.
+const JOIN_CACHE_KIB: u32 = 16 << 10;
 
 /// The `first_index` of the chunk that holds the body.
 const BODY_INDEX: i64 = -1;
@@ -74,6 +74,7 @@ pub(crate) struct SqliteDatabase {
     progress_count: Arc<AtomicU64>,
     /// The WAL holds erased content until it is truncated.
     has_erased_content: bool,
+    has_wal: bool,
 }
 
 impl SqliteDatabase {
@@ -109,6 +110,7 @@ impl SqliteDatabase {
             files,
             progress_count,
             has_erased_content: true,
+            has_wal: true,
         };
         database.set_cache_size(CACHE_KIB).map(|()| database)
     }
@@ -150,8 +152,23 @@ impl SqliteDatabase {
         self.query_data(statement, parameters, unseal_row)
     }
 
-    pub fn set_cache_size(&self, size_kib: u32) -> StoreResult<()> {
+    fn set_cache_size(&self, size_kib: u32) -> StoreResult<()> {
         Ok(self.connection.execute_batch(&format!("PRAGMA cache_size = -{size_kib}"))?)
+    }
+
+    /// Makes commits write to the file directly and without a sync, so a crash or an error corrupts it.
+    /// Only for an image that is not installed.
+    pub fn disable_wal(&mut self) -> StoreResult<()> {
+        self.connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = OFF;")?;
+        self.has_wal = false;
+        self.set_cache_size(JOIN_CACHE_KIB)
+    }
+
+    /// Reverts `disable_wal`, and syncs the file. No transaction may be open.
+    pub fn enable_wal(&mut self) -> StoreResult<()> {
+        self.connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")?;
+        self.has_wal = true;
+        Ok(self.file.sync_all()?)
     }
 
     /// With an exclusive lock no reader can block the checkpoint.
@@ -169,15 +186,44 @@ impl SqliteDatabase {
         Ok(bytes)
     }
 
+    /// Copies the body and the tokens of each record in `token_counts`, in one sequential scan of `source`.
+    /// Returns `Corrupt` if any of them is damaged or missing.
+    pub fn copy_content(&mut self, source: &Self, mut token_counts: HashMap<RequestId, u32>) -> StoreResult<()> {
+        if token_counts.is_empty() {
+            return Ok(());
+        }
+        let mut body_count = 0;
+        let mut statement = source.connection.prepare("SELECT id, first_index, data FROM chunks NOT INDEXED")?;
+        let mut chunks = statement.query([])?;
+        while let Some(chunk) = chunks.next()? {
+            self.record_progress();
+            let id = RequestId(chunk.get(0)?);
+            let Some(remaining_count) = token_counts.get_mut(&id) else { continue };
+            let data = chunk.get_ref(2)?.as_blob().map_err(rusqlite::Error::from)?;
+            // The index columns have no checksum, so they are derived from `data` again.
+            if chunk.get::<_, i64>(1)? == BODY_INDEX {
+                self.insert_chunk(id, BODY_INDEX, get_key_hash(&unseal_value(id, data)?), data)?;
+                body_count += 1;
+            } else {
+                let (first_index, tokens): (u32, Vec<Token>) = unseal_value(id, data)?;
+                self.insert_chunk(id, first_index.into(), None, data)?;
+                *remaining_count = remaining_count.wrapping_sub(tokens.len() as u32);
+            }
+        }
+        if body_count != token_counts.len() || token_counts.values().any(|&remaining_count| remaining_count != 0) {
+            return Err(StoreError::Corrupt("a record lacks its body or some tokens".into()));
+        }
+        Ok(())
+    }
+
     fn insert_chunk(
         &mut self,
         id: RequestId,
         first_index: i64,
         key_hash: Option<[u8; 32]>,
-        value: &impl Serialize,
+        data: &[u8],
     ) -> StoreResult<()> {
-        let parameters = params![id.0, first_index, key_hash, seal_value(id, value)];
-        self.execute_statement("INSERT INTO chunks VALUES (?, ?, ?, ?)", parameters)
+        self.execute_statement("INSERT INTO chunks VALUES (?, ?, ?, ?)", params![id.0, first_index, key_hash, data])
     }
 }
 
@@ -238,12 +284,11 @@ impl Database for SqliteDatabase {
     }
 
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<()> {
-        let key_hash = body.request.idempotency.as_ref().map(|idempotency| idempotency.key_hash);
-        self.insert_chunk(id, BODY_INDEX, key_hash, body)
+        self.insert_chunk(id, BODY_INDEX, get_key_hash(body), &seal_value(id, body))
     }
 
     fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<()> {
-        self.insert_chunk(id, first_index.into(), None, &(first_index, tokens))
+        self.insert_chunk(id, first_index.into(), None, &seal_value(id, &(first_index, tokens)))
     }
 
     fn erase_content(&mut self, id: RequestId) -> StoreResult<()> {
@@ -256,7 +301,7 @@ impl Database for SqliteDatabase {
         self.execute_statement("INSERT OR REPLACE INTO metadata VALUES (0, ?)", [data])?;
         self.connection.execute_batch("COMMIT")?;
         self.record_progress();
-        if self.has_erased_content {
+        if self.has_wal && self.has_erased_content {
             // SQLite does not sync the truncation.
             self.truncate_wal()?;
             StoreFiles::sync_wal(&self.path)?;
@@ -277,6 +322,10 @@ impl Database for SqliteDatabase {
     fn remove_unused_files(&mut self) -> StoreResult<()> {
         Ok(self.files.remove_unused_files(&|| self.record_progress())?)
     }
+}
+
+fn get_key_hash(body: &Body) -> Option<[u8; 32]> {
+    body.request.idempotency.as_ref().map(|idempotency| idempotency.key_hash)
 }
 
 /// Index entries have no checksum, so each row that one selects is compared with the condition.

@@ -185,7 +185,7 @@ fn store_of_format_1_opens_whole_and_accepts_writes() {
             let record = Update { age_ms: 0, ..read_one_record(&mut worker, index).unwrap().unwrap() };
             assert!(encode_value(&record) == encode_value(expected), "record {index}");
         }
-        let key_hash = records[2].body.as_ref().unwrap().request.idempotency.as_ref().unwrap().key_hash;
+        let key_hash = get_key_hash(&records[2]);
         let reply = execute_command(&mut worker, StoreCommand::FindKey(key_hash));
         assert!(matches!(reply, StoreReply::Key(id) if id == Some(create_id(2))));
 
@@ -233,7 +233,8 @@ fn read_image(source: &mut StoreWorker) -> Option<Vec<u8>> {
 
 fn write_image(worker: &mut StoreWorker, image: &[u8]) {
     for (offset, part) in (0..).step_by(IMAGE_PART_BYTE_COUNT).zip(image.chunks(IMAGE_PART_BYTE_COUNT)) {
-        let write = ImageCommand::Write { offset, bytes: lz4_flex::block::compress(part).into() };
+        let write =
+            ImageCommand::Write { offset, bytes: lz4_flex::block::compress(part).into(), next_ranks: Vec::new() };
         execute_command(worker, StoreCommand::Image(write));
     }
 }
@@ -241,6 +242,10 @@ fn write_image(worker: &mut StoreWorker, image: &[u8]) {
 fn install_image(worker: &mut StoreWorker, image: &[u8]) {
     write_image(worker, image);
     execute_command(worker, StoreCommand::Image(ImageCommand::Install));
+}
+
+fn get_key_hash(record: &Update) -> [u8; 32] {
+    record.body.as_ref().unwrap().request.idempotency.as_ref().unwrap().key_hash
 }
 
 fn get_digests(worker: &mut StoreWorker) -> Vec<u128> {
@@ -284,6 +289,69 @@ fn installing_an_image_equals_writing_its_records() {
         drop(target);
         target = open_worker(directories[1].path());
     }
+}
+
+#[test]
+fn installed_image_keeps_the_key_the_age_and_all_token_chunks_of_a_record_that_it_lacked() {
+    const HOUR_MS: u64 = 3_600_000;
+    let directories = [(); 2].map(|()| tempdir().unwrap());
+    let source_files = get_files(directories[0].path());
+    let source_path = source_files.create_database_file().unwrap();
+    let mut database = sqlite::SqliteDatabase::open(&source_path, source_files, Arc::default()).unwrap();
+    database.commit_transaction(Metadata { epoch_counter: 0, clock_ms: 100 * HOUR_MS as i64 }).unwrap();
+    drop(database);
+    let [mut source, mut target] = directories.each_ref().map(|directory| open_worker(directory.path()));
+    let expected = Update { age_ms: 5 * HOUR_MS, ..create_format_records().remove(2) };
+    let prefix = Update { tokens: expected.tokens[..1].to_vec(), ..expected.clone() };
+    execute_command(&mut target, StoreCommand::Write(vec![prefix, expected.clone()]));
+    execute_command(&mut source, StoreCommand::Write(vec![create_canary_record(50, 1)]));
+    install_image(&mut target, &read_image(&mut source).unwrap());
+
+    assert!(read_one_record(&mut target, 50).unwrap().is_some());
+    let record = read_one_record(&mut target, 2).unwrap().unwrap();
+    assert_eq!(record.age_ms / HOUR_MS, 5);
+    assert!(encode_value(&Update { age_ms: expected.age_ms, ..record }) == encode_value(&expected));
+    let reply = execute_command(&mut target, StoreCommand::FindKey(get_key_hash(&expected)));
+    assert!(matches!(reply, StoreReply::Key(id) if id == Some(expected.id)));
+    assert!(read_image(&mut target).is_some());
+}
+
+/// The table `chunks` holds the ID once for each chunk, and the key hash both in the body and in a column.
+#[test]
+fn damaged_record_of_a_target_does_not_enter_the_image() {
+    let [source_directory, template] = [(); 2].map(|()| tempdir().unwrap());
+    let mut source = open_worker(source_directory.path());
+    execute_command(&mut source, StoreCommand::Write(vec![create_canary_record(50, 1)]));
+    let (image, expected) = (read_image(&mut source).unwrap(), create_format_records().remove(2));
+    execute_command(&mut open_worker(template.path()), StoreCommand::Write(vec![expected.clone()]));
+    let original = fs::read(get_files(template.path()).get_database_path()).unwrap();
+    let (mut installed_count, mut discarded_count) = (0, 0);
+    for pattern in [&expected.id.0[..], &get_key_hash(&expected)] {
+        for offset in (0..original.len()).filter(|&offset| original[offset..].starts_with(pattern)) {
+            let (directory, mut bytes) = (tempdir().unwrap(), original.clone());
+            bytes[offset + 15] ^= 1;
+            let files = get_files(directory.path());
+            fs::write(files.get_database_path(), bytes).unwrap();
+            let mut target = open_worker(directory.path());
+            // A damaged row is found when the store opens.
+            if !files.list_corrupt_databases().unwrap().is_empty() {
+                continue;
+            }
+            install_image(&mut target, &image);
+            if read_one_record(&mut target, 50).unwrap().is_none() {
+                assert!(find_canaries(directory.path()).is_empty(), "offset {offset}");
+                discarded_count += 1;
+                continue;
+            }
+            let record = Update { age_ms: 0, ..read_one_record(&mut target, 2).unwrap().unwrap() };
+            assert!(encode_value(&record) == encode_value(&expected), "offset {offset}");
+            let reply = execute_command(&mut target, StoreCommand::FindKey(get_key_hash(&expected)));
+            assert!(matches!(reply, StoreReply::Key(id) if id == Some(expected.id)), "offset {offset}");
+            installed_count += 1;
+        }
+    }
+    // The copy repairs 4 index entries and the key column. The 2 ID columns and the body cannot be repaired.
+    assert_eq!((installed_count, discarded_count), (5, 3));
 }
 
 #[test]
@@ -338,7 +406,7 @@ fn source_reports_a_flipped_bit_in_content_or_in_any_index() {
     let records = create_format_records();
     execute_command(&mut open_worker(template.path()), StoreCommand::Write(records.clone()));
     let original = fs::read(get_files(template.path()).get_database_path()).unwrap();
-    let key_hash = records[2].body.as_ref().unwrap().request.idempotency.as_ref().unwrap().key_hash;
+    let key_hash = get_key_hash(&records[2]);
     let mut reported_count = 0;
     for pattern in [&records[0].id.0[..], &records[2].id.0, &key_hash] {
         for offset in (0..original.len()).filter(|&offset| original[offset..].starts_with(pattern)) {

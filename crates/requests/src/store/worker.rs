@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use super::files::StoreFiles;
-use super::sqlite::{MERGE_CACHE_KIB, SqliteDatabase};
+use super::sqlite::SqliteDatabase;
 use super::verification::Verification;
 use super::{
     BUCKET_COUNT, Database, IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply,
@@ -121,7 +121,7 @@ impl StoreWorker {
             match command {
                 StoreCommand::Image(ImageCommand::Read { offset }) => reply = self.read_image(&mut store, *offset)?,
                 StoreCommand::Image(ImageCommand::Discard) => self.discard_image()?,
-                StoreCommand::Image(ImageCommand::Write { offset, bytes }) => self.write_image(*offset, bytes)?,
+                StoreCommand::Image(ImageCommand::Write { offset, bytes, .. }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
                 _ => reply = store.execute_command(command)?,
             }
@@ -192,6 +192,7 @@ impl StoreWorker {
         store.database.truncate_wal()?;
         drop((store, database));
         self.files.install_image(&|| self.record_progress())?;
+        tracing::info!("installed the image of another node's request store");
         Ok(Store { database: self.open_database(&self.files.get_database_path())?, metadata, digests, is_dirty })
     }
 
@@ -200,12 +201,12 @@ impl StoreWorker {
         let path = self.files.get_image_path();
         let file = File::open(&path)?;
         std::thread::scope(|scope| {
+            let mut database = self.open_database(&path)?;
+            database.disable_wal()?;
             let sync = scope.spawn(|| file.sync_all());
-            let database = self.open_database(&path)?;
-            database.set_cache_size(MERGE_CACHE_KIB)?;
             let mut image = Store::open_joined(database, store)?;
             image.commit_commands()?;
-            image.database.truncate_wal()?;
+            image.database.enable_wal()?;
             sync.join().expect("a sync does not panic")?;
             Ok(image)
         })

@@ -40,15 +40,27 @@ struct RunningEpoch {
     ended: CancellationToken,
     tasks: JoinSet<EpochEnd>,
     has_lease: Arc<AtomicBool>,
-    sent_byte_count: Arc<AtomicUsize>,
+    /// By rank.
+    sent_byte_counts: Vec<Arc<AtomicUsize>>,
 }
 
 impl RunningEpoch {
     async fn start(services: &[RequestService]) -> Self {
+        let (epoch, started_at) = (Self::spawn_tasks(services, usize::MAX), Instant::now());
+        while !services.iter().all(RequestService::is_serving) {
+            assert!(started_at.elapsed() < TIMEOUT && !epoch.ended.is_cancelled(), "the epoch did not form");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        epoch
+    }
+
+    /// The epoch ends when a rank has sent more than `max_byte_count`.
+    fn spawn_tasks(services: &[RequestService], max_byte_count: usize) -> Self {
         let counter = services.iter().map(RequestService::get_last_epoch_counter).max().unwrap() + 1;
         let (senders, receivers): (Vec<_>, Vec<_>) = services.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let (ended, mut tasks) = (CancellationToken::new(), JoinSet::new());
-        let (has_lease, sent_byte_count) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
+        let has_lease = Arc::new(AtomicBool::new(true));
+        let sent_byte_counts: Vec<Arc<AtomicUsize>> = services.iter().map(|_| Arc::default()).collect();
         let (scheduler, port) = LeaderScheduler::create(LIMITS);
         let (mut scheduler, mut engine, engine_ended) = (Some(scheduler), ScriptedEngine::new(port), ended.clone());
         tasks.spawn_blocking(move || {
@@ -61,13 +73,16 @@ impl RunningEpoch {
         });
         for (rank, (service, receiver)) in services.iter().cloned().zip(receivers).enumerate() {
             let (senders, has_lease, byte_count) =
-                (senders.clone(), Arc::clone(&has_lease), Arc::clone(&sent_byte_count));
+                (senders.clone(), Arc::clone(&has_lease), Arc::clone(&sent_byte_counts[rank]));
+            let sender_ended = ended.clone();
             let epoch = Epoch {
                 counter,
                 rank,
                 node_names: (0..services.len()).map(|rank| format!("node-{rank}")).collect(),
                 send: Box::new(move |peer, message| {
-                    byte_count.fetch_add(message.len(), Ordering::Relaxed);
+                    if byte_count.fetch_add(message.len(), Ordering::Relaxed) + message.len() > max_byte_count {
+                        sender_ended.cancel();
+                    }
                     drop(senders[peer].send((rank, message)));
                 }),
                 receiver,
@@ -80,12 +95,7 @@ impl RunningEpoch {
                 service.run_epoch(epoch, scheduler).await
             });
         }
-        let started_at = Instant::now();
-        while !services.iter().all(RequestService::is_serving) {
-            assert!(started_at.elapsed() < TIMEOUT && !ended.is_cancelled(), "the epoch did not form");
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-        Self { ended, tasks, has_lease, sent_byte_count }
+        Self { ended, tasks, has_lease, sent_byte_counts }
     }
 
     async fn end_epoch(self) -> Vec<EpochEnd> {
@@ -192,15 +202,15 @@ fn get_store_path(directory: &TempDir) -> PathBuf {
     directory.path().join("requests.sqlite3")
 }
 
-/// Forms a group, and returns the bytes that its nodes exchanged and whether each node's store file was replaced.
-async fn merge_stores(directories: &[TempDir]) -> (usize, Vec<bool>) {
+/// Forms a group, and returns the bytes that each node sent and whether each node's store file was replaced.
+async fn merge_stores(directories: &[TempDir]) -> (Vec<usize>, Vec<bool>) {
     let services = open_services(directories);
     // An open file keeps its inode number from being reused.
     let files: Vec<_> = directories.iter().map(|directory| File::open(get_store_path(directory)).unwrap()).collect();
     let epoch = RunningEpoch::start(&services).await;
-    let byte_count = epoch.sent_byte_count.load(Ordering::Relaxed);
+    let byte_counts = epoch.sent_byte_counts.iter().map(|count| count.load(Ordering::Relaxed)).collect();
     epoch.end_epoch().await;
-    (byte_count, files.iter().map(|file| file.metadata().unwrap().nlink() == 0).collect())
+    (byte_counts, files.iter().map(|file| file.metadata().unwrap().nlink() == 0).collect())
 }
 
 /// Checks each store alone for the requests of `write_finished_requests`.
@@ -226,7 +236,8 @@ async fn stale_disks_get_an_image_and_keep_the_records_and_tombstones_that_only_
     write_updates(&directories[2], vec![Update::from_state(create_id(7), State::TOMBSTONE)]);
     write_finished_requests(&directories[3], 0..3900);
     assert_eq!(merge_stores(&directories).await.1, [true, true, false, false]);
-    assert!(merge_stores(&directories).await.0 < 3 * 20 * 1024, "equal stores exchange only their digests");
+    let byte_count: usize = merge_stores(&directories).await.0.iter().sum();
+    assert!(byte_count < 3 * 20 * 1024, "equal stores exchange only their digests");
     assert_stored_requests(&directories, 4010, &[7, 2000]).await;
 }
 
@@ -235,12 +246,48 @@ async fn disks_that_both_lack_much_exchange_two_images() {
     let directories = create_directories(2);
     write_finished_requests(&directories[0], 0..3000);
     write_finished_requests(&directories[1], 2000..4500);
-    assert_eq!(merge_stores(&directories).await.1, [true, true]);
+    let (byte_counts, are_replaced) = merge_stores(&directories).await;
+    assert_eq!(are_replaced, [true, true]);
+    assert!(byte_counts[1] < byte_counts[0], "rank 1 must send its 2,500 records, and not the join: {byte_counts:?}");
     assert_stored_requests(&directories, 4500, &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn damaged_store_does_not_replace_the_only_good_copy_of_a_record() {
+async fn no_node_sends_an_image_twice() {
+    let directories = create_directories(5);
+    write_finished_requests(&directories[2], 0..3000);
+    let (byte_counts, are_replaced) = merge_stores(&directories).await;
+    assert_eq!(are_replaced, [true, true, false, true, true]);
+    assert!(byte_counts.iter().all(|&count| count < byte_counts[2] * 3 / 2), "{byte_counts:?}");
+    assert_stored_requests(&directories, 3000, &[]).await;
+}
+
+/// Returns 4 directories: an empty one, and three with 1,500 requests each, of which 1 is deleted in another.
+fn create_unrelated_stores() -> Vec<TempDir> {
+    let directories = create_directories(4);
+    for (first_index, directory) in (0..).step_by(1500).zip(&directories[1..]) {
+        write_finished_requests(directory, first_index..first_index + 1500);
+        write_updates(directory, vec![Update::from_state(create_id((first_index + 1500) % 4500), State::TOMBSTONE)]);
+    }
+    directories
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unrelated_stores_are_joined_after_epochs_that_ended_during_their_copies() {
+    let directories = create_unrelated_stores();
+    let services = open_services(&directories);
+    for max_byte_count in [30_000, 60_000, 90_000, 120_000] {
+        let tasks = RunningEpoch::spawn_tasks(&services, max_byte_count).tasks;
+        let ends = tokio::time::timeout(TIMEOUT, tasks.join_all()).await.unwrap();
+        assert!(ends.iter().all(|end| *end == EpochEnd::Ended), "{ends:?}");
+    }
+    RunningEpoch::start(&services).await.end_epoch().await;
+    drop(services);
+    assert_stored_requests(&directories, 4500, &[0, 1500, 3000]).await;
+}
+
+/// Returns 2 directories that hold request 0. The first copy is damaged, and its store also has requests 1 to 2,999.
+fn create_stores_with_damaged_copy() -> Vec<TempDir> {
     let directories = create_directories(2);
     let request = NewRequest { presentation: b"canary".to_vec(), ..create_request(0, 8) };
     let record = create_record(create_id(0), request, Phase::Completed(FinishReason::Length), 8);
@@ -250,6 +297,20 @@ async fn damaged_store_does_not_replace_the_only_good_copy_of_a_record() {
     let offset = bytes.windows(6).position(|window| window == b"canary").unwrap();
     bytes[offset] ^= 1;
     std::fs::write(get_store_path(&directories[0]), bytes).unwrap();
+    directories
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_source_is_repaired_by_the_concurrent_copy() {
+    let directories = create_stores_with_damaged_copy();
+    write_finished_requests(&directories[1], 3000..5000);
+    assert_eq!(merge_stores(&directories).await.1, [true, true]);
+    assert_stored_requests(&directories, 5000, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_store_does_not_replace_the_only_good_copy_of_a_record() {
+    let directories = create_stores_with_damaged_copy();
     assert_eq!(merge_stores(&directories).await.1, [false, false]);
     assert_stored_requests(&directories[1..], 3000, &[]).await;
 }
