@@ -3,31 +3,51 @@
 #[cfg(target_os = "linux")]
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
-#[cfg(target_os = "linux")]
-fn set_affinity(thread: Option<Pid>, cores: &[usize]) {
-    let mut cpu_set = CpuSet::new();
-    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| cpu_set.set(core));
-    let _ = sched_setaffinity(thread, &cpu_set);
-}
+/// A thread of any process, by its Linux thread ID. On other systems, no thread is listed or restricted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SystemThread(i32);
 
-#[cfg(target_os = "linux")]
-pub(crate) fn pin_current_thread(core: Option<usize>) {
-    core.inspect(|&core| set_affinity(None, &[core]));
-}
+impl SystemThread {
+    pub const CURRENT: Self = Self(0);
 
-/// Restricts every thread of this process that is not pinned to one core, and the threads that those spawn, to `cores`.
-#[cfg(target_os = "linux")]
-pub fn restrict_unpinned_threads(cores: &[usize]) {
-    let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    for thread in entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)) {
-        if sched_getaffinity(Some(thread)).is_ok_and(|cpu_set| cpu_set.count() > 1) {
-            set_affinity(Some(thread), cores);
-        }
+    pub fn list_threads(process_id: u32) -> impl Iterator<Item = Self> {
+        let entries = std::fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok().map(Self))
     }
+
+    /// Returns whether a listed thread is running or waiting for a core.
+    pub fn is_runnable(self) -> bool {
+        let status = std::fs::read_to_string(format!("/proc/{0}/task/{0}/stat", self.0)).unwrap_or_default();
+        status.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('R'))
+    }
+
+    /// Returns no core if the thread has ended.
+    pub fn list_allowed_cores(self) -> Vec<usize> {
+        #[cfg(target_os = "linux")]
+        if let Ok(cpu_set) = sched_getaffinity(Pid::from_raw(self.0)) {
+            return (0..CpuSet::MAX_CPU).filter(|&core| cpu_set.is_set(core)).collect();
+        }
+        Vec::new()
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn set_allowed_cores(self, cores: &[usize]) {
+        let mut cpu_set = CpuSet::new();
+        cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| cpu_set.set(core));
+        let _ = sched_setaffinity(Pid::from_raw(self.0), &cpu_set);
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn set_allowed_cores(self, _cores: &[usize]) {}
 }
 
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn pin_current_thread(_core: Option<usize>) {}
+pub(crate) fn pin_current_thread(core: Option<usize>) {
+    core.inspect(|&core| SystemThread::CURRENT.set_allowed_cores(&[core]));
+}
 
-#[cfg(not(target_os = "linux"))]
-pub fn restrict_unpinned_threads(_cores: &[usize]) {}
+/// Restricts every thread of a process that is not pinned to one core, and the threads that those spawn, to `cores`.
+pub fn restrict_unpinned_threads(process_id: u32, cores: &[usize]) {
+    let unpinned_threads =
+        SystemThread::list_threads(process_id).filter(|thread| thread.list_allowed_cores().len() > 1);
+    unpinned_threads.for_each(|thread| thread.set_allowed_cores(cores));
+}

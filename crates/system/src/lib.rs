@@ -2,6 +2,7 @@
 
 mod affinity;
 mod clock;
+mod core_probe;
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 mod interface;
@@ -16,8 +17,9 @@ mod wait;
 
 use std::ops::Range;
 
-pub use affinity::restrict_unpinned_threads;
+pub use affinity::{SystemThread, restrict_unpinned_threads};
 pub use clock::get_monotonic_ns;
+pub use core_probe::CoreProbe;
 #[cfg(target_os = "linux")]
 pub use interface::find_direct_interface;
 pub use memory::{

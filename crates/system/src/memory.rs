@@ -2,8 +2,9 @@
 
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
+use std::sync::atomic::AtomicUsize;
 
-use memmap2::MmapMut;
+use memmap2::{MmapMut, MmapRaw};
 
 pub const CACHE_LINE_BYTE_COUNT: usize = 64;
 const HUGE_PAGE_BYTE_COUNT: usize = 2 << 20;
@@ -48,6 +49,29 @@ impl DerefMut for HugeBuffer {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.mapping[self.offset..self.offset + self.byte_count]
+    }
+}
+
+/// Zeroed words in huge pages, which threads share.
+pub(crate) struct AtomicWords {
+    mapping: MmapRaw,
+    offset: usize,
+    word_count: usize,
+}
+
+impl AtomicWords {
+    pub(crate) fn new(word_count: usize) -> io::Result<Self> {
+        let HugeBuffer { mapping, offset, .. } = HugeBuffer::new(word_count * size_of::<usize>())?;
+        Ok(Self { mapping: mapping.into(), offset, word_count })
+    }
+}
+
+impl Deref for AtomicWords {
+    type Target = [AtomicUsize];
+
+    fn deref(&self) -> &[AtomicUsize] {
+        // SAFETY: the mapping is writable, has `word_count` aligned words at `offset`, and is accessed only as atomics.
+        unsafe { std::slice::from_raw_parts(self.mapping.as_mut_ptr().add(self.offset).cast(), self.word_count) }
     }
 }
 

@@ -37,7 +37,11 @@ pub fn run(arguments: UpArguments, logging: &LogArguments) -> Result<()> {
         ServerOptions::from_config(config, 0)?;
         config.save(&config.directory)?;
     }
-    let options = SupervisorOptions { restarts_nodes: !arguments.no_restart, logging: Some(logging.clone()) };
+    let options = SupervisorOptions {
+        restarts_nodes: !arguments.no_restart,
+        logging: Some(logging.clone()),
+        migrated_cores: prepared.migrated_cores,
+    };
     block_on(async {
         let termination = watch_termination()?;
         let group = LocalGroup::start(prepared.cluster, options)?;

@@ -17,6 +17,7 @@ use caldera_text::{TextModel, TextOptions};
 use clap::{Args, ValueEnum};
 
 use super::placement::{choose_placement, list_exclusive_cores};
+use super::thread_migration::InitialCores;
 use crate::model_source::{KernelArguments, open_checkpoint, parse_weight_type, resolve_model};
 
 const DEFAULT_SHAPE: &str = "narrow-96";
@@ -100,6 +101,8 @@ pub struct GroupArguments {
 pub struct PreparedGroup {
     pub cluster: LocalCluster,
     pub checkpoint: Checkpoint,
+    /// `None` if the threads stay where they start.
+    pub migrated_cores: Option<InitialCores>,
     /// The rank count and the threads, for display.
     pub description: String,
 }
@@ -173,7 +176,12 @@ impl GroupArguments {
         }
         cluster.config.save(&cluster.config.directory)?;
         let description = format!("{rank_count} ranks x {} {wait_name} threads", placement.describe_thread_counts());
-        Ok(PreparedGroup { cluster, checkpoint, description })
+        let leader_settings = &cluster.config.nodes[0].settings;
+        let service_cores = leader_settings.service_cores.clone().unwrap_or_default();
+        let layer_byte_count = checkpoint.get_file_byte_count() / checkpoint.get_config().layer_count as u64;
+        let migrated_cores = Some(InitialCores { rank_cores: placement.rank_cores, service_cores })
+            .filter(|cores| pins_threads && cores.should_migrate_threads(layer_byte_count));
+        Ok(PreparedGroup { cluster, checkpoint, migrated_cores, description })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use caldera_cluster::WaitMode;
 use caldera_cluster::resources::get_core_count;
-use caldera_system::{MAX_THREAD_COUNT, split_evenly};
+use caldera_system::{MAX_THREAD_COUNT, SystemThread, split_evenly};
 
 /// Any thread that displaces a spinning one stalls the whole group, so the API and the clients get cores of their own
 /// (journal/spinning.md). A rank gives up one core for them if it has at least `MIN_CORES_TO_SPARE_ONE`.
@@ -53,13 +53,7 @@ pub fn choose_placement(cores: &[usize], rank_count: usize, requested_thread_cou
 /// Returns the numbers of the cores that this process may use, or `None` if they are unknown or if a CPU quota
 /// grants fewer cores than the affinity mask. Threads are then not pinned.
 pub fn list_exclusive_cores() -> Option<Vec<usize>> {
-    #[cfg(target_os = "linux")]
-    let cores: Vec<usize> = {
-        let mask = rustix::thread::sched_getaffinity(None).ok()?;
-        (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).collect()
-    };
-    #[cfg(not(target_os = "linux"))]
-    let cores = Vec::new();
+    let cores = SystemThread::CURRENT.list_allowed_cores();
     (cores.len() == get_core_count()).then_some(cores)
 }
 

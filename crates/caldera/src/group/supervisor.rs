@@ -4,6 +4,7 @@ use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::thread_migration::{InitialCores, ProcessEvent, start_thread_migration};
 use crate::ERROR_PREFIX;
 use crate::client::Client;
 use crate::logging::LogArguments;
@@ -32,6 +34,7 @@ pub struct SupervisorOptions {
     pub restarts_nodes: bool,
     /// `None` discards the nodes' logs.
     pub logging: Option<LogArguments>,
+    pub migrated_cores: Option<InitialCores>,
 }
 
 #[derive(Default)]
@@ -48,6 +51,7 @@ struct Supervisor {
     program: PathBuf,
     options: SupervisorOptions,
     state: Mutex<GroupState>,
+    migration_events: Option<Sender<ProcessEvent>>,
     /// Cancelled by `stop`, or after `failure` is set.
     stopping: CancellationToken,
 }
@@ -63,6 +67,7 @@ impl LocalGroup {
         let supervisor = Arc::new(Supervisor {
             cluster,
             program: std::env::current_exe().context("cannot find the path of this program")?,
+            migration_events: options.migrated_cores.as_ref().map(start_thread_migration).transpose()?,
             options,
             state: Mutex::new(GroupState { process_ids: vec![None; rank_count], ..GroupState::default() }),
             stopping: CancellationToken::new(),
@@ -110,6 +115,14 @@ impl LocalGroup {
 impl Supervisor {
     fn lock_state(&self) -> MutexGuard<'_, GroupState> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn set_process_id(&self, rank: usize, process_id: Option<Pid>) {
+        self.lock_state().process_ids[rank] = process_id;
+        if let Some(events) = &self.migration_events {
+            // Migration only affects speed, so the group continues without its thread.
+            let _ = events.send((rank, process_id.map(|id| id.as_raw_pid().cast_unsigned())));
+        }
     }
 
     fn fail_group(&self, error: Error) {
@@ -173,13 +186,13 @@ impl Supervisor {
         let _open_stdin = child.stdin.take();
         let stderr = child.stderr.take().expect("standard error is piped");
         let process_id = child.id().and_then(|id| Pid::from_raw(id as i32)).expect("the child has not been reaped");
-        self.lock_state().process_ids[rank] = Some(process_id);
+        self.set_process_id(rank, Some(process_id));
         let wait_for_exit = async {
             let status = match self.stopping.run_until_cancelled(child.wait()).await {
                 Some(status) => status,
                 None => terminate_child(&mut child, process_id).await,
             };
-            self.lock_state().process_ids[rank] = None;
+            self.set_process_id(rank, None);
             status
         };
         let (status, error_line) = tokio::join!(wait_for_exit, self.forward_logs(name, stderr));

@@ -17,7 +17,10 @@ impl LocalGroup {
         let prepared = arguments.prepare_group(directory.path(), None)?;
         let output = block_on(async {
             let termination = watch_termination()?;
-            let group = Self::start(prepared.cluster, SupervisorOptions { restarts_nodes: true, logging: None })?;
+            let group = Self::start(
+                prepared.cluster,
+                SupervisorOptions { restarts_nodes: true, logging: None, migrated_cores: prepared.migrated_cores },
+            )?;
             let run_job = async {
                 group.wait_until_serving().await?;
                 job(&group, &prepared.checkpoint, &prepared.description).await

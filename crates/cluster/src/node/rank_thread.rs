@@ -36,7 +36,7 @@ impl RankThread {
                     // Loading reuses large blocks, which the default thresholds keep mapped.
                     caldera_system::fix_allocator_thresholds();
                     if let Some(cores) = &plan.settings.service_cores {
-                        caldera_system::restrict_unpinned_threads(cores);
+                        caldera_system::restrict_unpinned_threads(std::process::id(), cores);
                     }
                     observer.set_rank_monitor(rank.get_monitor());
                     let _ = loaded_sender.send(Ok(()));

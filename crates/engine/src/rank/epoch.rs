@@ -47,7 +47,6 @@ pub(super) struct LeaderStart {
 impl Rank {
     /// Measures the links and tells the leader which KV pages survive. All ranks call it at the start of an epoch.
     pub fn join_epoch(&mut self, communicator: &mut Communicator) -> Result<GroupLimits, EpochError> {
-        self.pool.pin_driver_thread();
         communicator.calibrate(&self.pool)?;
         let report = RankReport {
             work_shares: self.options.work_shares.clone(),

@@ -104,7 +104,7 @@ pub(crate) fn load_shard(
 }
 
 impl Rank {
-    /// `progress` receives the loaded and the total byte count.
+    /// `progress` receives the loaded and the total byte count. The calling thread is pinned as thread 0 of the pool.
     pub fn load(
         checkpoint: &Checkpoint,
         options: RankOptions,
@@ -138,6 +138,7 @@ impl Rank {
             logits: vec![0.0; shard.config.vocabulary_size],
         };
         let pool = ThreadPool::new(&options.pool);
+        pool.pin_driver_thread();
         Ok(Self {
             kv_commitment: KvCommitment::new(&kv_cache, &pool),
             pool,
