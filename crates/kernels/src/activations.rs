@@ -168,6 +168,23 @@ impl ActivationWriter<'_> {
     /// No other thread may write the same block concurrently.
     #[inline(always)]
     pub(crate) unsafe fn write_block<S: Simd>(&self, simd: S, row: usize, block_index: usize, values: [S::F32; 2]) {
+        // SAFETY: the caller's guarantee.
+        unsafe { self.write_measured_block(simd, row, block_index, values, find_magnitude(simd, values)) }
+    }
+
+    /// Like `write_block`, with the result of `find_magnitude` for `values`.
+    ///
+    /// # Safety
+    /// No other thread may write the same block concurrently.
+    #[inline(always)]
+    pub(crate) unsafe fn write_measured_block<S: Simd>(
+        &self,
+        simd: S,
+        row: usize,
+        block_index: usize,
+        values: [S::F32; 2],
+        magnitude: f32,
+    ) {
         assert!(block_index < self.row_block_count);
         let index = row * self.row_stride + block_index;
         if self.forms.float {
@@ -179,7 +196,7 @@ impl ActivationWriter<'_> {
         if self.forms.quantized {
             // SAFETY: as above.
             let target = unsafe { &mut self.quantized_blocks.get_mut(index..index + 1)[0] };
-            *target = quantize_block(simd, values);
+            *target = quantize_block(simd, values, magnitude);
             if self.forms.remainder {
                 let index = index + self.row_block_count;
                 // SAFETY: as above. Each block has its own remainder block.
@@ -187,7 +204,10 @@ impl ActivationWriter<'_> {
                 // A function of its own keeps this out of the loops of buffers without a remainder.
                 simd.vectorize(
                     #[inline(always)]
-                    move || *remainder = quantize_block(simd, subtract_block(simd, values, target)),
+                    move || {
+                        let errors = subtract_block(simd, values, target);
+                        *remainder = quantize_block(simd, errors, find_magnitude(simd, errors));
+                    },
                 );
             }
         }
@@ -204,10 +224,15 @@ fn subtract_block<S: Simd>(simd: S, mut values: [S::F32; 2], block: &QuantizedBl
     values
 }
 
+/// Returns the greatest magnitude in a block, or NaN if it has one.
 #[inline(always)]
-fn quantize_block<S: Simd>(simd: S, values: [S::F32; 2]) -> QuantizedBlock {
+pub(crate) fn find_magnitude<S: Simd>(simd: S, values: [S::F32; 2]) -> f32 {
     let magnitudes = simd.max_i32(simd.to_magnitude_bits(values[0]), simd.to_magnitude_bits(values[1]));
-    let magnitude = f32::from_bits(simd.reduce_max_i32(magnitudes) as u32);
+    f32::from_bits(simd.reduce_max_i32(magnitudes) as u32)
+}
+
+#[inline(always)]
+fn quantize_block<S: Simd>(simd: S, values: [S::F32; 2], magnitude: f32) -> QuantizedBlock {
     if !(MIN_BLOCK_MAGNITUDE..f32::INFINITY).contains(&magnitude) {
         let scale = if magnitude.is_finite() { 0.0 } else { f32::NAN };
         return QuantizedBlock { scale, ..Zeroable::zeroed() };

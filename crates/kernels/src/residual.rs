@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use caldera_system::{SharedSlice, ThreadPool, split_evenly};
 
-use crate::activations::{ActivationWriter, Activations, BLOCK_WIDTH};
+use crate::activations::{ActivationWriter, Activations, BLOCK_WIDTH, find_magnitude};
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matmul::MIN_ROW_SPLIT_ROW_COUNT;
 use crate::simd::{LANE_COUNT, Simd};
@@ -14,6 +14,9 @@ const MIN_RMS_EXPONENT: i32 = -16;
 const MAX_FRACTION_BITS: u32 = 30;
 /// A few rows with fewer values than this in total are processed on the calling thread.
 const MIN_PARALLEL_VALUE_COUNT: usize = 8192;
+/// The magnitudes of this many blocks are found before any is quantized. That halves the dependency chains, so the CPU
+/// overlaps more blocks.
+const BATCH_BLOCK_COUNT: usize = 16;
 
 /// Rows have `norm_weight.len()` values. Slices may be longer than `row_count` rows.
 pub struct ResidualUpdate<'a> {
@@ -117,19 +120,37 @@ impl SharedUpdate<'_> {
                 *is_failed = true;
                 f32::NAN
             };
-            for (block_index, (block, weights)) in
-                blocks.iter().zip(self.norm_weight.as_chunks::<BLOCK_WIDTH>().0).enumerate()
+            let (scale, weights) = (simd.splat_f32(scale), self.norm_weight.as_chunks::<BLOCK_WIDTH>().0);
+            for (batch_index, (blocks, weights)) in
+                blocks.chunks(BATCH_BLOCK_COUNT).zip(weights.chunks(BATCH_BLOCK_COUNT)).enumerate()
             {
-                let mut normalized = [simd.splat_f32(scale); 2];
-                for (vector, offset) in normalized.iter_mut().zip([0, LANE_COUNT]) {
-                    let scaled = simd.mul_f32(simd.load_f32(&block[offset..]), *vector);
-                    *vector = simd.mul_f32(scaled, simd.load_f32(&weights[offset..]));
+                let mut magnitudes = [0.0; BATCH_BLOCK_COUNT];
+                for ((block, weights), magnitude) in blocks.iter().zip(weights).zip(&mut magnitudes) {
+                    *magnitude = find_magnitude(simd, normalize_block(simd, block, scale, weights));
                 }
-                // SAFETY: the caller guarantees exclusive access to the row.
-                unsafe { self.writer.write_block(simd, row, block_index, normalized) };
+                for (index, ((block, weights), &magnitude)) in blocks.iter().zip(weights).zip(&magnitudes).enumerate() {
+                    let (block_index, values) =
+                        (batch_index * BATCH_BLOCK_COUNT + index, normalize_block(simd, block, scale, weights));
+                    // SAFETY: the caller guarantees exclusive access to the row.
+                    unsafe { self.writer.write_measured_block(simd, row, block_index, values, magnitude) };
+                }
             }
         }
     }
+}
+
+#[inline(always)]
+fn normalize_block<S: Simd>(
+    simd: S,
+    block: &[f32; BLOCK_WIDTH],
+    scale: S::F32,
+    weights: &[f32; BLOCK_WIDTH],
+) -> [S::F32; 2] {
+    let mut normalized = [scale; 2];
+    for (vector, offset) in normalized.iter_mut().zip([0, LANE_COUNT]) {
+        *vector = simd.mul_f32(simd.mul_f32(simd.load_f32(&block[offset..]), scale), simd.load_f32(&weights[offset..]));
+    }
+    normalized
 }
 
 #[inline(always)]
