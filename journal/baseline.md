@@ -48,6 +48,8 @@ docs/performance.md has the total. Steps are of 16 sessions on narrow-96, compar
 | Rows and replicas by measured speed; larger prefetch chunks | 1% in decode and 2-4% with prefill; about 1% | [load-balance](load-balance.md) |
 | Attention with fewer vector instructions | 5-10% of the kernel, and 15-25% with AVX2 | [attention-kernel](attention-kernel.md) |
 | AVX2 products in 16 bits | 1.5 times the kernel's rate | [matmul-layout](matmul-layout.md) |
+| Each rank on cores that share a cache | 8% | [core-placement](core-placement.md) |
+| Magnitudes of the norm in batches | 0.2% in decode, and 1.3% in prefill | [core-placement](core-placement.md) |
 
 Release 0.2.0 ran `drafting` at 30.8-31.2 tokens/s against the baseline's 25.3-28.6, and `short-16` at 43.5-46.7 against 38.2-38.7, in
 three alternating runs. Its prefill was 8% slower, because the baseline spares no core.

@@ -72,5 +72,6 @@ threads to the spare cores gave 35.6 and 36.7, and 40-44 ms. narrow-96 did not c
 
 - Timer interrupts stop all vCPUs at about the same time, for 5-6% of the time in all. They set the p99 of an all-reduce.
 - The vCPUs move among about nine L3 domains. A cache line takes 60 ns inside one and 250 ns between two. Pinning a rank to
-  one domain was not built: the domains held 1 to 7 vCPUs, and changed after every idle second.
+  one domain was not built: the domains held 1 to 7 vCPUs, and changed after every idle second. It was built
+  later: [core-placement](core-placement.md).
 - Loading 160 KiB on each of 28 threads took 6 to 38 us, and the mean changed twofold within seconds.
