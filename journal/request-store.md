@@ -81,6 +81,63 @@ varied by up to 400 ms from one minute to the next on this virtual machine, so o
   allocator returns memory early. A window of 6 parts instead of 16 did not help. LZ4 at the source did.
 - Two unrelated stores still miss 1 s. The join inserts 50,000 records in 1.4 s, commits them in 0.3 s, and a second image follows.
 
+**Seven stale disks, and another group's disk.** These two cases still added over 1 s in 0.3.0. All times below are in ms, for 8
+processes on 8 vCPUs with one disk, and variants ran alternately. The phases are from one run each.
+
+| Phase | Seven lack 50,000: 0.3.0 | 1f2665d | Another group's disk: 0.3.0 | 1f2665d |
+|---|---|---|---|---|
+| Transfer | 450 | 350 | 120 + 490 | 240 |
+| Join | 160 | 170 | 1,590 + 160 | 1,190 |
+| Commit and sync | 60 | 50 | 350 + 10 | 260 |
+| Rename, and overwrite the old file | 55 | 150 | 35 + 130 | 100 |
+
+The disk writes and syncs 2.7 GB/s. Seven targets write 504 MB of images and 252 MB of zeros, so their roofline is 280 ms. The leader's
+two runtime threads were about 70% busy while it sent 7 x 40 MB, and on a 1 Gbit/s network those bytes alone take 2.2 s. So each
+target now forwards a part to the next. The remaining work is 3.9 s of CPU (copies, TCP, TLS, LZ4, checksums, SQLite; no symbol has over
+5%), which is 490 ms on 8 vCPUs.
+
+| Seven lack 50,000 | 5 runs | 9 later runs | Each node sends at most 1 Gbit/s (`tc`), 3 runs |
+|---|---|---|---|
+| 0.3.0: the leader sends to all, with a window of 8 parts | 860-983 | 881-1,033 | 2,350-2,473 |
+| **Forwarding, window of 32** | 756-799 | 758-899 | 828-960 |
+| The same, with one part in each batch of the store thread | 799-822 | | |
+| That, with a window of 8 | 807-854 | | |
+| That, with a window of 32 and without forwarding | 781-849 | | |
+
+On one machine, forwarding and the larger window each gain about 90 ms, and together no more, since the cores then limit the copy.
+Forwarding is kept for real networks. The guess that batches of reads delay the pipeline was wrong, and that change was removed.
+The slack to the limit is about 0.15 s in the worst run. One follower that lacks 50,000 became slightly slower: 478-497 before, 497-533 after.
+
+| Another group's disk | 4 runs | Own gain, median |
+|---|---|---|
+| 0.3.0 | 2,880-3,367 | |
+| **All changes** | 1,857-2,241 | |
+| Without the bulk copy (one scan of the old file's chunks, instead of lookups and a new encoding for each record) | 2,458-2,801 | 490 |
+| With a WAL on the image, which is discarded after a crash anyway | 2,446-2,660 | 460 |
+| With the two images in sequence | 2,002-2,363 | 180, within the noise |
+
+At 1 Gbit/s it went from 3,874-5,040 to 1,974-2,190. A page cache of 64 MiB was no faster than 16 MiB (1,803-2,086 against 1,844-1,965).
+
+On a5e2fba it took 1,863-1,891 against 3,005-3,301, and seven stale disks took 650-707. While a build shared the machine (5 runs each,
+0.3.0 and then 1f2665d), it took 3,539-4,071 and 2,087-2,889, a stale leader 508-985 and 728-1,001, and 100,000 expired requests
+985-1,312 and 866-986.
+
+**This case still misses the limit.** The guess was 3 us for each insert, and it is about 6. A bare `INSERT ... SELECT` of the same rows,
+without checksums or digests, took 510-730 ms (SQLite 3.40), and 680-790 ms in the order of IDs. The other phases take about 600 ms, so no
+join that inserts into these B-trees can add less than 1 s here. Two options were not built:
+
+- Keep the received file as a second store, and join it in the background. That changes the format, and every read and deletion.
+- Overwrite the old file after formation. That moves 100 ms to the first call, and serves while deleted text is still on the disk.
+
+Checks of these changes:
+
+- `run_faults.py` with the disk faults passed 67 faults, but copied no image: 100 s give about 330 requests, and an image needs 700.
+  So nodes now log each image. With 100,000 requests on the disks at the start, 55 faults installed 81 images, without a violation.
+- All 8 processes were killed 13 times during the exchange of two unrelated stores. After 3 kills between the two renames, a comparison of raw chunks
+  differed, since salvage writes a record's tokens as one chunk. With the tokens concatenated, 9 more kills (3 between the renames) left all stores equal.
+- Mutations: no count of the copied chunks, and an age from the wrong clock, are caught. **`Install` instead of `Discard` after damage is
+  not caught.** The likely cause is that the last part is withheld too, so the tests' images cannot be opened. A file that ends at a part boundary would be whole.
+
 **The disk space check has its own thread.** With one disk at 20 IOPS, the independent check saw submissions wait 4 to 6 s. The
 check queued behind a batch of syncs and waited for its own batch's commit, and the write then did both again. That was read from the
 code, and the change did not help measurably: 35 calls waited over 6 s in the next such run, against 2 before (one run each).
