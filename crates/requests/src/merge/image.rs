@@ -164,3 +164,34 @@ impl ImageCopy {
 fn get_part_offset(part_index: usize) -> u64 {
     part_index as u64 * IMAGE_PART_BYTE_COUNT as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_part(is_last: bool) -> StoreReply {
+        StoreReply::ImagePart { bytes: Default::default(), is_last }
+    }
+
+    /// Copies an image of two parts from rank 0 to rank 1, and returns the final commands. Like the worker, the source
+    /// answers reads past the end with empty parts.
+    fn finish_copy(last_reply: StoreReply) -> Vec<(usize, StoreCommand)> {
+        let mut round = ImageRound(vec![ImageCopy { written_counts: [(1, 0)].into(), ..ImageCopy::default() }]);
+        let mut replies = [create_part(false), last_reply].into_iter();
+        let mut commands = round.request_parts();
+        while let Some((rank, _)) = commands.pop() {
+            assert!(round.list_final_commands().is_none());
+            let reply = if rank == 0 { replies.next().unwrap_or_else(|| create_part(true)) } else { StoreReply::Done };
+            commands.extend(round.handle_reply(rank, reply).unwrap());
+        }
+        round.list_final_commands().unwrap()
+    }
+
+    #[test]
+    fn only_an_undamaged_image_is_installed() {
+        let commands = finish_copy(create_part(true));
+        assert!(matches!(commands[..], [(1, StoreCommand::Image(ImageCommand::Install))]));
+        let commands = finish_copy(StoreReply::DamagedImage);
+        assert!(matches!(commands[..], [(1, StoreCommand::Image(ImageCommand::Discard))]));
+    }
+}
