@@ -173,3 +173,68 @@ the metrics for a straggler value of `1`, which is printed as `1.0`. The straggl
 `tests/faults` passed on both candidates, with 1,388 faults each, and found none of the findings above, since it has no
 keys, slow disks or packet loss. Its changes in this release only add the growth rules of a soak. Their descriptor floor moved from the 10th
 percentile to the minimum, which a leak raises by as much.
+
+In two soaks of 90 minutes on c276616, the RSS floor rose by 0.4 and 0.5 MiB from minutes 20-30 to minutes 80-90. Their tokens
+equal the reference. The other rules were not applied to them: that check had not finished after 10 minutes.
+
+## The check of 0.4.0
+
+The fix for the last finding (4d7102f) had never run on separate machines. A model that wrote no product code ran the check three times.
+**It found no defect in the product.**
+
+| Commit | Runs | Requests on separate machines | Result |
+|---|---|---|---|
+| 0a8ed43 (0.3.0) | 10 recordings | 26,327 | One violation, of a wrong rule |
+| 1f2665d, with images forwarded along a chain | 3 recordings, and `tests/faults` with 110 disk and cancellation faults | 8,758 | None |
+| a5e2fba, the last product change | 12 recordings, 1,394 faults of `tests/faults`, and two soaks | 23,534 | None, and one void recording |
+
+The frozen file system under a raised stall timeout ran four times on 0a8ed43 and four times on a5e2fba, and passed each time.
+New faults were failing writes, kills and formation during a freeze, SIGTERM, 47 random power losses, faults while seven disks
+catch up, unrelated stores, and a revoked key on old disks. Nothing records whether a kill fell inside an image's copy, so its delay
+was varied from 0.2 to 0.8 s.
+
+### The rules were too lenient
+
+The store's author reviewed the `stalled` exemption, which had not been reviewed, and named real violations that would pass. All
+were closed before the first run, and that model accepted the code, from reading it.
+
+| What passed | Change |
+|---|---|
+| The defect that 4d7102f fixed, if the stall lasted under 6 s. Also a read that got 200 during a refusal | Every call that is sent to a refusing node must get 503 within 2 s |
+| Tokens whenever the product said `stalled`, with no slow disk | Only inside `--slow-disk` |
+| A call that hung for 5.9 s before the disk became slow | It must have been sent at most 2 s before |
+| Anything in a refusal that lasted until the recording ended | The probe records its end. After the second review, a file without that event is a violation |
+
+`tests/faults/test_history_tool.py` now plants 36 defects in CI.
+
+### One rule was wrong
+
+On 0a8ed43, under 20% loss of everything that one node sent, one cancellation on that node got no answer for 6 s, while its health
+probe kept answering. A history cannot tell a hang from TCP's backoff. The node's metrics could: it counted 476 cancellations with 503,
+and the clients had received 475. So the node had answered.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| A longer client timeout | It weakens every run, and backoff has no useful bound |
+| Loss between nodes only, in place of that fault | It changes the workload of a test that failed |
+| **Keep the fault, exempt timeouts inside `--packet-loss`, and add a recording with loss between nodes only and no exemption** | A hang under loss still fails the added recording |
+
+The store's author accepted this, provided that the added recording also ran on the final commit, which it did. The failed history
+passes the new rule. On a5e2fba, with the same seed and faults, the timeout exemption was not needed. Six calls there needed the option's
+other effect, which dates from before the first run: the new 2 s rule for a 503 does not apply while clients' packets are lost.
+
+The added recording has the smallest margin of any. Under 5% loss the last node refused 1.84 s after the last token, against a limit of 2 s.
+That time probably includes a step that was delayed by retransmissions before any peer fell silent, so a run could exceed it without a late detection.
+
+### Errors of the test scripts
+
+- One recording on a5e2fba reused a seed on a group that still had its requests. The same idempotency keys then came with other bodies, 3,315
+  submissions correctly got 409, and the checker reported 6,778 violations. Only the first 40 were printed. It was repeated with the same seed on another group, and passed.
+- The first model change had no running request, since its prompt had a token ID outside the vocabulary.
+- The first comparison of the two versions' rates restarted the nodes every 80 s, which cut off its runs: see [separate-machines.md](separate-machines.md#rates-of-040).
+
+On these links `min_tokens_per_s` often keeps the short requests in the queue, so at times nothing is submitted for 3 s. On 0a8ed43 two freezes
+ended the epoch only after 2.4 and 2.9 s, both in such an interval. The stall timeout counts from the start of a write, not from the freeze.
+
+The leader's RSS floor rose by 0.4 MiB in the second half of its soak, against a limit of 0.5, and was still rising. Thirty minutes do not
+tell a small leak from fragmentation. The 90-minute soaks were not repeated.

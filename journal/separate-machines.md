@@ -40,3 +40,16 @@ first token to the last. The runs on 2 and 4 machines ran at the same time, on d
 - A leader that wakes from a pause logs that it heard nothing from a peer, which points at the wrong machine. Since fixed.
 - Under 20% loss in the first run, 11 epochs ended in 12 s, and no token was generated. Nothing was lost.
 - With no free space, the running requests had already finished, so the release of the disk reserve was not shown.
+
+## Rates of 0.4.0
+
+On 8 machines `short-16` gave 1.50 to 2.03 tokens/s, against 2.12 to 3.16 for 0.3.0 on other machines. The suspect was the new binding of
+a cable's sockets to its interface. So both versions ran alternately on the same 8 machines, with 16 sessions of 64 tokens:
+
+| Version | Tokens/s of the slowest session |
+|---|---|
+| 0.3.0 | 1.29, 1.98, 1.95 |
+| 0.4.0 | 1.59, 1.83, 2.01 |
+
+The difference is in the machines. A first attempt, beside the fault runs, was discarded: 0.3.0 fell to 0.28 and 0.62 tokens/s,
+and 0.4.0 did not finish its warm-up, before the script's next restart.
