@@ -67,3 +67,9 @@ with one rank per machine has nothing to choose, so this gains nothing there.
 | The norm finds the magnitudes of 16 blocks before it quantizes one | -11% of the norm: -1.3% of a prefill step of 600 rows, and -0.2% in decode. Kept |
 
 **Wrong guess: the norm was slow from split stores.** Alignment changed nothing measurable.
+
+## Left open
+
+The worst gap of `drafting` was 46-91 ms with placement and 42-76 ms without, and the p99 gap of `single` 21-29 against 18-29 ms (six runs
+each). A possible cause is that the migration thread is itself displaced between the two moves of a swap, while two spinning threads
+share a core. Keeping it on a spare core was not tried.
