@@ -37,13 +37,25 @@ pub struct Client {
 }
 
 impl Client {
+    /// Returns `None` once the epoch has ended.
+    pub fn receive_event(&mut self) -> Option<GenerationEvent> {
+        while self.events.is_empty() && !self.has_epoch_ended {
+            match self.batches.recv_timeout(EVENT_TIMEOUT) {
+                Ok(batch) => self.events.extend(batch),
+                Err(RecvTimeoutError::Disconnected) => self.has_epoch_ended = true,
+                Err(RecvTimeoutError::Timeout) => panic!("no event within {EVENT_TIMEOUT:?}"),
+            }
+        }
+        self.events.pop_front()
+    }
+
     /// Starts `generations` and reads events until each has ended or satisfies `is_complete`, or the epoch has ended.
     pub fn run_until(&mut self, generations: &[Generation], is_complete: impl Fn(&Stream) -> bool) -> Vec<Stream> {
         generations.iter().for_each(|generation| self.scheduler.submit(generation.clone()).unwrap());
         let find_index = |id| generations.iter().position(|generation| generation.id == id).unwrap();
         let mut streams = vec![Stream::default(); generations.len()];
         while !streams.iter().all(|stream| stream.is_finished || stream.failure.is_some() || is_complete(stream)) {
-            match self.events.pop_front() {
+            match self.receive_event() {
                 Some(GenerationEvent::Progress { id, cached_token_count, .. }) => {
                     streams[find_index(id)].cached_token_count = cached_token_count;
                 }
@@ -56,14 +68,7 @@ impl Client {
                 Some(GenerationEvent::Failed { id, cause }) => streams[find_index(id)].failure = Some(cause),
                 Some(GenerationEvent::PermitRequest { id }) => self.scheduler.permit_start(id),
                 Some(GenerationEvent::CacheRecovered { request_tags }) => self.recovered_tags = request_tags,
-                None => match self.batches.recv_timeout(EVENT_TIMEOUT) {
-                    Ok(batch) => self.events.extend(batch),
-                    Err(RecvTimeoutError::Disconnected) => {
-                        self.has_epoch_ended = true;
-                        break;
-                    }
-                    Err(RecvTimeoutError::Timeout) => panic!("no event within {EVENT_TIMEOUT:?}"),
-                },
+                None => break,
             }
         }
         streams
@@ -99,6 +104,7 @@ pub struct Group {
     /// The settings of the ranks that are loaded next.
     pub work_shares: Vec<usize>,
     pub thread_count: usize,
+    pub scheduler_options: SchedulerOptions,
     pub lane_count: Option<usize>,
     ranks: Vec<Rank>,
     /// Why the last epoch ended, by rank.
@@ -118,8 +124,16 @@ impl Group {
     pub fn load_edited(model: &TestModel, topology: Topology, page_count: usize, edit: impl FnOnce(&mut Self)) -> Self {
         let work_shares = (0..topology.get_rank_count()).map(|rank| 4 - rank % 2).collect();
         let (ranks, epoch_errors) = (Vec::new(), Vec::new());
-        let mut group =
-            Self { topology, page_count, work_shares, thread_count: 1, lane_count: None, ranks, epoch_errors };
+        let mut group = Self {
+            topology,
+            page_count,
+            work_shares,
+            thread_count: 1,
+            scheduler_options: SchedulerOptions::default(),
+            lane_count: None,
+            ranks,
+            epoch_errors,
+        };
         edit(&mut group);
         group.ranks = (0..group.topology.get_rank_count()).map(|rank| group.load_rank(model, rank)).collect();
         group
@@ -146,7 +160,7 @@ impl Group {
             scheduler: SchedulerOptions {
                 min_tokens_per_s: 0.001,
                 lane_count: self.lane_count,
-                ..SchedulerOptions::default()
+                ..self.scheduler_options.clone()
             },
         };
         Rank::load(&model.checkpoint, options, &|_, _| {}).unwrap()

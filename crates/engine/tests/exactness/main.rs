@@ -1,5 +1,6 @@
 //! A request's logits and tokens depend only on the model and the request.
 
+mod differential;
 mod float_control;
 mod generation;
 mod group;

@@ -1,0 +1,245 @@
+//! Seeded random traffic and faults on real ranks with little KV memory. Every delivered token and its
+//! log-probabilities must equal the reference's: log-probabilities show damaged KV long before tokens do.
+//!
+//! A seed fixes the actions. Thread timing decides between which steps they take effect.
+//! `CALDERA_DIFFERENTIAL_SEEDS=0..300` selects other seeds than the default.
+
+use std::ops::Range;
+
+use caldera_collective::TopologyKind;
+use caldera_engine::{Generation, GenerationEvent, SchedulerStatistics};
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::group::{Client, Group};
+use crate::model::{MODEL_NAMES, TestModel, Token, create_generation, create_token_ids};
+
+const DEFAULT_SEEDS: Range<u64> = 0..12;
+const EPOCH_COUNT: usize = 12;
+const MAX_OUTPUT_TOKEN_COUNT: u32 = 40;
+const MAX_ACTIVE_COUNT: usize = 6;
+/// A request with a bias toward this token repeats it, so that prompt lookup proposes drafts.
+const REPEATED_TOKEN_ID: u32 = 700;
+
+struct Request {
+    generation: Generation,
+    /// Everything that was delivered, in any epoch.
+    tokens: Vec<Token>,
+    /// The index of the next event. It is below `tokens.len()` while a resumed request repeats tokens.
+    next_index: usize,
+    is_active: bool,
+    is_deleted: bool,
+    /// The request is cancelled when it leaves the queue, which is often before its first prefill row.
+    should_cancel_at_admission: bool,
+}
+
+impl Request {
+    fn list_token_ids(&self) -> Vec<u32> {
+        self.generation.prompt.iter().copied().chain(self.tokens.iter().map(|&(token_id, _)| token_id)).collect()
+    }
+}
+
+struct Traffic {
+    rng: ChaCha8Rng,
+    max_prompt_length: usize,
+    documents: Vec<Vec<u32>>,
+    /// Indexed by generation ID.
+    requests: Vec<Request>,
+}
+
+impl Traffic {
+    fn new(seed: u64, page_count: usize) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let lengths = [PAGE_TOKEN_COUNT, PAGE_TOKEN_COUNT + 9, 2 * PAGE_TOKEN_COUNT, rng.random_range(1..150)];
+        let documents = lengths.map(|length| create_token_ids(rng.random(), length)).into();
+        let max_prompt_length = page_count * PAGE_TOKEN_COUNT - MAX_OUTPUT_TOKEN_COUNT as usize - 1;
+        Self { rng, max_prompt_length, documents, requests: Vec::new() }
+    }
+
+    fn create_prompt(&mut self) -> Vec<u32> {
+        let rng = &mut self.rng;
+        let document = self.documents.choose(rng).unwrap();
+        let (prefix, max_suffix_length) = match rng.random_range(0..10) {
+            0..3 => (document.clone(), 12),
+            // Diverges inside a page.
+            3..7 => (document[..rng.random_range(1..=document.len())].to_vec(), 100),
+            // A follow-up turn.
+            7..9 => (self.requests.choose(rng).map_or_else(Vec::new, Request::list_token_ids), 20),
+            // Evicts or preempts much of the rest.
+            _ => (Vec::new(), self.max_prompt_length),
+        };
+        let mut prompt = [prefix, create_token_ids(rng.random(), rng.random_range(1..=max_suffix_length))].concat();
+        prompt.truncate(self.max_prompt_length);
+        prompt
+    }
+
+    fn submit_request(&mut self, client: &Client, mut prompt: Vec<u32>, should_cancel_at_admission: bool) {
+        let max_token_count = *[1, 2, 8, MAX_OUTPUT_TOKEN_COUNT].choose(&mut self.rng).unwrap();
+        let mut generation = create_generation(self.requests.len() as u64, 0, max_token_count);
+        if self.rng.random_bool(0.25) {
+            generation.sampling.temperature *= 20.0;
+            generation.sampling.logit_bias = vec![(REPEATED_TOKEN_ID, 2000.0), (2 * REPEATED_TOKEN_ID, 1935.0)];
+            prompt.extend([REPEATED_TOKEN_ID; 4]);
+            prompt.truncate(self.max_prompt_length);
+        }
+        if self.rng.random_bool(0.2) {
+            (generation.sampling.presence_penalty, generation.sampling.frequency_penalty) = (1.0, 2.0);
+        }
+        generation.cache_scope = [u8::from(self.rng.random_bool(0.1)); 32];
+        generation.prompt = prompt.into();
+        client.scheduler.submit(generation.clone()).unwrap();
+        let (tokens, next_index, is_active, is_deleted) = (Vec::new(), 0, true, false);
+        self.requests.push(Request {
+            generation,
+            tokens,
+            next_index,
+            is_active,
+            is_deleted,
+            should_cancel_at_admission,
+        });
+    }
+
+    fn cancel_request(&mut self, client: &Client, index: usize) {
+        client.scheduler.cancel(index as u64);
+        self.requests[index].is_active = false;
+    }
+
+    /// An expiry is the deletion of the oldest request.
+    fn delete_request(&mut self, client: &Client, index: usize) {
+        self.cancel_request(client, index);
+        self.requests[index].is_deleted = true;
+        client.scheduler.purge_requests(vec![self.requests[index].generation.request_tag]);
+    }
+
+    fn list_indexes(&self, is_selected: impl Fn(&Request) -> bool) -> Vec<usize> {
+        (0..self.requests.len()).filter(|&index| is_selected(&self.requests[index])).collect()
+    }
+
+    /// Restores the active requests from a random earlier index, as after the loss of unsaved tokens.
+    fn resume_requests(&mut self, client: &Client) {
+        for request in self.requests.iter_mut().filter(|request| request.is_active) {
+            request.next_index = self.rng.random_range(0..=request.tokens.len());
+            let generated = request.tokens[..request.next_index].iter().map(|&(token_id, _)| token_id).collect();
+            client.scheduler.restore(Generation { generated, ..request.generation.clone() });
+        }
+    }
+
+    fn receive_event(&mut self, client: &mut Client) {
+        match client.receive_event().expect("only the test ends an epoch") {
+            GenerationEvent::Token { id, index, token_id, logprobs, finish } => {
+                let request = &mut self.requests[id as usize];
+                assert_eq!(index as usize, request.next_index, "request {id}");
+                match request.tokens.get(request.next_index) {
+                    Some(token) => assert_eq!(*token, (token_id, logprobs), "request {id} revised index {index}"),
+                    None => request.tokens.push((token_id, logprobs)),
+                }
+                request.next_index += 1;
+                request.is_active &= finish.is_none();
+            }
+            GenerationEvent::Progress { id, .. } if self.requests[id as usize].should_cancel_at_admission => {
+                self.cancel_request(client, id as usize);
+            }
+            GenerationEvent::Failed { id, cause } => panic!("request {id} failed: {cause}"),
+            _ => {}
+        }
+    }
+
+    fn run_random_action(&mut self, client: &mut Client) {
+        let active_indexes = self.list_indexes(|request| request.is_active);
+        let saved_indexes = self.list_indexes(|request| !request.is_deleted);
+        match self.rng.random_range(0..40) {
+            0..8 if active_indexes.len() < MAX_ACTIVE_COUNT => {
+                let (prompt, should_cancel) = (self.create_prompt(), self.rng.random_bool(0.3));
+                self.submit_request(client, prompt, should_cancel);
+            }
+            8 => active_indexes.choose(&mut self.rng).into_iter().for_each(|&index| self.cancel_request(client, index)),
+            9..11 => {
+                saved_indexes.choose(&mut self.rng).into_iter().for_each(|&index| self.delete_request(client, index))
+            }
+            11 => saved_indexes.first().into_iter().for_each(|&index| self.delete_request(client, index)),
+            _ if !active_indexes.is_empty() => self.receive_event(client),
+            _ => {}
+        }
+    }
+
+    fn finish_requests(&mut self, client: &mut Client) {
+        while self.requests.iter().any(|request| request.is_active) {
+            self.receive_event(client);
+        }
+    }
+
+    /// Reads what is cached of each document.
+    fn ask_about_documents(&mut self, client: &mut Client) {
+        for document in self.documents.clone() {
+            self.submit_request(client, [document, vec![1, 2]].concat(), false);
+        }
+    }
+}
+
+fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Group {
+    let rank_count = *[1, 2, 3, 4, 7, 8, 8].choose(rng).unwrap();
+    let topology = [TopologyKind::Mesh, TopologyKind::Ring].choose(rng).unwrap().build_topology(rank_count).unwrap();
+    // With few rows per step, prompts wait for prefill while they hold pages.
+    let max_prefill_row_count = *[4, 16, 1024].choose(rng).unwrap();
+    Group::load_edited(model, topology, page_count, |group| {
+        group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
+    })
+}
+
+/// Returns the statistics of every epoch.
+fn run_seed(model: &TestModel, seed: u64) -> Vec<SchedulerStatistics> {
+    let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+    let page_count = rng.random_range(4..10);
+    let (mut group, mut traffic) = (load_group(model, &mut rng, page_count), Traffic::new(seed, page_count));
+    let mut statistics = Vec::new();
+    for epoch_index in 0..EPOCH_COUNT {
+        // The epoch ends in the middle of a step, which is what a pause does.
+        group.run_epoch(|client| {
+            traffic.resume_requests(client);
+            if rng.random_bool(0.5) {
+                traffic.ask_about_documents(client);
+            }
+            (0..rng.random_range(20..150)).for_each(|_| traffic.run_random_action(client));
+            if epoch_index == EPOCH_COUNT - 1 {
+                traffic.finish_requests(client);
+            }
+        });
+        statistics.push(group.get_statistics());
+        let rank_count = group.epoch_errors.len();
+        match rng.random_range(0..10) {
+            0 => group = load_group(model, &mut rng, page_count),
+            1..4 => {
+                (0..rng.random_range(1..3)).for_each(|_| group.replace_rank(model, rng.random_range(0..rank_count)))
+            }
+            _ => {}
+        }
+    }
+    for Request { generation, tokens, .. } in traffic.requests.iter().filter(|request| !request.tokens.is_empty()) {
+        let delivered_part = Generation { max_token_count: Some(tokens.len() as u32), ..generation.clone() };
+        assert!(*tokens == model.compute_expected_tokens(&delivered_part), "request {} differs", generation.id);
+    }
+    statistics
+}
+
+fn read_seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("CALDERA_DIFFERENTIAL_SEEDS") else { return DEFAULT_SEEDS };
+    let (start, end) = text.split_once("..").expect("CALDERA_DIFFERENTIAL_SEEDS has the form START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_traffic_and_faults_give_the_reference_output() {
+    let models = MODEL_NAMES.map(TestModel::generate);
+    let mut statistics = Vec::new();
+    for seed in read_seeds() {
+        println!("seed {seed}");
+        statistics.extend(run_seed(&models[seed as usize % models.len()], seed));
+    }
+    let has_occurred =
+        |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().map(get_total).any(|total| total > 0);
+    assert!(has_occurred(|statistics| statistics.cached_token_total));
+    assert!(has_occurred(|statistics| statistics.copied_page_total));
+    assert!(has_occurred(|statistics| statistics.accepted_draft_token_total));
+}
