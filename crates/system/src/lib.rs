@@ -8,6 +8,7 @@ mod core_probe;
 mod interface;
 #[allow(unsafe_code)]
 mod memory;
+mod node_set;
 #[allow(unsafe_code)]
 mod pool;
 mod row_tasks;
@@ -26,6 +27,7 @@ pub use memory::{
     CACHE_LINE_BYTE_COUNT, HugeBuffer, fix_allocator_thresholds, load_into_cache, prefetch_bytes, prefetch_into_l1,
     release_free_memory,
 };
+pub use node_set::{NodeId, NodeSet, NodeSetIterator};
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
 pub use row_tasks::{RowTask, RowTasks};
 pub use shared_slice::SharedSlice;
