@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 /// Chosen by the caller, and unique among the generations that are in the scheduler at one time.
 pub type GenerationId = u64;
 
-/// Generations share cached KV only if their scopes are equal. It is a hash of the owner.
+/// Generations share cached KV only if their scopes are equal. It is a hash of the owner, and of whatever else the request
+/// separates its prefixes by.
 pub type CacheScope = [u8; 32];
 
 /// Names the request of a generation in every epoch. Each cached page has the tag of the last request that used it.

@@ -22,6 +22,8 @@ pub enum LeaderMessage {
 /// Executed in the order of its fields. Page numbers are the same on every rank.
 #[derive(Default, Serialize, Deserialize)]
 pub struct StepPlan {
+    /// Increases with every plan of an epoch, from 1.
+    pub step_id: u64,
     pub page_operations: Vec<PageOperation>,
     pub transfers: Vec<PageTransfer>,
     pub segments: Vec<PlannedSegment>,
@@ -66,19 +68,21 @@ pub struct PlannedSegment {
     pub pages: Vec<u32>,
     /// One for each KV head. Empty if KV heads have no replicas, so that attention is split by heads.
     pub attention_splits: Vec<AttentionSplit>,
-    pub sampling: Option<PlannedSampling>,
+    /// One for each of the last rows.
+    pub sampling: Vec<RowSampling>,
 }
 
-/// Samples one token after each of the last `row_count` rows of a segment.
+/// How the token after one row is sampled.
 #[derive(Serialize, Deserialize)]
-pub struct PlannedSampling {
-    pub row_count: usize,
-    pub first_token_index: u32,
+pub struct RowSampling {
+    /// The index of that token in the output, which selects the random number.
+    pub token_index: u32,
     pub parameters: SamplingParameters,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct StepReport {
+    pub step_id: u64,
     pub hidden_state_checksum: u64,
     /// The time of the attention stages, without the waits for other ranks.
     pub attention_ns: u64,

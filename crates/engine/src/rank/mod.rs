@@ -3,6 +3,8 @@
 mod commitment;
 mod epoch;
 mod page_table;
+mod pages;
+mod sampling;
 mod step;
 mod step_bound;
 mod transfer;
@@ -22,8 +24,8 @@ use serde::de::DeserializeOwned;
 use self::commitment::KvCommitment;
 use self::epoch::LeaderStart;
 use self::page_table::PageTable;
+use self::sampling::SamplingWorker;
 pub use self::step::GroupReducer;
-use self::step::SamplingWorker;
 use self::step_bound::StepBound;
 use crate::monitor::RankMonitor;
 use crate::scheduler::{CostModel, MAX_STEP_ROW_COUNT, SchedulerOptions};

@@ -24,9 +24,8 @@ impl StepBound {
     pub fn start_step(&mut self, plan: &StepPlan, layer_count: usize, now_ns: u64) -> Option<u64> {
         (self.sizes, self.start_ns) = (StepSizes::default(), now_ns);
         for segment in &plan.segments {
-            let (row_count, sampling) = (segment.token_ids.len(), segment.sampling.as_ref());
+            let (row_count, sampled_count) = (segment.token_ids.len(), segment.sampling.len());
             let context_length = segment.first_position + row_count;
-            let sampled_count = sampling.map_or(0, |sampling| sampling.row_count);
             let sizes = [row_count, sampled_count, row_count * context_length, context_length];
             self.sizes.iter_mut().zip(sizes).for_each(|(sum, size)| *sum += size);
         }
@@ -49,8 +48,14 @@ mod tests {
 
     fn create_plan(first_position: usize, row_count: usize) -> StepPlan {
         let (token_ids, pages, attention_splits) = (vec![0; row_count], Vec::new(), Vec::new());
-        let segment =
-            PlannedSegment { request_tag: [0; 16], token_ids, first_position, pages, attention_splits, sampling: None };
+        let segment = PlannedSegment {
+            request_tag: [0; 16],
+            token_ids,
+            first_position,
+            pages,
+            attention_splits,
+            sampling: Vec::new(),
+        };
         StepPlan { segments: vec![segment], ..StepPlan::default() }
     }
 

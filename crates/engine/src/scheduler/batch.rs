@@ -7,7 +7,7 @@ use super::cost_model::StepLoad;
 use super::replica_assignment::{AttentionWork, assign_replicas, count_kv_reads};
 use super::sequence::Sequence;
 use super::{MAX_STEP_ROW_COUNT, Scheduler, SchedulerOptions};
-use crate::plan::{PlannedSampling, PlannedSegment};
+use crate::plan::{PlannedSegment, RowSampling};
 
 /// The share of `1 / min_tokens_per_s` that a step may take. The rest absorbs prediction error.
 const STEP_BUDGET_SHARE: f64 = 0.9;
@@ -223,11 +223,13 @@ impl Scheduler<'_> {
             let sequence = &mut self.running[entry.sequence_index];
             sequence.allocate_pages(&mut self.pool, entry.row_count + entry.drafts.len());
             let generation = &sequence.generation;
-            let sampling = (entry.row_count == sequence.get_pending_count()).then(|| PlannedSampling {
-                row_count: 1 + entry.drafts.len(),
-                first_token_index: generation.generated.len() as u32,
+            let sampled_count =
+                if entry.row_count == sequence.get_pending_count() { 1 + entry.drafts.len() } else { 0 };
+            let plan_row = |offset| RowSampling {
+                token_index: (generation.generated.len() + offset) as u32,
                 parameters: sequence.token_counts.resolve_penalties(&generation.sampling, &generation.generated),
-            });
+            };
+            let sampling = (0..sampled_count).map(plan_row).collect();
             PlannedSegment {
                 request_tag: generation.request_tag,
                 token_ids: [&sequence.token_ids[sequence.computed_count..][..entry.row_count], &entry.drafts].concat(),
@@ -242,15 +244,7 @@ impl Scheduler<'_> {
     }
 
     fn choose_second_lane_row(&self) -> Option<usize> {
-        let load = &self.batch.load;
-        let has_two_lanes = match self.options.lane_count {
-            Some(lane_count) => lane_count == 2,
-            None => self.lane_selectors[usize::from(load.has_prefill)].should_use_two_lanes(),
-        };
-        (has_two_lanes && self.can_overlap(load)).then_some(load.row_count / 2)
-    }
-
-    pub(super) fn can_overlap(&self, load: &StepLoad) -> bool {
-        self.group.rank_count > 1 && load.row_count > 1
+        let row_count = self.batch.load.row_count;
+        (self.options.lane_count == Some(2) && self.group.rank_count > 1 && row_count > 1).then_some(row_count / 2)
     }
 }

@@ -4,7 +4,6 @@ mod admission;
 mod batch;
 mod cost_model;
 mod erasure;
-mod lane_selector;
 mod page_pool;
 mod replica_assignment;
 mod sequence;
@@ -18,7 +17,6 @@ pub use cost_model::CostModel;
 pub use replica_assignment::ReplicaBalancer;
 
 use self::batch::Batch;
-use self::lane_selector::LaneSelector;
 use self::page_pool::PagePool;
 use self::sequence::Sequence;
 use crate::api::{Generation, GenerationEvent, GroupLimits, Refusal, SchedulerCommand};
@@ -41,7 +39,7 @@ pub struct SchedulerOptions {
     /// The most prompt tokens in one step.
     pub max_prefill_row_count: usize,
     pub is_speculation_enabled: bool,
-    /// 1 or 2. `None` chooses by measurement.
+    /// 1 or 2. `None` is 1.
     pub lane_count: Option<usize>,
 }
 
@@ -84,8 +82,7 @@ pub struct Scheduler<'a> {
     /// The step between `plan_step` and `complete_step`.
     batch: Batch,
     last_prefill_row_count: usize,
-    /// For steps without and with prefill.
-    lane_selectors: [LaneSelector; 2],
+    step_id: u64,
     page_operations: Vec<PageOperation>,
     /// Pages that a purge still has to check for stale KV.
     erasure_queue: BTreeSet<u32>,
@@ -115,7 +112,7 @@ impl<'a> Scheduler<'a> {
             running: Vec::new(),
             batch: Batch::default(),
             last_prefill_row_count: 0,
-            lane_selectors: Default::default(),
+            step_id: 0,
             page_operations: Vec::new(),
             erasure_queue: BTreeSet::new(),
             dequeued_count: 0,
@@ -174,7 +171,8 @@ impl<'a> Scheduler<'a> {
         self.batch.is_timed = transfers.is_empty() && !segments.is_empty();
         let page_operations = std::mem::take(&mut self.page_operations);
         let has_work = !(page_operations.is_empty() && transfers.is_empty() && segments.is_empty());
-        has_work.then_some(StepPlan { page_operations, transfers, segments, second_lane_row })
+        self.step_id += u64::from(has_work);
+        has_work.then_some(StepPlan { step_id: self.step_id, page_operations, transfers, segments, second_lane_row })
     }
 
     /// Restores the pages of the shortest sequences first, so that most streams resume early.
@@ -216,14 +214,6 @@ impl<'a> Scheduler<'a> {
         let load = &batch.load;
         let is_outlier = self.cost_model.is_outlier(load, measured_ns);
         self.last_prefill_row_count = if is_outlier { 0 } else { batch.count_prefill_rows() };
-        if self.can_overlap(load) && self.options.lane_count.is_none() {
-            let selector = &mut self.lane_selectors[usize::from(load.has_prefill)];
-            let is_trial = selector.is_trial_due();
-            selector.record_step(measured_ns / self.cost_model.predict_ns(load));
-            if is_trial {
-                return;
-            }
-        }
         self.cost_model.record_step(load, measured_ns);
     }
 

@@ -153,7 +153,7 @@ impl<'a> Simulation<'a> {
         let compute_outcome = |segment: &crate::plan::PlannedSegment| {
             let context: Vec<u32> = segment.pages.iter().flat_map(|&page| self.pages[page as usize]).collect();
             let length = segment.first_position + segment.token_ids.len();
-            let sampled_count = segment.sampling.as_ref().map_or(0, |sampling| sampling.row_count);
+            let sampled_count = segment.sampling.len();
             let sample =
                 |end: usize| Some(SampledToken { token_id: compute_next_token(&context[..=end]), logprobs: None });
             let has_failed = segment.token_ids.contains(&FAILING_TOKEN_ID);

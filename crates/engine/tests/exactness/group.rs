@@ -74,6 +74,15 @@ impl Client {
         streams
     }
 
+    /// Discards events up to the next `PermitRequest`, and gives no permit.
+    pub fn wait_for_permit_request(&mut self) {
+        while !matches!(self.events.pop_front(), Some(GenerationEvent::PermitRequest { .. })) {
+            if self.events.is_empty() {
+                self.events.extend(self.batches.recv_timeout(EVENT_TIMEOUT).unwrap());
+            }
+        }
+    }
+
     pub fn run_generations(&mut self, generations: &[Generation]) -> Vec<Stream> {
         self.run_until(generations, |_| false)
     }

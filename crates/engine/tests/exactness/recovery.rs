@@ -1,10 +1,11 @@
 //! Requests continue with the reference output in a new epoch, from whatever KV has survived.
 
+use caldera_collective::Topology;
 use caldera_engine::{EpochError, Generation};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 
 use crate::group::{Group, assert_expected_tokens};
-use crate::model::{MODEL_NAMES, TestModel, create_generation};
+use crate::model::{MODEL_NAMES, TestModel, create_generation, create_token_ids};
 
 const PROMPT_LENGTHS: [usize; 3] = [300, 192, 250];
 /// The tokens of each request that the second epoch starts from. The third request has crossed a page boundary.
@@ -131,4 +132,30 @@ fn a_new_leader_purges_pages_by_the_request_that_used_them_last() {
     let streams = group.run_generations(&follow_ups);
     assert_expected_tokens(&streams, &model.list_expected_tokens(&follow_ups));
     assert_eq!(streams.iter().map(|stream| stream.cached_token_count).collect::<Vec<_>>(), [0, 192, 192]);
+}
+
+/// A request takes over the evicted page of a document for a match of 8 tokens, and gets no prefill row. A purge erases
+/// the page's other slots. The next epoch must not recover the page under the document's hash.
+#[test]
+fn a_partly_erased_page_is_not_recovered() {
+    let model = TestModel::generate("tiny");
+    let document = create_generation(2, PAGE_TOKEN_COUNT, 1);
+    let extend_document = |id, common_length, own_length| Generation {
+        prompt: [&document.prompt[..common_length], &create_token_ids(id, own_length)].concat().into(),
+        ..create_generation(id, 0, 32)
+    };
+    let large = create_generation(4, 3 * PAGE_TOKEN_COUNT, 1);
+    let mut group = Group::load(&model, Topology::mesh(2).unwrap(), 4);
+    group.run_epoch(|client| {
+        client.run_generations(std::slice::from_ref(&document));
+        client.run_generations(&[Generation { prompt: large.prompt[1..].into(), ..large.clone() }]);
+        // No step is planned without the permit, so the request is cancelled before its first row.
+        client.scheduler.restore_with_permit(extend_document(6, 8, 20));
+        client.wait_for_permit_request();
+        client.scheduler.cancel(6);
+        client.scheduler.purge_requests(vec![large.request_tag]);
+        client.run_generations(&[create_generation(8, 5, 3)]);
+    });
+    let follow_up = [extend_document(10, PAGE_TOKEN_COUNT, 5)];
+    assert_expected_tokens(&group.run_generations(&follow_up), &model.list_expected_tokens(&follow_up));
 }

@@ -1,0 +1,96 @@
+//! Samples the output rows of a step, and turns the ranks' reports into the step's outcome.
+
+use std::collections::BTreeSet;
+
+use caldera_collective::Communicator;
+use caldera_sampling::{SampledToken, Sampler};
+use caldera_system::split_evenly;
+
+use super::{EpochError, Rank, decode_message};
+use crate::plan::{RowSampling, SegmentOutcome, StepOutcome, StepPlan, StepReport};
+
+/// One thread's sampler and its buffer for a whole row of logits.
+pub(super) struct SamplingWorker {
+    pub sampler: Sampler,
+    pub logits: Vec<f32>,
+}
+
+impl Rank {
+    /// Output row `i` is sampled by rank `i % rank_count`, which receives every rank's share of its logits.
+    pub(super) fn sample_own_rows(
+        &mut self,
+        communicator: &mut Communicator,
+        plan: &StepPlan,
+    ) -> Result<Vec<Option<SampledToken>>, EpochError> {
+        let samplings = plan.segments.iter().flat_map(|segment| &segment.sampling);
+        if samplings.clone().next().is_none() {
+            return Ok(Vec::new());
+        }
+        let (own_rank, rank_count) = (self.options.rank, self.partition.get_rank_count());
+        self.outgoing.iter_mut().for_each(Vec::clear);
+        for (row, logits) in self.forward_pass.list_logits().enumerate() {
+            self.outgoing[row % rank_count].extend_from_slice(bytemuck::cast_slice(logits));
+        }
+        self.timer.record_part(|times| &mut times.sampling_ns);
+        communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?;
+        self.timer.record_part(|times| &mut times.wait_ns);
+
+        let own_rows: Vec<_> = samplings.skip(own_rank).step_by(rank_count).collect();
+        let shares: Vec<_> = (0..rank_count).map(|rank| self.partition.get_share(rank).vocabulary.clone()).collect();
+        let is_incomplete =
+            |&rank: &usize| self.incoming[rank].len() != own_rows.len() * shares[rank].len() * size_of::<f32>();
+        if let Some(rank) = (0..rank_count).find(is_incomplete) {
+            return Err(EpochError::InvalidMessage { rank });
+        }
+        let (incoming, worker_count) = (&self.incoming, self.sampling_workers.len());
+        let mut tokens_by_worker = vec![Vec::new(); worker_count];
+        let workers = self.sampling_workers.iter_mut().zip(&mut tokens_by_worker);
+        self.pool.run_with(workers, |thread_index, (SamplingWorker { sampler, logits }, tokens)| {
+            for row in split_evenly(own_rows.len(), worker_count, thread_index) {
+                for (share, message) in shares.iter().zip(incoming) {
+                    let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut logits[share.clone()]);
+                    bytes.copy_from_slice(&message[row * bytes.len()..][..bytes.len()]);
+                }
+                let RowSampling { token_index, parameters } = own_rows[row];
+                tokens.push(sampler.sample_token(logits, parameters, *token_index));
+            }
+        });
+        self.timer.record_part(|times| &mut times.sampling_ns);
+        Ok(tokens_by_worker.concat())
+    }
+
+    /// No token leaves unless every rank reports the leader's hidden state.
+    pub(super) fn collect_outcomes(&self, plan: &StepPlan) -> Result<StepOutcome, EpochError> {
+        let (mut tokens_by_rank, mut failed_rows) = (Vec::new(), BTreeSet::new());
+        let mut outcome = StepOutcome::default();
+        for (rank, message) in self.incoming.iter().enumerate() {
+            let report: StepReport = decode_message(message, rank)?;
+            if report.step_id != plan.step_id {
+                return Err(EpochError::InvalidMessage { rank });
+            }
+            if report.hidden_state_checksum != self.forward_pass.get_checksum() {
+                return Err(EpochError::Diverged { rank });
+            }
+            outcome.attention_durations_ns.push(report.attention_ns);
+            failed_rows.extend(report.failed_rows);
+            tokens_by_rank.push(report.tokens.into_iter());
+        }
+        let mut row_failures = (0..).map(|row| failed_rows.contains(&row));
+        let mut sampling_ranks = (0..self.partition.get_rank_count()).cycle();
+        for segment in &plan.segments {
+            let output_row_count = segment.sampling.len();
+            let failure_count = row_failures
+                .by_ref()
+                .take(segment.token_ids.len() - output_row_count)
+                .filter(|&has_failed| has_failed)
+                .count();
+            let mut tokens = Vec::new();
+            for (has_failed, rank) in row_failures.by_ref().take(output_row_count).zip(&mut sampling_ranks) {
+                let token = tokens_by_rank[rank].next().ok_or(EpochError::InvalidMessage { rank })?;
+                tokens.push(token.filter(|_| !has_failed));
+            }
+            outcome.segments.push(SegmentOutcome { has_failed: failure_count > 0, tokens });
+        }
+        Ok(outcome)
+    }
+}
