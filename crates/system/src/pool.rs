@@ -61,8 +61,10 @@ pub struct ThreadPool {
     state: Arc<SharedState>,
     workers: Vec<JoinHandle<()>>,
     options: PoolOptions,
-    /// Also makes the pool `!Sync`, so a task cannot call `run`.
+    /// Also makes the pool `!Sync`, so only the driver can call `run`.
     generation: Cell<u64>,
+    /// Detects a task on the driver that calls `run` again, for example through a thread-local pool.
+    is_running: Cell<bool>,
 }
 
 impl ThreadPool {
@@ -86,7 +88,8 @@ impl ThreadPool {
             builder.spawn(run).expect("cannot spawn a compute thread")
         };
         let workers = (1..options.thread_count).map(spawn_worker).collect();
-        let pool = Self { state, workers, options: options.clone(), generation: Cell::new(0) };
+        let pool =
+            Self { state, workers, options: options.clone(), generation: Cell::new(0), is_running: Cell::new(false) };
         // Waits until every worker has pinned itself.
         pool.run(|_| {});
         pool
@@ -113,6 +116,8 @@ impl ThreadPool {
     }
 
     /// Calls `task(thread_index)` on every thread, and returns when all calls have returned.
+    ///
+    /// A task must not call `run` on its own pool. If the pool has workers, that call panics.
     #[inline]
     pub fn run(&self, task: impl Fn(usize) + Sync) {
         if self.workers.is_empty() { task(0) } else { self.run_parallel(&task) }
@@ -146,6 +151,7 @@ impl ThreadPool {
     }
 
     fn run_parallel(&self, task: Task<'_>) {
+        assert!(!self.is_running.replace(true), "a task called ThreadPool::run on its own pool");
         // SAFETY: this function does not return or unwind before every worker has finished with `task`.
         let generation = self.publish_task(Some(unsafe { std::mem::transmute::<Task<'_>, Task<'static>>(task) }));
         run_or_abort(task, 0);
@@ -155,12 +161,14 @@ impl ThreadPool {
                 backoff.wait();
             }
         }
+        self.is_running.set(false);
     }
 
     fn publish_task(&self, task: Option<Task<'static>>) -> u64 {
         let generation = self.generation.get() + 1;
         self.generation.set(generation);
-        // SAFETY: the pool is `!Sync`, and the previous `run_parallel` waited for all workers, so none reads `task`.
+        // SAFETY: the pool is `!Sync`, `is_running` excludes re-entry, and the previous `run_parallel` waited for all
+        // workers, so none reads `task`.
         unsafe { *self.state.dispatch.task.get() = task };
         // Sequential consistency with `run_worker`: either the worker sees the generation or we see it as parked.
         self.state.dispatch.generation.store(generation, Ordering::SeqCst);
@@ -226,6 +234,17 @@ mod tests {
             }
             assert_eq!(totals, [200, 400, 600, 800]);
         }
+    }
+
+    #[test]
+    fn nested_run_panics_before_it_publishes_its_task() {
+        thread_local!(static POOL: ThreadPool = ThreadPool::new(&PoolOptions::with_parked_threads(2)));
+        let nested_call_count = AtomicUsize::new(0);
+        let run_nested = || POOL.with(|pool| pool.run(|_| _ = nested_call_count.fetch_add(1, Ordering::Relaxed)));
+        POOL.with(|pool| pool.run(|thread_index| assert!(thread_index > 0 || catch_unwind(run_nested).is_err())));
+        assert_eq!(nested_call_count.load(Ordering::Relaxed), 0);
+        run_nested();
+        assert_eq!(nested_call_count.load(Ordering::Relaxed), 2);
     }
 
     #[test]
