@@ -139,7 +139,8 @@ fn bench_workload_runs_a_file_and_writes_records_for_the_reference() {
     let group = TestGroup::start(2, &[]);
     let turns = json!([{"new_tokens": 5, "max_tokens": 9}, {"new_tokens": 4, "max_tokens": 7, "temperature": 0.7}]);
     let session = json!({"document_id": 0, "document_tokens": 70, "start_s": null, "turns": turns});
-    let workload = json!({"name": "pair", "seed": 1, "warm": true, "sessions": [session, session]});
+    let workload =
+        json!({"name": "pair", "seed": 1, "warm": true, "append_replies": true, "sessions": [session, session]});
     std::fs::write(group.directory.path().join("pair.json"), format!("\u{FEFF}{workload}\r\n")).unwrap();
     let run = |options: &str| get_stdout(create_command().current_dir(&group.directory).args(options.split(' ')));
 
@@ -148,6 +149,10 @@ fn bench_workload_runs_a_file_and_writes_records_for_the_reference() {
     let summary: Value = serde_json::from_str(&output).unwrap();
     assert_eq!((&summary["request_count"], &summary["error_count"]), (&json!(4), &json!(0)));
     assert!(run("reference --model tiny.gguf --records r.jsonl").contains("all 4 records (32 tokens)"));
+    let records = std::fs::read_to_string(group.directory.path().join("r.jsonl")).unwrap();
+    let records: Vec<Value> = records.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let follow_up = records[1]["body"]["prompt"].as_array().unwrap();
+    assert_eq!((follow_up.len(), &follow_up[75..84]), (88, &records[0]["token_ids"].as_array().unwrap()[..]));
 
     let report = run("bench workload pair.json --model tiny.gguf --ranks 2 --threads 1 --wait park --verify");
     assert!(report.contains("ms per step") && report.contains("equal the reference"), "{report}");

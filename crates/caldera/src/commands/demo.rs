@@ -47,7 +47,14 @@ pub fn run(arguments: DemoArguments) -> Result<()> {
     let is_small_machine = get_core_count() < 2 * RANK_COUNT;
     let token_count = arguments.tokens.unwrap_or(if is_small_machine { 48 } else { 192 });
     let sessions = create_short_sessions(token_count);
-    let workload = Workload { name: "demo".into(), seed: rand::random(), warm: Some(true), sessions };
+    let workload = Workload {
+        name: "demo".into(),
+        seed: rand::random(),
+        warm: Some(true),
+        append_replies: None,
+        document_seed: None,
+        sessions,
+    };
     if arguments.model.is_none() {
         println!("Generating a 96-layer model with random weights, so its text is meaningless");
     }

@@ -18,6 +18,12 @@ pub struct GenerateModelArguments {
     /// The type of every matrix [default: that of the shape]
     #[arg(long, value_name = "TYPE", value_parser = parse_weight_type)]
     weight_type: Option<WeightType>,
+    /// How much more popular some experts are than others; 0 routes uniformly [default: that of the shape]
+    #[arg(long, value_name = "SKEW")]
+    routing_skew: Option<f32>,
+    /// How strongly token t predicts token t + 1, which sets a draft model's acceptance [default: that of the shape]
+    #[arg(long, value_name = "LOGIT")]
+    successor_logit: Option<f32>,
     /// Equal options give an identical file
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -35,5 +41,7 @@ pub fn run(arguments: GenerateModelArguments) -> Result<()> {
     if let Some(weight_type) = arguments.weight_type {
         shape.weight_types = WeightTypeMix::Uniform(weight_type);
     }
+    shape.routing_skew = arguments.routing_skew.unwrap_or(shape.routing_skew);
+    shape.successor_logit = arguments.successor_logit.unwrap_or(shape.successor_logit);
     Ok(generate_model(&arguments.path, &shape, arguments.seed)?)
 }

@@ -4,6 +4,7 @@ pub mod presets;
 pub mod record;
 pub mod summary;
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -24,16 +25,22 @@ const MAX_DELAY_S: f64 = 86_400.0;
 const MAX_PROMPT_TOKEN_COUNT: u64 = 1 << 22;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Workload {
     pub name: String,
     pub seed: u32,
     /// Whether each document is sent once before the clock starts.
     pub warm: Option<bool>,
+    /// Whether a follow-up turn also contains the earlier replies, as in a chat.
+    pub append_replies: Option<bool>,
+    /// Replaces `seed` for the documents, so that runs with different turns can share cached documents.
+    pub document_seed: Option<u32>,
     pub sessions: Vec<Session>,
 }
 
 /// A turn's prompt is the document, then the new tokens of all turns so far. Equal `document_id`s share a prefix.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Session {
     pub start_s: Option<f64>,
     pub document_id: u64,
@@ -42,6 +49,7 @@ pub struct Session {
 }
 
 #[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Turn {
     pub think_s: Option<f64>,
     pub new_tokens: u32,
@@ -64,8 +72,12 @@ impl Workload {
             let mut delays_s = turns.iter().filter_map(|turn| turn.think_s).chain(*start_s);
             let is_valid = delays_s.all(|delay_s| (0.0..=MAX_DELAY_S).contains(&delay_s));
             ensure!(is_valid, "sessions[{index}]: start_s and think_s must be from 0 to {MAX_DELAY_S}");
-            let token_count: u64 =
-                turns.iter().map(|turn| turn.new_tokens).chain([*document_tokens]).map(u64::from).sum();
+            let token_count: u64 = turns
+                .iter()
+                .flat_map(|turn| [turn.new_tokens, turn.max_tokens])
+                .chain([*document_tokens])
+                .map(u64::from)
+                .sum();
             ensure!(
                 token_count <= MAX_PROMPT_TOKEN_COUNT,
                 "sessions[{index}] has over {MAX_PROMPT_TOKEN_COUNT} tokens"
@@ -82,9 +94,14 @@ impl<'a> WorkloadRunner<'a> {
         Ok(Self { workload, client, model_name: client.get_model_name().await?, token_id_limit })
     }
 
-    /// Sends each document once, if the workload is warm.
-    pub async fn warm_cache(&self) -> Result<()> {
+    /// Sends each document once, if the workload is warm. Returns the token count of the distinct documents.
+    pub async fn warm_cache(&self) -> Result<u64> {
         let sessions = self.workload.sessions.iter().filter(|_| self.workload.warm == Some(true));
+        let mut token_counts = HashMap::<u64, u64>::new();
+        for session in sessions.clone() {
+            let token_count = token_counts.entry(session.document_id).or_default();
+            *token_count = u64::from(session.document_tokens).max(*token_count);
+        }
         let requests = sessions.filter(|session| session.document_tokens > 0).map(async |session| {
             let turn = Turn { max_tokens: 1, ..Turn::default() };
             let mut record = self.create_record(&self.generate_document(session), &turn, 0);
@@ -93,7 +110,7 @@ impl<'a> WorkloadRunner<'a> {
         });
         match join_all(requests).await.into_iter().flatten().next() {
             Some(error) => bail!("a warm-up request failed: {error}"),
-            None => Ok(()),
+            None => Ok(token_counts.values().sum()),
         }
     }
 
@@ -103,10 +120,14 @@ impl<'a> WorkloadRunner<'a> {
             let (mut prompt, mut records) = (self.generate_document(session), Vec::new());
             for (turn_index, turn) in (0..).zip(&session.turns) {
                 sleep(Duration::from_secs_f64(turn.think_s.unwrap_or(0.0))).await;
-                prompt.extend(self.generate_token_ids(&format!("{session_index}/{turn_index}"), turn.new_tokens));
+                let key = format!("{}/{session_index}/{turn_index}", self.workload.seed);
+                prompt.extend(self.generate_token_ids(&key, turn.new_tokens));
                 let seed = i64::from(self.workload.seed) + 1000 * session_index + turn_index;
                 let mut record = RequestRecord { session_index, turn_index, ..self.create_record(&prompt, turn, seed) };
                 self.client.send_completion(&mut record, on_token).await;
+                if self.workload.append_replies == Some(true) {
+                    prompt.extend(&record.token_ids);
+                }
                 records.push(record);
             }
             records
@@ -115,11 +136,12 @@ impl<'a> WorkloadRunner<'a> {
     }
 
     fn generate_document(&self, session: &Session) -> Vec<u32> {
-        self.generate_token_ids(&format!("document/{}", session.document_id), session.document_tokens)
+        let seed = self.workload.document_seed.unwrap_or(self.workload.seed);
+        self.generate_token_ids(&format!("{seed}/document/{}", session.document_id), session.document_tokens)
     }
 
     fn generate_token_ids(&self, key: &str, count: u32) -> Vec<u32> {
-        let mut rng = ChaCha8Rng::from_seed(blake3::hash(format!("{}/{key}", self.workload.seed).as_bytes()).into());
+        let mut rng = ChaCha8Rng::from_seed(blake3::hash(key.as_bytes()).into());
         let token_ids = FIRST_TOKEN_ID.min(self.token_id_limit / 2)..self.token_id_limit;
         (0..count).map(|_| rng.random_range(token_ids.clone())).collect()
     }
@@ -136,5 +158,21 @@ impl<'a> WorkloadRunner<'a> {
             "stream": true,
         });
         RequestRecord { body, ..RequestRecord::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn misspelled_key_is_an_error_that_names_it() {
+        let text = r#"{"name": "a", "seed": 1, "warm": true, "sessions": [{"start_s": 1, "document_id": 0,
+            "document_tokens": 9, "turns": [{"new_tokens": 1, "max_tokens": 2, "temperature": 0.7}]}]}"#;
+        serde_json::from_str::<Workload>(text).unwrap();
+        for (key, misspelled) in [("warm", "warmed"), ("start_s", "start"), ("temperature", "temprature")] {
+            let error = serde_json::from_str::<Workload>(&text.replace(key, misspelled)).err().unwrap();
+            assert!(error.to_string().contains(&format!("unknown field `{misspelled}`")), "{error}");
+        }
     }
 }

@@ -2,7 +2,23 @@
 
 use super::{Session, Turn, Workload};
 
-pub const PRESET_NAMES: [&str; 6] = ["drafting", "short-16", "single", "long-documents", "cold-prompts", "prefill"];
+pub const PRESET_NAMES: [&str; 10] = [
+    "drafting",
+    "short-16",
+    "single",
+    "long-documents",
+    "cold-prompts",
+    "prefill",
+    "prefill-9000",
+    "patents-16",
+    "patents-4",
+    "new-document",
+];
+
+/// The document lengths of the `patents` presets, in tokens. `patents-4` has the first four.
+pub const PATENT_LENGTHS: [u32; 16] = [
+    62_000, 9500, 18_000, 4100, 41_000, 30_500, 26_000, 22_000, 17_500, 15_000, 13_000, 11_000, 7700, 6400, 3000, 1500,
+];
 
 pub fn create_preset(name: &str, seed: u32) -> Option<Workload> {
     let (is_warm, sessions) = match name {
@@ -12,9 +28,14 @@ pub fn create_preset(name: &str, seed: u32) -> Option<Workload> {
         "long-documents" => (true, create_long_sessions()),
         "cold-prompts" => (false, create_cold_sessions()),
         "prefill" => (false, vec![create_session(0, 0.0, (0, 2040), &[(8, 1)])]),
+        "prefill-9000" => (false, vec![create_session(0, 0.0, (0, 0), &[(9000, 2)])]),
+        "patents-16" => (true, create_patent_sessions(16, 0.6)),
+        "patents-4" => (true, create_patent_sessions(4, 0.35)),
+        "new-document" => (true, create_new_document_sessions()),
         _ => return None,
     };
-    Some(Workload { name: name.to_owned(), seed, warm: Some(is_warm), sessions })
+    let append_replies = Some(name.starts_with("patents"));
+    Some(Workload { name: name.to_owned(), seed, warm: Some(is_warm), append_replies, document_seed: None, sessions })
 }
 
 /// `document` is (ID, token count), and each turn is (new tokens, output tokens). Odd sessions sample.
@@ -65,4 +86,19 @@ fn create_cold_sessions() -> Vec<Session> {
     let steady = (0..12).map(|i| create_session(i, 0.15 * f64::from(i), (i, 200 + 37 * i), &[(17, 700)]));
     let arrivals = (12..).zip([(4.0, 5000), (4.5, 45), (9.0, 3000), (9.3, 70)]);
     steady.chain(arrivals.map(|(i, (start_s, length))| create_session(i, start_s, (i, length), &[(9, 120)]))).collect()
+}
+
+/// Documents of patent length, each with a question and a follow-up. Sessions start `start_interval_s` apart.
+fn create_patent_sessions(session_count: u32, start_interval_s: f64) -> Vec<Session> {
+    let sessions = (0..session_count).zip(PATENT_LENGTHS).map(|(index, length)| {
+        let turns = [(26 + 11 * index % 43, 200 + 37 * index % 86), (44 + 29 * index % 70, 208 + 23 * index % 73)];
+        create_session(index, start_interval_s * f64::from(7 * index % session_count), (index, length), &turns)
+    });
+    sessions.collect()
+}
+
+/// While four sessions decode, an uncached prompt of 9,000 tokens arrives.
+fn create_new_document_sessions() -> Vec<Session> {
+    let steady = (1..5).map(|i| create_session(i, 0.0, (i, PATENT_LENGTHS[i as usize]), &[(24 + 8 * i, 900)]));
+    steady.chain([create_session(6, 2.0, (6, 0), &[(9000, 16)])]).collect()
 }

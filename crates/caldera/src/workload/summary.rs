@@ -14,6 +14,9 @@ pub struct Summary {
     pub error_count: usize,
     pub first_error: Option<String>,
     pub refusal_count: usize,
+    /// The time that the documents took before the clock started.
+    pub warmup_s: f64,
+    pub warmup_tokens_per_s: Option<f64>,
     pub wall_s: f64,
     pub total_tokens_per_s: f64,
     pub ttft_p50_s: Option<f64>,
@@ -97,6 +100,8 @@ impl Summary {
             error_count: errors.len(),
             first_error: errors.first().map(|&error| error.clone()),
             refusal_count: records.iter().map(|record| record.refusal_count).sum(),
+            warmup_s: 0.0,
+            warmup_tokens_per_s: None,
             wall_s: round_figure(wall_s),
             total_tokens_per_s: round_figure(series().map(<[f64]>::len).sum::<usize>() as f64 / wall_s),
             ttft_p50_s: get_percentile(&ttfts_s, 0.5),
@@ -109,6 +114,11 @@ impl Summary {
             slowest_tokens_per_s: get_percentile(&rates, 0.0),
             ranks: Vec::new(),
         }
+    }
+
+    pub fn record_warmup(&mut self, token_count: u64, warmup_s: f64) {
+        self.warmup_s = round_figure(warmup_s);
+        self.warmup_tokens_per_s = (token_count > 0).then(|| round_figure(token_count as f64 / warmup_s));
     }
 
     pub fn print_report(&self) {
@@ -129,6 +139,7 @@ impl Summary {
             ("median", self.median_tokens_per_s),
             ("total", Some(self.total_tokens_per_s)),
             ("prefill", self.prefill_tokens_per_s),
+            ("warm-up", self.warmup_tokens_per_s),
         ];
         print_row("tokens/s", &rates);
         print_row("gap, ms", &[("median", self.gap_p50_ms), ("p99", self.gap_p99_ms), ("max", self.gap_max_ms)]);

@@ -8,17 +8,14 @@ mod values;
 use std::fs::Permissions;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
+use std::sync::Mutex;
 
-use rand_chacha::ChaCha8Rng;
-use rand_chacha::rand_core::SeedableRng;
 pub use shape::{GeneratedShape, WeightTypeMix};
+use values::JOB_ROW_COUNT;
 
 use crate::error::{CheckpointError, Result};
 use crate::gguf::{Header, encode_header};
 use crate::parallel::{get_core_count, run_in_parallel};
-
-/// Each job has its own random stream, so this constant is part of the definition of a generated file.
-const JOB_ROW_COUNT: usize = 512;
 
 /// Returns the header of a model of `shape`, without a tokenizer.
 pub(crate) fn build_header(shape: &GeneratedShape) -> Header {
@@ -30,6 +27,7 @@ pub(crate) fn build_header(shape: &GeneratedShape) -> Header {
 pub fn generate_model(path: impl AsRef<Path>, shape: &GeneratedShape, seed: u64) -> Result<()> {
     let path = path.as_ref();
     let convert_error = CheckpointError::from_io(path);
+    shape.validate_distributions()?;
     let mut metadata = shape.build_metadata();
     tokenizer::add_tokenizer(&mut metadata, shape.vocabulary_size)?;
     let (entries, recipes): (_, Vec<_>) = tensors::list_tensors(shape).into_iter().unzip();
@@ -50,14 +48,14 @@ pub fn generate_model(path: impl AsRef<Path>, shape: &GeneratedShape, seed: u64)
             .step_by(JOB_ROW_COUNT)
             .map(move |start| (entry, recipe, start..row_count.min(start + JOB_ROW_COUNT)))
     });
+    // File systems serialize the writes to one file, and waiting threads would spin in the kernel.
+    let file = Mutex::new(file);
     run_in_parallel(get_core_count(), jobs.zip(0..), |bytes: &mut Vec<u8>, ((entry, recipe, rows), job_index)| {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        rng.set_stream(job_index);
         let column_count = entry.shape[entry.shape.len() - 1];
         let offset = entry.offset + entry.stored_type.count_bytes(rows.start * column_count) as u64;
         bytes.clear();
-        recipe.append_rows(rows, column_count, &mut rng, bytes);
-        file.write_all_at(bytes, offset)
+        recipe.append_rows(rows, column_count, seed, job_index, bytes);
+        file.lock().expect("a write does not panic").write_all_at(bytes, offset)
     })
     .map_err(&convert_error)?;
     temporary_file.persist(path).map_err(|error| convert_error(error.error))?;

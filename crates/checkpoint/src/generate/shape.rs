@@ -3,7 +3,7 @@
 use caldera_kernels::WeightType;
 
 use crate::architecture::Architecture;
-use crate::error::{Result, refusal};
+use crate::error::{Result, ensure, refusal};
 use crate::gguf::Metadata;
 
 /// The types of the matrices, except routers. A K-quant is replaced by Q8_0 in rows that are not a multiple of 256.
@@ -34,13 +34,20 @@ pub struct GeneratedShape {
     pub context_length: usize,
     pub has_tied_embeddings: bool,
     pub weight_types: WeightTypeMix,
+    /// The standard deviation of the logarithm of a router row's norm. 0 gives uniform routing.
+    pub routing_skew: f32,
+    /// Added to the logit of token `t + 1` if the final hidden state is the embedding of token `t`.
+    pub successor_logit: f32,
 }
 
 impl GeneratedShape {
-    pub const PRESET_NAMES: [&str; 4] = ["narrow-96", "wide-moe", "tiny", "tiny-moe"];
+    pub const PRESET_NAMES: [&str; 7] =
+        ["narrow-96", "wide-moe", "full-width", "full-width-draft", "rank-pair", "tiny", "tiny-moe"];
 
     /// `narrow-96` (183 MB) has 96 layers, so it is bound by collective latency. `wide-moe` (5.8 GB) has four layers
-    /// shaped like those of Qwen3-235B. `tiny` and `tiny-moe` (under 2 MB) are for tests.
+    /// shaped like those of Qwen3-235B. `full-width` (23 GB) is 4 of the 96 layers of a 1T model, and
+    /// `full-width-draft` (26 MB) is its draft model. `rank-pair` (12 GB) is the part of 8 such layers that 2 of 8 ranks
+    /// own. `tiny` and `tiny-moe` (under 2 MB) are for tests.
     pub fn from_name(name: &str) -> Result<Self> {
         let narrow = Self {
             name: name.to_owned(),
@@ -57,24 +64,45 @@ impl GeneratedShape {
             context_length: 65_536,
             has_tied_embeddings: false,
             weight_types: WeightTypeMix::Uniform(WeightType::Q4_0),
+            routing_skew: 0.0,
+            successor_logit: 0.0,
         };
+        let wide_moe = Self {
+            architecture: Architecture::Qwen3Moe,
+            layer_count: 4,
+            hidden_size: 4096,
+            head_count: 64,
+            head_size: 128,
+            expert_count: 128,
+            active_expert_count: 8,
+            ..narrow.clone()
+        };
+        let full_width = Self { hidden_size: 7168, expert_count: 310, ..wide_moe.clone() };
         let tiny = Self { layer_count: 2, hidden_size: 128, ffn_size: 256, vocabulary_size: 2048, ..narrow.clone() };
         match name {
             "narrow-96" => Ok(narrow),
-            "wide-moe" => Ok(Self {
-                architecture: Architecture::Qwen3Moe,
-                layer_count: 4,
-                hidden_size: 4096,
-                head_count: 64,
-                head_size: 128,
-                expert_count: 128,
-                active_expert_count: 8,
-                ..narrow
-            }),
+            "wide-moe" => Ok(wide_moe),
+            "full-width" => Ok(Self { routing_skew: 0.3, successor_logit: 21.7, ..full_width }),
+            "full-width-draft" => Ok(Self { layer_count: 4, successor_logit: 80.0, ..narrow }),
+            "rank-pair" => Ok(Self { layer_count: 8, head_count: 16, kv_head_count: 1, ffn_size: 384, ..full_width }),
             "tiny" => Ok(tiny),
             "tiny-moe" => Ok(Self { architecture: Architecture::Qwen3Moe, ..tiny }),
             _ => Err(refusal!("unknown model preset {name:?} (presets: {})", Self::PRESET_NAMES.join(", "))),
         }
+    }
+
+    pub(super) fn validate_distributions(&self) -> Result<()> {
+        let Self { routing_skew, successor_logit, .. } = *self;
+        ensure!((0.0..=3.0).contains(&routing_skew), "the routing skew is {routing_skew}, expected 0 to 3");
+        ensure!(
+            (0.0..=1000.0).contains(&successor_logit),
+            "the successor logit is {successor_logit}, expected 0 to 1000"
+        );
+        ensure!(
+            successor_logit == 0.0 || !self.has_tied_embeddings,
+            "the successor logit is {successor_logit}, but a model with tied embeddings needs 0"
+        );
+        Ok(())
     }
 
     pub(super) fn get_leading_dense_layer_count(&self) -> usize {

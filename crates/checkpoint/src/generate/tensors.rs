@@ -4,7 +4,7 @@ use caldera_kernels::WeightType;
 
 use super::shape::{GeneratedShape, WeightTypeMix};
 use super::tokenizer::get_first_word_id;
-use super::values::{Distribution, Recipe};
+use super::values::{Distribution, Recipe, list_router_gains};
 use crate::architecture::{Architecture, Presence};
 use crate::binding::ExpertNames;
 use crate::gguf::get_tensor_names;
@@ -53,9 +53,18 @@ impl TensorList<'_> {
         self.add_tensor(&format!("{name}.weight"), shape, weight_type, distribution);
     }
 
+    /// A successor logit needs chosen values, for which K-quants have no encoder, so they become Q8_0.
+    fn add_vocabulary_matrix(&mut self, name: &str, distribution: Distribution) {
+        self.add_matrix(name, &[self.shape.vocabulary_size, self.shape.hidden_size], distribution);
+        let (entry, recipe) = self.tensors.last_mut().expect("add_matrix appends a tensor");
+        if self.shape.successor_logit > 0.0 && recipe.weight_type.get_block_width() == 256 {
+            (entry.stored_type, recipe.weight_type) = (StoredType::Native(WeightType::Q8_0), WeightType::Q8_0);
+        }
+    }
+
     fn add_mlp(&mut self, [gate, up, down]: [&str; 3], outer_shape: &[usize], output_gain: f32) {
         let (hidden_size, ffn_size) = (self.shape.hidden_size, self.shape.ffn_size);
-        let distribute = if outer_shape.is_empty() { Distribution::from_gain } else { Distribution::RandomBlocks };
+        let distribute = if outer_shape.is_empty() { Distribution::Normal } else { Distribution::RandomBlocks };
         self.add_matrix(gate, &[outer_shape, &[ffn_size, hidden_size]].concat(), distribute(1.0));
         self.add_matrix(up, &[outer_shape, &[ffn_size, hidden_size]].concat(), distribute(1.0));
         self.add_matrix(down, &[outer_shape, &[hidden_size, ffn_size]].concat(), distribute(output_gain));
@@ -73,7 +82,7 @@ impl TensorList<'_> {
         self.add_norm(names.attention_norm, shape.hidden_size, 1.0);
         let projections = [(query_size, QUERY_KEY_GAIN), (kv_size, QUERY_KEY_GAIN), (kv_size, 1.0)];
         for (name, (size, gain)) in names.qkv.into_iter().zip(projections) {
-            self.add_matrix(name, &[size, shape.hidden_size], Distribution::from_gain(gain));
+            self.add_matrix(name, &[size, shape.hidden_size], Distribution::Normal(gain));
             if description.qkv_bias == Presence::Required || is_glm {
                 self.add_bias(&format!("{name}.bias"), size);
             }
@@ -81,7 +90,7 @@ impl TensorList<'_> {
         if description.query_key_norm != Presence::Absent {
             names.query_key_norm.iter().for_each(|name| self.add_norm(name, shape.head_size, QUERY_KEY_GAIN));
         }
-        let output_distribution = Distribution::from_gain(ATTENTION_OUTPUT_GAIN * output_scale);
+        let output_distribution = Distribution::Normal(ATTENTION_OUTPUT_GAIN * output_scale);
         self.add_matrix(names.attention_output, &[shape.hidden_size, query_size], output_distribution);
 
         self.add_norm(names.ffn_norm, shape.hidden_size, 1.0);
@@ -94,7 +103,7 @@ impl TensorList<'_> {
             &format!("{}.weight", names.router),
             &router_shape,
             WeightType::F32,
-            Distribution::from_gain(1.0),
+            Distribution::NormalByRow(list_router_gains(shape.expert_count, shape.routing_skew, layer_index)),
         );
         if let ExpertNames::Stacked(expert_names) = names.experts {
             self.add_mlp(expert_names, &[shape.expert_count], output_gain);
@@ -110,16 +119,15 @@ impl TensorList<'_> {
 pub(super) fn list_tensors(shape: &GeneratedShape) -> Vec<(TensorEntry, Recipe)> {
     let names = get_tensor_names(shape.architecture);
     let mut list = TensorList { shape, prefix: String::new(), matrix_count: 0, tensors: Vec::new() };
-    let vocabulary_shape = [shape.vocabulary_size, shape.hidden_size];
-    let output =
-        Distribution::Normal { gain: LOGIT_GAIN, reserved_row_count: get_first_word_id(shape.vocabulary_size) };
-    let embedding = Distribution::from_gain((shape.hidden_size as f32).sqrt());
-    list.add_matrix(names.embedding, &vocabulary_shape, if shape.has_tied_embeddings { output } else { embedding });
+    let word_ids = get_first_word_id(shape.vocabulary_size)..shape.vocabulary_size;
+    let output = Distribution::Logits { gain: LOGIT_GAIN, word_ids, successor_logit: shape.successor_logit };
+    let embedding = Distribution::Normal((shape.hidden_size as f32).sqrt());
+    list.add_vocabulary_matrix(names.embedding, if shape.has_tied_embeddings { output.clone() } else { embedding });
     (0..shape.layer_count).for_each(|layer_index| list.add_layer(layer_index));
     list.prefix.clear();
     list.add_norm(names.output_norm, shape.hidden_size, 1.0);
     if !shape.has_tied_embeddings {
-        list.add_matrix(names.output, &vocabulary_shape, output);
+        list.add_vocabulary_matrix(names.output, output);
     }
     list.tensors
 }

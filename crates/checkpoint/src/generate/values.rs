@@ -1,37 +1,38 @@
-//! Random weights in their GGUF encodings. Uses only exactly rounded operations, so every platform gives equal bytes.
+//! Random weights in their GGUF encodings. Every platform gives equal bytes.
 
 use std::ops::Range;
 
 use caldera_kernels::WeightType;
 use half::f16;
 use rand_chacha::ChaCha8Rng;
-use rand_chacha::rand_core::Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use crate::quantize::quantize_row;
 
+/// Each job has its own random stream, so this constant is part of the definition of a generated file.
+pub(super) const JOB_ROW_COUNT: usize = 512;
 /// Keeps the logits of control, byte and unused tokens near 0, so that they are practically never sampled.
 const RESERVED_ROW_SCALE: f32 = 0.01;
 
 /// A gain is the RMS of a row's dot product with an input of RMS 1.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) enum Distribution {
     Uniform {
         mean: f32,
         radius: f32,
     },
-    /// The first `reserved_row_count` rows are multiplied by `RESERVED_ROW_SCALE`.
-    Normal {
+    Normal(f32),
+    /// `Normal`, with one gain for each row.
+    NormalByRow(Vec<f32>),
+    /// The output matrix. The rows that are not `word_ids` are multiplied by `RESERVED_ROW_SCALE`. The row of each word
+    /// also contains the embedding of the preceding word, scaled so that their dot product is `successor_logit`.
+    Logits {
         gain: f32,
-        reserved_row_count: usize,
+        word_ids: Range<usize>,
+        successor_logit: f32,
     },
     /// Uniformly random Q4_0 levels with this gain, which are far faster to generate. `Normal` for other types.
     RandomBlocks(f32),
-}
-
-impl Distribution {
-    pub fn from_gain(gain: f32) -> Self {
-        Self::Normal { gain, reserved_row_count: 0 }
-    }
 }
 
 pub(super) struct Recipe {
@@ -39,9 +40,54 @@ pub(super) struct Recipe {
     pub distribution: Distribution,
 }
 
+fn create_job_rng(seed: u64, job_index: u64) -> ChaCha8Rng {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(job_index);
+    rng
+}
+
+/// Adds `scale` times the unquantized embedding of `token_id`. The embedding is the first tensor, has RMS 1, and takes
+/// two words of its job's stream for each value.
+fn add_embedding(seed: u64, token_id: usize, scale: f32, values: &mut [f32]) {
+    let mut rng = create_job_rng(seed, (token_id / JOB_ROW_COUNT) as u64);
+    rng.set_word_pos((2 * (token_id % JOB_ROW_COUNT) * values.len()) as u128);
+    values.iter_mut().for_each(|value| *value += scale * sample_normal(&mut rng));
+}
+
+/// Returns the quantiles of a log-normal distribution, shuffled by `layer_index`, so that every layer and seed has the
+/// same skew.
+pub(super) fn list_router_gains(expert_count: usize, routing_skew: f32, layer_index: usize) -> Vec<f32> {
+    let get_gain = |index: usize| {
+        let quantile = find_normal_quantile((index as f64 + 0.5) / expert_count as f64);
+        libm::exp(f64::from(routing_skew) * quantile) as f32
+    };
+    let mut rng = ChaCha8Rng::seed_from_u64(layer_index as u64);
+    let mut gains: Vec<f32> = (0..expert_count).map(get_gain).collect();
+    (1..expert_count).for_each(|index| gains.swap(index, (rng.next_u64() % (index as u64 + 1)) as usize));
+    gains
+}
+
+/// Inverts the standard normal distribution function by bisection.
+fn find_normal_quantile(probability: f64) -> f64 {
+    let (mut low, mut high) = (-10.0, 10.0);
+    for _ in 0..48 {
+        let middle = (low + high) / 2.0;
+        let is_below = libm::erfc(-middle / std::f64::consts::SQRT_2) / 2.0 < probability;
+        *(if is_below { &mut low } else { &mut high }) = middle;
+    }
+    low
+}
+
 impl Recipe {
-    pub fn append_rows(&self, rows: Range<usize>, column_count: usize, rng: &mut ChaCha8Rng, output: &mut Vec<u8>) {
-        let weight_type = self.weight_type;
+    pub fn append_rows(
+        &self,
+        rows: Range<usize>,
+        column_count: usize,
+        seed: u64,
+        job_index: u64,
+        output: &mut Vec<u8>,
+    ) {
+        let (weight_type, rng) = (self.weight_type, &mut create_job_rng(seed, job_index));
         let is_k_quant = weight_type.get_block_width() == 256;
         let mut values = vec![0.0; column_count];
         for row_index in rows {
@@ -51,18 +97,27 @@ impl Recipe {
                     quantize_row(weight_type, &values, output);
                     continue;
                 }
-                Distribution::Normal { gain, reserved_row_count } => {
-                    (if row_index < reserved_row_count { gain * RESERVED_ROW_SCALE } else { gain }, is_k_quant)
+                Distribution::Normal(gain) => (gain, is_k_quant),
+                Distribution::NormalByRow(ref gains) => (gains[row_index], is_k_quant),
+                Distribution::Logits { gain, ref word_ids, .. } => {
+                    (if word_ids.contains(&row_index) { gain } else { gain * RESERVED_ROW_SCALE }, is_k_quant)
                 }
                 Distribution::RandomBlocks(gain) => (gain, is_k_quant || weight_type == WeightType::Q4_0),
             };
             let rms = gain / (column_count as f32).sqrt();
             if has_random_blocks {
                 append_random_blocks(weight_type, column_count, rms, rng, output);
-            } else {
-                values.fill_with(|| rms * sample_normal(rng));
-                quantize_row(weight_type, &values, output);
+                continue;
             }
+            values.fill_with(|| rms * sample_normal(rng));
+            if let Distribution::Logits { ref word_ids, successor_logit, .. } = self.distribution
+                && successor_logit > 0.0
+                && word_ids.contains(&row_index)
+            {
+                let preceding_id = if row_index == word_ids.start { word_ids.end } else { row_index } - 1;
+                add_embedding(seed, preceding_id, successor_logit / column_count as f32, &mut values);
+            }
+            quantize_row(weight_type, &values, output);
         }
     }
 }

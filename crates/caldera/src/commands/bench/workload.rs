@@ -22,7 +22,8 @@ const STATISTICS_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(Args)]
 pub struct WorkloadArguments {
-    /// Workload files, or the presets drafting, short-16, single, long-documents, cold-prompts and prefill
+    /// Workload files, or the presets drafting, short-16, single, long-documents, cold-prompts, prefill, prefill-9000,
+    /// patents-16, patents-4 and new-document
     #[arg(value_name = "WORKLOAD", default_value = "drafting")]
     workloads: Vec<String>,
     /// A running server [default: start a local group with the group options]
@@ -36,6 +37,9 @@ pub struct WorkloadArguments {
     /// The seed of the prompts [default: that of the file, or random for a preset]
     #[arg(long)]
     seed: Option<u32>,
+    /// The seed of the documents alone, so that a running server keeps them cached between runs [default: --seed]
+    #[arg(long, value_name = "SEED")]
+    document_seed: Option<u32>,
     /// Prompts use token IDs below this value
     #[arg(long, value_name = "N", default_value_t = DEFAULT_TOKEN_ID_LIMIT)]
     token_id_limit: u32,
@@ -49,14 +53,14 @@ pub struct WorkloadArguments {
     #[arg(long)]
     json: bool,
     /// The limit for each workload, including its warm-up
-    #[arg(long, value_name = "SECONDS", default_value_t = 900)]
+    #[arg(long, value_name = "SECONDS", default_value_t = 1800)]
     timeout_s: u64,
     #[command(flatten, next_help_heading = "Group options")]
     group: GroupArguments,
 }
 
 pub fn run(arguments: WorkloadArguments) -> Result<()> {
-    let workloads = arguments.workloads.iter().map(|name| load_workload(name, arguments.seed));
+    let workloads = arguments.workloads.iter().map(|name| load_workload(name, &arguments));
     let workloads = workloads.collect::<Result<Vec<_>>>()?;
     if let Some(url) = &arguments.url {
         let client = Client::new(url.clone(), arguments.api_key.clone(), arguments.ca_certificate.as_deref())?;
@@ -73,13 +77,14 @@ pub fn run(arguments: WorkloadArguments) -> Result<()> {
     Ok(())
 }
 
-fn load_workload(name: &str, seed: Option<u32>) -> Result<Workload> {
+fn load_workload(name: &str, arguments: &WorkloadArguments) -> Result<Workload> {
     let mut workload = match create_preset(&name.to_lowercase(), rand::random()) {
         Some(preset) => preset,
         None if !Path::new(name).exists() => bail!("{name} is neither a file nor one of {}", PRESET_NAMES.join(", ")),
         None => serde_json::from_str(&read_text_file(Path::new(name))?).context(name.to_owned())?,
     };
-    workload.seed = seed.unwrap_or(workload.seed);
+    workload.seed = arguments.seed.unwrap_or(workload.seed);
+    workload.document_seed = arguments.document_seed.or(workload.document_seed);
     workload.validate().context(name.to_owned())?;
     Ok(workload)
 }
@@ -115,11 +120,14 @@ async fn measure_workload(
     token_id_limit: u32,
 ) -> Result<(Summary, Vec<RequestRecord>)> {
     let runner = WorkloadRunner::connect(workload, client, token_id_limit).await?;
-    runner.warm_cache().await?;
+    let warmup_started_at = Instant::now();
+    let warmup_token_count = runner.warm_cache().await?;
+    let warmup_s = warmup_started_at.elapsed().as_secs_f64();
     let status_before = read_settled_status(client).await;
     let started_at = Instant::now();
     let records = runner.run_sessions(&|_| {}).await;
     let mut summary = Summary::new(workload, &records, started_at.elapsed().as_secs_f64());
+    summary.record_warmup(warmup_token_count, warmup_s);
     if let Some((before, after)) = status_before.zip(read_settled_status(client).await) {
         summary.ranks = compute_step_times(&before, &after);
     }
