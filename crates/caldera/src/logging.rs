@@ -1,9 +1,13 @@
 //! Logs on standard error.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
+
 use clap::{Args, ValueEnum};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
+
+use crate::log_queue::{LogWriter, flush_queue, queue_line};
 
 #[derive(Clone, Copy, ValueEnum)]
 enum LogFormat {
@@ -25,14 +29,23 @@ impl LogArguments {
     pub fn install_logger(&self) {
         // Libraries stay silent at every level, because their events can quote request data.
         let filter = Targets::new().with_target("caldera", self.log_level);
-        let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false).with_ansi(false);
-        // Otherwise a closed standard error would panic the thread that logs.
+        let layer = tracing_subscriber::fmt::layer().with_writer(|| LogWriter).with_target(false).with_ansi(false);
+        // Internal errors would be written to standard error directly.
         let layer = layer.log_internal_errors(false);
         let layer = match self.log_format {
             LogFormat::Text => layer.boxed(),
             LogFormat::Json => layer.json().boxed(),
         };
         tracing_subscriber::registry().with(layer.with_filter(filter)).init();
+        // The default hook would block on a full pipe, before the panic can end the process.
+        std::panic::set_hook(Box::new(|panic| {
+            let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+            queue_line(&format!("thread '{}' {panic}", thread.name().unwrap_or("unnamed")));
+            if backtrace.status() == BacktraceStatus::Captured {
+                queue_line(&backtrace.to_string());
+            }
+            flush_queue();
+        }));
     }
 
     /// Returns the arguments that give a child process the same logs.

@@ -8,6 +8,7 @@ mod capacity;
 mod client;
 mod commands;
 mod group;
+mod log_queue;
 mod logging;
 mod model_source;
 mod runtime;
@@ -16,7 +17,6 @@ mod text_file;
 mod verification;
 mod workload;
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -37,11 +37,13 @@ struct CommandLine {
 fn main() -> ExitCode {
     let CommandLine { command, logging } = CommandLine::parse();
     logging.install_logger();
-    match runtime::disable_core_dumps().and_then(|()| command.run(&logging)) {
+    let exit_code = match runtime::disable_core_dumps().and_then(|()| command.run(&logging)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            let _ = writeln!(std::io::stderr(), "{ERROR_PREFIX}{}", format!("{error:#}").replace('\n', " "));
+            log_queue::queue_line(&format!("{ERROR_PREFIX}{error:#}").replace('\n', " "));
             ExitCode::FAILURE
         }
-    }
+    };
+    log_queue::flush_queue();
+    exit_code
 }

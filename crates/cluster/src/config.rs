@@ -7,8 +7,9 @@ use anyhow::{Context, Result, anyhow};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
+use toml::de::{DeTable, DeValue};
 
-use crate::settings::Settings;
+use crate::settings::{REMOVED_SETTINGS, Settings};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 pub const MAX_NODE_COUNT: usize = caldera_system::MAX_RANK_COUNT;
@@ -30,6 +31,9 @@ pub struct ClusterConfig {
     /// The base of relative paths: the directory of the cluster file.
     #[serde(skip)]
     pub directory: PathBuf,
+    /// The settings in the file that this version ignores.
+    #[serde(skip)]
+    pub removed_settings: Vec<&'static str>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,7 +116,10 @@ impl ClusterConfig {
             };
             describe_error(error.span().map(|span| span.start), &format!("{}{hint}", error.message()))
         };
-        let mut config: Self = toml::from_str(text).map_err(describe_syntax_error)?;
+        let mut root = DeTable::parse(text).map_err(describe_syntax_error)?;
+        let removed_settings = strip_removed_settings(root.get_mut());
+        let mut config = Self::deserialize(toml::de::Deserializer::from(root)).map_err(describe_syntax_error)?;
+        config.removed_settings = removed_settings;
         let cable_names = config.cables.iter_mut().flat_map(|cable| [&mut cable.a.node, &mut cable.b.node]);
         for name in config.nodes.iter_mut().map(|node| &mut node.name).chain(cable_names) {
             *name = normalize_name(name);
@@ -288,7 +295,23 @@ impl ClusterConfig {
             return Err(format!("the api address of {name} is {api}; give it a nonzero port of its own"));
         }
         settings.validate_ranges()?;
+        self.validate_link_emulation(rank)?;
         self.validate_address(rank, *control, *control_dial)
+    }
+
+    /// An emulated link compares the sender's monotonic clock with the receiver's, so both must be on one machine.
+    fn validate_link_emulation(&self, rank: usize) -> Result<(), String> {
+        let settings = self.nodes[rank].settings.merge_defaults(&self.settings);
+        let is_emulated = settings.link_gbps.is_some() || settings.link_latency_us.is_some_and(|latency| latency > 0.0);
+        let ends = self.cables.iter().flat_map(|cable| [&cable.a, &cable.b]);
+        let mut addresses = ends.map(|end| end.dial.unwrap_or(end.address));
+        match addresses.find(|address| is_emulated && !address.ip().is_loopback()) {
+            Some(address) => Err(format!(
+                "link_latency_us and link_gbps emulate cables within one machine, but {address} is not a loopback address; \
+                 remove both settings"
+            )),
+            None => Ok(()),
+        }
     }
 
     fn validate_cable(&self, index: usize) -> Result<(), String> {
@@ -326,6 +349,28 @@ impl ClusterConfig {
             None => Ok(()),
         }
     }
+}
+
+/// Removes `REMOVED_SETTINGS` from `[settings]` and each `[node.settings]`, and returns those that were present.
+fn strip_removed_settings(root: &mut DeTable) -> Vec<&'static str> {
+    fn strip_setting(parent: &mut DeTable, name: &str) -> bool {
+        match parent.get_mut("settings").map(Spanned::get_mut) {
+            Some(DeValue::Table(settings)) => settings.remove(name).is_some(),
+            _ => false,
+        }
+    }
+    let was_present = |name: &&str| {
+        let mut was_present = strip_setting(root, name);
+        if let Some(DeValue::Array(nodes)) = root.get_mut("node").map(Spanned::get_mut) {
+            for node in nodes.iter_mut() {
+                if let DeValue::Table(node) = node.get_mut() {
+                    was_present |= strip_setting(node, name);
+                }
+            }
+        }
+        was_present
+    };
+    REMOVED_SETTINGS.iter().copied().filter(was_present).collect()
 }
 
 /// Node names are DNS labels in certificates, so their letter case has no meaning.

@@ -9,7 +9,9 @@ use bytesize::ByteSize;
 
 use crate::certificates::{Authority, CertificateUse};
 use crate::config::{CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
-use crate::resources::{get_available_memory, get_core_count, get_default_thread_count, lock_directory};
+use crate::resources::{
+    check_directory_unlocked, get_available_memory, get_core_count, get_default_thread_count, lock_directory,
+};
 use crate::settings::{Settings, WaitMode};
 
 /// The distance from the first API port to the first cluster port. Ports from the operating system's ephemeral range
@@ -48,6 +50,17 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
     );
     let directory = std::path::absolute(directory)?;
     let lock = lock_directory(&directory)?;
+    let names: Vec<_> = (0..MAX_NODE_COUNT).map(|rank| format!("node-{rank}")).collect();
+    names.iter().try_for_each(|name| check_directory_unlocked(&directory.join(name)))?;
+    // An unreadable cluster file, as after a crash during the write, is replaced.
+    if let Ok(previous) = ClusterConfig::load(&directory) {
+        (0..previous.nodes.len()).try_for_each(|rank| check_directory_unlocked(&previous.get_data_directory(rank)))?;
+        ensure!(
+            previous.nodes.iter().all(|node| names.contains(&node.name) && node.control.ip().is_loopback()),
+            "the cluster file in {} was not written by `caldera up`, which would replace it; choose another --data-dir",
+            directory.display()
+        );
+    }
     let get_address = |port: u16| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
     let first_cluster_port = match first_api_port.checked_add(2 * CLUSTER_PORT_OFFSET) {
         Some(_) => first_api_port + CLUSTER_PORT_OFFSET,
@@ -59,8 +72,7 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
 
     let mut nodes = Vec::new();
     let authority = Authority::generate(CertificateUse::Cluster)?;
-    for rank in 0..rank_count {
-        let name = format!("node-{rank}");
+    for (rank, name) in names.into_iter().enumerate().take(rank_count) {
         let control = free_addresses.next().with_context(|| format!("no free port from {first_cluster_port} up"))?;
         authority.issue_certificate(&directory.join("certificates"), &name, &[])?;
         let api = get_address(first_api_port + rank as u16);
@@ -80,6 +92,6 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
     {
         *path = std::path::absolute(&path)?;
     }
-    let config_path = ClusterConfig { settings, api, nodes, cables, directory: directory.clone() }.save(&directory)?;
+    let config_path = ClusterConfig { settings, api, nodes, cables, ..ClusterConfig::default() }.save(&directory)?;
     Ok(LocalCluster { config: ClusterConfig::load(&config_path)?, config_path, lock })
 }

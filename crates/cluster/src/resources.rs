@@ -12,6 +12,7 @@ use crate::certificates::create_private_directory;
 
 /// The share of the memory left by the weights that the KV cache gets by default.
 const KV_MEMORY_PERCENT: u64 = 75;
+const LOCK_FILE_NAME: &str = "lock";
 
 /// Returns the cores that the process had at the first call, before it restricted any of its threads.
 pub fn get_core_count() -> usize {
@@ -38,11 +39,12 @@ pub fn get_available_memory() -> u64 {
 }
 
 /// Returns the least unused memory of the cgroup v2 in `membership` and its ancestors, such as under systemd's
-/// `MemoryMax`. `sysinfo` reads only the root of the hierarchy, which has a limit only in a container.
+/// `MemoryMax` or `MemoryHigh`, above which the kernel throttles the process. `sysinfo` reads only the root of the hierarchy, which has a limit only in a container.
 fn get_nested_group_memory(root: &Path, membership: &str) -> Option<u64> {
     let read_unused_memory = |group: &Path| {
         let read_file = |name: &str| std::fs::read_to_string(root.join(group).join(name)).ok();
-        let limit: u64 = read_file("memory.max")?.trim().parse().ok()?;
+        let read_limit = |name: &str| read_file(name)?.trim().parse::<u64>().ok();
+        let limit = ["memory.max", "memory.high"].into_iter().filter_map(read_limit).min()?;
         let used = read_file("memory.stat")?.lines().find_map(|line| line.strip_prefix("anon ")?.parse().ok())?;
         Some(limit.saturating_sub(used))
     };
@@ -75,7 +77,7 @@ pub fn plan_kv_memory(weights: ByteSize, configured: Option<ByteSize>, available
 /// Creates `directory` and locks it until the returned file is closed or the process ends.
 pub fn lock_directory(directory: &Path) -> Result<File> {
     create_private_directory(directory)?;
-    let path = directory.join("lock");
+    let path = directory.join(LOCK_FILE_NAME);
     let file = OpenOptions::new().write(true).create(true).truncate(false).open(&path);
     let file = file.with_context(|| format!("cannot open {}", path.display()))?;
     match file.try_lock() {
@@ -86,6 +88,14 @@ pub fn lock_directory(directory: &Path) -> Result<File> {
         ),
         Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
     }
+}
+
+/// Returns an error if another process holds the lock of `directory`. Creates nothing.
+pub fn check_directory_unlocked(directory: &Path) -> Result<()> {
+    if directory.join(LOCK_FILE_NAME).exists() {
+        lock_directory(directory)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -104,5 +114,7 @@ mod tests {
         assert_eq!(get_nested_group_memory(root.path(), "1:cpu:/d\n0::/a/b/c\n"), Some(300));
         assert_eq!(get_nested_group_memory(root.path(), "0::/d\n"), None);
         assert_eq!(get_nested_group_memory(root.path(), ""), None);
+        std::fs::write(root.path().join("a/b/memory.high"), "200\n").unwrap();
+        assert_eq!(get_nested_group_memory(root.path(), "0::/a/b/c\n"), Some(190));
     }
 }

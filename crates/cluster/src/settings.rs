@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 const MAX_WORK_SHARE: usize = 1000;
 
+/// Settings of earlier versions that no longer have an effect. A file that has one still opens, with a warning.
+pub(crate) const REMOVED_SETTINGS: &[&str] = &["lanes"];
+
 /// How compute threads wait for each other and for the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -93,8 +96,6 @@ define_settings! {
     max_prefill_tokens: usize,
     /// Speculative decoding by prompt lookup.
     speculation: bool,
-    /// 2 lets one half of a step's rows compute while the other is on the wire. Default: chosen by measurement.
-    lanes: usize,
     /// Time from the end of a request to its erasure.
     request_retention_s: u64,
     /// Time for which a stream stays open without a group.
@@ -110,9 +111,6 @@ impl Settings {
         }
         if let Some(work_share) = self.work_share.filter(|work_share| !(1..=MAX_WORK_SHARE).contains(work_share)) {
             return Err(format!("work_share is {work_share}; set it to a value from 1 to {MAX_WORK_SHARE}"));
-        }
-        if let Some(lanes) = self.lanes.filter(|lanes| !(1..=2).contains(lanes)) {
-            return Err(format!("lanes is {lanes}; set it to 1 or 2"));
         }
         if let Some(latency) = self.link_latency_us.filter(|latency| !(0.0..=100_000.0).contains(latency)) {
             return Err(format!("link_latency_us is {latency}; set it to a value from 0 to 100000"));

@@ -50,6 +50,8 @@ fn errors_name_the_line_and_the_fix() {
         ("kv_memory", "kv_memroy", "line 3: unknown field `kv_memroy`, expected one of"),
         ("\"2GiB\"", "\"2 gallons\"", "line 3: "),
         ("kv_memory = \"2GiB\"", "link_gbps = 0", "line 1: link_gbps is 0; set it to a positive value"),
+        ("kv_memory = \"2GiB\"", "link_gbps = 80", "line 5: link_latency_us and link_gbps emulate cables within one"),
+        ("threads = 3", "link_latency_us = 50", "line 10: link_latency_us and link_gbps emulate cables within one"),
         ("model = \"model.gguf\"", "", "line 5: node ws1 has no model; add model"),
         ("192.168.1.1:7400", "ws1.example", "line 7: invalid socket address syntax; write an IP address and a port"),
         ("192.168.1.1:7400", "0.0.0.0:7400", "line 5: other nodes cannot dial ws1 at 0.0.0.0:7400; write its own"),

@@ -4,11 +4,13 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use caldera_cluster::resources::check_directory_unlocked;
 use caldera_cluster::{
     Authority, CLUSTER_FILE_NAME, CableConfig, CableEnd, CertificateUse, ClusterConfig, NodeConfig, Settings,
     create_private_directory, normalize_name,
 };
 use caldera_collective::TopologyKind;
+use caldera_server::ServerOptions;
 use clap::Args;
 use rustls_pki_types::ServerName;
 
@@ -106,6 +108,8 @@ pub fn run(arguments: InitArguments) -> Result<()> {
         config_path.display()
     );
     let mut config = ClusterConfig::load(&config_path)?;
+    ServerOptions::from_config(&config, 0).with_context(|| config_path.display().to_string())?;
+    check_nodes_stopped(&config)?;
     if !remove.is_empty() {
         for name in remove {
             let node = config.nodes.remove(config.get_rank(name)?);
@@ -125,6 +129,14 @@ pub fn run(arguments: InitArguments) -> Result<()> {
     println!("Give {} to clients.", CertificateUse::Api.get_authority_path(&authority_directory).display());
     println!("Keep {} private: its keys can admit a machine to the group.", authority_directory.display());
     Ok(())
+}
+
+/// Returns an error if a node runs with its data in the output directory, as those of `caldera up` do. A node that was
+/// installed from a copy of its bundle uses no file in that directory.
+fn check_nodes_stopped(config: &ClusterConfig) -> Result<()> {
+    let data_directories = (0..config.nodes.len()).map(|rank| config.get_data_directory(rank));
+    let inner_directories = data_directories.filter(|directory| directory.starts_with(&config.directory));
+    inner_directories.chain([config.directory.clone()]).try_for_each(|directory| check_directory_unlocked(&directory))
 }
 
 /// Stores `given_names` if there are any, and returns the stored names.
@@ -190,22 +202,43 @@ fn write_bundles(
     api_names: &[String],
 ) -> Result<()> {
     let cluster_authority = Authority::load_or_create(CertificateUse::Cluster, authority_directory)?;
-    let api_authority = Authority::load_or_create(CertificateUse::Api, authority_directory)?;
+    let had_api_authority = CertificateUse::Api.get_authority_path(authority_directory).exists();
+    let mut api_authority = Authority::load_or_create(CertificateUse::Api, authority_directory)?;
+    let list_host_names = |NodeConfig { name, api, control, .. }: &NodeConfig| -> Vec<String> {
+        let api_ip = if api.ip().is_unspecified() { control.ip() } else { api.ip() };
+        [name.clone(), api_ip.to_string()].into_iter().chain(api_names.iter().cloned()).collect()
+    };
+    let all_host_names: Vec<_> = config.nodes.iter().flat_map(list_host_names).collect();
+    if api_authority.constrain_names(authority_directory, &all_host_names)? && had_api_authority {
+        println!("The host names that api-ca.crt permits have changed. Clients need the new file for added names.\n");
+    }
     let bundles_directory = output.join("bundles");
     if bundles_directory.exists() {
-        std::fs::remove_dir_all(&bundles_directory)
+        remove_bundles(&bundles_directory)
             .with_context(|| format!("cannot replace {}", bundles_directory.display()))?;
     }
-    for (rank, NodeConfig { name, api, control, .. }) in config.nodes.iter().enumerate() {
-        let bundle = bundles_directory.join(name);
-        let api_ip = if api.ip().is_unspecified() { control.ip() } else { api.ip() };
-        let host_names: Vec<_> =
-            [name.clone(), api_ip.to_string()].into_iter().chain(api_names.iter().cloned()).collect();
+    for (rank, node) in config.nodes.iter().enumerate() {
+        let (name, bundle) = (&node.name, bundles_directory.join(&node.name));
         cluster_authority.issue_certificate(&bundle.join("certificates"), name, &[])?;
-        api_authority.issue_certificate(&bundle.join("certificates"), name, &host_names)?;
+        api_authority.issue_certificate(&bundle.join("certificates"), name, &list_host_names(node))?;
         std::fs::copy(output.join(CLUSTER_FILE_NAME), bundle.join(CLUSTER_FILE_NAME))
             .and_then(|_| std::fs::write(bundle.join(SERVICE_FILE_NAME), format_service_file(config, rank)))
             .with_context(|| format!("cannot write the bundle {}", bundle.display()))?;
+    }
+    Ok(())
+}
+
+/// Removes only what `write_bundles` wrote: a node that runs from its bundle may keep its saved requests there.
+fn remove_bundles(bundles_directory: &Path) -> std::io::Result<()> {
+    for entry in std::fs::read_dir(bundles_directory)? {
+        let bundle = entry?.path();
+        if bundle.join("certificates").is_dir() {
+            std::fs::remove_dir_all(bundle.join("certificates"))?;
+        }
+        let files = [CLUSTER_FILE_NAME, SERVICE_FILE_NAME].map(|name| bundle.join(name));
+        files.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)?;
+        // This fails, as intended, if the bundle has other files.
+        let _ = std::fs::remove_dir(bundle);
     }
     Ok(())
 }

@@ -48,7 +48,9 @@ pub fn run(arguments: UpArguments, logging: &LogArguments) -> Result<()> {
         let serve = async {
             group.wait_until_serving().await?;
             let (name, url) = (prepared.checkpoint.get_name(), group.get_url(0));
-            let _ = writeln!(std::io::stdout(), "{name} is serving at {url} on {}", prepared.description);
+            let line = format!("{name} is serving at {url} on {}", prepared.description);
+            // A full pipe must not keep this task from handling a signal.
+            tokio::task::spawn_blocking(move || writeln!(std::io::stdout(), "{line}"));
             Err(group.wait_for_failure().await)
         };
         let outcome = termination.run_until_cancelled(serve).await;

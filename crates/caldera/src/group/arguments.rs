@@ -84,8 +84,8 @@ pub struct GroupArguments {
     /// The largest prefill chunk
     #[arg(long, value_name = "N")]
     max_prefill_tokens: Option<usize>,
-    /// 2 overlaps half of a step's rows with the other half's all-reduce. Default: chosen by measurement
-    #[arg(long, value_name = "1|2")]
+    /// Has no effect. Commands that were written for 0.4.0 may have it
+    #[arg(long, hide = true)]
     lanes: Option<usize>,
     /// Disable speculative decoding. The output is the same
     #[arg(long)]
@@ -148,7 +148,6 @@ impl GroupArguments {
             min_tokens_per_s: self.min_tokens_per_s,
             queue_limit: self.queue_limit,
             max_prefill_tokens: self.max_prefill_tokens,
-            lanes: self.lanes,
             speculation: self.no_speculation.then_some(false),
             request_retention_s: self.request_retention_s,
             outage_grace_s: self.outage_grace_s,

@@ -1,6 +1,5 @@
 //! Starts, restarts and stops the node processes.
 
-use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
@@ -20,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::thread_migration::{InitialCores, ProcessEvent, start_thread_migration};
 use crate::ERROR_PREFIX;
 use crate::client::Client;
+use crate::log_queue::queue_line;
 use crate::logging::LogArguments;
 
 /// From SIGTERM to SIGKILL.
@@ -208,7 +208,7 @@ impl Supervisor {
             if let Some(message) = line.strip_prefix(ERROR_PREFIX) {
                 error_line = Some(message.to_owned());
             } else if let Some(logging) = &self.options.logging {
-                let _ = writeln!(std::io::stderr(), "{}", logging.label_line(name, &line));
+                queue_line(&logging.label_line(name, &line));
             }
         }
         error_line

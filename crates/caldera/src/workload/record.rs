@@ -1,8 +1,10 @@
 //! A request and what its client received. A records file has one of these per line.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -30,10 +32,17 @@ pub struct RequestRecord {
 pub fn read_records(path: &Path) -> Result<Vec<RequestRecord>> {
     let parse_line = |(line_number, line): (usize, &str)| {
         // The parser's own message could quote client text.
-        serde_json::from_str(line).map_err(|error| {
+        let record = serde_json::from_str(line).map_err(|error| {
             let position = format!("{}:{line_number}:{}", path.display(), error.column());
             anyhow!("{position}: expected a JSON object with a request in body and an array of integers in token_ids")
-        })
+        })?;
+        // A record may have keys of the client's own, but a misspelled `text` would skip its comparison.
+        let keys: BTreeMap<String, IgnoredAny> = serde_json::from_str(line).unwrap_or_default();
+        let is_misspelled = |key: &&String| *key != "text" && strsim::osa_distance(&key.to_lowercase(), "text") <= 1;
+        match keys.keys().find(is_misspelled) {
+            Some(key) => Err(anyhow!("{}:{line_number}: unknown key `{key}`; write `text`", path.display())),
+            None => Ok(record),
+        }
     };
     (1..).zip(read_text_file(path)?.lines()).filter(|(_, line)| !line.trim().is_empty()).map(parse_line).collect()
 }

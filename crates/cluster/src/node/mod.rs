@@ -67,6 +67,9 @@ impl Node {
         let rank = config.get_rank(&name)?;
         let lock = lock_directory(&config.get_data_directory(rank))?;
         let credentials = Credentials::load(&config.get_certificate_directory(rank), &config.nodes[rank].name)?;
+        for name in &config.removed_settings {
+            tracing::warn!("the setting {name} has no effect in this version; remove it from the cluster file");
+        }
         let plan_config = config.clone();
         let plan = Arc::new(spawn_blocking(move || NodePlan::new(&plan_config, rank)).await??);
         tracing::info!("{}", plan.describe());

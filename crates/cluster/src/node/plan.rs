@@ -70,7 +70,7 @@ impl NodePlan {
                 queue_limit: settings.queue_limit.unwrap_or(defaults.queue_limit),
                 max_prefill_row_count: settings.max_prefill_tokens.unwrap_or(defaults.max_prefill_row_count),
                 is_speculation_enabled: settings.speculation.unwrap_or(defaults.is_speculation_enabled),
-                lane_count: settings.lanes,
+                ..defaults
             },
         };
         Ok(Self { settings, checkpoint, rank_options, weight_byte_count, buffer_byte_count })
