@@ -3,8 +3,7 @@
 use caldera_checkpoint::Checkpoint;
 use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, ForwardPass, LoadOptions, ModelShard, Numerics, Partition, Segment, SingleRank, StepContext,
-    StepTimer,
+    AttentionSplit, BatchState, Executor, LoadOptions, ModelShard, Numerics, Partition, Segment, StepTimer,
 };
 use caldera_sampling::{Sampler, TokenCounts};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
@@ -25,7 +24,7 @@ struct Session<'a> {
     pool: ThreadPool,
     kv_cache: KvCache,
     pages: Vec<u32>,
-    forward_pass: ForwardPass,
+    batch: BatchState,
     position: usize,
 }
 
@@ -39,7 +38,7 @@ impl<'a> Session<'a> {
             pool: ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores: Vec::new() }),
             kv_cache,
             pages: (0..page_count as u32).collect(),
-            forward_pass: ForwardPass::new(shard, CHUNK_ROW_COUNT, thread_count),
+            batch: BatchState::default(),
             position: 0,
         })
     }
@@ -57,12 +56,12 @@ impl<'a> Session<'a> {
                 output_row_count: end_position.saturating_sub(first_output_position).min(chunk.len()),
             };
             let timer = &mut StepTimer::default();
-            let mut context = StepContext { shard: self.shard, pool: &self.pool, kv_cache: &mut self.kv_cache, timer };
-            let Ok(()) = self.forward_pass.run_step(&mut context, &mut SingleRank, &[segment], None);
-            if self.forward_pass.list_row_failures().any(|has_failed| has_failed) {
+            let mut executor = Executor::with_single_rank(self.shard, &self.pool, &mut self.kv_cache, timer);
+            executor.run_step(&mut self.batch, &[segment]).expect("a single rank has no collectives");
+            if self.batch.list_row_failures().any(|has_failed| has_failed) {
                 return Err(Refusal::NonFiniteValue);
             }
-            self.forward_pass.list_logits().for_each(|row| logits.extend_from_slice(row));
+            self.batch.list_logits().for_each(|row| logits.extend_from_slice(row));
         }
         Ok(logits)
     }

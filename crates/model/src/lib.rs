@@ -2,9 +2,11 @@
 
 mod error;
 mod forward;
+mod layers;
 mod local_group;
 mod numerics;
 mod partition;
+mod shard;
 mod weights;
 
 pub use error::ModelError;
@@ -12,4 +14,5 @@ pub use forward::*;
 pub use local_group::LocalGroup;
 pub use numerics::{Numerics, Precision, PrecisionError};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
+pub use shard::ModelShard;
 pub use weights::{Embedding, HeadGroup, LayerWeights, LoadOptions, Mlp, RankWeights, Router};

@@ -1,15 +1,13 @@
-//! All ranks of a model as threads of one process, which sum through shared memory. It serves accuracy checks.
-
-use std::convert::Infallible;
-use std::sync::{Barrier, Mutex};
+//! All ranks of a model as threads of one process, joined by loopback links. It serves accuracy checks.
 
 use caldera_checkpoint::Checkpoint;
+use caldera_collective::{Communicator, LinkEmulation, Topology, connect_local_group};
 use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
-use caldera_system::{PoolOptions, RowTasks, ThreadPool, WaitPolicy};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
 use crate::{
-    AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelError, ModelShard, Numerics, Partition, RankWeights,
-    Reducer, ReductionPart, Segment, StepContext, StepTimer,
+    AttentionSplit, BatchState, Executor, LoadOptions, ModelError, ModelShard, Numerics, Partition, RankWeights,
+    Segment, StepTimer,
 };
 
 const CHUNK_ROW_COUNT: usize = 256;
@@ -17,37 +15,6 @@ const CHUNK_ROW_COUNT: usize = 256;
 pub struct LocalGroup {
     shards: Vec<ModelShard>,
     threads_per_rank: usize,
-}
-
-struct SharedSums {
-    totals: Mutex<Vec<i64>>,
-    barrier: Barrier,
-}
-
-impl Reducer for &SharedSums {
-    type Error = Infallible;
-
-    /// A local group has one lane, so every reduction is whole.
-    fn reduce_sums(
-        &mut self,
-        pool: &ThreadPool,
-        _: ReductionPart,
-        sums: &mut [i64],
-        row_tasks: Option<RowTasks>,
-        _: IdleTask,
-    ) -> Result<(), Infallible> {
-        row_tasks.inspect(|&tasks| RowTasks { consume: None, ..tasks }.run_tasks(pool, sums));
-        let lock_totals = || self.totals.lock().expect("another rank panicked");
-        if self.barrier.wait().is_leader() {
-            *lock_totals() = vec![0; sums.len()];
-        }
-        self.barrier.wait();
-        lock_totals().iter_mut().zip(&*sums).for_each(|(total, &sum)| *total = total.wrapping_add(sum));
-        self.barrier.wait();
-        sums.copy_from_slice(&lock_totals());
-        row_tasks.inspect(|&tasks| RowTasks { produce: None, ..tasks }.run_tasks(pool, sums));
-        Ok(())
-    }
 }
 
 /// Splits a sequence into steps, each of which has its output rows at its end.
@@ -116,10 +83,11 @@ impl LocalGroup {
                 remaining_rows.iter_mut().flat_map(|row| row.split_off_mut(..share_size)).collect();
             ranks.push((shard, kv_cache, output_rows));
         }
-        let sums = SharedSums { totals: Mutex::default(), barrier: Barrier::new(ranks.len()) };
+        let topology = Topology::mesh(ranks.len()).expect("the partition has a valid rank count");
+        let mut communicators = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);
         std::thread::scope(|scope| {
-            for (shard, kv_cache, output_rows) in ranks {
-                scope.spawn(|| self.run_rank(shard, kv_cache, &sums, &segments, output_rows));
+            for ((shard, kv_cache, output_rows), communicator) in ranks.into_iter().zip(&mut communicators) {
+                scope.spawn(|| self.run_rank(shard, kv_cache, communicator, &segments, output_rows));
             }
         });
         // Each rank has marked only its own vocabulary range.
@@ -133,19 +101,19 @@ impl LocalGroup {
         &self,
         shard: &ModelShard,
         mut kv_cache: KvCache,
-        mut reducer: &SharedSums,
+        communicator: &mut Communicator,
         segments: &[Segment],
         output_rows: Vec<&mut [f32]>,
     ) {
-        let thread_count = self.threads_per_rank;
-        let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Park, cores: Vec::new() });
-        let mut context = StepContext { shard, pool: &pool, kv_cache: &mut kv_cache, timer: &mut StepTimer::default() };
-        let (mut forward_pass, mut output_rows) =
-            (ForwardPass::new(shard, CHUNK_ROW_COUNT, thread_count), output_rows.into_iter());
+        let pool = ThreadPool::new(&PoolOptions::with_parked_threads(self.threads_per_rank));
+        let (mut timer, mut batch, mut output_rows) =
+            (StepTimer::default(), BatchState::default(), output_rows.into_iter());
+        let mut executor = Executor::with_single_rank(shard, &pool, &mut kv_cache, &mut timer);
+        executor.communicator = Some(communicator);
         for &segment in segments {
-            let Ok(()) = forward_pass.run_step(&mut context, &mut reducer, &[segment], None);
-            let failures = forward_pass.list_row_failures().skip(segment.token_ids.len() - segment.output_row_count);
-            for ((logits, has_failed), row) in forward_pass.list_logits().zip(failures).zip(&mut output_rows) {
+            executor.run_step(&mut batch, &[segment]).expect("a loopback link failed");
+            let failures = batch.list_row_failures().skip(segment.token_ids.len() - segment.output_row_count);
+            for ((logits, has_failed), row) in batch.list_logits().zip(failures).zip(&mut output_rows) {
                 if has_failed { row.fill(f32::NAN) } else { row.copy_from_slice(logits) }
             }
         }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::CollectiveError;
 use caldera_kernels::{Kernels, KvCache};
-use caldera_model::{ForwardPass, LoadOptions, ModelShard, Numerics, Partition, RankWeights, StepTimer};
+use caldera_model::{BatchState, LoadOptions, ModelShard, Numerics, Partition, RankWeights, StepTimer};
 use caldera_sampling::Sampler;
 use caldera_system::{PoolOptions, ThreadPool};
 use serde::Serialize;
@@ -25,10 +25,9 @@ use self::commitment::KvCommitment;
 use self::epoch::LeaderStart;
 use self::page_table::PageTable;
 use self::sampling::SamplingWorker;
-pub use self::step::GroupReducer;
 use self::step_bound::StepBound;
 use crate::monitor::RankMonitor;
-use crate::scheduler::{CostModel, MAX_STEP_ROW_COUNT, SchedulerOptions};
+use crate::scheduler::{CostModel, SchedulerOptions};
 
 #[derive(Clone, Debug)]
 pub struct RankOptions {
@@ -79,7 +78,7 @@ pub struct Rank {
     kv_cache: KvCache,
     kv_commitment: KvCommitment,
     page_table: PageTable,
-    forward_pass: ForwardPass,
+    batch: BatchState,
     sampling_workers: Vec<SamplingWorker>,
     /// Message buffers, by rank.
     outgoing: Vec<Vec<u8>>,
@@ -146,7 +145,7 @@ impl Rank {
             pool,
             kv_cache,
             page_table: PageTable::new(page_count),
-            forward_pass: ForwardPass::new(&shard, MAX_STEP_ROW_COUNT, thread_count),
+            batch: BatchState::default(),
             sampling_workers: (0..thread_count).map(create_worker).collect(),
             outgoing: vec![Vec::new(); partition.get_rank_count()],
             incoming: vec![Vec::new(); partition.get_rank_count()],

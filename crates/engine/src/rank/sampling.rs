@@ -28,7 +28,7 @@ impl Rank {
         }
         let (own_rank, rank_count) = (self.options.rank, self.partition.get_rank_count());
         self.outgoing.iter_mut().for_each(Vec::clear);
-        for (row, logits) in self.forward_pass.list_logits().enumerate() {
+        for (row, logits) in self.batch.list_logits().enumerate() {
             self.outgoing[row % rank_count].extend_from_slice(bytemuck::cast_slice(logits));
         }
         self.timer.record_part(|times| &mut times.sampling_ns);
@@ -68,7 +68,7 @@ impl Rank {
             if report.step_id != plan.step_id {
                 return Err(EpochError::InvalidMessage { rank });
             }
-            if report.hidden_state_checksum != self.forward_pass.get_checksum() {
+            if report.hidden_state_checksum != self.batch.get_checksum() {
                 return Err(EpochError::Diverged { rank });
             }
             outcome.attention_durations_ns.push(report.attention_ns);

@@ -1,43 +1,11 @@
 //! Executes one plan. Every rank runs this code with the same plan.
 
-use caldera_collective::{CollectiveError, Communicator, ThreadWork};
-use caldera_model::{AttentionSplit, IdleTask, Reducer, ReductionPart, Segment, StepContext};
-use caldera_system::{RowTasks, ThreadPool, get_monotonic_ns};
+use caldera_collective::Communicator;
+use caldera_model::{AttentionSplit, Executor, Segment};
+use caldera_system::get_monotonic_ns;
 
 use super::{EpochError, Rank, encode_message};
-use crate::monitor::RankMonitor;
 use crate::plan::{PlannedSegment, StepOutcome, StepPlan, StepReport};
-
-pub struct GroupReducer<'a> {
-    pub communicator: &'a mut Communicator,
-    pub monitor: &'a RankMonitor,
-}
-
-impl Reducer for GroupReducer<'_> {
-    type Error = CollectiveError;
-
-    fn get_round_count(&self, sum_count: usize) -> usize {
-        self.communicator.get_round_count(sum_count)
-    }
-
-    fn reduce_sums(
-        &mut self,
-        pool: &ThreadPool,
-        part: ReductionPart,
-        sums: &mut [i64],
-        row_tasks: Option<RowTasks>,
-        idle: IdleTask,
-    ) -> Result<(), Self::Error> {
-        self.monitor.record_progress();
-        let work = ThreadWork { row_tasks, idle };
-        match part {
-            ReductionPart::Whole => self.communicator.all_reduce(pool, sums, work),
-            ReductionPart::Start { lane } => self.communicator.start_all_reduce(pool, lane, sums, work),
-            ReductionPart::Advance { lane } => self.communicator.advance_all_reduce(pool, lane, sums, work),
-            ReductionPart::Finish { lane } => self.communicator.finish_all_reduce(pool, lane, sums, work),
-        }
-    }
-}
 
 impl Rank {
     /// The outcome is empty except on rank 0.
@@ -81,18 +49,23 @@ impl Rank {
                 output_row_count: planned.sampling.len(),
             });
         }
-        let mut context =
-            StepContext { shard: &self.shard, pool: &self.pool, kv_cache: &mut self.kv_cache, timer: &mut self.timer };
-        let mut reducer = GroupReducer { communicator, monitor: &self.monitor };
-        self.forward_pass.run_step(&mut context, &mut reducer, &segments, plan.second_lane_row)?;
+        let mut executor = Executor {
+            shard: &self.shard,
+            pool: &self.pool,
+            kv_cache: &mut self.kv_cache,
+            timer: &mut self.timer,
+            communicator: Some(communicator),
+            on_progress: &|| self.monitor.record_progress(),
+        };
+        executor.run_step(&mut self.batch, &segments)?;
 
         let tokens = self.sample_own_rows(communicator, plan)?;
-        let failures = self.forward_pass.list_row_failures().enumerate();
+        let failures = self.batch.list_row_failures().enumerate();
         let failed_rows = failures.filter_map(|(row, has_failed)| has_failed.then_some(row)).collect();
         let attention_ns = self.timer.times.get_attention_stage_ns() - previous_attention_ns;
         let report = StepReport {
             step_id: plan.step_id,
-            hidden_state_checksum: self.forward_pass.get_checksum(),
+            hidden_state_checksum: self.batch.get_checksum(),
             attention_ns,
             failed_rows,
             tokens,

@@ -1,15 +1,16 @@
 //! The forward pass over real collectives gives the golden logits, however the work is divided.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
-use caldera_collective::{CollectiveError, Communicator, LinkEmulation, Topology, connect_local_group};
-use caldera_engine::{GroupReducer, Numerics, Precision, RankMonitor, compute_fingerprint};
+use caldera_collective::{Communicator, LinkEmulation, Topology, connect_local_group};
+use caldera_engine::{Numerics, Precision, compute_fingerprint};
 use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelShard, Partition, RankWeights, Reducer, ReductionPart,
-    Segment, StepContext, StepTimer,
+    AttentionSplit, BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Partition, RankWeights, Segment,
+    StepTimer,
 };
-use caldera_system::{PoolOptions, RowTasks, ThreadPool, WaitPolicy};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -51,7 +52,9 @@ struct Scenario {
     shuffle_seed: Option<u64>,
     /// Segments take these in turn, so a sequence changes its split between steps.
     attention_splits: Vec<AttentionSplit>,
-    second_lane_row: Option<usize>,
+    layout: BatchLayout,
+    /// Whether each layer is a separate call, between which another batch runs.
+    is_layer_wise: bool,
 }
 
 impl Default for Scenario {
@@ -66,7 +69,8 @@ impl Default for Scenario {
             is_prefix_cached: false,
             shuffle_seed: None,
             attention_splits: vec![AttentionSplit::Heads],
-            second_lane_row: None,
+            layout: BatchLayout::default(),
+            is_layer_wise: false,
         }
     }
 }
@@ -124,50 +128,47 @@ fn plan_steps<'a>(scenario: &Scenario, sequences: &'a [Sequence; 3]) -> Vec<Step
     std::iter::from_fn(plan_step).collect()
 }
 
-/// Randomizes the order in which the ranks' partial sums arrive.
-struct DelayedReducer<'a> {
-    reducer: GroupReducer<'a>,
-    rng: Option<ChaCha8Rng>,
-}
-
-impl Reducer for DelayedReducer<'_> {
-    type Error = CollectiveError;
-
-    fn get_round_count(&self, sum_count: usize) -> usize {
-        self.reducer.get_round_count(sum_count)
-    }
-
-    fn reduce_sums(
-        &mut self,
-        pool: &ThreadPool,
-        part: ReductionPart,
-        sums: &mut [i64],
-        row_tasks: Option<RowTasks>,
-        idle: IdleTask,
-    ) -> Result<(), Self::Error> {
-        self.rng.iter_mut().for_each(|rng| std::thread::sleep(Duration::from_micros(rng.random_range(0..3000))));
-        self.reducer.reduce_sums(pool, part, sums, row_tasks, idle)
-    }
-}
-
 /// Returns the rank's share of each output row, ordered by sequence and position.
 fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicator: &mut Communicator) -> Vec<Vec<f32>> {
     let (thread_count, page_count) = (scenario.thread_count, SEQUENCE_LENGTHS.len() * PAGES_PER_SEQUENCE);
     let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Park, cores: Vec::new() });
-    let mut kv_cache = KvCache::new(shard.get_kv_shape(), page_count).unwrap();
+    let mut kv_cache = KvCache::new(shard.get_kv_shape(), page_count + 1).unwrap();
     (0..page_count as u32).for_each(|page| kv_cache.poison_page(page));
-    let mut context = StepContext { shard, pool: &pool, kv_cache: &mut kv_cache, timer: &mut StepTimer::default() };
-    let mut reducer = DelayedReducer {
-        reducer: GroupReducer { communicator, monitor: &RankMonitor::default() },
-        rng: scenario.shuffle_seed.map(|seed| ChaCha8Rng::seed_from_u64(seed << 8 | shard.share.rank as u64)),
+    // Randomizes the order in which the ranks' partial sums arrive.
+    let rng =
+        RefCell::new(scenario.shuffle_seed.map(|seed| ChaCha8Rng::seed_from_u64(seed << 8 | shard.share.rank as u64)));
+    let on_progress = &|| {
+        rng.borrow_mut()
+            .iter_mut()
+            .for_each(|rng| std::thread::sleep(Duration::from_micros(rng.random_range(0..3000))));
     };
-    let mut forward_pass = ForwardPass::new(shard, SEQUENCE_LENGTHS.iter().sum(), thread_count);
+    let (kv_cache, timer) = (&mut kv_cache, &mut StepTimer::default());
+    let mut executor = Executor { shard, pool: &pool, kv_cache, timer, communicator: Some(communicator), on_progress };
+    let (mut batch, mut other_batch, layer_count) =
+        (BatchState::default(), BatchState::default(), shard.config.layer_count);
+    let other_segment = Segment {
+        token_ids: &[3, 4],
+        first_position: 0,
+        pages: &[page_count as u32],
+        attention_split: AttentionSplit::Heads,
+        output_row_count: 1,
+    };
     let mut rows_by_sequence = SEQUENCE_LENGTHS.map(|_| Vec::new());
     for step in steps {
         let segments: Vec<_> = step.iter().map(|&(_, segment)| segment).collect();
-        forward_pass.run_step(&mut context, &mut reducer, &segments, scenario.second_lane_row).unwrap();
-        assert!(!forward_pass.list_row_failures().any(|has_failed| has_failed));
-        let mut rows = forward_pass.list_logits().map(<[f32]>::to_vec);
+        executor.begin_batch(&mut batch, &segments, scenario.layout);
+        if scenario.is_layer_wise {
+            for layer_index in 0..layer_count {
+                executor.begin_batch(&mut other_batch, &[other_segment], BatchLayout::default());
+                let batches = &mut [(&mut other_batch, 0..layer_count), (&mut batch, layer_index..layer_index + 1)];
+                executor.run_batches(batches).unwrap();
+            }
+        } else {
+            executor.run_batches(&mut [(&mut batch, 0..layer_count)]).unwrap();
+        }
+        executor.compute_logits(&mut batch);
+        assert!(!batch.list_row_failures().any(|has_failed| has_failed));
+        let mut rows = batch.list_logits().map(<[f32]>::to_vec);
         for (index, segment) in step {
             rows_by_sequence[*index].extend(rows.by_ref().take(segment.output_row_count));
         }
@@ -253,15 +254,12 @@ fn logits_do_not_depend_on_the_thread_count() {
     assert_golden_logits([(1, 2), (1, 7), (3, 3), (8, 4)].map(create_scenario));
 }
 
-/// Steps of these sizes have one row group per thread, and the last steps of a run have too few rows for that.
 #[test]
-fn logits_do_not_depend_on_the_row_groups() {
-    let cases = [(1, 4, None), (8, 3, None), (3, 2, Some(20))];
-    assert_golden_logits(cases.map(|(rank_count, thread_count, second_lane_row)| Scenario {
+fn logits_do_not_depend_on_the_layer_ranges() {
+    assert_golden_logits([(1, None), (3, Some(20))].map(|(rank_count, split_row)| Scenario {
         rank_count,
-        thread_count,
-        second_lane_row,
-        chunk_row_count: 19,
+        layout: BatchLayout { split_row },
+        is_layer_wise: true,
         ..Scenario::default()
     }));
 }
@@ -302,8 +300,9 @@ fn logits_do_not_depend_on_the_attention_split() {
 
 /// Row 100 is the end of a segment. Rows 1 and 37 are inside one, and rows 21 and 206 are among output rows.
 #[test]
-fn logits_do_not_depend_on_the_lanes() {
-    let create_scenario = |row| Scenario { rank_count: 3, second_lane_row: Some(row), ..Scenario::default() };
+fn logits_do_not_depend_on_the_micro_batches() {
+    let create_scenario =
+        |row| Scenario { rank_count: 3, layout: BatchLayout { split_row: Some(row) }, ..Scenario::default() };
     assert_golden_logits([1, 21, 37, 100, 206].map(create_scenario));
 }
 
@@ -325,6 +324,7 @@ fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
         is_prefix_cached: true,
         shuffle_seed: Some(4),
         attention_splits: vec![AttentionSplit::Replica(0), AttentionSplit::Heads, AttentionSplit::Replica(1)],
-        second_lane_row: Some(11),
+        layout: BatchLayout { split_row: Some(11) },
+        is_layer_wise: true,
     }));
 }

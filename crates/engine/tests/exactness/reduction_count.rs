@@ -1,32 +1,15 @@
 //! Link latency costs a step the same for any session count, because all sessions share each all-reduce.
 
+use std::cell::Cell;
+
 use caldera_engine::Numerics;
 use caldera_kernels::{Kernels, KvCache};
 use caldera_model::{
-    AttentionSplit, ForwardPass, IdleTask, LoadOptions, ModelShard, Partition, RankWeights, Reducer, ReductionPart,
-    Segment, SingleRank, StepContext, StepTimer,
+    AttentionSplit, BatchState, Executor, LoadOptions, ModelShard, Partition, RankWeights, Segment, StepTimer,
 };
-use caldera_system::{PoolOptions, RowTasks, ThreadPool, WaitPolicy};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
 use crate::model::{MODEL_NAMES, TestModel};
-
-struct CountingReducer(usize);
-
-impl Reducer for CountingReducer {
-    type Error = std::convert::Infallible;
-
-    fn reduce_sums(
-        &mut self,
-        pool: &ThreadPool,
-        part: ReductionPart,
-        sums: &mut [i64],
-        row_tasks: Option<RowTasks>,
-        idle: IdleTask,
-    ) -> Result<(), Self::Error> {
-        self.0 += usize::from(matches!(part, ReductionPart::Whole | ReductionPart::Start { .. }));
-        SingleRank.reduce_sums(pool, part, sums, row_tasks, idle)
-    }
-}
 
 #[test]
 fn a_layer_takes_two_all_reduces_for_one_session_and_for_sixteen() {
@@ -48,10 +31,11 @@ fn a_layer_takes_two_all_reduces_for_one_session_and_for_sixteen() {
             };
             let segments: Vec<_> = pages.chunks(1).map(create_segment).collect();
             let kv_cache = &mut KvCache::new(shard.get_kv_shape(), session_count).unwrap();
-            let mut context = StepContext { shard: &shard, pool: &pool, kv_cache, timer: &mut StepTimer::default() };
-            let mut reducer = CountingReducer(0);
-            ForwardPass::new(&shard, session_count, 2).run_step(&mut context, &mut reducer, &segments, None).unwrap();
-            assert_eq!(reducer.0, 2 * shard.config.layer_count, "{session_count} sessions");
+            let (timer, collective_count) = (&mut StepTimer::default(), Cell::new(0));
+            let on_progress = &|| collective_count.update(|count| count + 1);
+            let mut executor = Executor { on_progress, ..Executor::with_single_rank(&shard, &pool, kv_cache, timer) };
+            executor.run_step(&mut BatchState::default(), &segments).unwrap();
+            assert_eq!(collective_count.get(), 2 * shard.config.layer_count, "{session_count} sessions");
         }
     }
 }

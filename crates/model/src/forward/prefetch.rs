@@ -1,15 +1,15 @@
-//! While a reduction is on the wire, each thread loads the weights and the KV that it reads next into its L2 cache.
+//! While a reduction is on the wire, each thread loads the weights and the KV that it reads next into its caches.
 
 use std::ops::Range;
 use std::sync::Mutex;
 
-use caldera_kernels::{AttentionPlan, KvCache, Projection};
+use caldera_kernels::{KvCache, Projection};
 use caldera_system::load_into_cache;
 use crossbeam_utils::CachePadded;
 
-use super::ModelShard;
-use super::lane::{POISONED, SharedGroup};
-use super::mlp::{describe_down_job, describe_gated_job};
+use super::Stage;
+use crate::ModelShard;
+use crate::layers::{Attention, MlpStage, PoolThread};
 
 /// What one call of the idle task requests: about a microsecond of one core's memory bandwidth.
 const CHUNK_BYTE_COUNT: usize = 16 << 10;
@@ -17,14 +17,13 @@ const CHUNK_BYTE_COUNT: usize = 16 << 10;
 const MAX_WEIGHT_BYTE_COUNT: usize = 256 << 10;
 const MAX_KV_BYTE_COUNT: usize = 2 << 20;
 
-/// The stage that follows a reduction.
+/// What determines the reads that follow a reduction.
 pub struct UpcomingReads<'a> {
     pub shard: &'a ModelShard,
     pub kv_cache: &'a KvCache,
-    pub plan: &'a AttentionPlan,
-    /// One for each thread, or one for all.
-    pub groups: &'a [SharedGroup],
-    pub stage_index: usize,
+    pub attention: &'a Attention,
+    pub rows: &'a [u32],
+    pub stage: Stage,
 }
 
 /// Address ranges in the order of their use.
@@ -66,99 +65,72 @@ impl RangeQueue {
 
 #[derive(Default)]
 struct ThreadQueues {
-    /// The reduction for which the queues were last filled.
-    reduction_index: u64,
+    /// The stage for which `weights` was filled.
+    stage: Option<Stage>,
     weights: RangeQueue,
-    /// Spans both reductions before a layer's attention.
+    /// The layer for which `kv` was filled. It spans both reductions before that layer's attention.
+    kv_layer_index: Option<usize>,
     kv: RangeQueue,
-    /// The attention plan (by address) and the layer of `kv`.
-    kv_owner: (usize, usize),
 }
 
+#[derive(Default)]
 pub struct Prefetcher {
     /// Each mutex is used by one thread only.
     threads: Vec<CachePadded<Mutex<ThreadQueues>>>,
-    reduction_index: u64,
 }
 
 impl Prefetcher {
-    pub fn new(thread_count: usize) -> Self {
-        Self { threads: (0..thread_count).map(|_| CachePadded::default()).collect(), reduction_index: 0 }
+    pub fn begin_batch(&mut self, thread_count: usize) {
+        self.threads.resize_with(thread_count, CachePadded::default);
+        for queues in &mut self.threads {
+            let queues = queues.get_mut().expect("a panic in a compute thread aborts");
+            (queues.stage, queues.kv_layer_index) = (None, None);
+        }
     }
 
-    pub fn create_idle_task<'a>(&'a mut self, reads: UpcomingReads<'a>) -> impl Fn(usize) -> bool + Sync + 'a {
-        self.reduction_index += 1;
-        let Self { threads, reduction_index } = &*self;
-        move |thread_index| {
-            let mut queues = threads[thread_index].lock().expect(POISONED);
-            if std::mem::replace(&mut queues.reduction_index, *reduction_index) != *reduction_index {
-                load_into_cache(bytemuck::cast_slice(reads.shard.get_norm_weight(reads.stage_index)));
-                reads.list_weights(thread_index, threads.len(), &mut queues.weights);
-                reads.list_kv(thread_index, &mut queues);
-                return true;
-            }
-            queues.weights.prefetch_chunk(reads.shard.weights.get_arena())
-                || queues.kv.prefetch_chunk(reads.kv_cache.get_bytes())
+    /// Works for about a microsecond on thread `thread_index`. Returns false if nothing is left to load.
+    pub fn prefetch_chunk(&self, reads: &UpcomingReads, thread_index: usize) -> bool {
+        let mut queues = self.threads[thread_index].lock().expect("a panic in a compute thread aborts");
+        if queues.stage.replace(reads.stage) != Some(reads.stage) {
+            let thread = PoolThread { index: thread_index, count: self.threads.len() };
+            load_into_cache(bytemuck::cast_slice(reads.stage.get_norm_weight(reads.shard)));
+            reads.list_weights(thread, &mut queues.weights);
+            reads.list_kv(thread, &mut queues);
+            return true;
         }
+        queues.weights.prefetch_chunk(reads.shard.weights.get_arena())
+            || queues.kv.prefetch_chunk(reads.kv_cache.get_bytes())
     }
 }
 
 impl UpcomingReads<'_> {
-    fn list_weights(&self, thread_index: usize, thread_count: usize, queue: &mut RangeQueue) {
-        let ModelShard { kernels, weights, .. } = self.shard;
+    fn list_weights(&self, thread: PoolThread, queue: &mut RangeQueue) {
+        let Self { shard, rows, .. } = *self;
         queue.clear();
-        let mut push = |bytes: &[u8]| _ = queue.push_bytes(bytes, MAX_WEIGHT_BYTE_COUNT);
-        let (group, thread_index, thread_count) = match self.groups {
-            [group] => (group, thread_index, thread_count),
-            groups => (&groups[thread_index], 0, 1),
-        };
-        let group = group.read().expect(POISONED);
-        let rows = &group.input.rows[..];
-        let projected_matrix = match weights.layers.get(self.stage_index / 2) {
-            None => Some(&weights.output),
-            Some(layer) if self.stage_index.is_multiple_of(2) => {
-                let (job_count, get_job) = group.attention.list_input_jobs(self.shard, layer, rows);
-                kernels.visit_projection_bytes(job_count, get_job, thread_index, thread_count, &mut push);
-                let (job_count, get_job) = group.attention.list_output_jobs(self.shard, layer);
-                kernels.visit_reduced_bytes(job_count, get_job, thread_index, thread_count, &mut push);
-                None
+        let push = &mut |bytes: &[u8]| _ = queue.push_bytes(bytes, MAX_WEIGHT_BYTE_COUNT);
+        match self.stage {
+            Stage::Attention(layer_index) => self.attention.visit_weight_bytes(shard, layer_index, rows, thread, push),
+            Stage::Mlp(layer_index) => MlpStage::visit_weight_bytes(shard, layer_index, rows, thread, push),
+            Stage::OutputHead => {
+                let get_job = |_| Projection { matrix: &shard.weights.output, rows, output_column: 0 };
+                shard.kernels.visit_projection_bytes(1, get_job, thread.index, thread.count, push);
             }
-            Some(layer) => {
-                if let Some(mlp) = &layer.dense {
-                    kernels.visit_gated_bytes(
-                        1,
-                        |_| describe_gated_job(mlp, rows, 0),
-                        thread_index,
-                        thread_count,
-                        &mut push,
-                    );
-                    kernels.visit_reduced_bytes(
-                        1,
-                        |_| describe_down_job(mlp, rows, rows, &[]),
-                        thread_index,
-                        thread_count,
-                        &mut push,
-                    );
-                }
-                layer.router.as_ref().map(|router| &router.matrix)
-            }
-        };
-        if let Some(matrix) = projected_matrix {
-            let get_job = |_| Projection { matrix, rows, output_column: 0 };
-            kernels.visit_projection_bytes(1, get_job, thread_index, thread_count, &mut push);
         }
     }
 
-    fn list_kv(&self, thread_index: usize, queues: &mut ThreadQueues) {
-        let layer_index = self.stage_index.div_ceil(2);
-        let owner = (std::ptr::from_ref(self.plan).addr(), layer_index);
-        if std::mem::replace(&mut queues.kv_owner, owner) == owner {
+    fn list_kv(&self, thread: PoolThread, queues: &mut ThreadQueues) {
+        let layer_index = match self.stage {
+            Stage::Attention(layer_index) => Some(layer_index),
+            Stage::Mlp(layer_index) => Some(layer_index + 1).filter(|&next| next < self.shard.config.layer_count),
+            Stage::OutputHead => None,
+        };
+        if std::mem::replace(&mut queues.kv_layer_index, layer_index) == layer_index && layer_index.is_some() {
             return;
         }
         queues.kv.clear();
-        if layer_index < self.shard.config.layer_count {
-            let push = |bytes: &[u8]| queues.kv.push_bytes(bytes, MAX_KV_BYTE_COUNT);
-            self.plan.visit_kv_bytes(self.kv_cache, layer_index, thread_index, push);
+        if let Some(layer_index) = layer_index {
+            let push = &mut |bytes: &[u8]| queues.kv.push_bytes(bytes, MAX_KV_BYTE_COUNT);
+            self.attention.visit_kv_bytes(self.kv_cache, layer_index, thread, push);
         }
     }
 }

@@ -1,0 +1,120 @@
+//! The residual stream of a micro-batch, and the integer sums that each stage adds to it.
+
+use caldera_kernels::ResidualUpdate;
+
+use super::Stage;
+use crate::ModelShard;
+use crate::layers::{LayerContext, StageInput, StageOutput};
+
+pub struct Residual {
+    hidden_size: usize,
+    values: Vec<f32>,
+    /// Multiples of `quanta`. All are zero unless `has_sums`.
+    sums: Vec<i64>,
+    has_sums: bool,
+    /// This field and the next two have one entry for each row.
+    quanta: Vec<f32>,
+    /// Set for a row whose residual is not finite. Unlike `overflow_counts`, it is equal on all ranks.
+    non_finite_flags: Vec<bool>,
+    overflow_counts: Vec<i64>,
+}
+
+impl Residual {
+    pub fn new(hidden_size: usize, row_capacity: usize) -> Self {
+        // Threads write these vectors in every stage, and the spare capacity keeps them on different cache lines.
+        let padded_capacity = row_capacity + 128;
+        Self {
+            hidden_size,
+            values: vec![0.0; row_capacity * hidden_size],
+            sums: vec![0; row_capacity * hidden_size],
+            has_sums: false,
+            quanta: Vec::with_capacity(padded_capacity),
+            non_finite_flags: Vec::with_capacity(padded_capacity),
+            overflow_counts: Vec::with_capacity(padded_capacity),
+        }
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.quanta.len()
+    }
+
+    fn set_row_count(&mut self, row_count: usize) {
+        self.quanta.resize(row_count, 0.0);
+        self.non_finite_flags.resize(row_count, false);
+        self.overflow_counts.resize(row_count, 0);
+    }
+
+    /// Replaces the rows with the embeddings of `token_ids`, and discards the sums of an unfinished pass.
+    pub fn embed_tokens(&mut self, shard: &ModelShard, token_ids: &[u32]) {
+        if std::mem::take(&mut self.has_sums) {
+            self.get_sums().fill(0);
+        }
+        self.set_row_count(0);
+        self.set_row_count(token_ids.len());
+        for (&token_id, row) in token_ids.iter().zip(self.values.chunks_mut(self.hidden_size)) {
+            shard.weights.embedding.read_row(token_id, row);
+            row.iter_mut().for_each(|value| *value *= shard.config.embedding_multiplier);
+        }
+    }
+
+    pub fn get_sums(&mut self) -> &mut [i64] {
+        &mut self.sums[..self.quanta.len() * self.hidden_size]
+    }
+
+    /// Returns the buffers to which a stage adds its output.
+    pub fn get_output(&mut self) -> StageOutput<'_> {
+        self.has_sums = true;
+        StageOutput { sums: &mut self.sums, overflow_counts: &mut self.overflow_counts }
+    }
+
+    /// Adds the reduced sums of the previous stage, if there is one, and computes `input` for `stage`.
+    pub fn add_and_normalize(&mut self, context: &LayerContext, stage: Stage, input: &mut StageInput) {
+        let ModelShard { config, kernels, numerics, .. } = context.shard;
+        let update = ResidualUpdate {
+            row_count: self.get_row_count(),
+            residual: &mut self.values,
+            sums: std::mem::take(&mut self.has_sums).then_some(&mut self.sums),
+            bias: stage.get_residual_bias(context.shard),
+            quanta: &mut self.quanta,
+            failed: &mut self.non_finite_flags,
+            fraction_bits: numerics.precision.get_fraction_bits(),
+            norm_weight: stage.get_norm_weight(context.shard),
+            epsilon: config.norm_epsilon,
+        };
+        kernels.advance_residual(context.pool, update, &mut input.activations);
+        input.multipliers.clear();
+        input.multipliers.extend(self.quanta.iter().map(|quantum| config.residual_multiplier / quantum));
+    }
+
+    /// Moves `rows`, which ascend, to the front and removes the others. The sums must be zero.
+    pub fn keep_rows(&mut self, rows: &[usize]) {
+        for (target, &source) in rows.iter().enumerate() {
+            self.values
+                .copy_within(source * self.hidden_size..(source + 1) * self.hidden_size, target * self.hidden_size);
+            self.quanta[target] = self.quanta[source];
+            self.non_finite_flags[target] = self.non_finite_flags[source];
+            self.overflow_counts[target] = self.overflow_counts[source];
+        }
+        self.set_row_count(rows.len());
+    }
+
+    pub fn list_rows(&self) -> impl Iterator<Item = &[f32]> {
+        self.values.chunks(self.hidden_size).take(self.get_row_count())
+    }
+
+    /// Returns, for each row, whether this rank saw a non-finite or out-of-range value.
+    pub fn list_failures(&self) -> impl Iterator<Item = bool> {
+        let flags = self.non_finite_flags.iter().zip(&self.overflow_counts);
+        flags.map(|(&is_non_finite, &overflow_count)| is_non_finite || overflow_count != 0)
+    }
+
+    /// Non-finite rows are left out, because the bits of a NaN depend on the instruction set.
+    pub fn update_checksum(&self, checksum: &mut u64) {
+        for (row, &is_non_finite) in self.list_rows().zip(&self.non_finite_flags) {
+            let weights = (1u32..).step_by(2);
+            let terms = row.iter().zip(weights).map(|(value, weight)| u64::from(value.to_bits()) * u64::from(weight));
+            let row_checksum = if is_non_finite { 0 } else { terms.fold(1, u64::wrapping_add) };
+            *checksum = (checksum.rotate_left(23) ^ row_checksum).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        }
+    }
+}

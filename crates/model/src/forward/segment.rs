@@ -1,0 +1,87 @@
+//! The rows of a batch.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// Which ranks compute the attention of a segment. The choice never changes the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttentionSplit {
+    /// Each rank computes the query heads that it owns.
+    Heads,
+    /// For each KV head, the replica with this index computes the whole query group.
+    /// Requires `Partition::get_replica_count`.
+    Replica(usize),
+}
+
+/// Consecutive positions of one sequence.
+#[derive(Clone, Copy)]
+pub struct Segment<'a> {
+    pub token_ids: &'a [u32],
+    pub first_position: usize,
+    /// Covers every position up to the end of the segment.
+    pub pages: &'a [u32],
+    pub attention_split: AttentionSplit,
+    /// This many rows at the end of the segment get a final hidden state and logits.
+    pub output_row_count: usize,
+}
+
+/// A copy of the segments that cover some rows of a batch. It outlives the step that planned them.
+#[derive(Default)]
+pub(super) struct SegmentList {
+    pub token_ids: Vec<u32>,
+    /// The rows that get a final hidden state, in ascending order.
+    pub output_rows: Vec<usize>,
+    pages: Vec<u32>,
+    entries: Vec<SegmentEntry>,
+}
+
+struct SegmentEntry {
+    rows: Range<usize>,
+    pages: Range<usize>,
+    first_position: usize,
+    attention_split: AttentionSplit,
+    output_row_count: usize,
+}
+
+impl SegmentList {
+    /// Replaces the list with the parts of `segments` that lie in `rows` of their batch.
+    pub fn copy_rows(&mut self, segments: &[Segment], rows: Range<usize>) {
+        self.token_ids.clear();
+        self.output_rows.clear();
+        self.pages.clear();
+        self.entries.clear();
+        let mut first_row = 0;
+        for segment in segments {
+            let row_count = segment.token_ids.len();
+            let [start, end] = [rows.start, rows.end].map(|row| row.saturating_sub(first_row).min(row_count));
+            first_row += row_count;
+            if start == end {
+                continue;
+            }
+            let output_row_count = end.saturating_sub(start.max(row_count - segment.output_row_count));
+            self.token_ids.extend_from_slice(&segment.token_ids[start..end]);
+            self.pages.extend_from_slice(segment.pages);
+            let (end_row, end_page) = (self.token_ids.len(), self.pages.len());
+            self.output_rows.extend(end_row - output_row_count..end_row);
+            self.entries.push(SegmentEntry {
+                rows: end_row - (end - start)..end_row,
+                pages: end_page - segment.pages.len()..end_page,
+                first_position: segment.first_position + start,
+                attention_split: segment.attention_split,
+                output_row_count,
+            });
+        }
+    }
+
+    pub fn list_segments(&self) -> Vec<Segment<'_>> {
+        let create_segment = |entry: &SegmentEntry| Segment {
+            token_ids: &self.token_ids[entry.rows.clone()],
+            first_position: entry.first_position,
+            pages: &self.pages[entry.pages.clone()],
+            attention_split: entry.attention_split,
+            output_row_count: entry.output_row_count,
+        };
+        self.entries.iter().map(create_segment).collect()
+    }
+}

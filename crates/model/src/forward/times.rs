@@ -1,0 +1,53 @@
+//! Where the time of a step goes.
+
+use caldera_system::get_monotonic_ns;
+use serde::{Deserialize, Serialize};
+
+/// Cumulative time of a rank by part of the step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StepTimes {
+    /// Residual updates and norms.
+    pub norm_ns: u64,
+    /// The Q, K, V and attention output matrices.
+    pub projection_ns: u64,
+    pub attention_ns: u64,
+    /// The MLP, or the router and the experts.
+    pub mlp_ns: u64,
+    /// The output head and the sampler.
+    pub sampling_ns: u64,
+    /// Collectives, including the wait for slower ranks.
+    pub wait_ns: u64,
+    /// The part of `mlp_ns` that selects experts.
+    pub router_ns: u64,
+}
+
+impl StepTimes {
+    pub fn get_attention_stage_ns(&self) -> u64 {
+        self.projection_ns + self.attention_ns
+    }
+
+    pub fn get_compute_ns(&self) -> u64 {
+        self.norm_ns + self.projection_ns + self.attention_ns + self.mlp_ns + self.sampling_ns
+    }
+}
+
+/// Attributes consecutive intervals to the parts of a step.
+#[derive(Default)]
+pub struct StepTimer {
+    pub times: StepTimes,
+    last_ns: u64,
+}
+
+impl StepTimer {
+    pub fn start_step(&mut self) {
+        self.last_ns = get_monotonic_ns();
+    }
+
+    /// Adds the time since the previous call to the field that `select_part` returns, and returns that time.
+    pub fn record_part(&mut self, select_part: impl FnOnce(&mut StepTimes) -> &mut u64) -> u64 {
+        let now_ns = get_monotonic_ns();
+        let duration_ns = now_ns - std::mem::replace(&mut self.last_ns, now_ns);
+        *select_part(&mut self.times) += duration_ns;
+        duration_ns
+    }
+}

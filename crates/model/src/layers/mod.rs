@@ -1,0 +1,54 @@
+//! The two stages of a layer, attention and MLP. Each reads the normalized residual of one micro-batch, and adds this
+//! rank's contribution to its integer sums. The stages know nothing about collectives.
+
+mod attention;
+mod grouped_attention;
+mod mlp;
+mod routing;
+
+use std::cell::RefCell;
+
+use caldera_kernels::Activations;
+use caldera_system::ThreadPool;
+
+pub use self::attention::Attention;
+pub use self::mlp::MlpStage;
+use crate::{ModelShard, StepTimer, StepTimes};
+
+/// What the stages of all micro-batches share.
+pub struct LayerContext<'a> {
+    pub shard: &'a ModelShard,
+    pub pool: &'a ThreadPool,
+    pub timer: RefCell<&'a mut StepTimer>,
+}
+
+impl LayerContext<'_> {
+    /// See `StepTimer::record_part`.
+    pub fn record_part(&self, select_part: impl FnOnce(&mut StepTimes) -> &mut u64) -> u64 {
+        self.timer.borrow_mut().record_part(select_part)
+    }
+}
+
+/// The input of a stage.
+pub struct StageInput {
+    /// `0..row_count`.
+    pub rows: Vec<u32>,
+    /// The normalized residual.
+    pub activations: Activations,
+    /// For each row, the factor from a stage's output to a multiple of the row's quantum.
+    pub multipliers: Vec<f32>,
+}
+
+/// The output of a stage. The sums are all zero between a residual update and the next stage.
+pub struct StageOutput<'a> {
+    pub sums: &'a mut [i64],
+    /// Positive for a row to which this rank contributed an out-of-range value.
+    pub overflow_counts: &'a mut [i64],
+}
+
+/// One thread of the pool, for functions that list the bytes which that thread reads.
+#[derive(Clone, Copy)]
+pub struct PoolThread {
+    pub index: usize,
+    pub count: usize,
+}
