@@ -9,15 +9,15 @@ use std::ops::Range;
 use caldera_collective::TopologyKind;
 use caldera_engine::{Generation, GenerationEvent, SchedulerStatistics};
 use caldera_kernels::PAGE_TOKEN_COUNT;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::group::{Client, Group};
 use crate::model::{MODEL_NAMES, TestModel, Token, create_generation, create_token_ids};
 
-const DEFAULT_SEEDS: Range<u64> = 0..12;
-const EPOCH_COUNT: usize = 12;
+const DEFAULT_SEEDS: Range<u64> = 0..10;
+const EPOCH_COUNT: usize = 20;
 const MAX_OUTPUT_TOKEN_COUNT: u32 = 40;
 const MAX_ACTIVE_COUNT: usize = 6;
 /// A request with a bias toward this token repeats it, so that prompt lookup proposes drafts.
@@ -52,7 +52,7 @@ struct Traffic {
 impl Traffic {
     fn new(seed: u64, page_count: usize) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let lengths = [PAGE_TOKEN_COUNT, PAGE_TOKEN_COUNT + 9, 2 * PAGE_TOKEN_COUNT, rng.random_range(1..150)];
+        let lengths = [PAGE_TOKEN_COUNT, PAGE_TOKEN_COUNT + 9, rng.random_range(1..150)];
         let documents = lengths.map(|length| create_token_ids(rng.random(), length)).into();
         let max_prompt_length = page_count * PAGE_TOKEN_COUNT - MAX_OUTPUT_TOKEN_COUNT as usize - 1;
         Self { rng, max_prompt_length, documents, requests: Vec::new() }
@@ -76,7 +76,7 @@ impl Traffic {
     }
 
     fn submit_request(&mut self, client: &Client, mut prompt: Vec<u32>, should_cancel_at_admission: bool) {
-        let max_token_count = *[1, 2, 8, MAX_OUTPUT_TOKEN_COUNT].choose(&mut self.rng).unwrap();
+        let max_token_count = *[1, 1, 2, 8, MAX_OUTPUT_TOKEN_COUNT].choose(&mut self.rng).unwrap();
         let mut generation = create_generation(self.requests.len() as u64, 0, max_token_count);
         if self.rng.random_bool(0.25) {
             generation.sampling.temperature *= 20.0;
@@ -117,9 +117,10 @@ impl Traffic {
         (0..self.requests.len()).filter(|&index| is_selected(&self.requests[index])).collect()
     }
 
-    /// Restores the active requests from a random earlier index, as after the loss of unsaved tokens.
-    fn resume_requests(&mut self, client: &Client) {
-        for request in self.requests.iter_mut().filter(|request| request.is_active) {
+    /// Restores requests from a random earlier index, as after the loss of unsaved tokens.
+    fn resume_requests(&mut self, client: &Client, indexes: &[usize]) {
+        for &index in indexes {
+            let request = &mut self.requests[index];
             request.next_index = self.rng.random_range(0..=request.tokens.len());
             let generated = request.tokens[..request.next_index].iter().map(|&(token_id, _)| token_id).collect();
             client.scheduler.restore(Generation { generated, ..request.generation.clone() });
@@ -172,17 +173,37 @@ impl Traffic {
 
     /// Reads what is cached of each document.
     fn ask_about_documents(&mut self, client: &mut Client) {
+        self.documents.shuffle(&mut self.rng);
         for document in self.documents.clone() {
             self.submit_request(client, [document, vec![1, 2]].concat(), false);
+        }
+    }
+
+    /// Fills the cache with the documents, and deletes a request while prompts that diverge inside a document's page
+    /// wait for their first row. Independent actions rarely reach this state.
+    fn delete_during_starved_prefill(&mut self, client: &mut Client) {
+        self.ask_about_documents(client);
+        self.finish_requests(client);
+        for _ in 0..3 {
+            let document = self.documents.choose(&mut self.rng).unwrap();
+            let mut prompt = document[..self.rng.random_range(1..=document.len().min(PAGE_TOKEN_COUNT / 2))].to_vec();
+            prompt.extend(create_token_ids(self.rng.random(), self.rng.random_range(20..32)));
+            self.submit_request(client, prompt, false);
+        }
+        self.receive_event(client);
+        self.delete_request(client, 0);
+        let active_count = self.list_indexes(|request| request.is_active).len();
+        while self.list_indexes(|request| request.is_active).len() == active_count && active_count > 0 {
+            self.receive_event(client);
         }
     }
 }
 
 fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Group {
-    let rank_count = *[1, 2, 3, 4, 7, 8, 8].choose(rng).unwrap();
+    let rank_count = *[1, 1, 2, 2, 3, 4, 7, 8].choose(rng).unwrap();
     let topology = [TopologyKind::Mesh, TopologyKind::Ring].choose(rng).unwrap().build_topology(rank_count).unwrap();
     // With few rows per step, prompts wait for prefill while they hold pages.
-    let max_prefill_row_count = *[4, 16, 1024].choose(rng).unwrap();
+    let max_prefill_row_count = *[4, 4, 16, 1024].choose(rng).unwrap();
     Group::load_edited(model, topology, page_count, |group| {
         group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
     })
@@ -191,17 +212,21 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
 /// Returns the statistics of every epoch.
 fn run_seed(model: &TestModel, seed: u64) -> Vec<SchedulerStatistics> {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
-    let page_count = rng.random_range(4..10);
+    let page_count = rng.random_range(4..8);
     let (mut group, mut traffic) = (load_group(model, &mut rng, page_count), Traffic::new(seed, page_count));
     let mut statistics = Vec::new();
     for epoch_index in 0..EPOCH_COUNT {
+        let interrupted_indexes = traffic.list_indexes(|request| request.is_active);
         // The epoch ends in the middle of a step, which is what a pause does.
         group.run_epoch(|client| {
-            traffic.resume_requests(client);
-            if rng.random_bool(0.5) {
+            if rng.random_bool(0.7) {
                 traffic.ask_about_documents(client);
             }
-            (0..rng.random_range(20..150)).for_each(|_| traffic.run_random_action(client));
+            traffic.resume_requests(client, &interrupted_indexes);
+            (0..rng.random_range(0..100)).for_each(|_| traffic.run_random_action(client));
+            if rng.random_bool(0.4) {
+                traffic.delete_during_starved_prefill(client);
+            }
             if epoch_index == EPOCH_COUNT - 1 {
                 traffic.finish_requests(client);
             }

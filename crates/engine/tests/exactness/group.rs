@@ -191,7 +191,11 @@ impl Group {
             for (rank, communicator) in self.ranks.iter_mut().zip(&mut communicators) {
                 let leader_senders = leader_senders.take();
                 threads.push(scope.spawn(move || {
-                    let limits = rank.join_epoch(communicator).unwrap();
+                    // A short epoch may end before a follower has joined it.
+                    let limits = match rank.join_epoch(communicator) {
+                        Ok(limits) => limits,
+                        Err(error) => return error,
+                    };
                     let port = leader_senders.map(|(scheduler_sender, batch_sender)| {
                         let (scheduler, port) = create_scheduler(limits, move |batch| drop(batch_sender.send(batch)));
                         scheduler_sender.send(scheduler).unwrap();
