@@ -179,23 +179,22 @@ impl Traffic {
         }
     }
 
-    /// Fills the cache with the documents, and deletes a request while prompts that diverge inside a document's page
-    /// wait for their first row. Independent actions rarely reach this state.
-    fn delete_during_starved_prefill(&mut self, client: &mut Client) {
+    /// Fills the cache with the documents, cancels prompts that diverge inside a document's page before their first
+    /// row, and deletes a request. Independent actions rarely reach this state.
+    fn delete_after_starved_prefill(&mut self, client: &mut Client) {
         self.ask_about_documents(client);
         self.finish_requests(client);
-        for _ in 0..3 {
+        for index in 0..4 {
             let document = self.documents.choose(&mut self.rng).unwrap();
             let mut prompt = document[..self.rng.random_range(1..=document.len().min(PAGE_TOKEN_COUNT / 2))].to_vec();
-            prompt.extend(create_token_ids(self.rng.random(), self.rng.random_range(20..32)));
-            self.submit_request(client, prompt, false);
+            prompt.extend(create_token_ids(self.rng.random(), 20 + 4 * index));
+            self.submit_request(client, prompt, index > 0);
         }
-        self.receive_event(client);
-        self.delete_request(client, 0);
-        let active_count = self.list_indexes(|request| request.is_active).len();
-        while self.list_indexes(|request| request.is_active).len() == active_count && active_count > 0 {
+        while self.requests.iter().any(|request| request.is_active && request.should_cancel_at_admission) {
             self.receive_event(client);
         }
+        self.delete_request(client, 0);
+        self.finish_requests(client);
     }
 }
 
@@ -225,7 +224,7 @@ fn run_seed(model: &TestModel, seed: u64) -> Vec<SchedulerStatistics> {
             traffic.resume_requests(client, &interrupted_indexes);
             (0..rng.random_range(0..100)).for_each(|_| traffic.run_random_action(client));
             if rng.random_bool(0.4) {
-                traffic.delete_during_starved_prefill(client);
+                traffic.delete_after_starved_prefill(client);
             }
             if epoch_index == EPOCH_COUNT - 1 {
                 traffic.finish_requests(client);
