@@ -1,22 +1,20 @@
 //! `caldera keys`: edits one node's key list, which the node then sends to its peers.
 
 use std::io::Write;
-use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use caldera_cluster::ClusterConfig;
 use caldera_server::{KeyFile, KeyList};
 use clap::{Args, Subcommand};
 
+use super::status::ClusterArguments;
 use crate::table::format_table;
 
 #[derive(Args)]
 pub struct KeysArguments {
     #[command(subcommand)]
     command: KeysCommand,
-    /// The cluster file, or the data directory of `caldera up`
-    #[arg(long, global = true, value_name = "FILE", default_value = caldera_cluster::CLUSTER_FILE_NAME)]
-    config: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterArguments,
     /// This machine's node [default: the first node whose data directory exists here]
     #[arg(long, global = true)]
     name: Option<String>,
@@ -39,7 +37,7 @@ enum KeysCommand {
 }
 
 pub fn run(arguments: KeysArguments) -> Result<()> {
-    let config = ClusterConfig::load(&arguments.config)?;
+    let config = arguments.cluster.load_config()?;
     let rank = match &arguments.name {
         Some(name) => Some(config.get_rank(name)?),
         None => (0..config.nodes.len()).find(|&rank| config.get_data_directory(rank).is_dir()),

@@ -28,13 +28,23 @@ pub struct StatusArguments {
 #[derive(Args)]
 pub struct ClusterArguments {
     /// The cluster file, or the --data-dir of `caldera up`
-    #[arg(long, visible_alias = "data-dir", value_name = "PATH", default_value = "/etc/caldera/cluster.toml")]
+    #[arg(
+        long,
+        global = true,
+        visible_alias = "data-dir",
+        value_name = "PATH",
+        default_value = "/etc/caldera/cluster.toml"
+    )]
     config: PathBuf,
 }
 
 impl ClusterArguments {
+    pub fn load_config(&self) -> Result<ClusterConfig> {
+        ClusterConfig::load(&self.config)
+    }
+
     pub fn create_client(&self) -> Result<OperatorClient> {
-        OperatorClient::new(ClusterConfig::load(&self.config)?)
+        OperatorClient::new(self.load_config()?)
     }
 }
 

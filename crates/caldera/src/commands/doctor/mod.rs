@@ -1,5 +1,7 @@
 //! `caldera doctor`: checks every machine and cable, and names the machine and the fix for each fault.
 
+mod host;
+
 use std::fmt::Display;
 use std::net::TcpListener;
 use std::path::Path;
@@ -67,6 +69,8 @@ pub async fn run(arguments: DoctorArguments) -> Result<()> {
             "the node is running; omit --local to check it",
         );
     }
+    let (config, rank) = (client.get_config(), client.get_rank());
+    host::check_host(&config.nodes[rank].name, &config.get_data_directory(rank), &host::run_command, &mut findings);
     if !arguments.local {
         check_group(&client, &arguments, &mut findings).await;
     }
