@@ -28,8 +28,9 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<(u16, u8)>| {
         header[usize::from(offset) % MODEL.0.len()] = value;
     }
     let file = tempfile::NamedTempFile::new().unwrap();
+    // A file that ends in zeros would be refused. Bytes of 1 are finite in every weight type.
+    header.resize(file_byte_count as usize, 1);
     std::fs::write(&file, header).unwrap();
-    file.as_file().set_len(file_byte_count).unwrap();
     if let Ok(checkpoint) = Checkpoint::open(&file, OpenOptions::default()) {
         for layer in &checkpoint.get_tensors().layers {
             layer.output.select_rows(0..1).read_values().unwrap();

@@ -1,5 +1,6 @@
 //! An opened model: its configuration, tensor locations and content hash.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -8,12 +9,14 @@ use caldera_kernels::WeightType;
 
 use crate::binding::ModelTensors;
 use crate::config::ModelConfig;
-use crate::error::Result;
+use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
 use crate::generate::{GeneratedShape, build_header};
 use crate::gguf::{self, Metadata};
-use crate::hash::get_file_digest;
+use crate::hash::{get_file_digest, get_file_sha256};
+use crate::parallel::{get_core_count, run_in_parallel};
 use crate::transformers;
+use crate::zero_tail::verify_file_tails;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OpenOptions {
@@ -36,6 +39,8 @@ pub(crate) struct ModelFiles {
     /// Every file that determines the logits, in a fixed order.
     pub files: Vec<Arc<SourceFile>>,
     pub metadata: Option<Metadata>,
+    /// Whether release 0.4.0 computed other logits from the same files. Requests that it saved must not continue.
+    pub is_reinterpreted: bool,
 }
 
 pub struct Checkpoint {
@@ -47,10 +52,12 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Opens a GGUF file, any part of a split GGUF file, or a safetensors directory. Reads no matrix data.
+    /// Opens a GGUF file, any part of a split GGUF file, or a safetensors directory. Reads only the headers and
+    /// the last rows of each file.
     pub fn open(path: impl AsRef<Path>, options: OpenOptions) -> Result<Self> {
         let path = path.as_ref();
         let mut model = if path.is_dir() { transformers::open_model(path)? } else { gguf::open_model(path)? };
+        verify_file_tails(&model)?;
         if let Some(weight_type) = options.quantize {
             model.tensors.set_quantization(weight_type)?;
         }
@@ -103,7 +110,34 @@ impl Checkpoint {
         for file in &self.model.files {
             hasher.update(&get_file_digest(file, cache_directory, &self.hashed_byte_count)?);
         }
+        if self.model.is_reinterpreted {
+            hasher.update(b"interpretation 2");
+        }
         Ok(*content_hash.insert(hasher.finalize().into()))
+    }
+
+    /// Compares the model's files with `expected_hashes`, which maps file names to SHA-256 values in hexadecimal. It
+    /// must list every weight file, and may list `config.json`. Results are cached as in [`Self::get_content_hash`].
+    pub fn verify_sha256(
+        &self,
+        expected_hashes: &BTreeMap<String, String>,
+        cache_directory: Option<&Path>,
+    ) -> Result<()> {
+        let get_name = |file: &SourceFile| file.path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let names: Vec<_> = self.model.files.iter().map(|file| get_name(file)).collect();
+        if let Some(name) = expected_hashes.keys().find(|name| !names.contains(name)) {
+            return Err(refusal!("{name:?} is not a file of the model {}", self.path.display()));
+        }
+        if let Some(name) = names.iter().find(|&name| name != "config.json" && !expected_hashes.contains_key(name)) {
+            return Err(refusal!("the model's file {name:?} has no expected hash"));
+        }
+        let jobs = self.model.files.iter().filter_map(|file| Some((file, expected_hashes.get(&get_name(file))?)));
+        run_in_parallel(get_core_count().min(names.len()), jobs, |(): &mut (), (file, expected)| {
+            let actual = blake3::Hash::from_bytes(get_file_sha256(file, cache_directory)?).to_hex();
+            let is_equal = actual.eq_ignore_ascii_case(expected.trim());
+            ensure!(is_equal, "{}: the SHA-256 is {actual}, expected {expected}", file.path.display());
+            Ok(())
+        })
     }
 
     /// Returns the share of the files' bytes that [`Self::get_content_hash`] has covered, from 0 to 1. Never blocks.

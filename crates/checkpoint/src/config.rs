@@ -8,7 +8,7 @@ use crate::error::{Result, ensure};
 /// Upper bound of every dimension. It keeps products of two dimensions far from overflow.
 const MAX_DIMENSION: usize = 1 << 24;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ModelConfig {
     pub architecture: Architecture,
     /// Excludes multi-token-prediction layers, which are not loaded.

@@ -6,6 +6,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use sha2::{Digest as _, Sha256};
+
 use crate::error::Result;
 use crate::file::{FileIdentity, SourceFile};
 use crate::parallel::{get_core_count, run_in_parallel};
@@ -22,21 +24,51 @@ pub(crate) fn get_file_digest(
     cache_directory: Option<&Path>,
     hashed_byte_count: &AtomicU64,
 ) -> Result<Digest> {
+    let mut is_computed = false;
+    let digest = get_cached_digest(file, cache_directory, "digest", || {
+        is_computed = true;
+        compute_file_digest(file, hashed_byte_count)
+    })?;
+    if !is_computed {
+        hashed_byte_count.fetch_add(file.identity.byte_count, Ordering::Relaxed);
+    }
+    Ok(digest)
+}
+
+/// Returns the hash that publishers list. Unlike the digest, it takes one thread per file.
+pub(crate) fn get_file_sha256(file: &SourceFile, cache_directory: Option<&Path>) -> Result<Digest> {
+    get_cached_digest(file, cache_directory, "sha256", || {
+        tracing::info!("computing the SHA-256 of {}", file.path.display());
+        let (byte_count, mut hasher, mut buffer) = (file.identity.byte_count, Sha256::new(), Vec::new());
+        for offset in (0..byte_count).step_by(CHUNK_BYTE_COUNT as usize) {
+            file.read_range(offset, CHUNK_BYTE_COUNT.min(byte_count - offset) as usize, &mut buffer)?;
+            hasher.update(&buffer);
+        }
+        file.verify_unchanged()?;
+        Ok(hasher.finalize().into())
+    })
+}
+
+fn get_cached_digest(
+    file: &SourceFile,
+    cache_directory: Option<&Path>,
+    extension: &str,
+    compute_digest: impl FnOnce() -> Result<Digest>,
+) -> Result<Digest> {
     let Some(cache_directory) = cache_directory else {
-        return compute_file_digest(file, hashed_byte_count);
+        return compute_digest();
     };
     let absolute_path = file.path.canonicalize().unwrap_or_else(|_| file.path.clone());
     let path_hash = blake3::hash(absolute_path.as_os_str().as_encoded_bytes()).to_hex();
-    let entry_path = cache_directory.join(format!("{}.digest", &path_hash[..32]));
+    let entry_path = cache_directory.join(format!("{}.{extension}", &path_hash[..32]));
     if let Ok(entry) = fs::read(&entry_path)
         && let Some(digest) = entry.first_chunk()
         && entry == encode_entry(digest, &file.identity)
     {
-        hashed_byte_count.fetch_add(file.identity.byte_count, Ordering::Relaxed);
         return Ok(*digest);
     }
     wait_for_timestamp_tick(&file.identity);
-    let digest = compute_file_digest(file, hashed_byte_count)?;
+    let digest = compute_digest()?;
     if let Err(error) = write_entry(cache_directory, &entry_path, &encode_entry(&digest, &file.identity)) {
         tracing::warn!("cannot cache the model hash in {}: {error}", cache_directory.display());
     }

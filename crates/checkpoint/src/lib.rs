@@ -17,6 +17,7 @@ mod quantize;
 mod rope;
 mod tensor;
 mod transformers;
+mod zero_tail;
 
 pub use architecture::Architecture;
 pub use binding::{LayerTensors, MlpTensors, ModelTensors};

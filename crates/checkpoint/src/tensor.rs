@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use caldera_kernels::{WeightType, dequantize_row};
+use caldera_kernels::{WeightType, dequantize_row, is_finite_row};
 
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
@@ -73,6 +73,17 @@ impl TensorEntry {
     }
 }
 
+/// Refuses tensors that share bytes, with which a small file could describe a model of any size.
+pub(crate) fn validate_disjoint(entries: &[TensorEntry]) -> Result<()> {
+    let mut entries: Vec<_> = entries.iter().collect();
+    entries.sort_by_key(|entry| entry.offset);
+    for pair in entries.windows(2) {
+        let is_disjoint = pair[0].offset + pair[0].get_byte_count()? <= pair[1].offset;
+        ensure!(is_disjoint, "the data of tensors {:?} and {:?} overlap", pair[0].name, pair[1].name);
+    }
+    Ok(())
+}
+
 /// The tensors of all of a model's files that no role has consumed yet.
 #[derive(Default)]
 pub(crate) struct TensorTable {
@@ -110,6 +121,7 @@ impl TensorTable {
             column_count,
             stored_type: entry.stored_type,
             offset: entry.offset,
+            name: entry.name.into(),
             file,
         })
     }
@@ -128,7 +140,8 @@ pub struct Tensor {
     pub column_count: usize,
     stored_type: StoredType,
     offset: u64,
-    file: Arc<SourceFile>,
+    pub(crate) name: Arc<str>,
+    pub(crate) file: Arc<SourceFile>,
 }
 
 /// Reusable memory for [`Tensor::read_rows`].
@@ -172,8 +185,26 @@ impl Tensor {
     }
 
     /// Reads all rows, in the GGUF encoding of `weight_type`. Only the blocks that overlap `columns` are defined, so a
-    /// rank converts no other rank's weights.
+    /// rank converts no other rank's weights. Fails if one of those blocks has a NaN or an infinity.
     pub fn read_rows<'a>(&self, columns: Range<usize>, buffers: &'a mut ReadBuffers) -> Result<&'a [u8]> {
+        let rows = self.convert_rows(columns.clone(), buffers)?;
+        let block_byte_count = self.weight_type.get_block_byte_count();
+        let start = columns.start / self.weight_type.get_block_width() * block_byte_count;
+        let end = self.weight_type.get_row_byte_count(columns.end);
+        let is_invalid = |row: &[u8]| !is_finite_row(self.weight_type, &row[start..end]);
+        match rows.chunks_exact(self.get_row_byte_count()).position(is_invalid) {
+            None => Ok(rows),
+            Some(row_index) => Err(refusal!(
+                "{}: tensor {:?} has a weight or scale that is NaN or infinite as {}, in the row at byte {}",
+                self.file.path.display(),
+                self.name,
+                self.weight_type,
+                self.select_rows(row_index..row_index + 1).offset
+            )),
+        }
+    }
+
+    fn convert_rows<'a>(&self, columns: Range<usize>, buffers: &'a mut ReadBuffers) -> Result<&'a [u8]> {
         let ReadBuffers { stored, values, converted } = buffers;
         let stored_row_byte_count = self.get_stored_row_byte_count();
         self.file.read_range(self.offset, self.row_count * stored_row_byte_count, stored)?;

@@ -1,5 +1,6 @@
 //! The `[settings]` table of the cluster file, which each node can override in `[node.settings]`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 pub use bytesize::ByteSize;
@@ -50,6 +51,8 @@ macro_rules! define_settings {
 define_settings! {
     /// A GGUF file or a safetensors directory. Required.
     model: PathBuf,
+    /// The expected SHA-256 of each of the model's files, by file name. Default: no check.
+    model_sha256: BTreeMap<String, String>,
     /// The weight type to which a safetensors model is quantized at load.
     quantize: String,
     /// A file that replaces the model's chat template.

@@ -25,4 +25,4 @@ pub use kernel_set::{KernelSetError, Kernels};
 pub use matmul::{GatedProjection, Projection, ReducedProjection};
 pub use matrix::{Matrix, MatrixLayout, MatrixSource, PANEL_WIDTH, pack_matrix};
 pub use residual::ResidualUpdate;
-pub use weight_type::{WeightType, dequantize_row};
+pub use weight_type::{WeightType, dequantize_row, is_finite_row};

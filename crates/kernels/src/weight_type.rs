@@ -175,3 +175,24 @@ fn dequantize_block(weight_type: WeightType, block: &DecodedBlock) -> [f32; BLOC
     let bias = weight_type.get_quant_bias();
     std::array::from_fn(|index| half_scales[index / 16] * (i32::from(block.quants[index]) - bias) as f32 - minimum)
 }
+
+/// Returns whether every weight in the whole GGUF blocks `bytes` is finite. Reads only the scales of quantized types.
+pub fn is_finite_row(weight_type: WeightType, bytes: &[u8]) -> bool {
+    // The folds have no early exit, so that they are vectorized.
+    let check_halves = |exponent_mask: u16| {
+        let is_finite = |half: &[u8; 2]| u16::from_le_bytes(*half) & exponent_mask != exponent_mask;
+        bytes.as_chunks().0.iter().fold(true, |all, half| all & is_finite(half))
+    };
+    let scale_offsets: &[usize] = match weight_type {
+        WeightType::F16 => return check_halves(0x7c00),
+        WeightType::BF16 => return check_halves(0x7f80),
+        WeightType::F32 => {
+            return bytes.as_chunks().0.iter().fold(true, |all, word| all & f32::from_le_bytes(*word).is_finite());
+        }
+        WeightType::Q4_0 | WeightType::Q8_0 => &[0],
+        WeightType::Q4K | WeightType::Q5K => &[0, 2],
+        WeightType::Q6K => &[208],
+    };
+    let mut blocks = bytes.chunks_exact(weight_type.get_block_byte_count());
+    blocks.all(|block| scale_offsets.iter().all(|offset| block[offset + 1] & 0x7c != 0x7c))
+}

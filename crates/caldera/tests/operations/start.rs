@@ -158,3 +158,20 @@ fn node_with_an_old_key_list_gives_a_retryable_refusal_until_it_has_the_lists_of
         get_status(&request_path, &known_key) == 404
     });
 }
+
+#[test]
+fn node_starts_only_if_the_model_has_the_pinned_hash() {
+    let mut site = Site::install(1, "mesh", "");
+    let pin_hash = |site: &Site, hash: &str| {
+        let hashes = [("model.gguf".to_owned(), hash.to_owned())];
+        site.edit_config(0, |config| config.settings.model_sha256 = Some(hashes.into()));
+    };
+    let output = std::process::Command::new("sha256sum").arg(site.get_path("model.gguf")).output().unwrap();
+    let hash = get_text(output, true)[..64].to_owned();
+    pin_hash(&site, &"0".repeat(64));
+    let text = get_text(site.run_on_machine(0, "node --name ws0"), false);
+    assert!(text.contains("model_sha256") && text.contains(&format!("model.gguf: the SHA-256 is {hash}")), "{text}");
+    pin_hash(&site, &hash.to_uppercase());
+    site.start_node(0);
+    site.wait_until_serving();
+}

@@ -5,16 +5,17 @@ use std::io::{ErrorKind, Read};
 use super::metadata::{Metadata, MetadataValue};
 use super::types::find_stored_type;
 use crate::error::{Result, ensure, refusal};
-use crate::tensor::TensorEntry;
+use crate::tensor::{TensorEntry, validate_disjoint};
 
 pub(super) const MAGIC: [u8; 4] = *b"GGUF";
 pub(super) const ARRAY_TYPE_ID: u32 = 9;
 
 /// The header of a model with 262,144 tokens and their merges has about 15 MiB and 1,300,000 array elements.
-const MAX_HEADER_BYTE_COUNT: u64 = 256 << 20;
-const MAX_TOTAL_ELEMENT_COUNT: u64 = 1 << 24;
-const MAX_ENTRY_COUNT: u64 = 1 << 20;
+const MAX_HEADER_BYTE_COUNT: u64 = 64 << 20;
+const MAX_TOTAL_ELEMENT_COUNT: u64 = 1 << 22;
+const MAX_ENTRY_COUNT: u64 = 1 << 17;
 const MAX_NAME_BYTE_COUNT: u64 = 1024;
+const DEFAULT_ALIGNMENT: u64 = 32;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Header {
@@ -24,6 +25,16 @@ pub struct Header {
 
 /// Parses the header of a file of `file_byte_count` bytes, and checks that every tensor's data lies inside the file.
 pub fn parse_header(reader: impl Read, file_byte_count: u64) -> Result<Header> {
+    parse_part_header(reader, file_byte_count, &Metadata::default()).map(|(header, _)| header)
+}
+
+/// Parses the header of a part of a split file. Also returns whether the alignment in `first_metadata`, the metadata of
+/// the first part, has moved the tensors.
+pub(super) fn parse_part_header(
+    reader: impl Read,
+    file_byte_count: u64,
+    first_metadata: &Metadata,
+) -> Result<(Header, bool)> {
     let mut parser = Parser { reader, position: 0, file_byte_count, element_count: 0 };
     ensure!(parser.read_array()? == MAGIC, "not a GGUF file (a safetensors model is opened by its directory)");
     let version = parser.read_u32()?;
@@ -41,7 +52,18 @@ pub fn parse_header(reader: impl Read, file_byte_count: u64) -> Result<Header> {
     }
     let mut tensors = (0..tensor_count).map(|_| parser.read_tensor_entry()).collect::<Result<Vec<_>>>()?;
 
-    let alignment = get_alignment(&metadata)?;
+    let own_alignment = get_alignment(&metadata)?;
+    let data_byte_count = tensors.iter().try_fold(0, |end, tensor| {
+        tensor.get_byte_count().map(|byte_count| tensor.offset.saturating_add(byte_count).max(end))
+    })?;
+    let matches_file_size = |alignment| {
+        let padded_byte_count = data_byte_count.checked_next_multiple_of(alignment);
+        file_byte_count.checked_sub(parser.position.next_multiple_of(alignment)) == padded_byte_count
+    };
+    // Later parts have no alignment key. The `gguf` package pads them like the first part, and `llama-gguf-split` to
+    // the default, so only the file's size tells which applies.
+    let is_inherited = metadata.get("general.alignment").is_none() && !matches_file_size(DEFAULT_ALIGNMENT);
+    let alignment = if is_inherited { get_alignment(first_metadata)? } else { own_alignment };
     let data_offset = parser.position.next_multiple_of(alignment);
     for tensor in &mut tensors {
         ensure!(
@@ -53,11 +75,13 @@ pub fn parse_header(reader: impl Read, file_byte_count: u64) -> Result<Header> {
         tensor.offset = tensor.offset.saturating_add(data_offset);
         tensor.validate_extent(file_byte_count)?;
     }
-    Ok(Header { metadata, tensors })
+    validate_disjoint(&tensors)?;
+    let is_moved = !tensors.is_empty() && data_offset != parser.position.next_multiple_of(own_alignment);
+    Ok((Header { metadata, tensors }, is_moved))
 }
 
 pub(super) fn get_alignment(metadata: &Metadata) -> Result<u64> {
-    let alignment = metadata.get_count("general.alignment")?.unwrap_or(32) as u64;
+    let alignment = metadata.get_count("general.alignment")?.map_or(DEFAULT_ALIGNMENT, |count| count as u64);
     ensure!(alignment.is_power_of_two(), "general.alignment {alignment} is not a power of two");
     Ok(alignment)
 }

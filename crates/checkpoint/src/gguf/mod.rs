@@ -33,9 +33,9 @@ pub(crate) fn bind_header(header: Header, file: Arc<SourceFile>) -> Result<Model
     bind_model(parts)
 }
 
-fn bind_model(split::Parts { stem, metadata, mut table, files }: split::Parts) -> Result<ModelFiles> {
+fn bind_model(split::Parts { stem, metadata, mut table, files, is_realigned }: split::Parts) -> Result<ModelFiles> {
     let (config, schema) = config::read_config(&metadata, &mut table)?;
     let tensors = bind_tensors(table, &config, &schema)?;
     let name = metadata.get_string("general.name")?.map_or(stem, str::to_owned);
-    Ok(ModelFiles { name, config, tensors, files, metadata: Some(metadata) })
+    Ok(ModelFiles { name, config, tensors, files, metadata: Some(metadata), is_reinterpreted: is_realigned })
 }

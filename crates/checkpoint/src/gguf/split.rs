@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use super::header::{Header, parse_header};
+use super::header::{Header, parse_part_header};
 use super::metadata::Metadata;
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
@@ -17,16 +17,19 @@ pub(super) struct Parts {
     pub metadata: Metadata,
     pub table: TensorTable,
     pub files: Vec<Arc<SourceFile>>,
+    /// Whether the first part's alignment has moved the tensors of a later part.
+    pub is_realigned: bool,
 }
 
-fn open_part(path: &Path) -> Result<(Arc<SourceFile>, Header)> {
+fn open_part(path: &Path, first_metadata: &Metadata) -> Result<(Arc<SourceFile>, Header, bool)> {
     let file = SourceFile::open(path)?;
-    let header = parse_header(file.create_reader(), file.identity.byte_count).map_err(|error| error.add_path(path))?;
-    Ok((file, header))
+    let (header, is_realigned) = parse_part_header(file.create_reader(), file.identity.byte_count, first_metadata)
+        .map_err(|error| error.add_path(path))?;
+    Ok((file, header, is_realigned))
 }
 
 pub(super) fn open_parts(path: &Path) -> Result<Parts> {
-    let (file, header) = open_part(path)?;
+    let (file, header, _) = open_part(path, &Metadata::default())?;
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let part_count = header.metadata.get_count("split.count").map_err(|error| error.add_path(path))?.unwrap_or(1);
     if part_count <= 1 {
@@ -44,7 +47,8 @@ pub(super) fn open_parts(path: &Path) -> Result<Parts> {
     let mut tensor_counts = Vec::new();
     for part_index in 0..part_count {
         let part_path = path.with_file_name(format!("{stem}-{:05}{suffix}.gguf", part_index + 1));
-        let (file, header) = open_part(&part_path)?;
+        let (file, header, is_realigned) = open_part(&part_path, &parts.metadata)?;
+        parts.is_realigned |= is_realigned;
         validate_part(&header.metadata, part_index, &parts.metadata).map_err(|error| error.add_path(&part_path))?;
         tensor_counts.push(format!("{} has {}", part_path.display(), header.tensors.len()));
         parts.add_part(file, header)?;

@@ -5,6 +5,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
+use super::precedence::remove_unused_members;
 use crate::architecture::{Architecture, Presence};
 use crate::binding::{ExpertNames, TensorNames, TensorSchema};
 use crate::config::{ExpertConfig, ModelConfig, Scoring, compute_default_attention_scale};
@@ -65,14 +66,28 @@ impl Fields<'_> {
     }
 }
 
-pub(super) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, TensorSchema)> {
+/// The third result is whether a member that Transformers does not use would change the configuration.
+pub(super) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, TensorSchema, bool)> {
+    let architecture = Architecture::from_model_type(&Fields(json).require::<String>("model_type")?)?;
+    let (config, schema) = read_members(&remove_unused_members(json, architecture), architecture)?;
+    let has_conflict = read_members(json, architecture).is_ok_and(|(other_config, _)| other_config != config);
+    Ok((config, schema, has_conflict))
+}
+
+/// Returns the name of the weight file or index that replaces the default ones.
+pub(super) fn get_weight_file_name(json: &Map<String, Value>) -> Result<Option<String>> {
+    Fields(json).get("transformers_weights")
+}
+
+fn read_members(json: &Map<String, Value>, architecture: Architecture) -> Result<(ModelConfig, TensorSchema)> {
     let fields = Fields(json);
-    let architecture = Architecture::from_model_type(&fields.require::<String>("model_type")?)?;
     ensure!(
         fields.get::<Value>("quantization_config")?.is_none(),
         "quantization_config is not supported; use the unquantized model or a GGUF file"
     );
-    fields.restrict("hidden_act", |name: String| name == "silu")?;
+    fields.restrict("hidden_act", |name: String| name == "silu" || name == "swish")?;
+    fields.restrict("is_causal", |is_causal: bool| is_causal)?;
+    fields.restrict("per_layer_config", |layers: Map<String, Value>| layers.is_empty())?;
     fields.restrict("mlp_bias", |has_bias: bool| !has_bias)?;
     fields.restrict("rope_interleaved", |is_interleaved: bool| !is_interleaved)?;
     fields.restrict("use_sliding_window", |is_sliding: bool| !is_sliding)?;

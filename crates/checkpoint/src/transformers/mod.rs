@@ -1,38 +1,43 @@
 //! Model directories in the Transformers layout: `config.json` and safetensors files.
 
 mod config;
+mod precedence;
 mod safetensors;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::binding::bind_tensors;
 use crate::checkpoint::ModelFiles;
-use crate::error::{Result, ensure, refusal};
+use crate::error::{CheckpointError, Result, ensure, refusal};
 use crate::file::SourceFile;
 use crate::tensor::TensorTable;
 
 /// The limit that the safetensors format sets for its header. It also applies to the other JSON documents.
 const MAX_JSON_BYTE_COUNT: u64 = 100_000_000;
+/// Bounds the memory of a parsed document. A header has about 8 values per tensor, and an index has 1.
+const MAX_JSON_VALUE_COUNT: usize = 1 << 20;
 
 pub(crate) fn open_model(directory: &Path) -> Result<ModelFiles> {
     let config_file = SourceFile::open(&directory.join("config.json"))?;
     let json = read_json(&config_file, 0, config_file.identity.byte_count)?;
-    let (config, mut schema) = config::read_config(&json).map_err(|error| error.add_path(&config_file.path))?;
+    let add_path = |error: CheckpointError| error.add_path(&config_file.path);
+    let (config, mut schema, is_reinterpreted) = config::read_config(&json).map_err(add_path)?;
+    let weight_file_name = config::get_weight_file_name(&json).map_err(add_path)?;
 
     let mut table = TensorTable::default();
     let mut files = vec![config_file];
-    for path in list_weight_files(directory)? {
+    for path in list_weight_files(directory, weight_file_name.as_deref())? {
         let file = SourceFile::open(&path)?;
         safetensors::read_entries(&file)?.into_iter().try_for_each(|entry| table.insert(entry, &file))?;
         files.push(file);
     }
     config::detect_expert_names(&table, &mut schema.names);
     let tensors = bind_tensors(table, &config, &schema).map_err(|error| error.add_path(directory))?;
-    Ok(ModelFiles { name: get_directory_name(directory), config, tensors, files, metadata: None })
+    Ok(ModelFiles { name: get_directory_name(directory), config, tensors, files, metadata: None, is_reinterpreted })
 }
 
 fn read_json<T: DeserializeOwned>(file: &SourceFile, offset: u64, byte_count: u64) -> Result<T> {
@@ -42,19 +47,28 @@ fn read_json<T: DeserializeOwned>(file: &SourceFile, offset: u64, byte_count: u6
     let mut bytes = Vec::new();
     file.read_range(offset, byte_count as usize, &mut bytes)?;
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    let value_count = bytes.iter().filter(|byte| matches!(byte, b',' | b'[' | b'{')).count();
+    ensure!(value_count <= MAX_JSON_VALUE_COUNT, "{path}: the JSON has more than {MAX_JSON_VALUE_COUNT} values");
     serde_json::from_slice(bytes).map_err(|error| refusal!("{path}: {error}"))
 }
 
-fn list_weight_files(directory: &Path) -> Result<Vec<PathBuf>> {
+fn list_weight_files(directory: &Path, explicit_name: Option<&str>) -> Result<Vec<PathBuf>> {
     #[derive(Deserialize)]
     struct Index {
         weight_map: BTreeMap<String, String>,
     }
 
-    let (single_path, index_path) =
-        (directory.join("model.safetensors"), directory.join("model.safetensors.index.json"));
-    if single_path.exists() || !index_path.exists() {
-        return Ok(vec![single_path]);
+    let (single_name, index_name) = ("model.safetensors", "model.safetensors.index.json");
+    let is_sharded = !directory.join(single_name).exists() && directory.join(index_name).exists();
+    let name = explicit_name.unwrap_or(if is_sharded { index_name } else { single_name });
+    ensure!(
+        Path::new(name).components().all(|component| matches!(component, Component::Normal(_) | Component::CurDir)),
+        "transformers_weights = {name:?} is outside the model directory {}",
+        directory.display()
+    );
+    let index_path = directory.join(name);
+    if !name.ends_with(".safetensors.index.json") {
+        return Ok(vec![index_path]);
     }
     let index_file = SourceFile::open(&index_path)?;
     let index: Index = read_json(&index_file, 0, index_file.identity.byte_count)?;

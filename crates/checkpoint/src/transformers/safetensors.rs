@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 use super::read_json;
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
-use crate::tensor::{StoredType, TensorEntry};
+use crate::tensor::{StoredType, TensorEntry, validate_disjoint};
 
 #[derive(Deserialize)]
 struct Member {
@@ -27,7 +27,8 @@ pub(super) fn read_entries(file: &SourceFile) -> Result<Vec<TensorEntry>> {
         .into_iter()
         .filter(|(name, _)| name != "__metadata__")
         .map(|(name, member)| convert_member(name, member, 8 + header_byte_count, file.identity.byte_count))
-        .collect::<Result<_>>()
+        .collect::<Result<Vec<_>>>()
+        .and_then(|entries| validate_disjoint(&entries).map(|()| entries))
         .map_err(|error| error.add_path(&file.path))
 }
 

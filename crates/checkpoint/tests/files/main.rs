@@ -1,6 +1,7 @@
 //! Opens model files as they are published, and as they are damaged.
 
 mod content_hash;
+mod damaged_weights;
 mod fixture;
 mod generator;
 mod gguf_models;

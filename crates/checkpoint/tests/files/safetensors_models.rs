@@ -77,6 +77,10 @@ fn unsupported_configuration_is_refused_by_name() {
         ("rope_scaling", json!({"type": "dynamic", "factor": 2}), "unsupported RoPE scaling type \"dynamic\""),
         ("rope_parameters", json!({"rope_type": "llama3", "factor": 8}), "low_freq_factor is missing"),
         ("hidden_act", json!("gelu"), "hidden_act = \"gelu\""),
+        ("is_causal", json!(false), "is_causal = false"),
+        ("per_layer_config", json!({"0": {"rms_norm_eps": 1}}), "per_layer_config"),
+        ("transformers_weights", json!("../model.safetensors"), "outside the model directory"),
+        ("transformers_weights", json!("absent.safetensors"), "absent.safetensors: No such file"),
         ("use_sliding_window", json!(true), "use_sliding_window"),
         ("quantization_config", json!({"quant_method": "awq"}), "quantization_config"),
         ("attention_bias", json!(true), "q_proj.bias\" is missing"),
@@ -124,5 +128,34 @@ fn quantization_at_load_has_bounded_error_and_is_independent_of_the_column_range
             };
             assert_eq!(read_second_blocks(48..64), read_second_blocks(0..64));
         }
+    }
+}
+
+/// Returns the content hash that release 0.4.0 computes for a directory whose files are smaller than one chunk.
+fn compute_released_hash(directory: &Path) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new_derive_key("caldera model content v1");
+    hasher.update(&u32::MAX.to_le_bytes());
+    for name in ["config.json", "model.safetensors"] {
+        hasher.update(blake3::hash(blake3::hash(&fs::read(directory.join(name)).unwrap()).as_bytes()).as_bytes());
+    }
+    hasher.finalize().into()
+}
+
+#[test]
+fn content_hash_differs_from_that_of_0_4_0_only_if_the_logits_do() {
+    let directory = create_directory();
+    let yarn = json!({"type": "yarn", "factor": 4, "original_max_position_embeddings": 1024});
+    for (members, is_changed) in [
+        (json!({"hidden_act": "swish", "is_causal": true, "routed_scaling_factor": 2}), false),
+        (json!({"rope_scaling": yarn, "rope_parameters": yarn}), false),
+        (json!({"rope_scaling": yarn, "original_max_position_embeddings": 1024}), false),
+        (json!({"rope_scaling": yarn, "original_max_position_embeddings": 256}), true),
+        (json!({"rope_scaling": yarn, "rope_parameters": {"rope_type": "default"}}), true),
+    ] {
+        let mut config = create_config();
+        config.as_object_mut().unwrap().extend(members.as_object().unwrap().clone());
+        fs::write(directory.path().join("config.json"), config.to_string()).unwrap();
+        let hash = open_path(directory.path()).unwrap().get_content_hash(None).unwrap();
+        assert_eq!(hash != compute_released_hash(directory.path()), is_changed, "{members}");
     }
 }

@@ -1,7 +1,10 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use caldera_checkpoint::gguf::{encode_header, parse_header};
 use caldera_checkpoint::{GeneratedShape, WeightType, WeightTypeMix};
+use sha2::{Digest, Sha256};
 
 use crate::fixture::{GgufFile, assert_refused, get_preset, open_path, read_matrices};
 
@@ -54,4 +57,61 @@ fn faulty_part_is_named() {
     let renamed = directory.path().join("renamed.gguf");
     fs::rename(first, &renamed).unwrap();
     assert_refused(open_path(&renamed), "not named NAME-NNNNN-of-00003.gguf");
+}
+
+/// Pads the part at `path` to `alignment` without recording it, as the `gguf` package writes later parts.
+fn realign_part(path: &Path, alignment: usize) {
+    let bytes = fs::read(path).unwrap();
+    let header = parse_header(&bytes[..], bytes.len() as u64).unwrap();
+    let mut output = encode_header(&mut header.clone()).unwrap().0;
+    output.resize(output.len().next_multiple_of(alignment), 0);
+    let data_offset = output.len();
+    for tensor in &header.tensors {
+        let name = [&tensor.name.len().to_le_bytes(), tensor.name.as_bytes()].concat();
+        let name_offset = output.windows(name.len()).position(|window| window == name).unwrap();
+        let field_offset = name_offset + name.len() + 4 + 8 * tensor.shape.len() + 4;
+        let relative_offset = (output.len() - data_offset) as u64;
+        output[field_offset..][..8].copy_from_slice(&relative_offset.to_le_bytes());
+        output.extend(&bytes[tensor.offset as usize..][..tensor.get_byte_count().unwrap() as usize]);
+        output.resize(output.len().next_multiple_of(alignment), 0);
+    }
+    fs::write(path, output).unwrap();
+}
+
+#[test]
+fn later_parts_have_the_alignment_of_the_first_part_or_the_default() {
+    let (mut model, directory) = (GgufFile::generate(&get_preset("tiny")), tempfile::tempdir().unwrap());
+    let expected = read_matrices(&model.open().unwrap());
+    model.metadata.insert("general.alignment", 4096u32);
+    let paths = write_parts(&model, 5, directory.path());
+    assert!(read_matrices(&open_path(&paths[0]).unwrap()) == expected);
+    paths[1..].iter().for_each(|path| realign_part(path, 4096));
+    for path in &paths {
+        assert!(read_matrices(&open_path(path).unwrap()) == expected);
+    }
+}
+
+#[test]
+fn pinned_hashes_detect_a_part_of_another_model() {
+    let (mut model, directory) = (GgufFile::generate(&get_preset("tiny")), tempfile::tempdir().unwrap());
+    let paths = write_parts(&model, 5, directory.path());
+    let hash_file = |path: &PathBuf| {
+        (
+            path.file_name().unwrap().to_str().unwrap().to_owned(),
+            format!("{:x}", Sha256::digest(fs::read(path).unwrap())),
+        )
+    };
+    let mut hashes: BTreeMap<_, _> = paths.iter().map(hash_file).collect();
+    let verify_hashes = |hashes: &BTreeMap<_, _>| {
+        let outcome = open_path(&paths[0]).unwrap().verify_sha256(hashes, Some(&directory.path().join("cache")));
+        outcome.map_err(|error| error.to_string())
+    };
+    assert_eq!([verify_hashes(&hashes), verify_hashes(&hashes)], [Ok(()), Ok(())]);
+    model.tensors.last_mut().unwrap().1[5] ^= 1;
+    write_parts(&model, 5, directory.path());
+    assert!(verify_hashes(&hashes).unwrap_err().contains("00003-of-00003.gguf: the SHA-256 is"));
+    let (_, hash) = hashes.pop_last().unwrap();
+    assert!(verify_hashes(&hashes).unwrap_err().contains("00003-of-00003.gguf\" has no expected hash"));
+    hashes.insert("other.gguf".to_owned(), hash);
+    assert!(verify_hashes(&hashes).unwrap_err().contains("\"other.gguf\" is not a file of the model"));
 }

@@ -156,8 +156,14 @@ async fn open_services(
     membership: &Membership,
 ) -> Result<(Arc<TextModel>, RequestService)> {
     let (hash_plan, text_plan) = (Arc::clone(&plan), Arc::clone(&plan));
-    let hash_task =
-        spawn_blocking(move || hash_plan.checkpoint.get_content_hash(hash_plan.settings.cache_directory.as_deref()));
+    let hash_task = spawn_blocking(move || -> Result<_> {
+        let cache_directory = hash_plan.settings.cache_directory.as_deref();
+        if let Some(expected_hashes) = &hash_plan.settings.model_sha256 {
+            let outcome = hash_plan.checkpoint.verify_sha256(expected_hashes, cache_directory);
+            outcome.map_err(|error| anyhow::anyhow!("model_sha256: {error}"))?;
+        }
+        Ok(hash_plan.checkpoint.get_content_hash(cache_directory)?)
+    });
     let text_task = spawn_blocking(move || {
         TextModel::load(
             &text_plan.checkpoint,

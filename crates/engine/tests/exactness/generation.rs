@@ -127,8 +127,7 @@ fn a_tie_across_vocabulary_shards_goes_to_the_lowest_token_id() {
 #[test]
 fn a_nan_fails_only_its_own_request() {
     for name in MODEL_NAMES {
-        // The first two bytes of a Q4_0 row are an f16 scale, and 0xffff is a NaN.
-        let model = TestModel::generate_edited(name, "token_embd.weight", |rows| rows[0][..2].fill(0xff));
+        let model = TestModel::generate_overflowing(name, "token_embd.weight");
         let mut failing = [10, 11].map(|id| create_generation(id, 90, 5));
         failing[0].prompt = [&failing[0].prompt[..70], &[0], &failing[0].prompt[70..]].concat().into();
         failing[1].sampling.logit_bias = vec![(0, 1000.0)];
@@ -150,10 +149,8 @@ fn a_nan_fails_only_its_own_request() {
 
 #[test]
 fn a_nan_that_only_the_last_rank_sees_fails_the_request() {
-    // The last 18 bytes of a Q4_0 row are the last slice, and start with its scale.
-    let model = TestModel::generate_edited("tiny", "blk.0.ffn_down.weight", |rows| {
-        rows[0].last_chunk_mut::<18>().unwrap()[..2].fill(0xff);
-    });
+    // The last 32 weights of a row are the last slice.
+    let model = TestModel::generate_overflowing("tiny", "blk.0.ffn_down.weight");
     let streams = Group::load_mesh(&model).run_generations(&[create_generation(1, 20, 5)]);
     assert_eq!((&streams[0].failure, streams[0].tokens.len()), (&Some(Refusal::NonFiniteValue), 0));
 }

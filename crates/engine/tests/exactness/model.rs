@@ -29,7 +29,21 @@ impl TestModel {
 
     /// `edit_rows` receives the stored bytes of each row of `tensor_name`.
     pub fn generate_edited(preset_name: &str, tensor_name: &str, edit_rows: impl FnOnce(&mut [&mut [u8]])) -> Self {
-        let file = generate_file(preset_name);
+        Self::edit_tensor(generate_file(preset_name), tensor_name, edit_rows)
+    }
+
+    /// Generates a model of F32 matrices. The first row of `tensor_name` ends in 32 weights whose products overflow.
+    pub fn generate_overflowing(preset_name: &str, tensor_name: &str) -> Self {
+        let weight_types = caldera_checkpoint::WeightTypeMix::Uniform(caldera_checkpoint::WeightType::F32);
+        let file = NamedTempFile::new().unwrap();
+        generate_model(&file, &GeneratedShape { weight_types, ..GeneratedShape::from_name(preset_name).unwrap() }, 1)
+            .unwrap();
+        Self::edit_tensor(file, tensor_name, |rows| {
+            rows[0].last_chunk_mut::<128>().unwrap().as_chunks_mut().0.fill(f32::MAX.to_le_bytes());
+        })
+    }
+
+    fn edit_tensor(file: NamedTempFile, tensor_name: &str, edit_rows: impl FnOnce(&mut [&mut [u8]])) -> Self {
         let mut bytes = std::fs::read(&file).unwrap();
         let header = parse_header(BufReader::new(&bytes[..]), bytes.len() as u64).unwrap();
         let entry = header.tensors.iter().find(|entry| entry.name == tensor_name).unwrap();
