@@ -11,6 +11,7 @@ pub use api::*;
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
 pub use monitor::{RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics};
+pub use rank::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 pub use rank::{EpochError, LoadError, Rank, RankOptions};
 pub use reference::Reference;
 pub use scheduler::SchedulerOptions;

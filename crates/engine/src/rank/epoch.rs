@@ -40,7 +40,7 @@ struct EpochStart {
 
 /// What `join_epoch` hands to `run_epoch` on the leader.
 pub(super) struct LeaderStart {
-    group: GroupShape,
+    pub group: GroupShape,
     recovered_pages: Vec<PageTransfer>,
 }
 

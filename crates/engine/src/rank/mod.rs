@@ -1,5 +1,6 @@
 //! One rank: its slices of the model, its KV cache and its compute threads. It outlives epochs.
 
+mod benchmark;
 mod commitment;
 mod epoch;
 mod page_table;
@@ -21,6 +22,7 @@ use caldera_system::{PoolOptions, ThreadPool};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::benchmark::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 use self::commitment::KvCommitment;
 use self::epoch::LeaderStart;
 use self::page_table::PageTable;

@@ -14,7 +14,7 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 
 pub use cost_model::CostModel;
-pub use replica_assignment::ReplicaBalancer;
+pub use replica_assignment::{AttentionWork, ReplicaBalancer, assign_replicas};
 
 use self::batch::Batch;
 use self::page_pool::PagePool;

@@ -1,8 +1,7 @@
 //! `caldera bench collectives`: times all-reduces between rank processes on this machine.
 
-use std::io::{BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, TcpListener};
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -12,9 +11,9 @@ use caldera_collective::{
     Communicator, CommunicatorOptions, LinkEmulation, LinkModel, TopologyKind, connect_process_links, generate_key,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::process::{WorkerProcess, read_json_line, write_json_line};
 use crate::group::{choose_placement, list_exclusive_cores};
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -89,16 +88,6 @@ struct Measurement {
     link_model: LinkModel,
 }
 
-/// A rank process, which is killed if it outlives its scenario.
-struct Worker(Child);
-
-impl Drop for Worker {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
 pub fn run(arguments: CollectivesArguments) -> Result<()> {
     if let Some(rank) = arguments.worker_rank {
         return run_worker(&arguments, rank).with_context(|| format!("rank {rank}"));
@@ -136,29 +125,19 @@ fn list_scenarios(arguments: &CollectivesArguments) -> Result<Vec<Scenario>> {
     Ok(scenarios)
 }
 
-fn read_json_line<T: DeserializeOwned>(mut input: impl BufRead) -> Result<Option<T>> {
-    let mut line = String::new();
-    Ok(if input.read_line(&mut line)? == 0 { None } else { Some(serde_json::from_str(&line)?) })
-}
-
-fn write_json_line(mut output: impl Write, message: &impl Serialize) -> Result<()> {
-    Ok(writeln!(output, "{}", serde_json::to_string(message)?)?)
-}
-
 fn run_scenario(scenario: Scenario, is_json: bool) -> Result<()> {
     let (mut workers, mut outputs, mut ports) = (Vec::new(), Vec::new(), Vec::new());
     for rank in 0..scenario.rank_count {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(std::env::args_os().skip(1)).arg(format!("--worker-rank={rank}"));
-        let mut worker = Worker(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
-        let mut output = BufReader::new(worker.0.stdout.take().expect("stdout is piped"));
+        let (worker, mut output) = WorkerProcess::spawn(&mut command)?;
         ports.push(read_json_line(&mut output)?.with_context(|| format!("rank {rank} exited at startup"))?);
         workers.push(worker);
         outputs.push(output);
     }
     let assignment = Assignment { scenario, ports, secret: generate_key() };
     for worker in &mut workers {
-        write_json_line(worker.0.stdin.as_mut().expect("stdin is piped"), &assignment)?;
+        write_json_line(worker.get_input(), &assignment)?;
     }
     while let Some(measurement) = read_json_line::<Measurement>(&mut outputs[0])? {
         let Scenario { topology, rank_count, thread_count, emulation, is_encrypted, .. } = scenario;
@@ -172,8 +151,8 @@ fn run_scenario(scenario: Scenario, is_json: bool) -> Result<()> {
             println!("{value_count:>9} {schedule:<14} {median_us:>9.1} {p99_us:>9.1} {estimate_us:>9.1}");
         }
     }
-    for (rank, worker) in workers.iter_mut().enumerate() {
-        let status = worker.0.wait()?;
+    for (rank, worker) in workers.into_iter().enumerate() {
+        let status = worker.wait_for_exit()?;
         ensure!(status.success(), "rank {rank} failed: {status}");
     }
     Ok(())

@@ -1,0 +1,145 @@
+//! The process of one variant: a group whose ranks are threads, joined by encrypted loopback sockets.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use caldera_cluster::NodePlan;
+use caldera_collective::{Communicator, LinkEmulation, LinkMonitor, Topology, connect_local_group};
+use caldera_engine::{Rank, RankMonitor, StepBenchmark, StepShape};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::commands::bench::process::{read_json_line, write_json_line};
+use crate::group::GroupArguments;
+
+/// Unmeasured decode steps, which wake the threads and let the balance between ranks settle.
+const WARMUP_STEP_COUNT: usize = 2;
+
+#[derive(Serialize, Deserialize)]
+pub struct MeasurementRequest {
+    pub shape: StepShape,
+    pub step_count: u16,
+    pub seed: u32,
+}
+
+/// For one decode step, or for a whole prefill.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Measurement {
+    pub duration_ns: f64,
+    /// The mean over the ranks of each counter. A name ends in `_ns` or `_byte_count`.
+    pub counters: Vec<(String, f64)>,
+    pub sampled_token_ids: Vec<u32>,
+}
+
+struct RankMonitors {
+    rank: Arc<RankMonitor>,
+    links: Arc<LinkMonitor>,
+}
+
+impl RankMonitors {
+    /// Returns the cumulative counters.
+    fn read_counters(&self) -> Map<String, Value> {
+        let times = self.rank.get_statistics().times;
+        let Ok(Value::Object(mut counters)) = serde_json::to_value(times) else {
+            unreachable!("StepTimes is a struct")
+        };
+        let sent_byte_count: u64 = self.links.get_links().iter().map(|link| link.sent_byte_count).sum();
+        counters.insert("sent_byte_count".to_owned(), sent_byte_count.into());
+        counters.insert("compute_ns".to_owned(), times.get_compute_ns().into());
+        counters
+    }
+}
+
+fn load_rank(plan: &NodePlan, communicator: &mut Communicator) -> Result<Rank> {
+    let loaded = Rank::load(&plan.checkpoint, plan.rank_options.clone(), &|_, _| {});
+    let mut rank = loaded.inspect_err(|_| communicator.get_monitor().abort())?;
+    rank.join_epoch(communicator)?;
+    Ok(rank)
+}
+
+/// Answers requests on stdin until it is closed.
+pub fn run_group(arguments: &GroupArguments) -> Result<()> {
+    let directory = tempfile::Builder::new().prefix("caldera-").tempdir().context("cannot create a directory")?;
+    let prepared = arguments.prepare_group(directory.path(), None)?;
+    let mut plans = Vec::new();
+    for rank in 0..arguments.ranks {
+        let mut plan = NodePlan::new(&prepared.cluster.config, rank)?;
+        plan.rank_options.cache_directory.take_if(|path| path.starts_with(directory.path()));
+        plans.push(plan);
+    }
+    directory.close()?;
+    let topology = Topology::from_cables(arguments.ranks, &prepared.cluster.config.list_cable_ranks())?;
+    let emulation = LinkEmulation { latency_us: arguments.link_latency_us.unwrap_or(0.0), gbps: arguments.link_gbps };
+    let mut communicators = connect_local_group(&topology, emulation, plans[0].rank_options.pool.wait_policy);
+    let link_monitors: Vec<_> = communicators.iter().map(Communicator::get_monitor).collect();
+    let (leader_communicator, follower_communicators) = communicators.split_first_mut().expect("a group has a rank");
+    std::thread::scope(|scope| {
+        let (sender, follower_monitors) = std::sync::mpsc::channel();
+        for (plan, communicator) in plans[1..].iter().zip(follower_communicators) {
+            let sender = sender.clone();
+            scope.spawn(move || match load_rank(plan, communicator) {
+                Ok(mut rank) => {
+                    let _ = sender.send(RankMonitors { rank: rank.get_monitor(), links: communicator.get_monitor() });
+                    drop(sender);
+                    rank.run_epoch(communicator, None);
+                }
+                Err(error) => eprintln!("rank {}: {error:#}", plan.rank_options.rank),
+            });
+        }
+        drop(sender);
+        let result = load_rank(&plans[0], leader_communicator).and_then(|mut rank| {
+            let leader_monitors = RankMonitors { rank: rank.get_monitor(), links: leader_communicator.get_monitor() };
+            let monitors: Vec<_> = follower_monitors.into_iter().chain([leader_monitors]).collect();
+            caldera_system::fix_allocator_thresholds();
+            write_json_line(
+                std::io::stdout(),
+                &format!("{} on {}", prepared.checkpoint.get_name(), prepared.description),
+            )?;
+            let mut benchmark = StepBenchmark::new(&mut rank, leader_communicator);
+            while let Some(request) = read_json_line(std::io::stdin().lock())? {
+                let measurement = measure_shape(&mut benchmark, &monitors, &request);
+                write_json_line(std::io::stdout(), &measurement.map_err(|error| format!("{error:#}")))?;
+            }
+            Ok(())
+        });
+        link_monitors.iter().for_each(|monitor| monitor.abort());
+        result
+    })
+}
+
+fn measure_shape(
+    benchmark: &mut StepBenchmark,
+    monitors: &[RankMonitors],
+    MeasurementRequest { shape, step_count, seed }: &MeasurementRequest,
+) -> Result<Measurement> {
+    let is_decode = matches!(shape, StepShape::Decode { .. });
+    benchmark.prepare_shape(shape)?;
+    if is_decode {
+        benchmark.run_shape(shape, WARMUP_STEP_COUNT, u64::from(!seed))?;
+        benchmark.prepare_shape(shape)?;
+    }
+    let previous_counters: Vec<_> = monitors.iter().map(RankMonitors::read_counters).collect();
+    let series = benchmark.run_shape(shape, usize::from(*step_count), u64::from(*seed))?;
+    benchmark.prepare_shape(shape)?;
+
+    let divisor = if is_decode { series.step_count as f64 } else { 1.0 };
+    let current_counters: Vec<_> = monitors.iter().map(RankMonitors::read_counters).collect();
+    let list_by_rank = |name: &str| -> Vec<f64> {
+        let get_value = |counters: &Map<String, Value>| counters[name].as_f64().unwrap_or_default();
+        current_counters
+            .iter()
+            .zip(&previous_counters)
+            .map(|(new, old)| (get_value(new) - get_value(old)) / divisor)
+            .collect()
+    };
+    let get_mean = |name: &str| list_by_rank(name).iter().sum::<f64>() / monitors.len() as f64;
+    let duration_ns = series.duration_ns as f64 / divisor;
+    let describe_counter = |name: &String| match name.as_str() {
+        // A rank's own timer misses the wait for the next plan.
+        "wait_ns" => (name.clone(), duration_ns - get_mean("compute_ns")),
+        "compute_ns" => ("max_compute_ns".to_owned(), list_by_rank(name).into_iter().fold(0.0, f64::max)),
+        _ => (name.clone(), get_mean(name)),
+    };
+    let counters = current_counters[0].keys().map(describe_counter).collect();
+    Ok(Measurement { duration_ns, counters, sampled_token_ids: series.sampled_token_ids })
+}
