@@ -12,13 +12,13 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use caldera_system::{RowTask, SharedSlice, ThreadPool, get_monotonic_ns, prefetch_bytes, split_evenly};
+use caldera_system::{SharedSlice, ThreadPool, get_monotonic_ns, prefetch_bytes, split_evenly};
 use crossbeam_utils::CachePadded;
 
-use crate::communicator::ThreadWork;
+use crate::channel::IdleCallback;
 use crate::connection::Connection;
 use crate::error::{CollectiveError, LinkError};
-use crate::frame::{Frame, FrameId, Operation, reserve_bytes};
+use crate::frame::{Frame, FrameId, reserve_bytes};
 use crate::packing::{BLOCK_VALUE_COUNT, PackedReader, Packer, SLACK_BYTE_COUNT};
 use crate::prefetch::IdleWork;
 use crate::schedule::{PartialId, RankPlan, ReceivedSegment, RoundPlan, Sum};
@@ -56,21 +56,22 @@ struct Pieces {
     ranges: Vec<Range<usize>>,
 }
 
-/// The buffers of one lane.
+/// The buffers of one channel.
 #[derive(Default)]
-pub(crate) struct LaneBuffers {
+pub(crate) struct ChannelBuffers {
     /// Indexed by `round * link_count + link`.
     inboxes: Vec<CachePadded<Inbox>>,
 }
 
-/// The state that all lanes share.
+/// The state that all channels share.
 pub(crate) struct Reducer {
     packer: Packer,
     pieces: Vec<CachePadded<Pieces>>,
     /// The number of barriers that each thread has reached. All are equal between operations.
     barrier_counts: Vec<CachePadded<AtomicU64>>,
-    /// For each link, the last all-reduce whose frame of the last round is validated.
-    published_sequences: Vec<CachePadded<AtomicU64>>,
+    /// For each link, the last call in which its frame of the last round was validated.
+    published_calls: Vec<CachePadded<AtomicU64>>,
+    call_count: u64,
 }
 
 /// A part of one all-reduce. Phase `2 * r` sends round `r`, and phase `2 * r + 1` receives it. The last phase also
@@ -78,20 +79,21 @@ pub(crate) struct Reducer {
 pub(crate) struct ReduceCall<'a> {
     pub(crate) plan: &'a RankPlan,
     pub(crate) phases: Range<usize>,
-    pub(crate) lane: usize,
-    pub(crate) sequence: u64,
+    pub(crate) id: FrameId,
     pub(crate) context: WaitContext<'a>,
-    pub(crate) work: ThreadWork<'a>,
-}
-
-pub(crate) fn get_phase_count(plan: &RankPlan) -> usize {
-    2 * plan.rounds.len()
+    pub(crate) idle: IdleCallback<'a>,
 }
 
 impl Reducer {
     pub(crate) fn new(link_count: usize) -> Self {
-        let published_sequences = (0..link_count).map(|_| CachePadded::default()).collect();
-        Self { published_sequences, packer: Packer::detect(), pieces: Vec::new(), barrier_counts: Vec::new() }
+        let published_calls = (0..link_count).map(|_| CachePadded::default()).collect();
+        Self {
+            published_calls,
+            call_count: 0,
+            packer: Packer::detect(),
+            pieces: Vec::new(),
+            barrier_counts: Vec::new(),
+        }
     }
 
     pub(crate) fn run_phases(
@@ -99,7 +101,7 @@ impl Reducer {
         pool: &ThreadPool,
         call: ReduceCall<'_>,
         connections: &mut [CachePadded<Connection>],
-        buffers: &mut LaneBuffers,
+        buffers: &mut ChannelBuffers,
         values: &mut [i64],
     ) -> Result<(), CollectiveError> {
         let thread_count = pool.get_thread_count();
@@ -112,11 +114,13 @@ impl Reducer {
         if buffers.inboxes.len() < inbox_count {
             buffers.inboxes.resize_with(inbox_count, CachePadded::default);
         }
+        self.call_count += 1;
         let execution = Execution {
             call,
+            call_index: self.call_count,
             packer: self.packer,
             barrier_counts: &self.barrier_counts,
-            published_sequences: &self.published_sequences,
+            published_calls: &self.published_calls,
             values: SharedSlice::new(values),
             connections: SharedSlice::new(connections),
             inboxes: SharedSlice::new(&mut buffers.inboxes),
@@ -134,9 +138,10 @@ impl Reducer {
 
 struct Execution<'a> {
     call: ReduceCall<'a>,
+    call_index: u64,
     packer: Packer,
     barrier_counts: &'a [CachePadded<AtomicU64>],
-    published_sequences: &'a [CachePadded<AtomicU64>],
+    published_calls: &'a [CachePadded<AtomicU64>],
     values: SharedSlice<'a, i64>,
     connections: SharedSlice<'a, CachePadded<Connection>>,
     inboxes: SharedSlice<'a, CachePadded<Inbox>>,
@@ -148,18 +153,11 @@ impl Execution<'_> {
         let links = self.get_links(thread_index);
         // SAFETY: the threads' link ranges are disjoint.
         let connections = unsafe { self.connections.get_mut(links.clone()) };
-        let idle_work = IdleWork::new(self.call.work.idle, thread_index);
-        let row_tasks = self.call.work.row_tasks;
-        if let Some(produce) = row_tasks.and_then(|tasks| tasks.produce) {
-            self.run_row_task(produce, thread_index);
-            if !self.are_rows_packed_locally() {
-                self.wait_for_threads(&Waiter::new(self.call.context, None), thread_index)?;
-            }
-        }
+        let idle_work = IdleWork::new(self.call.idle, thread_index);
         for phase in self.call.phases.clone() {
             let (round_index, round) = (phase / 2, &self.call.plan.rounds[phase / 2]);
             if phase % 2 == 0 {
-                let is_shared = round_index == 0 && self.are_rows_packed_locally() || self.should_share_sums(round);
+                let (start_ns, is_shared) = (get_monotonic_ns(), self.should_share_sums(round));
                 if is_shared {
                     self.pack_pieces(round, thread_index);
                     self.wait_for_threads(&Waiter::new(self.call.context, None), thread_index)?;
@@ -172,6 +170,8 @@ impl Execution<'_> {
                         }
                     }
                 }
+                let send_ns = get_monotonic_ns() - start_ns;
+                connections.iter_mut().for_each(|connection| connection.timing.send_ns += send_ns);
                 continue;
             }
             idle_work.request_ownership(self.get_written_addresses(round_index + 1, thread_index));
@@ -184,21 +184,7 @@ impl Execution<'_> {
                 self.finish_reduction(connections, &idle_work, thread_index)?;
             }
         }
-        if let Some(consume) = row_tasks.and_then(|tasks| tasks.consume) {
-            self.run_row_task(consume, thread_index);
-        }
         Ok(())
-    }
-
-    /// Returns whether each thread packs exactly the rows of its row tasks in the first round.
-    fn are_rows_packed_locally(&self) -> bool {
-        self.call.work.row_tasks.is_some() && self.call.plan.chunk_count == 1
-    }
-
-    fn run_row_task(&self, task: RowTask<'_>, thread_index: usize) {
-        // SAFETY: the threads' result blocks are disjoint. Other threads access them only after the first barrier of
-        // the all-reduce, and before the barrier that `finish_reduction` waits for.
-        task(thread_index, unsafe { self.values.get_mut(self.get_value_range(&self.get_result_blocks(thread_index))) });
     }
 
     /// Receives the last round. Each frame is added to the result as soon as its link's thread publishes it, so that
@@ -219,10 +205,8 @@ impl Execution<'_> {
             if pending_sources.get() & EARLIER_ROUNDS_SOURCE != 0 && !self.is_barrier_complete(barrier_count) {
                 return false;
             }
-            let sequences =
-                self.published_sequences.iter().map(|sequence| sequence.load(Ordering::Acquire)).enumerate();
-            let published_links =
-                sequences.fold(0, |set, (link, sequence)| set | u32::from(sequence == self.call.sequence) << link);
+            let calls = self.published_calls.iter().map(|call| call.load(Ordering::Acquire)).enumerate();
+            let published_links = calls.fold(0, |set, (link, call)| set | u32::from(call == self.call_index) << link);
             let ready_sources = pending_sources.get() & (published_links | EARLIER_ROUNDS_SOURCE);
             if ready_sources != 0 {
                 self.store_results(thread_index, |segment| {
@@ -258,10 +242,6 @@ impl Execution<'_> {
     /// Returns the blocks whose final value `thread_index` stores. They are contiguous, like the rows that the thread
     /// processes next.
     fn get_result_blocks(&self, thread_index: usize) -> Range<usize> {
-        if let Some(tasks) = self.call.work.row_tasks {
-            let indexes = tasks.get_value_range(thread_index);
-            return indexes.start / BLOCK_VALUE_COUNT..indexes.end / BLOCK_VALUE_COUNT;
-        }
         let block_count = self.values.len().div_ceil(BLOCK_VALUE_COUNT);
         match thread_index {
             _ if self.values.len() > MAX_DRIVER_VALUE_COUNT => {
@@ -293,9 +273,6 @@ impl Execution<'_> {
 
     /// Returns the blocks of `chunk` on which `thread_index` does shared arithmetic.
     fn get_thread_blocks(&self, chunk: usize, thread_index: usize) -> Range<usize> {
-        if self.are_rows_packed_locally() {
-            return self.get_result_blocks(thread_index);
-        }
         let blocks = self.get_chunk_blocks(chunk);
         let part = split_evenly(blocks.len(), self.get_thread_count(), thread_index);
         blocks.start + part.start..blocks.start + part.end
@@ -498,13 +475,13 @@ impl Execution<'_> {
                 false => self.pack_sum(sum, header.blocks.clone(), widths, output),
             })
         };
-        let id = FrameId::new(self.call.sequence, Operation::AllReduce, round_index);
+        let id = self.call.id.with_round(round_index);
         let max_byte_count =
             sum_indexes.iter().map(|&index| self.get_header(sums[index].partial).get_max_byte_count()).sum();
-        connection.queue_frame(self.call.lane, id, max_byte_count, |payload| {
+        connection.queue_frame(id, max_byte_count, |payload| {
             sum_indexes.iter().fold(0, |offset, &sum_index| offset + write_segment(sum_index, &mut payload[offset..]))
         });
-        connection.flush_lane(self.call.lane).map(drop)
+        connection.flush_channel(id.channel).map(drop)
     }
 
     fn receive_frames(
@@ -514,9 +491,9 @@ impl Execution<'_> {
         first_link: usize,
         round_index: usize,
     ) -> Result<(), CollectiveError> {
-        let id = FrameId::new(self.call.sequence, Operation::AllReduce, round_index);
+        let id = self.call.id.with_round(round_index);
         let start_ns = get_monotonic_ns();
-        waiter.complete_round(connections, self.call.lane, |index, connection| {
+        waiter.complete_round(connections, id.channel, |index, connection| {
             let link = first_link + index;
             let partials = &self.call.plan.rounds[round_index].receives[link];
             if partials.is_empty() {
@@ -526,12 +503,12 @@ impl Execution<'_> {
             // SAFETY: this thread owns the link. No thread reads the inbox before it is published below or by a barrier,
             // and `complete_round` does not call this closure for the link after it returns true.
             let inbox = unsafe { &mut *self.inboxes.get_mut(inbox_index..inbox_index + 1)[0] };
-            if !connection.try_receive(id, &self.call.context.lane_sequences, &mut inbox.frame)? {
+            if !connection.try_receive(id, &mut inbox.frame)? {
                 return Ok(false);
             }
             self.validate_segments(inbox, partials).map_err(|error| connection.attribute_error(error))?;
             if round_index + 1 == self.call.plan.rounds.len() {
-                self.published_sequences[link].store(self.call.sequence, Ordering::Release);
+                self.published_calls[link].store(self.call_index, Ordering::Release);
             }
             connection.counters.wait_ns.add(get_monotonic_ns() - start_ns);
             Ok(true)

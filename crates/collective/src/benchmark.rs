@@ -6,7 +6,7 @@ use caldera_system::{ThreadPool, get_monotonic_ns};
 use serde::{Deserialize, Serialize};
 
 use crate::all_reduce::MAX_DRIVER_VALUE_COUNT;
-use crate::communicator::{Communicator, ThreadWork};
+use crate::communicator::Communicator;
 use crate::error::CollectiveError;
 use crate::packing::BLOCK_VALUE_COUNT;
 
@@ -85,7 +85,7 @@ pub fn measure_all_reduce(
     let mut wrong_result_count = 0;
     let mut time_iteration = |communicator: &mut Communicator| {
         let start_ns = get_monotonic_ns();
-        communicator.all_reduce(pool, &mut values, ThreadWork::NONE)?;
+        communicator.all_reduce(pool, &mut values)?;
         let duration_ns = get_monotonic_ns() - start_ns;
         pool.run_with(values.chunks_mut(part_size).zip(&mut are_parts_equal), |thread_index, (part, is_equal)| {
             *is_equal = *part == expected[thread_index * part_size..][..part.len()];
@@ -98,7 +98,7 @@ pub fn measure_all_reduce(
     let mut warmup_ns = (0..WARMUP_COUNT).map(|_| time_iteration(communicator)).collect::<Result<Vec<_>, _>>()?;
     warmup_ns.sort_unstable();
     let mut total_ns = [warmup_ns[WARMUP_COUNT / 2] as i64];
-    communicator.all_reduce(pool, &mut total_ns, ThreadWork::NONE)?;
+    communicator.all_reduce(pool, &mut total_ns)?;
     let iteration_count = duration.as_nanos() as u64 / (total_ns[0] as u64 / rank_count as u64).max(1);
     let iteration_count = iteration_count.clamp(MIN_ITERATION_COUNT, MAX_ITERATION_COUNT);
     let mut report = Vec::with_capacity(8 * (iteration_count as usize + 1));

@@ -7,9 +7,9 @@ use caldera_system::{WaitPolicy, get_monotonic_ns};
 use crossbeam_utils::CachePadded;
 use serde::{Deserialize, Serialize};
 
-use crate::connection::{BLOCKING_LANE, Connection};
+use crate::connection::Connection;
 use crate::error::CollectiveError;
-use crate::frame::{Frame, FrameId, Operation};
+use crate::frame::{Frame, FrameId};
 use crate::packing::{BLOCK_VALUE_COUNT, PackedReader, Packer};
 use crate::schedule::LinkModel;
 use crate::topology::{RankSet, Topology};
@@ -69,24 +69,22 @@ fn order_peers(topology: &Topology, rank: usize) -> Vec<usize> {
 fn time_swaps(
     connection: &mut CachePadded<Connection>,
     context: WaitContext<'_>,
-    sequence: u64,
+    id: FrameId,
     payload: &[u8],
 ) -> Result<Timing, CollectiveError> {
     let mut timing = Timing { one_way_ns: f64::MAX, encrypt_ns: f64::MAX, send_ns: f64::MAX, byte_count: 0.0 };
     let mut frame = Frame::default();
     for round_trip in 0..ROUND_TRIP_COUNT {
         let round_trip_start_ns = get_monotonic_ns();
-        for step in 2 * round_trip..2 * round_trip + 2 {
-            let (id, start_ns) = (FrameId::new(sequence, Operation::Calibration, step), get_monotonic_ns());
+        for round in 2 * round_trip..2 * round_trip + 2 {
+            let (id, start_ns) = (id.with_round(round), get_monotonic_ns());
             connection.queue_bytes(id, payload);
             timing.encrypt_ns = timing.encrypt_ns.min((get_monotonic_ns() - start_ns) as f64);
-            connection.flush_lane(BLOCKING_LANE)?;
+            connection.flush_channel(id.channel)?;
             timing.send_ns = timing.send_ns.min((get_monotonic_ns() - start_ns) as f64);
-            Waiter::new(context, None).complete_round(
-                slice::from_mut(connection),
-                BLOCKING_LANE,
-                |_, connection| connection.try_receive(id, &context.lane_sequences, &mut frame),
-            )?;
+            Waiter::new(context, None).complete_round(slice::from_mut(connection), id.channel, |_, connection| {
+                connection.try_receive(id, &mut frame)
+            })?;
         }
         timing.one_way_ns = timing.one_way_ns.min((get_monotonic_ns() - round_trip_start_ns) as f64 / 2.0);
     }
@@ -126,7 +124,7 @@ pub(crate) fn measure_links(
     thread_count: usize,
     connections: &mut [CachePadded<Connection>],
     context: WaitContext<'_>,
-    sequence: u64,
+    id: FrameId,
 ) -> Result<Measurements, CollectiveError> {
     let value_cpu_ns = time_packing();
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -136,13 +134,13 @@ pub(crate) fn measure_links(
     for peer_rank in order_peers(topology, rank) {
         let connection = connections.iter_mut().find(|connection| connection.peer_rank == peer_rank);
         let connection = connection.expect("every neighbor has a connection");
-        let small = time_swaps(connection, context, sequence, &[])?;
-        let large = time_swaps(connection, context, sequence, &payload[..LARGE_BYTE_COUNT])?;
+        let small = time_swaps(connection, context, id, &[])?;
+        let large = time_swaps(connection, context, id, &payload[..LARGE_BYTE_COUNT])?;
         // Only the median over all links is used, which discards a difference that jitter has erased.
         let wire_ns = compute_wire_ns(&small, &large).max(1e3);
         let probe_byte_count = (LARGE_BYTE_COUNT as f64 * PROBE_DURATION_NS / wire_ns) as usize;
         let probe_payload = &payload[..probe_byte_count.min(MAX_PROBE_BYTE_COUNT)];
-        let probe = time_swaps(connection, context, sequence, probe_payload)?;
+        let probe = time_swaps(connection, context, id, probe_payload)?;
         let link = LinkModel {
             latency_us: small.one_way_ns / 1e3,
             gbps: LARGE_BYTE_COUNT as f64 * 8.0 / wire_ns,

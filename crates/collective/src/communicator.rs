@@ -1,44 +1,31 @@
 //! One rank's endpoint of a group.
 
 use std::net::TcpStream;
+use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 
-use caldera_system::{RowTasks, ThreadPool, WaitPolicy};
+use caldera_system::{ThreadPool, WaitPolicy, get_monotonic_ns};
 use crossbeam_utils::CachePadded;
 
-use crate::all_reduce::{LaneBuffers, ReduceCall, Reducer, get_phase_count};
+use crate::all_reduce::{ReduceCall, Reducer};
 use crate::calibration::{Measurements, combine_measurements, measure_links};
-use crate::connection::{BLOCKING_LANE, Connection, LinkEmulation};
+use crate::channel::{
+    ALL_CHANNEL_COUNT, BLOCKING_CHANNEL, BROADCAST_CHANNEL, CHANNEL_COUNT, Channel, OperationShape, PendingOperation,
+    Wait, poll_channels,
+};
+use crate::connection::{Connection, LinkEmulation};
 use crate::error::{CollectiveError, LinkError};
-use crate::frame::{LinkKeys, MAX_PAYLOAD_BYTE_COUNT, Operation};
+use crate::frame::{FrameId, LinkKeys, MAX_PAYLOAD_BYTE_COUNT, Operation};
 use crate::monitor::LinkMonitor;
-use crate::packing::BLOCK_VALUE_COUNT;
 use crate::routing::Router;
 use crate::schedule::{LinkModel, RankPlan, ScheduleCost, ScheduleTable, generate_schedules};
+use crate::times::{CollectiveTimes, OperationTimer};
 use crate::topology::Topology;
 use crate::wait::WaitContext;
 
-/// The number of split all-reduces that can be in flight.
-pub const LANE_COUNT: usize = 2;
 /// The largest all-reduce: 2,048 rows of 12,288 values.
 pub const MAX_VALUE_COUNT: usize = 24 << 20;
-
-/// Called with the thread index while a thread waits for the network. It should work for 1-2 us, and return false when
-/// it has no more work. It is not called under `WaitPolicy::Park`.
-pub type IdleCallback<'a> = &'a (dyn Fn(usize) -> bool + Sync);
-
-/// What the threads of an all-reduce do for the caller.
-#[derive(Clone, Copy)]
-pub struct ThreadWork<'a> {
-    /// `produce` runs when an all-reduce starts, and `consume` when it finishes. The row length must be a multiple of
-    /// 32 that divides the value count.
-    pub row_tasks: Option<RowTasks<'a>>,
-    pub idle: IdleCallback<'a>,
-}
-
-impl ThreadWork<'_> {
-    pub const NONE: Self = Self { row_tasks: None, idle: &|_| false };
-}
 
 /// A connected socket to a neighbor, with no unread bytes.
 #[derive(Debug)]
@@ -58,48 +45,25 @@ pub struct CommunicatorOptions {
     pub wait_policy: WaitPolicy,
 }
 
-/// An all-reduce that has started.
-#[derive(Clone, Copy)]
-struct Reduction {
-    sequence: u64,
-    plan_index: usize,
-    value_count: usize,
-    next_phase: usize,
-}
-
-/// How far one call takes an all-reduce.
-#[derive(Clone, Copy, PartialEq)]
-enum Goal {
-    NextRoundSent,
-    Finished,
-}
-
 pub struct Communicator {
     options: CommunicatorOptions,
     /// In the order of `Topology::get_link_order`.
     connections: Vec<CachePadded<Connection>>,
     monitor: Arc<LinkMonitor>,
-    next_sequence: u64,
+    step_id: u64,
+    channels: [Channel; ALL_CHANNEL_COUNT],
+    times: CollectiveTimes,
+    /// The total of the links at the last `take_times`.
+    sent_byte_count: u64,
     plans: Vec<RankPlan>,
     costs: Vec<ScheduleCost>,
     link_model: LinkModel,
     schedule_table: ScheduleTable,
     forced_plan_index: Option<usize>,
     reducer: Reducer,
-    reductions: [Option<Reduction>; LANE_COUNT + 1],
-    lane_buffers: [LaneBuffers; LANE_COUNT + 1],
     broadcast_router: Router,
     exchange_router: Router,
     gather_router: Router,
-}
-
-fn create_wait_context<'a>(
-    monitor: &'a LinkMonitor,
-    policy: WaitPolicy,
-    reductions: &[Option<Reduction>],
-) -> WaitContext<'a> {
-    let lane_sequences = std::array::from_fn(|lane| reductions[lane].map(|reduction| reduction.sequence));
-    WaitContext { monitor, policy, lane_sequences }
 }
 
 fn replace_bytes(target: &mut Vec<u8>, bytes: &[u8]) {
@@ -129,15 +93,16 @@ impl Communicator {
         Ok(Self {
             monitor: Arc::new(LinkMonitor::new(connections.iter().map(|link| link.create_monitored_link()).collect())),
             connections,
-            next_sequence: 0,
+            step_id: 0,
+            channels: Default::default(),
+            times: CollectiveTimes::default(),
+            sent_byte_count: 0,
             plans: schedules.iter().map(|schedule| RankPlan::new(schedule, topology, rank)).collect(),
             schedule_table: ScheduleTable::new(&costs, &LinkModel::default()),
             costs,
             link_model: LinkModel::default(),
             forced_plan_index: None,
             reducer: Reducer::new(peers.len()),
-            reductions: [None; _],
-            lane_buffers: Default::default(),
             broadcast_router: Router::new(Operation::Broadcast, topology, rank),
             exchange_router: Router::new(Operation::Exchange, topology, rank),
             gather_router: Router::new(Operation::Gather, topology, rank),
@@ -153,11 +118,6 @@ impl Communicator {
         self.options.topology.get_rank_count()
     }
 
-    /// Returns the number of rounds of a split all-reduce of `value_count` values.
-    pub fn get_round_count(&self, value_count: usize) -> usize {
-        self.plans[self.select_plan(value_count, true)].rounds.len()
-    }
-
     pub fn get_monitor(&self) -> Arc<LinkMonitor> {
         Arc::clone(&self.monitor)
     }
@@ -168,12 +128,11 @@ impl Communicator {
 
     /// Measures every link, and selects the schedules from the combined measurements of all ranks. It is a collective.
     pub fn calibrate(&mut self, pool: &ThreadPool) -> Result<(), CollectiveError> {
-        let sequence = self.begin_operation()?;
-        let context = create_wait_context(&self.monitor, self.options.wait_policy, &self.reductions);
+        let id = self.begin_operation(BLOCKING_CHANNEL, Operation::Calibration)?;
+        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy };
         let CommunicatorOptions { rank, ref topology, .. } = self.options;
-        let measurements =
-            measure_links(topology, rank, pool.get_thread_count(), &mut self.connections, context, sequence)
-                .map_err(|error| self.monitor.record_error(error))?;
+        let measurements = measure_links(topology, rank, pool.get_thread_count(), &mut self.connections, context, id)
+            .map_err(|error| self.monitor.record_error(error))?;
         let report = postcard::to_vec(&measurements).expect("measurements are serializable");
         let mut reports = vec![Vec::new(); self.get_rank_count()];
         self.exchange(pool, &vec![report; reports.len()], &mut reports)?;
@@ -212,7 +171,7 @@ impl Communicator {
 
     /// Returns the name of the schedule that `all_reduce` uses for `value_count` values.
     pub fn get_schedule_name(&self, value_count: usize) -> &str {
-        &self.plans[self.select_plan(value_count, false)].name
+        &self.plans[self.select_plan(value_count)].name
     }
 
     /// Returns the cost model's duration of `all_reduce` for `value_count` values.
@@ -220,64 +179,57 @@ impl Communicator {
         if self.connections.is_empty() {
             return 0.0;
         }
-        self.costs[self.select_plan(value_count, false)].estimate_us(&self.link_model, value_count, false)
+        self.costs[self.select_plan(value_count)].estimate_us(&self.link_model, value_count)
+    }
+
+    /// Starts a step, whose ID must exceed that of the last one and be equal on all ranks. Unfinished operations are
+    /// abandoned, and frames of earlier steps are discarded. Broadcasts belong to no step, so one can announce the ID.
+    pub fn begin_step(&mut self, step_id: u64) -> Result<(), CollectiveError> {
+        self.check_argument(step_id > self.step_id, || format!("step {step_id} follows step {}", self.step_id))?;
+        self.step_id = step_id;
+        self.channels[..BROADCAST_CHANNEL].iter_mut().for_each(Channel::begin_step);
+        self.connections.iter_mut().for_each(|connection| connection.begin_step(step_id));
+        Ok(())
+    }
+
+    /// Returns the totals since the last call.
+    pub fn take_times(&mut self) -> CollectiveTimes {
+        let total = self.connections.iter().map(|connection| connection.counters.sent_byte_count.get()).sum();
+        let sent_byte_count = total - std::mem::replace(&mut self.sent_byte_count, total);
+        CollectiveTimes { sent_byte_count, ..std::mem::take(&mut self.times) }
     }
 
     /// Replaces `values` by their wrapping sum over all ranks.
-    pub fn all_reduce(
-        &mut self,
-        pool: &ThreadPool,
-        values: &mut [i64],
-        work: ThreadWork<'_>,
-    ) -> Result<(), CollectiveError> {
-        self.begin_reduction(BLOCKING_LANE, values.len())?;
-        self.run_reduction(pool, BLOCKING_LANE, values, Goal::Finished, work)
+    pub fn all_reduce(&mut self, pool: &ThreadPool, values: &mut [i64]) -> Result<(), CollectiveError> {
+        self.advance_all_reduce(pool, BLOCKING_CHANNEL, values, Wait::BLOCKING).map(drop)
     }
 
-    /// Sends the first round of an all-reduce on `lane`, without waiting. `values` must stay unchanged until
-    /// `finish_all_reduce` returns. Any other operation may run in between.
-    pub fn start_all_reduce(
+    /// Starts or continues an all-reduce on `channel`. Until it is ready, the caller passes the same `values` and does
+    /// not change them. Without waiting, it continues only with frames that `poll_links` has received.
+    pub fn poll_all_reduce(
         &mut self,
         pool: &ThreadPool,
-        lane: usize,
+        channel: usize,
         values: &mut [i64],
-        work: ThreadWork<'_>,
-    ) -> Result<(), CollectiveError> {
-        self.check_lane(lane)?;
-        self.begin_reduction(lane, values.len())?;
-        self.run_reduction(pool, lane, values, Goal::NextRoundSent, work)
+        wait: Wait<'_>,
+    ) -> Poll<Result<(), CollectiveError>> {
+        self.check_channel(channel)?;
+        self.advance_all_reduce(pool, channel, values, wait)?.map(Ok)
     }
 
-    /// If the all-reduce on `lane` has another round to send, receives the current round and sends that one. Calling
-    /// this for both lanes in turn overlaps their later rounds. It is optional, but all ranks must agree.
-    pub fn advance_all_reduce(
-        &mut self,
-        pool: &ThreadPool,
-        lane: usize,
-        values: &mut [i64],
-        work: ThreadWork<'_>,
-    ) -> Result<(), CollectiveError> {
-        self.check_lane(lane)?;
-        self.run_reduction(pool, lane, values, Goal::NextRoundSent, work)
-    }
-
-    pub fn finish_all_reduce(
-        &mut self,
-        pool: &ThreadPool,
-        lane: usize,
-        values: &mut [i64],
-        work: ThreadWork<'_>,
-    ) -> Result<(), CollectiveError> {
-        self.check_lane(lane)?;
-        self.run_reduction(pool, lane, values, Goal::Finished, work)
+    /// Writes and reads the frames of all unfinished operations. If it waits, it returns once one of them can continue.
+    pub fn poll_links(&mut self, pool: &ThreadPool, wait: Wait<'_>) -> Result<(), CollectiveError> {
+        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy };
+        poll_channels(pool, context, &mut self.connections, &mut self.channels[..CHANNEL_COUNT], wait)
     }
 
     /// Replaces `message` on every rank by that of rank 0. Only the calling thread waits, so the pool's workers can park.
     pub fn broadcast(&mut self, _pool: &ThreadPool, message: &mut Vec<u8>) -> Result<(), CollectiveError> {
-        let sequence = self.begin_operation()?;
+        let id = self.begin_operation(BROADCAST_CHANNEL, Operation::Broadcast)?;
         self.check_message(message)?;
-        let context = create_wait_context(&self.monitor, self.options.wait_policy, &self.reductions);
-        self.broadcast_router.route_messages(None, context, sequence, &mut self.connections, |_| message)?;
+        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy };
+        let phases = 0..2 * self.broadcast_router.get_round_count();
+        self.broadcast_router.route_messages(None, context, (id, phases), &mut self.connections, |_| message)?;
         self.broadcast_router.deliver_messages(|_, payload| replace_bytes(message, payload));
         Ok(())
     }
@@ -289,13 +241,11 @@ impl Communicator {
         outgoing: &[Vec<u8>],
         incoming: &mut [Vec<u8>],
     ) -> Result<(), CollectiveError> {
-        let sequence = self.begin_operation()?;
+        let id = self.begin_operation(BLOCKING_CHANNEL, Operation::Exchange)?;
         self.check_entry_count("outgoing", outgoing)?;
         self.check_entry_count("incoming", incoming)?;
         outgoing.iter().try_for_each(|message| self.check_message(message))?;
-        let context = create_wait_context(&self.monitor, self.options.wait_policy, &self.reductions);
-        self.exchange_router
-            .route_messages(Some(pool), context, sequence, &mut self.connections, |rank| &outgoing[rank])?;
+        self.route_messages(pool, id, |rank| &outgoing[rank])?;
         self.exchange_router.deliver_messages(|source, payload| replace_bytes(&mut incoming[source], payload));
         replace_bytes(&mut incoming[self.options.rank], &outgoing[self.options.rank]);
         Ok(())
@@ -308,22 +258,40 @@ impl Communicator {
         message: &[u8],
         incoming: &mut [Vec<u8>],
     ) -> Result<(), CollectiveError> {
-        let sequence = self.begin_operation()?;
+        let id = self.begin_operation(BLOCKING_CHANNEL, Operation::Gather)?;
         self.check_message(message)?;
         if self.options.rank == 0 {
             self.check_entry_count("incoming", incoming)?;
             replace_bytes(&mut incoming[0], message);
         }
-        let context = create_wait_context(&self.monitor, self.options.wait_policy, &self.reductions);
-        self.gather_router.route_messages(Some(pool), context, sequence, &mut self.connections, |_| message)?;
+        self.route_messages(pool, id, |_| message)?;
         self.gather_router.deliver_messages(|source, payload| replace_bytes(&mut incoming[source], payload));
         Ok(())
     }
 
-    fn begin_operation(&mut self) -> Result<u64, CollectiveError> {
+    /// Runs the exchange or the gather `id`.
+    fn route_messages<'a>(
+        &mut self,
+        pool: &ThreadPool,
+        id: FrameId,
+        get_outgoing: impl Fn(usize) -> &'a [u8] + Sync,
+    ) -> Result<(), CollectiveError> {
+        let is_gather = id.operation == Operation::Gather as u8;
+        let router = if is_gather { &mut self.gather_router } else { &mut self.exchange_router };
+        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy };
+        let (round_count, mut timer, start_ns) =
+            (router.get_round_count(), OperationTimer::default(), get_monotonic_ns());
+        router.route_messages(Some(pool), context, (id, 0..2 * round_count), &mut self.connections, get_outgoing)?;
+        timer.record_call(start_ns, &mut self.connections);
+        timer.add_to_times(round_count, &self.link_model, &mut self.times);
+        Ok(())
+    }
+
+    fn begin_operation(&mut self, channel: usize, operation: Operation) -> Result<FrameId, CollectiveError> {
         self.monitor.check_running()?;
-        self.next_sequence += 1;
-        Ok(self.next_sequence)
+        let step_id = if channel == BROADCAST_CHANNEL { 0 } else { self.step_id };
+        let sequence = self.channels[channel].take_sequence();
+        Ok(FrameId { step_id, channel: channel as u8, sequence, operation: operation as u8, round: 0 })
     }
 
     /// An invalid argument fails the communicator, because the other ranks would wait for this one forever.
@@ -331,8 +299,8 @@ impl Communicator {
         if is_valid { Ok(()) } else { Err(self.monitor.record_error(CollectiveError::InvalidArgument(describe()))) }
     }
 
-    fn check_lane(&self, lane: usize) -> Result<(), CollectiveError> {
-        self.check_argument(lane < LANE_COUNT, || format!("lane {lane} is not below {LANE_COUNT}"))
+    fn check_channel(&self, channel: usize) -> Result<(), CollectiveError> {
+        self.check_argument(channel < CHANNEL_COUNT, || format!("channel {channel} is not below {CHANNEL_COUNT}"))
     }
 
     fn check_message(&self, message: &[u8]) -> Result<(), CollectiveError> {
@@ -345,66 +313,74 @@ impl Communicator {
         self.check_argument(messages.len() == self.get_rank_count(), describe)
     }
 
-    fn select_plan(&self, value_count: usize, is_split: bool) -> usize {
+    fn select_plan(&self, value_count: usize) -> usize {
         let forced_index = self.forced_plan_index.filter(|&index| self.costs[index].supports_value_count(value_count));
-        forced_index.unwrap_or_else(|| self.schedule_table.select_schedule(value_count, is_split))
+        forced_index.unwrap_or_else(|| self.schedule_table.select_schedule(value_count))
     }
 
-    fn begin_reduction(&mut self, lane: usize, value_count: usize) -> Result<(), CollectiveError> {
-        let sequence = self.begin_operation()?;
-        self.check_argument(self.reductions[lane].is_none(), || format!("lane {lane} has an unfinished all-reduce"))?;
-        let describe = || format!("an all-reduce of {value_count} values exceeds the limit of {MAX_VALUE_COUNT}");
-        self.check_argument(value_count <= MAX_VALUE_COUNT, describe)?;
-        let plan_index = self.select_plan(value_count, lane != BLOCKING_LANE);
-        self.reductions[lane] = Some(Reduction { sequence, plan_index, value_count, next_phase: 0 });
-        Ok(())
-    }
-
-    fn run_reduction(
+    fn advance_all_reduce(
         &mut self,
         pool: &ThreadPool,
-        lane: usize,
+        channel: usize,
         values: &mut [i64],
-        goal: Goal,
-        work: ThreadWork<'_>,
-    ) -> Result<(), CollectiveError> {
-        self.monitor.check_running()?;
-        let Some(reduction) = self.reductions[lane].filter(|reduction| reduction.value_count == values.len()) else {
-            return self.check_argument(false, || format!("lane {lane} has no all-reduce of {} values", values.len()));
-        };
-        if let Some(tasks @ RowTasks { row_length, row_bounds, .. }) = work.row_tasks {
-            let is_valid = row_length.is_multiple_of(BLOCK_VALUE_COUNT)
-                && tasks.covers_values(values.len(), pool.get_thread_count());
-            self.check_argument(is_valid, || {
-                format!("row_length {row_length} or row_bounds {row_bounds:?} is invalid for {} values", values.len())
-            })?;
-        }
-        let plan = &mut self.plans[reduction.plan_index];
+        wait: Wait<'_>,
+    ) -> Result<Poll<()>, CollectiveError> {
+        let value_count = values.len();
+        let describe = || format!("an all-reduce of {value_count} values exceeds the limit of {MAX_VALUE_COUNT}");
+        self.check_argument(value_count <= MAX_VALUE_COUNT, describe)?;
+        let plan_index = self.channels[channel].pending.as_ref().map(|pending| pending.shape.plan_index);
+        let plan_index = plan_index.unwrap_or_else(|| self.select_plan(value_count));
+        let plan = &mut self.plans[plan_index];
         if plan.thread_links.len() != pool.get_thread_count() {
             plan.assign_links(pool.get_thread_count());
         }
-        let is_finishing = goal == Goal::Finished;
-        let end = if is_finishing { get_phase_count(plan) } else { reduction.next_phase.next_multiple_of(2) + 1 };
-        if reduction.next_phase > 0 && end > get_phase_count(plan) {
-            return Ok(());
+        let shape = OperationShape {
+            operation: Operation::AllReduce,
+            plan_index,
+            round_count: plan.rounds.len(),
+            size: value_count,
+        };
+        let count_frames =
+            |this: &Self, round: usize, link: usize| this.plans[plan_index].rounds[round].receives[link].len().min(1);
+        self.advance_operation(channel, shape, wait, count_frames, |this, id, phases| {
+            let context = WaitContext { monitor: &this.monitor, policy: this.options.wait_policy };
+            let call =
+                ReduceCall { plan: &this.plans[plan_index], phases, id, context, idle: wait.get_idle_callback() };
+            this.reducer.run_phases(pool, call, &mut this.connections, &mut this.channels[channel].buffers, values)
+        })
+    }
+
+    /// Starts an operation if `channel` has none, and calls `run_phases` for the phases that `wait` allows. Phase `2 * r`
+    /// sends round `r`, and phase `2 * r + 1` receives its `count_frames(r, link)` frames.
+    fn advance_operation(
+        &mut self,
+        channel: usize,
+        shape: OperationShape,
+        wait: Wait<'_>,
+        count_frames: impl Fn(&Self, usize, usize) -> usize,
+        run_phases: impl FnOnce(&mut Self, FrameId, Range<usize>) -> Result<(), CollectiveError>,
+    ) -> Result<Poll<()>, CollectiveError> {
+        self.monitor.check_running()?;
+        let mut pending = match self.channels[channel].pending.take() {
+            Some(pending) => pending,
+            None => PendingOperation::new(self.begin_operation(channel, shape.operation)?, shape),
+        };
+        let describe = || format!("channel {channel} has the unfinished {:?}, but got {shape:?}", pending.shape);
+        self.check_argument(pending.shape == shape, describe)?;
+        let phases = pending.take_phases(wait);
+        if !phases.is_empty() {
+            let start_ns = get_monotonic_ns();
+            run_phases(self, pending.id, phases.clone())?;
+            pending.timer.record_call(start_ns, &mut self.connections);
         }
-        let row_tasks = work.row_tasks.map(|tasks| RowTasks {
-            produce: tasks.produce.filter(|_| reduction.next_phase == 0),
-            consume: tasks.consume.filter(|_| is_finishing),
-            ..tasks
-        });
-        if !self.connections.is_empty() {
-            let (phases, work) = (reduction.next_phase..end, ThreadWork { row_tasks, ..work });
-            let context = create_wait_context(&self.monitor, self.options.wait_policy, &self.reductions);
-            let call = ReduceCall { plan, phases, lane, sequence: reduction.sequence, context, work };
-            self.reducer.run_phases(pool, call, &mut self.connections, &mut self.lane_buffers[lane], values)?;
-        } else if let Some(row_tasks) = row_tasks {
-            row_tasks.run_tasks(pool, values);
+        if phases.end == 2 * shape.round_count {
+            pending.timer.add_to_times(shape.round_count, &self.link_model, &mut self.times);
+            return Ok(Poll::Ready(()));
         }
-        self.reductions[lane] = Some(Reduction { next_phase: end, ..reduction });
-        if is_finishing {
-            self.reductions[lane] = None;
+        for link in 0..self.connections.len() {
+            pending.frame_counts[link] = count_frames(self, phases.end / 2, link) as u8;
         }
-        Ok(())
+        self.channels[channel].pending = Some(pending);
+        Ok(Poll::Pending)
     }
 }

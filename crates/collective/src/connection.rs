@@ -1,5 +1,6 @@
 //! Non-blocking frame I/O on one link, with link emulation.
 
+use std::collections::VecDeque;
 use std::io::{ErrorKind, Read, Write};
 use std::mem;
 use std::net::TcpStream;
@@ -9,16 +10,15 @@ use caldera_system::get_monotonic_ns;
 use crossbeam_utils::CachePadded;
 use serde::{Deserialize, Serialize};
 
-use crate::communicator::{CommunicatorOptions, LANE_COUNT, Link};
+use crate::channel::{ALL_CHANNEL_COUNT, BROADCAST_CHANNEL, CHANNEL_COUNT};
+use crate::communicator::{CommunicatorOptions, Link};
 use crate::error::{CollectiveError, LinkError};
 use crate::frame::{Frame, FrameId, FrameReader, FrameWriter};
 use crate::monitor::{LinkCounters, MonitoredLink};
 use crate::socket::{PollSet, configure_socket};
 
-/// The lane of every operation that completes within one call.
-pub(crate) const BLOCKING_LANE: usize = LANE_COUNT;
-/// The sequence number of the split all-reduce that is in flight on each lane.
-pub(crate) type LaneSequences = [Option<u64>; LANE_COUNT];
+/// A peer runs ahead by at most one step, and by one operation in each channel, which is far fewer frames than this.
+const MAX_EARLY_FRAME_COUNT: usize = 1024;
 /// A later due time means that the peer has another clock, or that the frame is corrupt.
 const MAX_EMULATED_DELAY_NS: u64 = 600_000_000_000;
 
@@ -45,11 +45,24 @@ impl LinkEmulation {
     }
 }
 
+/// What one call of the communicator did on one link.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CallTiming {
+    /// The time that the link's thread spent on sending, on all of its links.
+    pub(crate) send_ns: u64,
+    /// When the last frame was complete and due.
+    pub(crate) arrival_ns: u64,
+    pub(crate) received_byte_count: usize,
+}
+
 pub(crate) struct Connection {
     pub(crate) peer_rank: usize,
     /// Whether the peer has fewer threads than another rank. It then needs longer for its own sends, so it is sent to first.
     pub(crate) is_peer_slow: bool,
     pub(crate) counters: Arc<CachePadded<LinkCounters>>,
+    pub(crate) timing: CallTiming,
+    /// Frames of earlier steps are discarded, except for broadcasts.
+    step_id: u64,
     stream: Arc<TcpStream>,
     writer: FrameWriter,
     reader: FrameReader,
@@ -57,10 +70,20 @@ pub(crate) struct Connection {
     /// When the emulated wire has transmitted all queued frames.
     wire_idle_ns: u64,
     written_byte_count: u64,
-    /// The stream offset of the end of each lane's last frame.
-    lane_end_offsets: [u64; LANE_COUNT + 1],
-    /// A frame of a split all-reduce that preceded the frame which another operation needed.
-    early_frames: [(bool, Frame); LANE_COUNT],
+    /// The stream offset of the end of each channel's last frame.
+    channel_end_offsets: [u64; ALL_CHANNEL_COUNT],
+    /// Authenticated frames that no operation has taken yet, in the order of their arrival.
+    early_frames: VecDeque<Frame>,
+    spare_frames: Vec<Frame>,
+}
+
+/// The frames of one step and channel arrive in the order of their use.
+fn is_same_stream(left: FrameId, right: FrameId) -> bool {
+    (left.step_id, left.channel) == (right.step_id, right.channel)
+}
+
+fn is_stale(id: FrameId, step_id: u64) -> bool {
+    id.step_id < step_id && usize::from(id.channel) != BROADCAST_CHANNEL
 }
 
 impl Connection {
@@ -71,14 +94,17 @@ impl Connection {
             peer_rank,
             is_peer_slow: false,
             counters: Arc::default(),
+            timing: CallTiming::default(),
+            step_id: 0,
             stream: Arc::new(stream),
             writer: FrameWriter::new(keys.as_ref().map(|keys| &keys.send), options.epoch),
             reader: FrameReader::new(keys.as_ref().map(|keys| &keys.receive), options.epoch),
             emulation: options.emulation,
             wire_idle_ns: 0,
             written_byte_count: 0,
-            lane_end_offsets: [0; _],
-            early_frames: Default::default(),
+            channel_end_offsets: [0; _],
+            early_frames: VecDeque::new(),
+            spare_frames: Vec::new(),
         })
     }
 
@@ -91,17 +117,23 @@ impl Connection {
         CollectiveError::Link { peer_rank: self.peer_rank, error }
     }
 
-    /// Encrypts and queues a frame (see `FrameWriter::push_frame`). The caller must call `flush_lane` next, because the
+    /// Discards the frames of earlier steps. Their queued bytes are still written, because the peer's nonce counts them.
+    pub(crate) fn begin_step(&mut self, step_id: u64) {
+        self.step_id = step_id;
+        self.early_frames.retain(|frame| !is_stale(frame.get_id(), step_id));
+    }
+
+    /// Encrypts and queues a frame (see `FrameWriter::push_frame`). The caller must call `flush_channel` next, because the
     /// emulated latency starts here.
     pub(crate) fn queue_frame(
         &mut self,
-        lane: usize,
         id: FrameId,
         max_byte_count: usize,
         write_payload: impl FnOnce(&mut [u8]) -> usize,
     ) {
         let byte_count = self.writer.push_frame(id, max_byte_count, write_payload);
-        self.lane_end_offsets[lane] = self.written_byte_count + self.writer.get_queued_bytes().len() as u64;
+        self.channel_end_offsets[usize::from(id.channel)] =
+            self.written_byte_count + self.writer.get_queued_bytes().len() as u64;
         self.counters.sent_frame_count.add(1);
         if self.emulation.is_enabled() {
             let transmission_ns = self.emulation.gbps.map_or(0.0, |gbps| byte_count as f64 * 8.0 / gbps);
@@ -111,15 +143,15 @@ impl Connection {
     }
 
     pub(crate) fn queue_bytes(&mut self, id: FrameId, payload: &[u8]) {
-        self.queue_frame(BLOCKING_LANE, id, payload.len(), |buffer| {
+        self.queue_frame(id, payload.len(), |buffer| {
             buffer[..payload.len()].copy_from_slice(payload);
             payload.len()
         });
     }
 
-    /// Writes as many queued bytes as the socket accepts. Returns true if all frames of `lane` are written.
+    /// Writes as many queued bytes as the socket accepts. Returns true if all frames of `channel` are written.
     #[inline]
-    pub(crate) fn flush_lane(&mut self, lane: usize) -> Result<bool, CollectiveError> {
+    pub(crate) fn flush_channel(&mut self, channel: u8) -> Result<bool, CollectiveError> {
         if !self.writer.get_queued_bytes().is_empty() {
             match (&*self.stream).write(self.writer.get_queued_bytes()) {
                 Ok(byte_count) => {
@@ -131,49 +163,80 @@ impl Connection {
                 Err(error) => return Err(self.attribute_error(error.into())),
             }
         }
-        Ok(self.written_byte_count >= self.lane_end_offsets[lane])
+        Ok(self.is_written(channel))
+    }
+
+    fn is_written(&self, channel: u8) -> bool {
+        self.written_byte_count >= self.channel_end_offsets[usize::from(channel)]
     }
 
     /// Moves the frame `expected` to `frame` and returns true, if it has arrived and is due.
     #[inline]
-    pub(crate) fn try_receive(
-        &mut self,
-        expected: FrameId,
-        lane_sequences: &LaneSequences,
-        frame: &mut Frame,
-    ) -> Result<bool, CollectiveError> {
-        self.find_frame(expected, lane_sequences, frame).map_err(|error| self.attribute_error(error))
+    pub(crate) fn try_receive(&mut self, expected: FrameId, frame: &mut Frame) -> Result<bool, CollectiveError> {
+        self.find_frame(expected, frame).map_err(|error| self.attribute_error(error))
     }
 
-    fn find_frame(
-        &mut self,
-        expected: FrameId,
-        lane_sequences: &LaneSequences,
-        frame: &mut Frame,
-    ) -> Result<bool, LinkError> {
-        let find_lane = |id: FrameId| lane_sequences.iter().position(|&sequence| sequence == Some(id.sequence));
-        if let Some((is_stored @ true, early_frame)) = find_lane(expected).map(|lane| &mut self.early_frames[lane]) {
-            mem::swap(early_frame, frame);
-            *is_stored = false;
+    fn find_frame(&mut self, expected: FrameId, frame: &mut Frame) -> Result<bool, LinkError> {
+        let early_index = self.early_frames.iter().position(|frame| is_same_stream(frame.get_id(), expected));
+        if let Some(early_frame) = early_index.and_then(|index| self.early_frames.remove(index)) {
+            self.spare_frames.push(mem::replace(frame, early_frame));
         } else {
             loop {
                 if !self.read_frame(frame)? {
                     return Ok(false);
                 }
-                match find_lane(frame.get_id()).map(|lane| &mut self.early_frames[lane]) {
-                    Some((is_stored @ false, early_frame)) if frame.get_id().sequence != expected.sequence => {
-                        mem::swap(early_frame, frame);
-                        *is_stored = true;
-                    }
-                    _ => break,
+                if is_same_stream(frame.get_id(), expected) {
+                    break;
                 }
+                let early_frame = mem::replace(frame, self.spare_frames.pop().unwrap_or_default());
+                self.keep_early_frame(early_frame)?;
             }
         }
         let actual = frame.get_id();
         LinkError::check_field("sequence number", actual.sequence, expected.sequence)?;
         LinkError::check_field("operation", actual.operation.into(), expected.operation.into())?;
-        LinkError::check_field("step", actual.step.into(), expected.step.into())?;
+        LinkError::check_field("round", actual.round.into(), expected.round.into())?;
+        self.timing.received_byte_count += frame.get_payload().len();
         Ok(true)
+    }
+
+    fn keep_early_frame(&mut self, frame: Frame) -> Result<(), LinkError> {
+        if is_stale(frame.get_id(), self.step_id) {
+            self.spare_frames.push(frame);
+        } else if self.early_frames.len() < MAX_EARLY_FRAME_COUNT {
+            self.early_frames.push_back(frame);
+        } else {
+            return Err(LinkError::Malformed("too many frames precede the expected one"));
+        }
+        Ok(())
+    }
+
+    /// Writes queued bytes, and reads until each channel has `frame_counts` early frames. Returns a bit for each channel
+    /// that still has bytes to write, and one for each channel that still lacks frames.
+    pub(crate) fn poll_channels(&mut self, frame_counts: [u8; CHANNEL_COUNT]) -> Result<[u32; 2], CollectiveError> {
+        self.flush_channel(0)?;
+        let collect_channels = |is_selected: &dyn Fn(u8) -> bool| {
+            (0..CHANNEL_COUNT as u8).fold(0, |channels, channel| channels | u32::from(is_selected(channel)) << channel)
+        };
+        loop {
+            let receiving_channels = collect_channels(&|channel| {
+                let id = FrameId { step_id: self.step_id, channel, ..FrameId::default() };
+                let frames = self.early_frames.iter().filter(|frame| is_same_stream(frame.get_id(), id));
+                frames.count() < usize::from(frame_counts[usize::from(channel)])
+            });
+            if receiving_channels == 0 || !self.read_early_frame().map_err(|error| self.attribute_error(error))? {
+                return Ok([collect_channels(&|channel| !self.is_written(channel)), receiving_channels]);
+            }
+        }
+    }
+
+    fn read_early_frame(&mut self) -> Result<bool, LinkError> {
+        let mut frame = self.spare_frames.pop().unwrap_or_default();
+        if !self.read_frame(&mut frame)? {
+            self.spare_frames.push(frame);
+            return Ok(false);
+        }
+        self.keep_early_frame(frame).map(|()| true)
     }
 
     fn read_frame(&mut self, frame: &mut Frame) -> Result<bool, LinkError> {
@@ -193,13 +256,15 @@ impl Connection {
                 Err(error) => return Err(error.into()),
             }
         };
+        let now_ns = get_monotonic_ns();
         if self.emulation.is_enabled() {
-            match due_ns.saturating_sub(get_monotonic_ns()) {
+            match due_ns.saturating_sub(now_ns) {
                 0 => {}
                 1..MAX_EMULATED_DELAY_NS => return Ok(false),
                 _ => return Err(LinkError::Malformed("the due time is more than 600 s ahead of this machine's clock")),
             }
         }
+        self.timing.arrival_ns = now_ns;
         self.reader.open_frame(frame)?;
         self.counters.received_frame_count.add(1);
         Ok(true)

@@ -3,13 +3,15 @@
 //! | Bytes | Field |
 //! |---|---|
 //! | 0..4 | payload length |
-//! | 4..6 | step within the operation |
+//! | 4..6 | round within the operation |
 //! | 6 | operation |
 //! | 7 | protocol version, with bit 7 set if the payload is encrypted |
 //! | 8..16 | epoch |
-//! | 16..24 | sequence number of the operation |
-//! | 24..32 | due time for link emulation; written after encryption and therefore not authenticated |
-//! | 32.. | payload, then a 16-byte AEGIS-256X4 tag (zeros without encryption) |
+//! | 16..24 | step ID |
+//! | 24..31 | sequence number of the operation within its step and channel |
+//! | 31 | channel |
+//! | 32..40 | due time for link emulation; written after encryption and therefore not authenticated |
+//! | 40.. | payload, then a 16-byte AEGIS-256X4 tag (zeros without encryption) |
 //!
 //! Integers are little-endian. The nonce is the number of earlier frames in the same direction, so a dropped, repeated
 //! or reordered frame fails authentication.
@@ -22,11 +24,11 @@ use aegis::aegis256x4::{Aegis256X4, Key, Nonce};
 use crate::error::LinkError;
 use crate::packing::SLACK_BYTE_COUNT;
 
-pub const HEADER_BYTE_COUNT: usize = 32;
+pub const HEADER_BYTE_COUNT: usize = 40;
 pub const TAG_BYTE_COUNT: usize = 16;
 pub const MAX_PAYLOAD_BYTE_COUNT: usize = 256 << 20;
-const AUTHENTICATED_BYTE_COUNT: usize = 24;
-const PROTOCOL_VERSION: u8 = 2;
+const AUTHENTICATED_BYTE_COUNT: usize = 32;
+const PROTOCOL_VERSION: u8 = 3;
 const ENCRYPTED_FLAG: u8 = 0x80;
 /// The size of a read while the length of the next frame is unknown. Decode-sized frames need one system call.
 const SPECULATIVE_READ_BYTE_COUNT: usize = 64 << 10;
@@ -49,9 +51,12 @@ impl fmt::Debug for LinkKeys {
 /// Identifies a frame within an epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FrameId {
+    pub step_id: u64,
+    pub channel: u8,
+    /// Below 2^56.
     pub sequence: u64,
     pub operation: u8,
-    pub step: u16,
+    pub round: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,8 +69,8 @@ pub(crate) enum Operation {
 }
 
 impl FrameId {
-    pub(crate) fn new(sequence: u64, operation: Operation, step: usize) -> Self {
-        Self { sequence, operation: operation as u8, step: step as u16 }
+    pub(crate) fn with_round(self, round: usize) -> Self {
+        Self { round: round as u16, ..self }
     }
 }
 
@@ -139,10 +144,12 @@ impl FrameWriter {
         let (header, body) = self.buffer[self.end..].split_at_mut(HEADER_BYTE_COUNT);
         let payload_count = write_payload(body);
         header[..4].copy_from_slice(&(payload_count as u32).to_le_bytes());
-        header[4..6].copy_from_slice(&id.step.to_le_bytes());
+        header[4..6].copy_from_slice(&id.round.to_le_bytes());
         header[6..8].copy_from_slice(&[id.operation, self.cipher.get_version()]);
         header[8..16].copy_from_slice(&self.cipher.epoch.to_le_bytes());
-        header[16..24].copy_from_slice(&id.sequence.to_le_bytes());
+        header[16..24].copy_from_slice(&id.step_id.to_le_bytes());
+        header[24..31].copy_from_slice(&id.sequence.to_le_bytes()[..7]);
+        header[31] = id.channel;
         header[AUTHENTICATED_BYTE_COUNT..].fill(0);
         let (payload, tag) = body[..payload_count + TAG_BYTE_COUNT].split_at_mut(payload_count);
         match self.cipher.advance_nonce() {
@@ -262,8 +269,13 @@ impl FrameReader {
             let result = cipher.decrypt_in_place(payload, tag, &header[..AUTHENTICATED_BYTE_COUNT]);
             result.map_err(|_| LinkError::Authentication)?;
         }
-        let (sequence, step) = (u64::from_le_bytes(read_array(header, 16)), u16::from_le_bytes(read_array(header, 4)));
-        frame.id = FrameId { sequence, operation: header[6], step };
+        frame.id = FrameId {
+            step_id: u64::from_le_bytes(read_array(header, 16)),
+            channel: header[31],
+            sequence: u64::from_le_bytes(read_array(header, 24)) << 8 >> 8,
+            operation: header[6],
+            round: u16::from_le_bytes(read_array(header, 4)),
+        };
         frame.payload_byte_count = byte_count - HEADER_BYTE_COUNT - TAG_BYTE_COUNT;
         mem::swap(&mut self.buffer, &mut frame.buffer);
         self.buffered_count -= byte_count;

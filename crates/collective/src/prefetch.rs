@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use caldera_system::CACHE_LINE_BYTE_COUNT;
 
-use crate::communicator::IdleCallback;
+use crate::channel::IdleCallback;
 
 /// Half of a typical L2 cache.
 const MAX_OWNED_BYTE_COUNT: usize = 512 << 10;

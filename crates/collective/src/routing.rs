@@ -1,11 +1,12 @@
 //! Broadcast, exchange and gather: byte messages forwarded along shortest paths, one hop per round.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use caldera_system::{ThreadPool, split_evenly};
+use caldera_system::{ThreadPool, get_monotonic_ns, split_evenly};
 use crossbeam_utils::CachePadded;
 
-use crate::connection::{BLOCKING_LANE, Connection};
+use crate::connection::Connection;
 use crate::error::CollectiveError;
 use crate::frame::{Frame, FrameId, Operation};
 use crate::topology::{MAX_RANK_COUNT, Topology};
@@ -36,6 +37,12 @@ pub(crate) struct Router {
 fn find_payload(rounds: &[Vec<LinkRound>], message: MessageId) -> Option<&[u8]> {
     let mut receives = rounds.iter().flatten().flat_map(|link| &link.receives);
     receives.find(|(id, _)| *id == message).map(|(_, frame)| frame.get_payload())
+}
+
+/// Returns the part of `links` that each thread of `pool` serves.
+pub(crate) fn split_links<'a, T>(mut links: &'a mut [T], pool: &ThreadPool) -> impl Iterator<Item = &'a mut [T]> {
+    let (link_count, thread_count) = (links.len(), pool.get_thread_count());
+    (0..thread_count).map_while(move |index| links.split_off_mut(..split_evenly(link_count, thread_count, index).len()))
 }
 
 impl Router {
@@ -69,35 +76,45 @@ impl Router {
         Self { operation, rank, rounds }
     }
 
-    /// Sends `get_outgoing(destination)` for each message of this rank, and forwards the others. Without `pool`, the
-    /// calling thread serves all links.
+    pub(crate) fn get_round_count(&self) -> usize {
+        self.rounds.len()
+    }
+
+    /// Sends `get_outgoing(destination)` for each message of this rank, and forwards the others. Phase `2 * r` sends
+    /// round `r`, and phase `2 * r + 1` receives it. Without `pool`, the calling thread serves all links.
     pub(crate) fn route_messages<'a>(
         &mut self,
         pool: Option<&ThreadPool>,
         context: WaitContext<'_>,
-        sequence: u64,
+        (id, phases): (FrameId, Range<usize>),
         connections: &mut [CachePadded<Connection>],
         get_outgoing: impl Fn(usize) -> &'a [u8] + Sync,
     ) -> Result<(), CollectiveError> {
-        let operation = self.operation;
-        let get_id = |message: MessageId| {
-            FrameId::new(sequence, operation, message.source * MAX_RANK_COUNT + message.destination)
-        };
-        for round in 0..self.rounds.len() {
+        // The messages of a round are numbered, so that a frame of another message is detected.
+        let get_id = |message: MessageId| id.with_round(message.source * MAX_RANK_COUNT + message.destination);
+        for round in phases.start / 2..phases.end.div_ceil(2) {
             let (earlier_rounds, later_rounds) = self.rounds.split_at_mut(round);
             let run_links = |connections: &mut [CachePadded<Connection>], links: &mut [LinkRound]| {
-                for (connection, link) in connections.iter_mut().zip(&*links) {
-                    for &message in &link.sends {
-                        let payload =
-                            find_payload(earlier_rounds, message).unwrap_or_else(|| get_outgoing(message.destination));
-                        connection.queue_bytes(get_id(message), payload);
-                        connection.flush_lane(BLOCKING_LANE)?;
+                if phases.contains(&(2 * round)) {
+                    let start_ns = get_monotonic_ns();
+                    for (connection, link) in connections.iter_mut().zip(&*links) {
+                        for &message in &link.sends {
+                            let forwarded = find_payload(earlier_rounds, message);
+                            let payload = forwarded.unwrap_or_else(|| get_outgoing(message.destination));
+                            connection.queue_bytes(get_id(message), payload);
+                            connection.flush_channel(id.channel)?;
+                        }
                     }
+                    let send_ns = get_monotonic_ns() - start_ns;
+                    connections.iter_mut().for_each(|connection| connection.timing.send_ns += send_ns);
+                }
+                if !phases.contains(&(2 * round + 1)) {
+                    return Ok(());
                 }
                 let mut received_counts = [0; MAX_RANK_COUNT];
-                Waiter::new(context, None).complete_round(connections, BLOCKING_LANE, |index, connection| {
+                Waiter::new(context, None).complete_round(connections, id.channel, |index, connection| {
                     while let Some((message, frame)) = links[index].receives.get_mut(received_counts[index]) {
-                        if !connection.try_receive(get_id(*message), &context.lane_sequences, frame)? {
+                        if !connection.try_receive(get_id(*message), frame)? {
                             return Ok(false);
                         }
                         received_counts[index] += 1;
@@ -110,17 +127,10 @@ impl Router {
                     context.monitor.record_error(error);
                 }
             };
-            let (link_count, mut connections, mut links) =
-                (connections.len(), &mut *connections, &mut later_rounds[0][..]);
+            let links = &mut later_rounds[0][..];
             match pool {
-                Some(pool) => {
-                    let parts = (0..pool.get_thread_count()).map_while(|thread_index| {
-                        let count = split_evenly(link_count, pool.get_thread_count(), thread_index).len();
-                        connections.split_off_mut(..count).zip(links.split_off_mut(..count))
-                    });
-                    pool.run_with(parts, run_thread);
-                }
-                None => run_thread(0, (connections, links)),
+                Some(pool) => pool.run_with(split_links(connections, pool).zip(split_links(links, pool)), run_thread),
+                None => run_thread(0, (&mut *connections, links)),
             }
             context.monitor.check_running()?;
         }

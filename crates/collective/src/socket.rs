@@ -6,9 +6,6 @@ use std::os::fd::AsRawFd;
 
 use crate::topology::MAX_RANK_COUNT;
 
-/// Bounds the delay of an abort that does not wake `poll`.
-const POLL_TIMEOUT_MS: i32 = 100;
-
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     // A cable has one flow and no competing traffic, and BBR's pacing would delay frames. Linux always permits Reno.
@@ -42,8 +39,8 @@ impl PollSet {
     }
 
     /// Blocks until a socket is ready, a signal arrives or the timeout expires. The next read or write reports errors.
-    pub(crate) fn wait_until_ready(&mut self) {
+    pub(crate) fn wait_until_ready(&mut self, timeout_ms: i32) {
         // SAFETY: the pointer refers to at least `entry_count` initialized entries, which outlive the call.
-        unsafe { libc::poll(self.entries.as_mut_ptr(), self.entry_count as libc::nfds_t, POLL_TIMEOUT_MS) };
+        unsafe { libc::poll(self.entries.as_mut_ptr(), self.entry_count as libc::nfds_t, timeout_ms) };
     }
 }

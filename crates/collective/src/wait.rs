@@ -1,7 +1,7 @@
 //! Waiting for the frames of one round.
 //!
 //! In each round a rank writes all of its frames and reads all frames addressed to it, without blocking on one socket.
-//! All ranks wait for rounds in the same order, so the ranks in the earliest round can always progress, whatever the
+//! All ranks run the rounds of a channel in the same order, so the ranks in the earliest round can always progress, whatever the
 //! size of the socket buffers.
 
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use caldera_system::{Backoff, WaitPolicy, get_monotonic_ns};
 use crossbeam_utils::CachePadded;
 
-use crate::connection::{Connection, LaneSequences};
+use crate::connection::Connection;
 use crate::error::CollectiveError;
 use crate::monitor::LinkMonitor;
 use crate::socket::PollSet;
@@ -20,13 +20,26 @@ const SPIN_DURATION_NS: u64 = 3_000_000;
 /// Linux extends a sleep by up to this timer slack, so a shorter wait yields instead.
 const TIMER_SLACK_NS: u64 = 50_000;
 const MAX_SLEEP_NS: u64 = 1_000_000;
+/// Bounds the delay of an abort that does not wake `poll`.
+const MAX_BLOCK_MS: i32 = 100;
 
 /// What all threads of one operation share.
 #[derive(Clone, Copy)]
 pub(crate) struct WaitContext<'a> {
     pub(crate) monitor: &'a LinkMonitor,
     pub(crate) policy: WaitPolicy,
-    pub(crate) lane_sequences: LaneSequences,
+}
+
+/// One thread's wait for its links.
+pub(crate) struct LinkWait {
+    start_ns: u64,
+    backoff: Backoff,
+}
+
+impl LinkWait {
+    pub(crate) fn new(policy: WaitPolicy) -> Self {
+        Self { start_ns: get_monotonic_ns(), backoff: Backoff::new(policy) }
+    }
 }
 
 /// How one thread spends the time between two polls.
@@ -46,36 +59,48 @@ impl<'a> Waiter<'a> {
         self.idle.is_some_and(|idle| idle())
     }
 
-    /// Writes the queued frames of `lane`, and calls `receive(index, connection)` until it has returned true for every
+    /// Writes the queued frames of `channel`, and calls `receive(index, connection)` until it has returned true for every
     /// connection.
     pub(crate) fn complete_round(
         &self,
         connections: &mut [CachePadded<Connection>],
-        lane: usize,
+        channel: u8,
         mut receive: impl FnMut(usize, &mut Connection) -> Result<bool, CollectiveError>,
     ) -> Result<(), CollectiveError> {
         let mut is_receiving = [true; MAX_RANK_COUNT];
-        let (start_ns, mut backoff) = (get_monotonic_ns(), Backoff::new(self.context.policy));
+        let mut wait = LinkWait::new(self.context.policy);
         loop {
             let mut is_complete = true;
             for (index, connection) in connections.iter_mut().enumerate() {
-                is_complete &= connection.flush_lane(lane)?;
+                is_complete &= connection.flush_channel(channel)?;
                 is_receiving[index] = is_receiving[index] && !receive(index, connection)?;
                 is_complete &= !is_receiving[index];
             }
             if is_complete {
                 return Ok(());
             }
-            self.context.monitor.check_running()?;
-            if self.run_idle() {
-                continue;
-            }
-            if self.context.policy == WaitPolicy::Spin && get_monotonic_ns() - start_ns < SPIN_DURATION_NS {
-                backoff.wait();
-            } else {
-                block_until_ready(connections, &is_receiving);
-            }
+            self.pause_polling(&mut wait, connections, &is_receiving, MAX_BLOCK_MS)?;
         }
+    }
+
+    /// Spends the time until the next poll of `connections`. It blocks for at most `timeout_ms`.
+    pub(crate) fn pause_polling(
+        &self,
+        wait: &mut LinkWait,
+        connections: &[CachePadded<Connection>],
+        is_receiving: &[bool],
+        timeout_ms: i32,
+    ) -> Result<(), CollectiveError> {
+        self.context.monitor.check_running()?;
+        if self.run_idle() {
+            return Ok(());
+        }
+        let is_spinning =
+            self.context.policy == WaitPolicy::Spin && get_monotonic_ns() - wait.start_ns < SPIN_DURATION_NS;
+        if is_spinning || !block_until_ready(connections, is_receiving, timeout_ms) {
+            wait.backoff.wait();
+        }
+        Ok(())
     }
 
     /// Waits until `is_ready` returns true, for a condition that another thread of this rank sets.
@@ -97,7 +122,8 @@ impl<'a> Waiter<'a> {
 }
 
 /// Releases the core until the earliest buffered frame is due or, if there is none, until a socket is ready.
-fn block_until_ready(connections: &[CachePadded<Connection>], is_receiving: &[bool]) {
+/// Returns false if there is nothing to wait for.
+fn block_until_ready(connections: &[CachePadded<Connection>], is_receiving: &[bool], timeout_ms: i32) -> bool {
     let mut poll_set = PollSet::new();
     let links = connections.iter().zip(is_receiving);
     let due_ns =
@@ -107,7 +133,8 @@ fn block_until_ready(connections: &[CachePadded<Connection>], is_receiving: &[bo
         Some(0) => {}
         Some(1..=TIMER_SLACK_NS) => std::thread::yield_now(),
         Some(delay_ns) => std::thread::sleep(Duration::from_nanos((delay_ns - TIMER_SLACK_NS).min(MAX_SLEEP_NS))),
-        None if poll_set.is_empty() => {}
-        None => poll_set.wait_until_ready(),
+        None if poll_set.is_empty() => return false,
+        None => poll_set.wait_until_ready(timeout_ms),
     }
+    true
 }

@@ -7,7 +7,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use caldera_collective::{ThreadWork, Topology};
+use caldera_collective::Topology;
 use common::run_group;
 
 static ALLOCATION_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -41,13 +41,8 @@ fn steady_state_does_not_allocate() {
             for _ in 0..30 {
                 values.iter_mut().for_each(|values| values.fill(1_000));
                 communicator.broadcast(pool, &mut message).unwrap();
-                communicator.all_reduce(pool, &mut values[0], ThreadWork::NONE).unwrap();
-                (0..2).for_each(|lane| {
-                    communicator.start_all_reduce(pool, lane, &mut values[lane], ThreadWork::NONE).unwrap()
-                });
-                (0..2).for_each(|lane| {
-                    communicator.finish_all_reduce(pool, lane, &mut values[lane], ThreadWork::NONE).unwrap()
-                });
+                communicator.all_reduce(pool, &mut values[0]).unwrap();
+                communicator.all_reduce(pool, &mut values[1]).unwrap();
                 communicator.exchange(pool, &outgoing, &mut incoming).unwrap();
                 communicator.gather(pool, &message, &mut incoming).unwrap();
             }

@@ -99,7 +99,13 @@ type Frames = Vec<(FrameId, Vec<u8>)>;
 fn generate_frames(seed: u64, key: Option<&[u8; 32]>) -> (Frames, Vec<Vec<u8>>) {
     let (mut rng, mut writer) = (create_rng(seed), FrameWriter::new(key, EPOCH));
     let generate_frame = |_| {
-        let id = FrameId { sequence: rng.random(), operation: rng.random(), step: rng.random() };
+        let id = FrameId {
+            step_id: rng.random(),
+            channel: rng.random(),
+            sequence: rng.random_range(0..1 << 56),
+            operation: rng.random(),
+            round: rng.random(),
+        };
         let max_byte_count = 1 << rng.random_range(0..18);
         let mut payload = vec![0; rng.random_range(0..max_byte_count)];
         rng.fill(&mut payload[..]);

@@ -4,21 +4,22 @@ mod common;
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::task::Poll;
 use std::time::Duration;
 
 use caldera_collective::frame::{FrameId, FrameWriter};
 use caldera_collective::packing::Packer;
 use caldera_collective::segment::SegmentHeader;
 use caldera_collective::{
-    CollectiveError, Communicator, CommunicatorOptions, LinkEmulation, LinkError, LinkKeys, ThreadWork, Topology,
-    TopologyKind, connect_local_group, connect_local_links,
+    CHANNEL_COUNT, CollectiveError, Communicator, CommunicatorOptions, LinkEmulation, LinkError, LinkKeys, Topology,
+    TopologyKind, Wait, connect_local_group, connect_local_links,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 use common::{EPOCH, compute_sum, create_rng, generate_values, run_group, run_ranks};
 use rand::RngExt;
 
 const VALUE_COUNT: usize = 40;
-const FIRST_ID: FrameId = FrameId { sequence: 1, operation: 1, step: 0 };
+const FIRST_ID: FrameId = FrameId { step_id: 0, channel: CHANNEL_COUNT as u8, sequence: 1, operation: 1, round: 0 };
 const VALID_HEADER: SegmentHeader = SegmentHeader { value_count: VALUE_COUNT, blocks: 0..2, coverage: 0b10 };
 
 fn create_options(rank: usize, topology: Topology) -> CommunicatorOptions {
@@ -50,7 +51,7 @@ fn reduce_with_scripted_peer(create_bytes: impl Fn(&[u8; 32]) -> Vec<u8>) -> Res
     let mut communicator = Communicator::new(create_options(0, topology), links.remove(0)).unwrap();
     communicator.force_schedule(Some("direct")).unwrap();
     let (pool, mut values) = (ThreadPool::new(&PoolOptions::with_parked_threads(2)), [1; VALUE_COUNT]);
-    let Err(error) = communicator.all_reduce(&pool, &mut values, ThreadWork::NONE) else { return Ok(values) };
+    let Err(error) = communicator.all_reduce(&pool, &mut values) else { return Ok(values) };
     assert_eq!(communicator.broadcast(&pool, &mut Vec::new()), Err(error.clone()), "the error is permanent");
     assert!(error.to_string().starts_with("link to rank 1: "), "{error}");
     let CollectiveError::Link { error, .. } = error else { unreachable!() };
@@ -77,7 +78,7 @@ fn protocol_violations_name_their_cause() {
     let mismatches = [
         ("sequence number", FrameId { sequence: 2, ..FIRST_ID }, vec![VALID_HEADER]),
         ("operation", FrameId { operation: 2, ..FIRST_ID }, vec![VALID_HEADER]),
-        ("step", FrameId { step: 1, ..FIRST_ID }, vec![VALID_HEADER]),
+        ("round", FrameId { round: 1, ..FIRST_ID }, vec![VALID_HEADER]),
         ("value count", FIRST_ID, vec![SegmentHeader { value_count: VALUE_COUNT + 1, ..VALID_HEADER }]),
         ("first block", FIRST_ID, vec![SegmentHeader { blocks: 1..3, ..VALID_HEADER }]),
         ("payload length", FIRST_ID, vec![VALID_HEADER, VALID_HEADER]),
@@ -121,7 +122,7 @@ fn a_cable_cut_under_load_fails_every_rank_without_a_wrong_sum() {
             communicator.force_schedule(Some("direct")).unwrap();
             loop {
                 let mut values = input.clone();
-                match communicator.all_reduce(pool, &mut values, ThreadWork::NONE) {
+                match communicator.all_reduce(pool, &mut values) {
                     Ok(()) => assert!(values == expected),
                     Err(error) => return error,
                 }
@@ -137,7 +138,7 @@ fn a_cable_cut_under_load_fails_every_rank_without_a_wrong_sum() {
 #[test]
 fn abort_ends_every_blocked_operation() {
     for (operation, policy) in
-        (0..5).flat_map(|operation| [(operation, WaitPolicy::Park), (operation, WaitPolicy::Spin)])
+        (0..6).flat_map(|operation| [(operation, WaitPolicy::Park), (operation, WaitPolicy::Spin)])
     {
         let mut group = connect_local_group(&Topology::cube(4).unwrap(), LinkEmulation::default(), policy);
         // Rank 0 keeps its links open and never takes part.
@@ -150,11 +151,15 @@ fn abort_ends_every_blocked_operation() {
         let monitors: Vec<_> = group.iter().map(Communicator::get_monitor).collect();
         let errors = run_ranks(group, |communicator, pool| {
             let mut run_operation = || match operation {
-                0 => communicator.all_reduce(pool, &mut vec![i64::MAX; 2_000_000], ThreadWork::NONE),
+                0 => communicator.all_reduce(pool, &mut vec![i64::MAX; 2_000_000]),
                 1 => communicator.broadcast(pool, &mut Vec::new()),
                 2 => communicator.exchange(pool, &vec![vec![0; 10]; 4], &mut vec![Vec::new(); 4]),
                 3 => communicator.gather(pool, &vec![0; 8 << 20], &mut []),
-                _ => communicator.calibrate(pool),
+                4 => communicator.calibrate(pool),
+                _ => {
+                    let _ = communicator.poll_all_reduce(pool, 0, &mut [1], Wait::None)?;
+                    communicator.poll_links(pool, Wait::BLOCKING)
+                }
             };
             let error = std::iter::repeat_with(&mut run_operation).find_map(Result::err).unwrap();
             // Ranks that wait only for the silent rank need their own abort, as from the heartbeat timeout.
@@ -170,7 +175,7 @@ fn abort_ends_every_blocked_operation() {
 fn ranks_that_disagree_on_the_value_count_all_fail() {
     let results = run_group(&Topology::cliques(8).unwrap(), |communicator, pool| {
         let value_count = if communicator.get_rank() == 5 { 511 } else { 512 };
-        communicator.all_reduce(pool, &mut vec![1; value_count], ThreadWork::NONE)
+        communicator.all_reduce(pool, &mut vec![1; value_count])
     });
     assert!(results.iter().all(Result::is_err), "{results:?}");
 }
@@ -178,16 +183,12 @@ fn ranks_that_disagree_on_the_value_count_all_fail() {
 #[test]
 fn invalid_arguments_are_errors() {
     type Call = fn(&mut Communicator, &ThreadPool) -> Result<(), CollectiveError>;
-    let calls: [(&str, Call); 5] = [
-        ("lane 2 is not below 2", |communicator, pool| {
-            communicator.start_all_reduce(pool, 2, &mut [1], ThreadWork::NONE)
+    let calls: [(&str, Call); 4] = [
+        ("channel 4 is not below 4", |communicator, pool| {
+            let _ = communicator.poll_all_reduce(pool, 4, &mut [1], Wait::None)?;
+            Ok(())
         }),
-        ("lane 1 has no all-reduce", |communicator, pool| {
-            communicator.finish_all_reduce(pool, 1, &mut [1], ThreadWork::NONE)
-        }),
-        ("unfinished", |communicator, pool| {
-            (0..2).try_for_each(|_| communicator.start_all_reduce(pool, 0, &mut [1], ThreadWork::NONE))
-        }),
+        ("step 3 follows step 3", |communicator, _| (0..2).try_for_each(|_| communicator.begin_step(3))),
         ("outgoing has 0 entries", |communicator, pool| communicator.exchange(pool, &[], &mut [Vec::new()])),
         ("unknown schedule", |communicator, _| communicator.force_schedule(Some("other"))),
     ];
@@ -195,6 +196,11 @@ fn invalid_arguments_are_errors() {
         let error = run_group(&Topology::mesh(1).unwrap(), call).remove(0).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
+    let mut group = connect_local_group(&Topology::mesh(2).unwrap(), LinkEmulation::default(), WaitPolicy::Park);
+    let pool = ThreadPool::new(&PoolOptions::with_parked_threads(1));
+    assert!(group[0].poll_all_reduce(&pool, 0, &mut [1], Wait::None).is_pending());
+    let result = group[0].poll_all_reduce(&pool, 0, &mut [1, 2], Wait::None);
+    assert!(matches!(result, Poll::Ready(Err(error)) if error.to_string().contains("unfinished")));
     let result = Communicator::new(create_options(0, Topology::ring(3).unwrap()), Vec::new());
     assert!(matches!(result, Err(CollectiveError::InvalidArgument(_))));
     assert_eq!(format!("{:?}", LinkKeys { send: [1; 32], receive: [2; 32] }), "LinkKeys { .. }");

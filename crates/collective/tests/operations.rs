@@ -3,10 +3,11 @@
 mod common;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use caldera_collective::{LinkEmulation, ThreadWork, Topology, TopologyKind, connect_local_group};
-use caldera_system::{RowTasks, WaitPolicy};
+use caldera_collective::{CHANNEL_COUNT, LinkEmulation, Topology, TopologyKind, Wait, connect_local_group};
+use caldera_system::WaitPolicy;
 use common::{compute_sum, create_rng, generate_graph, generate_values, run_group, run_ranks};
 use rand::RngExt;
 
@@ -21,7 +22,7 @@ fn check_every_schedule(topology: &Topology, seed: u64) {
                 // The delay shuffles the order in which frames arrive.
                 std::thread::sleep(Duration::from_micros(delay_rng.random_range(0..300)));
                 let mut values = generate_values(seed, communicator.get_rank(), value_count);
-                communicator.all_reduce(pool, &mut values, ThreadWork::NONE).unwrap();
+                communicator.all_reduce(pool, &mut values).unwrap();
                 assert!(values == compute_sum(seed, rank_count, value_count), "{topology:?} {name} {value_count}");
             }
         }
@@ -86,7 +87,7 @@ fn exchange_forwards_64_megabytes_in_both_directions() {
 
 /// The socket buffers hold a fraction of one frame, so every send is partial.
 #[test]
-fn lanes_interleave_with_other_operations_on_full_socket_buffers() {
+fn ranks_advance_channels_in_different_orders_on_full_socket_buffers() {
     for (seed, kind) in (0..).zip(TopologyKind::ALL) {
         let topology = kind.build_topology(6).unwrap();
         let links = caldera_collective::connect_local_links(&topology, true).unwrap();
@@ -96,86 +97,81 @@ fn lanes_interleave_with_other_operations_on_full_socket_buffers() {
         let emulation = LinkEmulation { latency_us: 20.0 * (seed % 2) as f64, gbps: None };
         run_ranks(common::create_communicators(&topology, links, emulation), |communicator, pool| {
             let (rank, mut rng) = (communicator.get_rank(), create_rng(seed));
-            let mut lanes: [Option<(u64, Vec<i64>)>; 2] = [None, None];
-            let schedules = communicator.list_schedules();
-            for step in 0..100 {
-                communicator.force_schedule(Some(&schedules[rng.random_range(0..schedules.len())])).unwrap();
-                let (lane, value_count) = (rng.random_range(0..2), 1 << rng.random_range(0..17));
-                match (rng.random_range(0..6), &mut lanes[lane]) {
-                    (0, _) => {
-                        let mut values = generate_values(step, rank, value_count);
-                        communicator.all_reduce(pool, &mut values, ThreadWork::NONE).unwrap();
-                        assert!(values == compute_sum(step, 6, value_count));
+            let mut order_rng = create_rng(seed << 8 | rank as u64);
+            for (step_id, schedule) in (1..7).zip(communicator.list_schedules().iter().cycle()) {
+                communicator.broadcast(pool, &mut vec![0; 10_000]).unwrap();
+                communicator.begin_step(step_id).unwrap();
+                communicator.force_schedule(Some(schedule)).unwrap();
+                // For each channel, the seeds and values of its remaining all-reduces.
+                let mut channels = [(); CHANNEL_COUNT].map(|()| {
+                    let cases = [(); 3].map(|()| (rng.random_range(0..1000), 1 << rng.random_range(0..17)));
+                    cases.map(|(seed, value_count)| (seed, generate_values(seed, rank, value_count))).to_vec()
+                });
+                while channels.iter().any(|operations| !operations.is_empty()) {
+                    let first_channel = order_rng.random_range(0..CHANNEL_COUNT);
+                    for channel in (first_channel..CHANNEL_COUNT).chain(0..first_channel) {
+                        while let Some((seed, values)) = channels[channel].last_mut()
+                            && communicator
+                                .poll_all_reduce(pool, channel, values, Wait::None)
+                                .map(Result::unwrap)
+                                .is_ready()
+                        {
+                            assert!(*values == compute_sum(*seed, 6, values.len()));
+                            channels[channel].pop();
+                        }
                     }
-                    (1, _) => {
-                        let mut message = create_message(rank, 0, value_count);
-                        communicator.broadcast(pool, &mut message).unwrap();
-                        assert!(message == create_message(0, 0, value_count));
-                    }
-                    (_, None) => {
-                        let (_, values) = lanes[lane].insert((step, generate_values(step, rank, value_count)));
-                        communicator.start_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap();
-                    }
-                    (2 | 3, Some((_, values))) => {
-                        communicator.advance_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap()
-                    }
-                    (_, Some((start_step, values))) => {
-                        communicator.finish_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap();
-                        assert!(*values == compute_sum(*start_step, 6, values.len()));
-                        lanes[lane] = None;
-                    }
+                    communicator
+                        .poll_links(pool, if order_rng.random() { Wait::BLOCKING } else { Wait::None })
+                        .unwrap();
                 }
-            }
-            for (lane, (_, values)) in
-                lanes.iter_mut().enumerate().filter_map(|(lane, state)| Some((lane, state.as_mut()?)))
-            {
-                communicator.finish_all_reduce(pool, lane, values, ThreadWork::NONE).unwrap();
             }
         });
     }
 }
 
+/// In step 1 each rank starts other operations than its peers, and abandons them with partly written frames.
 #[test]
-fn row_tasks_produce_and_consume_the_rows_of_their_thread_in_every_schedule() {
-    const ROW_LENGTH: usize = 96;
-    for topology in [Topology::mesh(1), Topology::mesh(5), Topology::cliques(8)].map(Result::unwrap) {
-        let group = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);
-        run_ranks(group, |communicator, pool| {
-            let cases = [(1, false), (7, true), (7, false), (300, false)];
-            let schedules = communicator.list_schedules();
-            for (schedule, (row_count, is_split)) in schedules.iter().flat_map(|name| cases.map(|case| (name, case))) {
-                communicator.force_schedule(Some(schedule)).unwrap();
-                let (value_count, thread_count) = (row_count * ROW_LENGTH, pool.get_thread_count());
-                let partial_sums = generate_values(1, communicator.get_rank(), value_count);
-                let expected = compute_sum(1, topology.get_rank_count(), value_count);
-                // Uneven parts, some of which are empty.
-                let row_bounds: Vec<_> =
-                    (0..=thread_count).map(|index| row_count * index.pow(2) / thread_count.pow(2)).collect();
-                let get_indexes = |index: usize| row_bounds[index] * ROW_LENGTH..row_bounds[index + 1] * ROW_LENGTH;
-                let produce = |index, values: &mut [i64]| values.copy_from_slice(&partial_sums[get_indexes(index)]);
-                let consume = |index, values: &mut [i64]| {
-                    let pairs = values.iter_mut().zip(&expected[get_indexes(index)]);
-                    pairs.for_each(|(value, expected)| *value = i64::from(value == expected));
-                };
-                let row_tasks = RowTasks {
-                    row_length: ROW_LENGTH,
-                    row_bounds: &row_bounds,
-                    produce: Some(&produce),
-                    consume: Some(&consume),
-                };
-                let (work, mut values) =
-                    (ThreadWork { row_tasks: Some(row_tasks), ..ThreadWork::NONE }, vec![7; value_count]);
-                if is_split {
-                    communicator.start_all_reduce(pool, 1, &mut values, work).unwrap();
-                    communicator.advance_all_reduce(pool, 1, &mut values, work).unwrap();
-                    communicator.finish_all_reduce(pool, 1, &mut values, work).unwrap();
-                } else {
-                    communicator.all_reduce(pool, &mut values, work).unwrap();
-                }
-                assert!(values == vec![1; value_count], "{schedule} with {row_count} rows");
-            }
-        });
+fn a_new_step_discards_the_frames_of_an_abandoned_one() {
+    let topology = Topology::mesh(3).unwrap();
+    let links = caldera_collective::connect_local_links(&topology, true).unwrap();
+    for link in links.iter().flatten() {
+        socket2::SockRef::from(&link.stream).set_send_buffer_size(4096).unwrap();
     }
+    run_ranks(common::create_communicators(&topology, links, LinkEmulation::default()), |communicator, pool| {
+        let rank = communicator.get_rank();
+        communicator.force_schedule(Some("direct")).unwrap();
+        communicator.begin_step(1).unwrap();
+        for channel in 0..rank {
+            let mut values = generate_values(1, rank, 20_000 * rank);
+            assert!(communicator.poll_all_reduce(pool, channel, &mut values, Wait::None).is_pending());
+        }
+        let mut message = vec![rank as u8];
+        communicator.broadcast(pool, &mut message).unwrap();
+        assert_eq!(message, [0]);
+        communicator.begin_step(2).unwrap();
+        let mut values = generate_values(2, rank, 500);
+        assert_eq!(communicator.poll_all_reduce(pool, 0, &mut values, Wait::BLOCKING), Poll::Ready(Ok(())));
+        assert!(values == compute_sum(2, 3, 500));
+    });
+}
+
+#[test]
+fn times_attribute_the_wait_for_a_late_rank_to_skew() {
+    const DELAY: Duration = Duration::from_millis(400);
+    let emulation = LinkEmulation { latency_us: 5_000.0, gbps: None };
+    let group = connect_local_group(&Topology::mesh(2).unwrap(), emulation, WaitPolicy::Park);
+    let times = run_ranks(group, |communicator, pool| {
+        communicator.calibrate(pool).unwrap();
+        communicator.take_times();
+        std::thread::sleep(DELAY * communicator.get_rank() as u32);
+        communicator.all_reduce(pool, &mut [1000; 3200]).unwrap();
+        communicator.take_times()
+    });
+    let threshold_ns = DELAY.as_nanos() as u64 / 2;
+    assert!(times[0].latency_ns >= 5_000_000 && times[0].skew_ns > threshold_ns, "{times:?}");
+    assert!(times[1].skew_ns < threshold_ns && times[1].cpu_ns > 0, "{times:?}");
+    // 11 bits for each value, and headers.
+    assert!(times.iter().all(|times| (4400..4800).contains(&times.sent_byte_count)), "{times:?}");
 }
 
 #[test]
@@ -185,7 +181,7 @@ fn calibration_gives_all_ranks_one_model_that_includes_the_emulated_latency() {
         let models = run_ranks(connect_local_group(&topology, emulation, WaitPolicy::Park), |communicator, pool| {
             communicator.calibrate(pool).unwrap();
             let mut values = generate_values(1, communicator.get_rank(), 50_000);
-            communicator.all_reduce(pool, &mut values, ThreadWork::NONE).unwrap();
+            communicator.all_reduce(pool, &mut values).unwrap();
             assert!(values == compute_sum(1, topology.get_rank_count(), 50_000));
             assert!(
                 communicator.get_monitor().get_links().iter().all(|link| link.latency_us >= 300.0 && link.gbps > 0.0)
@@ -228,7 +224,7 @@ fn idle_callback_runs_until_it_returns_false_and_counters_match() {
             let call_counts: Vec<_> = (0..pool.get_thread_count()).map(|_| AtomicUsize::new(0)).collect();
             let idle = |thread_index: usize| call_counts[thread_index].fetch_add(1, Ordering::Relaxed) < 9;
             // The rank that starts an all-reduce first waits for the whole latency.
-            communicator.all_reduce(pool, &mut [1], ThreadWork { row_tasks: None, idle: &idle }).unwrap();
+            assert_eq!(communicator.poll_all_reduce(pool, 0, &mut [1], Wait::Blocking(&idle)), Poll::Ready(Ok(())));
             let call_counts: Vec<_> = call_counts.into_iter().map(AtomicUsize::into_inner).collect();
             (call_counts, communicator.get_monitor().get_links()[0])
         },

@@ -11,7 +11,6 @@ mod memory;
 mod node_set;
 #[allow(unsafe_code)]
 mod pool;
-mod row_tasks;
 #[allow(unsafe_code)]
 mod shared_slice;
 mod wait;
@@ -29,7 +28,6 @@ pub use memory::{
 };
 pub use node_set::{NodeId, NodeSet, NodeSetIterator};
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
-pub use row_tasks::{RowTask, RowTasks};
 pub use shared_slice::SharedSlice;
 pub use wait::{Backoff, Barrier, WaitPolicy};
 

@@ -111,8 +111,8 @@ impl ScheduleCost {
         segment.get_max_byte_count() * self.max_frame_segment_count <= MAX_PAYLOAD_BYTE_COUNT
     }
 
-    /// Estimates the duration. If `is_split`, the caller computes while the first round is on the wire.
-    pub(crate) fn estimate_us(&self, model: &LinkModel, value_count: usize, is_split: bool) -> f64 {
+    /// Estimates the duration.
+    pub(crate) fn estimate_us(&self, model: &LinkModel, value_count: usize) -> f64 {
         let thread_count = model.thread_count as f64;
         let byte_count = value_count as f64 * BYTES_PER_VALUE;
         let message_us = LOADED_COST_RATIO * model.message_cpu_us;
@@ -120,7 +120,7 @@ impl ScheduleCost {
             (LOADED_COST_RATIO * byte_count * model.byte_cpu_ns / 1e3, byte_count * 8e-3 / model.gbps);
         let operand_us = value_count as f64 * model.value_cpu_ns / 1e3;
         let mut total_us = 0.0;
-        for (round, loads) in self.rounds.iter().enumerate() {
+        for loads in &self.rounds {
             let (mut send_us, mut transit_us, mut receive_us, mut cpu_us) = (0.0_f64, 0.0_f64, 0.0_f64, 0.0);
             let mut last_receive_us = 0.0_f64;
             for load in loads {
@@ -133,7 +133,7 @@ impl ScheduleCost {
                 send_us = send_us.max(sum_us / thread_count + rank_send_us * get_share(load.sent_frame_count));
                 receive_us = receive_us.max(rank_receive_us * get_share(load.received_frame_count));
                 last_receive_us = last_receive_us.max(rank_receive_us / load.received_frame_count.max(1.0));
-                if load.largest_frame_size > 0.0 && !(is_split && round == 0) {
+                if load.largest_frame_size > 0.0 {
                     // The latency includes one send call and one receive call.
                     let fixed_us = model.latency_us - (1.0 + RECEIVE_TO_SEND_RATIO) * model.message_cpu_us;
                     transit_us = transit_us.max(fixed_us + load.largest_frame_size * wire_us);
@@ -163,39 +163,36 @@ impl AllReduceEstimator {
 
     /// Returns the duration of the fastest schedule for a blocking all-reduce of `value_count` values.
     pub fn estimate_us(&self, value_count: usize) -> f64 {
-        let estimates = self.costs.iter().map(|cost| cost.estimate_us(&self.model, value_count, false));
+        let estimates = self.costs.iter().map(|cost| cost.estimate_us(&self.model, value_count));
         estimates.fold(f64::INFINITY, f64::min)
     }
 }
 
-/// The index of the best schedule for each size class, for blocking and for split all-reduces.
+/// The index of the best schedule for each size class.
 pub(crate) struct ScheduleTable {
     /// Each entry applies up to its value count.
-    entries: [Vec<(usize, usize)>; 2],
+    entries: Vec<(usize, usize)>,
 }
 
 impl ScheduleTable {
     pub(crate) fn new(costs: &[ScheduleCost], model: &LinkModel) -> Self {
-        let build_entries = |is_split| {
-            let get_next_size =
-                |&size: &usize| (size < MAX_VALUE_COUNT).then(|| size + (1 << (size.ilog2() - SIZE_CLASS_BITS)));
-            let mut entries: Vec<(usize, usize)> = Vec::new();
-            for value_count in std::iter::successors(Some(256), get_next_size) {
-                let supported = costs.iter().enumerate().filter(|(_, cost)| cost.supports_value_count(value_count));
-                let estimates = supported.map(|(index, cost)| (cost.estimate_us(model, value_count, is_split), index));
-                let (_, index) =
-                    estimates.min_by(|left, right| left.0.total_cmp(&right.0)).expect("the tree schedule fits");
-                entries.pop_if(|entry| entry.1 == index);
-                entries.push((value_count, index));
-            }
-            entries
-        };
-        Self { entries: [false, true].map(build_entries) }
+        let get_next_size =
+            |&size: &usize| (size < MAX_VALUE_COUNT).then(|| size + (1 << (size.ilog2() - SIZE_CLASS_BITS)));
+        let mut entries: Vec<(usize, usize)> = Vec::new();
+        for value_count in std::iter::successors(Some(256), get_next_size) {
+            let supported = costs.iter().enumerate().filter(|(_, cost)| cost.supports_value_count(value_count));
+            let estimates = supported.map(|(index, cost)| (cost.estimate_us(model, value_count), index));
+            let (_, index) =
+                estimates.min_by(|left, right| left.0.total_cmp(&right.0)).expect("the tree schedule fits");
+            entries.pop_if(|entry| entry.1 == index);
+            entries.push((value_count, index));
+        }
+        Self { entries }
     }
 
     /// Sizes above `MAX_VALUE_COUNT` get the schedule of that size.
-    pub(crate) fn select_schedule(&self, value_count: usize, is_split: bool) -> usize {
-        let entries = &self.entries[usize::from(is_split)];
+    pub(crate) fn select_schedule(&self, value_count: usize) -> usize {
+        let entries = &self.entries;
         entries[entries.partition_point(|entry| entry.0 < value_count).min(entries.len() - 1)].1
     }
 }

@@ -65,7 +65,7 @@ fn check_topology(topology: &Topology) {
     assert_eq!(schedules[0].rounds.len(), topology.compute_diameter(), "direct has the fewest possible rounds");
     schedules.iter().for_each(|schedule| simulate_schedule(schedule, topology));
     let costs: Vec<_> = schedules.iter().map(|schedule| ScheduleCost::new(schedule, topology)).collect();
-    let index = ScheduleTable::new(&costs, &LinkModel::default()).select_schedule(crate::MAX_VALUE_COUNT, false);
+    let index = ScheduleTable::new(&costs, &LinkModel::default()).select_schedule(crate::MAX_VALUE_COUNT);
     assert!(costs[index].supports_value_count(crate::MAX_VALUE_COUNT));
 }
 
@@ -122,7 +122,7 @@ fn cost_model_trades_rounds_against_bytes_and_frames() {
         let topology = kind.build_topology(8).unwrap();
         let schedules = generate_schedules(&topology);
         let costs: Vec<_> = schedules.iter().map(|schedule| ScheduleCost::new(schedule, &topology)).collect();
-        schedules[ScheduleTable::new(&costs, &model).select_schedule(value_count, false)].name.clone()
+        schedules[ScheduleTable::new(&costs, &model).select_schedule(value_count)].name.clone()
     };
     let model = LinkModel::default();
     assert_eq!(select(TopologyKind::Mesh, model, 8_192), "direct");

@@ -15,6 +15,7 @@ impl Rank {
         plan: &StepPlan,
     ) -> Result<StepOutcome, EpochError> {
         self.monitor.set_in_step(true);
+        communicator.begin_step(plan.step_id)?;
         self.prepare_pages(communicator, plan)?;
         let outcome = if plan.segments.is_empty() {
             // Tells the leader that every rank has applied the page operations.
@@ -23,6 +24,7 @@ impl Rank {
         } else {
             self.run_segments(communicator, plan)?
         };
+        self.timer.times.add_collective_times(communicator.take_times());
         let mut statistics = self.monitor.lock_statistics();
         statistics.step_count += u64::from(!plan.segments.is_empty());
         statistics.times = self.timer.times;

@@ -6,7 +6,7 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::task::{Context, Poll, Waker};
 
-use caldera_collective::{CollectiveError, Communicator, ThreadWork};
+use caldera_collective::{CollectiveError, Communicator, Wait};
 use caldera_kernels::KvCache;
 use caldera_system::ThreadPool;
 
@@ -70,6 +70,8 @@ impl<'a> Executor<'a> {
             kv_cache: RefCell::new(self.kv_cache),
             communicator: self.communicator.as_deref_mut().map(RefCell::new),
             on_progress: self.on_progress,
+            is_alone: Cell::new(false),
+            has_progressed: Cell::new(false),
         };
         let attention_turns = vec![Cell::new((0, 0)); batches.len()];
         let mut futures = Vec::new();
@@ -79,18 +81,29 @@ impl<'a> Executor<'a> {
             let micro_batches = batch.get_micro_batches_mut();
             let micro_batch_count = micro_batches.len();
             for (micro_batch_index, micro_batch) in micro_batches.iter_mut().enumerate() {
-                let task = TaskContext { shared: &shared, attention_turn, micro_batch_index, micro_batch_count };
+                let task = TaskContext {
+                    shared: &shared,
+                    channel: futures.len(),
+                    attention_turn,
+                    micro_batch_index,
+                    micro_batch_count,
+                };
                 futures.push(Box::pin(run_layers(task, micro_batch, layers.clone())));
             }
         }
         while !futures.is_empty() {
+            shared.is_alone.set(futures.len() == 1);
             let mut index = 0;
             while let Some(future) = futures.get_mut(index) {
                 match future.as_mut().poll(&mut Context::from_waker(Waker::noop()))? {
-                    Poll::Ready(()) => drop(futures.remove(index)),
+                    Poll::Ready(()) => {
+                        drop(futures.remove(index));
+                        shared.has_progressed.set(true);
+                    }
                     Poll::Pending => index += 1,
                 }
             }
+            shared.poll_links()?;
         }
         drop(futures);
         for (batch, layers) in batches {
@@ -116,12 +129,29 @@ struct SharedState<'a> {
     kv_cache: RefCell<&'a mut KvCache>,
     communicator: Option<RefCell<&'a mut Communicator>>,
     on_progress: &'a dyn Fn(),
+    /// Whether only one future is left, which may then block in its collectives.
+    is_alone: Cell<bool>,
+    /// Whether a future may be able to continue without a new frame.
+    has_progressed: Cell<bool>,
+}
+
+impl SharedState<'_> {
+    /// Serves the links between two polls of the futures, and waits if none of those can continue.
+    fn poll_links(&self) -> Result<(), CollectiveError> {
+        let wait = if self.has_progressed.take() { Wait::None } else { Wait::BLOCKING };
+        if let Some(communicator) = &self.communicator {
+            communicator.borrow_mut().poll_links(self.layer_context.pool, wait)?;
+            self.layer_context.record_part(|times| &mut times.wait_ns);
+        }
+        Ok(())
+    }
 }
 
 /// The view of one micro-batch's future.
 #[derive(Clone, Copy)]
 pub(super) struct TaskContext<'a, 'b> {
     shared: &'a SharedState<'b>,
+    channel: usize,
     /// The layer index and the micro-batch index of the batch's next attention.
     attention_turn: &'a Cell<(usize, usize)>,
     micro_batch_index: usize,
@@ -140,6 +170,7 @@ impl<'a, 'b> TaskContext<'a, 'b> {
         attend(&mut self.shared.kv_cache.borrow_mut());
         let next_index = (self.micro_batch_index + 1) % self.micro_batch_count;
         self.attention_turn.set((layer_index + usize::from(next_index == 0), next_index));
+        self.shared.has_progressed.set(true);
     }
 
     /// Replaces `sums` by their sum over all ranks. A waiting thread calls `prefetch` until it returns false.
@@ -150,11 +181,15 @@ impl<'a, 'b> TaskContext<'a, 'b> {
     ) -> Result<(), CollectiveError> {
         (self.shared.on_progress)();
         let Some(communicator) = &self.shared.communicator else { return Ok(()) };
-        let (context, kv_cache) = (self.get_layer_context(), self.shared.kv_cache.borrow());
-        let kv_cache: &KvCache = &kv_cache;
-        let work = ThreadWork { row_tasks: None, idle: &|thread_index| prefetch(kv_cache, thread_index) };
-        communicator.borrow_mut().all_reduce(context.pool, sums, work)?;
-        context.record_part(|times| &mut times.wait_ns);
-        Ok(())
+        let context = self.get_layer_context();
+        poll_fn(|_| {
+            let kv_cache: &KvCache = &self.shared.kv_cache.borrow();
+            let idle = |thread_index| prefetch(kv_cache, thread_index);
+            let wait = if self.shared.is_alone.get() { Wait::Blocking(&idle) } else { Wait::None };
+            let poll = communicator.borrow_mut().poll_all_reduce(context.pool, self.channel, sums, wait);
+            context.record_part(|times| &mut times.wait_ns);
+            poll
+        })
+        .await
     }
 }

@@ -1,5 +1,6 @@
 //! Where the time of a step goes.
 
+use caldera_collective::CollectiveTimes;
 use caldera_system::get_monotonic_ns;
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +20,25 @@ pub struct StepTimes {
     pub wait_ns: u64,
     /// The part of `mlp_ns` that selects experts.
     pub router_ns: u64,
+    /// The parts of `wait_ns`, as in `CollectiveTimes`.
+    pub wait_cpu_ns: u64,
+    pub wait_latency_ns: u64,
+    pub wait_transmission_ns: u64,
+    pub wait_skew_ns: u64,
+    pub sent_byte_count: u64,
+    /// The weights of the routed experts that were read.
+    pub expert_byte_count: u64,
 }
 
 impl StepTimes {
+    pub fn add_collective_times(&mut self, times: CollectiveTimes) {
+        self.wait_cpu_ns += times.cpu_ns;
+        self.wait_latency_ns += times.latency_ns;
+        self.wait_transmission_ns += times.transmission_ns;
+        self.wait_skew_ns += times.skew_ns;
+        self.sent_byte_count += times.sent_byte_count;
+    }
+
     pub fn get_attention_stage_ns(&self) -> u64 {
         self.projection_ns + self.attention_ns
     }

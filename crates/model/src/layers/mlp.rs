@@ -117,6 +117,9 @@ impl MlpStage {
         if let (Some(config), Some(_)) = (&shard.config.experts, &layer.router) {
             self.expert_batches.group_routes(config, &self.routes, &input.multipliers);
             let jobs = list_expert_jobs(shard, layer_index, &self.expert_batches);
+            let matrices = jobs.iter().flat_map(|job| [&job.mlp.gate, &job.mlp.up, &job.mlp.down]);
+            let byte_count: usize = matrices.map(|matrix| matrix.get_layout().get_byte_count()).sum();
+            context.timer.borrow_mut().times.expert_byte_count += byte_count as u64;
             let ExpertBatches { rows, multipliers, .. } = &self.expert_batches;
             let get_job = |index: usize| {
                 let ExpertJob { mlp, ref pairs } = jobs[index];
