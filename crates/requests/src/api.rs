@@ -161,7 +161,7 @@ pub struct RequestSnapshot {
     pub cached_token_count: u32,
 }
 
-/// The messages hold no client data. Variants are saved by position, so add new ones at the end.
+/// The messages hold no client data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RequestError {
     /// 503. In a stream: the grace period elapsed or the node is shutting down, and the request is still saved.

@@ -1,7 +1,7 @@
 //! The replicated data: one record per request, and the order that decides between two copies of it.
 //!
 //! Copies form a join-semilattice (highest state, longest tokens), so a merge gives the same result in any order and
-//! never loses what one copy holds. The postcard encoding of these types is part of the store format.
+//! never loses what one copy holds. `store::stored` defines how these types are saved.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! The files of a store: permissions, the disk reserve, corrupt files that were set aside, and a received image.
+//! The files of a store: permissions, the disk reserve, quarantined files, and a received image.
 
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read};
@@ -10,6 +10,8 @@ use super::StoreError;
 const DATABASE_NAME: &str = "requests.sqlite3";
 const RESERVE_NAME: &str = "requests.reserve";
 const CORRUPT_PREFIX: &str = "requests.corrupt-";
+/// A store of an older format, or one that an image replaces.
+const REPLACED_PREFIX: &str = "requests.replaced-";
 const IMAGE_NAME: &str = "requests.image";
 const WAL_SUFFIX: &str = "-wal";
 
@@ -18,8 +20,12 @@ const RESERVE_BYTE_COUNT: u64 = 8 << 20;
 
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::StorageFull { Self::DiskFull } else { Self::Io(error.to_string()) }
+        if is_out_of_space(&error) { Self::DiskFull } else { Self::Io(error.to_string()) }
     }
+}
+
+fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 #[derive(Clone)]
@@ -36,7 +42,7 @@ fn open_private_file(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-fn get_wal_path(database_path: &Path) -> PathBuf {
+pub(super) fn get_wal_path(database_path: &Path) -> PathBuf {
     let mut path = database_path.as_os_str().to_owned();
     path.push(WAL_SUFFIX);
     path.into()
@@ -50,6 +56,7 @@ impl StoreFiles {
     /// Creates the database file for its owner only. SQLite gives a new WAL the same permissions.
     pub fn create_database_file(&self) -> io::Result<PathBuf> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
+        self.complete_quarantine()?;
         let path = self.get_database_path();
         open_private_file(&path)?;
         if get_wal_path(&path).exists() {
@@ -63,18 +70,32 @@ impl StoreFiles {
         Ok(path)
     }
 
-    /// Also allocates the reserve if it is missing and there is room for it.
+    /// Also allocates the reserve if it is missing. `statvfs` ignores user and group quotas, so a disk also counts as
+    /// nearly full from the release of the reserve until twice its size can be allocated.
     pub fn is_nearly_full(&self) -> io::Result<bool> {
         let statistics = rustix::fs::statvfs(&self.directory)?;
-        let is_nearly_full = statistics.f_bavail.saturating_mul(statistics.f_frsize) < self.min_free_byte_count;
-        let path = self.directory.join(RESERVE_NAME);
-        if !is_nearly_full && !path.exists() {
-            let flags = rustix::fs::FallocateFlags::empty();
-            if let Err(error) = rustix::fs::fallocate(open_private_file(&path)?, flags, 0, RESERVE_BYTE_COUNT) {
-                tracing::warn!(%error, "cannot allocate the disk reserve of the request store");
-            }
+        if statistics.f_bavail.saturating_mul(statistics.f_frsize) < self.min_free_byte_count {
+            return Ok(true);
         }
-        Ok(is_nearly_full)
+        match self.allocate_reserve() {
+            Err(error) if is_out_of_space(&error) => {
+                self.release_reserve();
+                return Ok(true);
+            }
+            Err(error) => tracing::warn!(%error, "cannot allocate the disk reserve of the request store"),
+            Ok(()) => {}
+        }
+        Ok(false)
+    }
+
+    fn allocate_reserve(&self) -> io::Result<()> {
+        let path = self.directory.join(RESERVE_NAME);
+        if path.exists() {
+            return Ok(());
+        }
+        let file = open_private_file(&path)?;
+        rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, 2 * RESERVE_BYTE_COUNT)?;
+        file.set_len(RESERVE_BYTE_COUNT)
     }
 
     /// SQLite holds no POSIX lock on the WAL, so closing this descriptor releases none.
@@ -87,20 +108,37 @@ impl StoreFiles {
         fs::remove_file(self.directory.join(RESERVE_NAME)).is_ok()
     }
 
-    /// Renames the database and its WAL, and returns their new name prefix. No connection may be open.
-    pub fn set_database_aside(&self) -> io::Result<String> {
+    /// Renames the database and its WAL, and returns the new path. No connection may be open.
+    ///
+    /// SQLite deletes a WAL beside an empty database, so the WAL moves first. After a crash between the renames,
+    /// `complete_quarantine` does the second.
+    pub fn quarantine_database(&self, is_corrupt: bool) -> io::Result<PathBuf> {
         let source = self.get_database_path();
-        let name = format!("{CORRUPT_PREFIX}{:016x}", rand::random::<u64>());
-        let target = self.directory.join(&name);
+        let prefix = if is_corrupt { CORRUPT_PREFIX } else { REPLACED_PREFIX };
+        let target = self.directory.join(format!("{prefix}{:016x}", rand::random::<u64>()));
         if get_wal_path(&source).exists() {
             fs::rename(get_wal_path(&source), get_wal_path(&target))?;
+            self.sync_directory()?;
         }
-        fs::rename(source, target)?;
-        self.sync_directory().map(|()| name)
+        fs::rename(source, &target)?;
+        self.sync_directory().map(|()| target)
     }
 
-    pub fn list_corrupt_databases(&self) -> io::Result<Vec<PathBuf>> {
-        let mut paths = self.list_files(&[CORRUPT_PREFIX])?;
+    fn complete_quarantine(&self) -> io::Result<()> {
+        let source = self.get_database_path();
+        for path in self.list_files(&[CORRUPT_PREFIX, REPLACED_PREFIX])? {
+            let target = path.to_str().and_then(|path| path.strip_suffix(WAL_SUFFIX)).map(Path::new);
+            if let Some(target) =
+                target.filter(|target| !target.exists() && source.exists() && !get_wal_path(&source).exists())
+            {
+                fs::rename(&source, target)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn list_quarantined_databases(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths = self.list_files(&[CORRUPT_PREFIX, REPLACED_PREFIX])?;
         paths.retain(|path| !path.to_string_lossy().ends_with(WAL_SUFFIX));
         Ok(paths)
     }
@@ -126,26 +164,30 @@ impl StoreFiles {
     }
 
     /// Replaces the database with the image, and erases it. No connection may be open, so that neither has a WAL.
-    /// After a crash in between, the next process salvages the records of the file that is set aside.
+    /// After a crash in between, the next process salvages the records of the quarantined file.
     pub fn install_image(&self, record_progress: &dyn Fn()) -> io::Result<()> {
-        let replaced_name = self.set_database_aside()?;
+        let replaced_path = self.quarantine_database(false)?;
         fs::rename(self.get_image_path(), self.get_database_path())?;
         self.sync_directory()?;
-        self.erase_files(&[&replaced_name], record_progress)
+        self.erase_database(&replaced_path, record_progress)
     }
 
     pub fn remove_image(&self, record_progress: &dyn Fn()) -> io::Result<()> {
-        self.erase_files(&[IMAGE_NAME], record_progress)
+        self.erase_database(&self.get_image_path(), record_progress)
     }
 
-    pub fn remove_unused_files(&self, record_progress: &dyn Fn()) -> io::Result<()> {
-        self.erase_files(&[CORRUPT_PREFIX, IMAGE_NAME], record_progress)
-    }
-
-    /// Overwrites the files before it unlinks them, since they hold client text.
-    fn erase_files(&self, prefixes: &[&str], record_progress: &dyn Fn()) -> io::Result<()> {
+    /// Overwrites a database and its WAL before it unlinks them, since they hold client text. A crash in between must
+    /// leave no file that is salvaged in part, so they first get the name of an image, which is never read at a start.
+    pub fn erase_database(&self, path: &Path, record_progress: &dyn Fn()) -> io::Result<()> {
         const CHUNK_BYTE_COUNT: u64 = 16 << 20;
-        for path in self.list_files(prefixes)? {
+        let target = self.directory.join(format!("{IMAGE_NAME}-{:016x}", rand::random::<u64>()));
+        for (source, target) in [(get_wal_path(path), get_wal_path(&target)), (path.to_owned(), target)] {
+            if source.exists() {
+                fs::rename(source, target)?;
+                self.sync_directory()?;
+            }
+        }
+        for path in self.list_files(&[IMAGE_NAME])? {
             let mut file = open_private_file(&path)?;
             let byte_count = file.metadata()?.len();
             for offset in (0..byte_count).step_by(CHUNK_BYTE_COUNT as usize) {

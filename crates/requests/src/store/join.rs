@@ -3,34 +3,34 @@
 use std::collections::HashMap;
 
 use super::sqlite::SqliteDatabase;
-use super::{Database, Store, StoreCommand, StoreResult, read_record};
+use super::{Store, StoreCommand, StoreResult, read_record};
 
 impl Store<SqliteDatabase> {
     /// Opens `database`, and adds everything that `source` has and it lacks. After an error it must be discarded.
     pub(super) fn open_joined(database: SqliteDatabase, source: &mut Self) -> StoreResult<Self> {
         let source_clock_ms = source.metadata.clock_ms;
         // Of the records whose row is copied, and whose content is not yet.
-        let mut token_counts = HashMap::new();
+        let mut part_counts = HashMap::new();
         let mut store = Self::open_with_visitor(database, |store, bucket, own_rows| {
-            if source.digests[bucket] == 0 || source.digests[bucket] == store.digests[bucket] {
+            if [0, store.index.digests[bucket]].contains(&source.index.digests[bucket]) {
                 return Ok(());
             }
-            for row in source.database.list_bucket(bucket)? {
+            for row in source.list_bucket(bucket)? {
                 match own_rows.binary_search_by_key(&row.summary.id, |own_row| own_row.summary.id) {
                     Ok(index) if own_rows[index].summary.includes(&row.summary) => {}
                     Ok(_) => store.apply_update(&read_record(&mut source.database, row, true, source_clock_ms)?)?,
                     Err(_) => {
                         if !row.summary.state.is_deleted() {
-                            token_counts.insert(row.summary.id, row.summary.token_count);
+                            part_counts.insert(row.summary.id, row.part_count);
                         }
                         let age_ms = row.get_age_ms(source_clock_ms);
-                        store.write_summary(None, row.summary, age_ms)?;
+                        store.replace_row(None, row, age_ms)?;
                     }
                 }
             }
             Ok(())
         })?;
-        store.database.copy_content(&source.database, token_counts)?;
+        store.database.copy_content(&source.database, part_counts)?;
         store.execute_command(&StoreCommand::BeginEpoch { counter: source.get_epoch_counter() })?;
         Ok(store)
     }

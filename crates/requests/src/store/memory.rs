@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 
-use super::{Database, Metadata, Row, StoreResult, get_bucket};
+use super::lookup::LookupKey;
+use super::{Database, Metadata, Row, StoreResult, get_bucket_bounds};
 use crate::api::{RequestId, Token};
 use crate::record::Body;
 
@@ -31,10 +32,6 @@ impl MemoryDatabase {
     pub fn from_disk(disk: Disk) -> Self {
         Self { written: disk.clone(), synced: disk, ..Self::default() }
     }
-
-    fn filter_rows(&self, is_match: impl Fn(&Row) -> bool) -> StoreResult<Vec<Row>> {
-        Ok(self.written.rows.values().filter(|row| is_match(row)).cloned().collect())
-    }
 }
 
 impl Database for MemoryDatabase {
@@ -47,21 +44,19 @@ impl Database for MemoryDatabase {
     }
 
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>> {
-        self.filter_rows(|row| get_bucket(row.summary.id) == bucket)
+        let [first_id, last_id] = get_bucket_bounds(bucket).map(RequestId);
+        Ok(self.written.rows.range(first_id..=last_id).map(|(_, row)| row.clone()).collect())
     }
 
-    fn list_running(&mut self) -> StoreResult<Vec<Row>> {
-        self.filter_rows(|row| row.summary.state.is_running())
-    }
-
-    fn list_ended(&mut self, latest_ms: i64, limit: usize) -> StoreResult<Vec<Row>> {
-        let rows = self.filter_rows(|row| row.ended_at_ms.is_some_and(|ended_at_ms| ended_at_ms <= latest_ms))?;
-        Ok(rows.into_iter().take(limit).collect())
-    }
-
-    fn list_key(&mut self, key_hash: &[u8; 32]) -> StoreResult<Vec<RequestId>> {
-        let has_key = |body: &Body| body.request.idempotency.as_ref().is_some_and(|key| key.key_hash == *key_hash);
-        Ok(self.written.bodies.iter().filter(|(_, body)| has_key(body)).map(|(id, _)| *id).collect())
+    fn visit_lookup_entries(
+        &mut self,
+        bounds: [LookupKey; 2],
+        visit: &mut dyn FnMut(LookupKey, RequestId),
+    ) -> StoreResult<()> {
+        for (&id, row) in &self.written.rows {
+            row.lookup_keys.iter().filter(|key| (bounds[0]..=bounds[1]).contains(key)).for_each(|&key| visit(key, id));
+        }
+        Ok(())
     }
 
     fn read_body(&mut self, id: RequestId) -> StoreResult<Arc<Body>> {
@@ -72,26 +67,26 @@ impl Database for MemoryDatabase {
         Ok(self.written.tokens.get(&id).cloned().unwrap_or_default())
     }
 
-    fn write_row(&mut self, row: &Row) -> StoreResult<()> {
+    fn write_row(&mut self, row: &Row, _: bool) -> StoreResult<()> {
         self.written.rows.insert(row.summary.id, row.clone());
         Ok(())
     }
 
-    fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<()> {
+    fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32> {
         assert!(self.written.bodies.insert(id, Arc::clone(body)).is_none(), "the body of {id} was written twice");
-        Ok(())
+        Ok(1)
     }
 
-    fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<()> {
+    fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<u32> {
         let stored_tokens = self.written.tokens.entry(id).or_default();
         assert_eq!(stored_tokens.len(), first_index as usize);
         stored_tokens.extend_from_slice(tokens);
-        Ok(())
+        Ok(1)
     }
 
-    fn erase_content(&mut self, id: RequestId) -> StoreResult<()> {
-        self.written.bodies.remove(&id);
-        self.written.tokens.remove(&id);
+    fn erase_content(&mut self, row: &Row) -> StoreResult<()> {
+        self.written.bodies.remove(&row.summary.id);
+        self.written.tokens.remove(&row.summary.id);
         Ok(())
     }
 
@@ -110,9 +105,5 @@ impl Database for MemoryDatabase {
 
     fn is_nearly_full(&mut self) -> StoreResult<bool> {
         Ok(self.is_nearly_full)
-    }
-
-    fn remove_unused_files(&mut self) -> StoreResult<()> {
-        Ok(())
     }
 }

@@ -1,21 +1,28 @@
 //! One node's copy of the records. The logic here is independent of SQLite, so that it can be simulated.
 
-mod encoding;
 pub(crate) mod files;
+mod frame;
 mod join;
+mod legacy;
+mod lookup;
 #[cfg(test)]
 pub(crate) mod memory;
+mod salvage;
 pub(crate) mod sqlite;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod verification;
+mod wal;
 pub(crate) mod worker;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::lookup::{LookupDigests, LookupKey, list_lookup_keys};
 use crate::api::{RequestId, Token};
 use crate::record::{Body, Summary, Update, encode_value};
 
@@ -40,6 +47,17 @@ pub enum StoreError {
          run the program that wrote it, or start this node with an empty data directory"
     )]
     UnsupportedFormat { found: u32, supported: u32 },
+    #[error(
+        "the request store holds an intact value that this program cannot decode ({0}); \
+         run the program that wrote it, or start this node with an empty data directory"
+    )]
+    UnsupportedValue(String),
+    /// SQLite does not report the cause, unless it is a full disk.
+    #[error("cannot write to the request store: a disk quota is exceeded, or the device has failed")]
+    WriteFailed,
+    /// A fault of the program. All nodes execute the same statements, so it must not quarantine a store.
+    #[error("an SQL statement of the request store failed: {0}")]
+    Sql(String),
     #[error("cannot access the request store: {0}")]
     Io(String),
 }
@@ -65,7 +83,7 @@ pub(crate) enum StoreCommand {
     Read(Vec<ReadRange>),
     /// Returns `Records`.
     ReadRunning,
-    /// Removes the corrupt files that were set aside, and an image that was not installed.
+    /// Removes the quarantined files, and an image that was not installed.
     FinishMerge,
     /// Returns `Space`.
     CheckSpace,
@@ -137,9 +155,16 @@ pub(crate) struct Row {
     pub summary: Summary,
     /// On this store's clock. `None` for a running or deleted request.
     pub ended_at_ms: Option<i64>,
+    /// The number of frames that hold the body and the tokens in this store.
+    part_count: u32,
+    lookup_keys: Vec<LookupKey>,
 }
 
 impl Row {
+    fn from_summary(summary: Summary) -> Self {
+        Self { summary, ended_at_ms: None, part_count: 0, lookup_keys: Vec::new() }
+    }
+
     fn get_age_ms(&self, clock_ms: i64) -> u64 {
         self.ended_at_ms.map_or(0, |ended_at_ms| (clock_ms - ended_at_ms).max(0) as u64)
     }
@@ -150,6 +175,8 @@ pub(crate) struct Metadata {
     pub epoch_counter: u64,
     /// The monotonic time for which this store has been open, summed over all processes.
     pub clock_ms: i64,
+    /// The wrapping sum of `hash_id` over all rows. It shows that a row is missing, since none is ever removed.
+    pub id_checksum: u64,
 }
 
 /// Writes are visible at once and durable after `commit_transaction`.
@@ -158,37 +185,85 @@ pub(crate) trait Database {
     fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>>;
     /// Returns the rows in the order of their IDs.
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>>;
-    fn list_running(&mut self) -> StoreResult<Vec<Row>>;
-    fn list_ended(&mut self, latest_ms: i64, limit: usize) -> StoreResult<Vec<Row>>;
-    fn list_key(&mut self, key_hash: &[u8; 32]) -> StoreResult<Vec<RequestId>>;
+    /// The bounds are inclusive.
+    fn visit_lookup_entries(
+        &mut self,
+        bounds: [LookupKey; 2],
+        visit: &mut dyn FnMut(LookupKey, RequestId),
+    ) -> StoreResult<()>;
     fn read_body(&mut self, id: RequestId) -> StoreResult<Arc<Body>>;
     fn read_tokens(&mut self, id: RequestId) -> StoreResult<Vec<Token>>;
-    fn write_row(&mut self, row: &Row) -> StoreResult<()>;
-    fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<()>;
-    fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<()>;
-    fn erase_content(&mut self, id: RequestId) -> StoreResult<()>;
+    /// Also adds the lookup entries of a new row.
+    fn write_row(&mut self, row: &Row, is_new: bool) -> StoreResult<()>;
+    /// Returns the number of parts that it wrote, as does `append_tokens`.
+    fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32>;
+    fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<u32>;
+    /// Erases the body, the tokens and the lookup entries.
+    fn erase_content(&mut self, row: &Row) -> StoreResult<()>;
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()>;
     /// Returns the size of an image of this database.
     fn get_file_byte_count(&mut self) -> StoreResult<u64>;
     fn is_nearly_full(&mut self) -> StoreResult<bool>;
-    fn remove_unused_files(&mut self) -> StoreResult<()>;
 }
 
 pub(crate) fn get_bucket(id: RequestId) -> usize {
     (u128::from_be_bytes(id.0) >> (128 - BUCKET_BIT_COUNT)) as usize
 }
 
+/// Returns the first and the last ID of `bucket`.
+fn get_bucket_bounds(bucket: usize) -> [[u8; 16]; 2] {
+    let first_id = (bucket as u128) << (128 - BUCKET_BIT_COUNT);
+    [first_id, first_id | u128::MAX >> BUCKET_BIT_COUNT].map(u128::to_be_bytes)
+}
+
+fn hash_id(id: RequestId) -> u64 {
+    let id = u128::from_be_bytes(id.0);
+    (id as u64 ^ (id >> 64) as u64) | 1
+}
+
 fn hash_summary(summary: &Summary) -> u128 {
     u128::from_le_bytes(*blake3::hash(&encode_value(summary)).as_bytes().first_chunk().expect("32 bytes hold 16"))
 }
 
-/// After an error, the digests may include uncommitted writes, so the store must be opened again.
+/// What the rows imply, kept in memory. A database's keys and indexes have no checksums, so a query is believed to be
+/// complete only if its result matches these digests.
+#[cfg_attr(test, derive(Clone, Serialize))]
+struct RowIndex {
+    /// By bucket, the XOR of the hashes of its summaries.
+    digests: Vec<u128>,
+    lookup_digests: LookupDigests,
+    running_ids: BTreeSet<RequestId>,
+    /// By bucket, a lower bound of `Row::ended_at_ms`.
+    earliest_ends_ms: BTreeMap<usize, i64>,
+}
+
+impl RowIndex {
+    fn add_row(&mut self, row: &Row) {
+        let (id, bucket) = (row.summary.id, get_bucket(row.summary.id));
+        self.digests[bucket] ^= hash_summary(&row.summary);
+        self.lookup_digests.toggle_row(row);
+        if row.summary.state.is_running() {
+            self.running_ids.insert(id);
+        }
+        if let Some(ended_at_ms) = row.ended_at_ms {
+            let earliest_ms = self.earliest_ends_ms.entry(bucket).or_insert(ended_at_ms);
+            *earliest_ms = ended_at_ms.min(*earliest_ms);
+        }
+    }
+
+    fn remove_row(&mut self, row: &Row) {
+        self.digests[get_bucket(row.summary.id)] ^= hash_summary(&row.summary);
+        self.lookup_digests.toggle_row(row);
+        self.running_ids.remove(&row.summary.id);
+    }
+}
+
+/// After an error, the index may include uncommitted writes, so the store must be opened again.
 #[cfg_attr(test, derive(Clone, Serialize))]
 pub(crate) struct Store<D> {
     pub database: D,
     metadata: Metadata,
-    /// By bucket, the XOR of the hashes of its summaries.
-    digests: Vec<u128>,
+    index: RowIndex,
     is_dirty: bool,
 }
 
@@ -203,13 +278,76 @@ impl<D: Database> Store<D> {
         mut visit_bucket: impl FnMut(&mut Self, usize, &[Row]) -> StoreResult<()>,
     ) -> StoreResult<Self> {
         let metadata = database.read_metadata()?;
-        let mut store = Self { database, metadata, digests: vec![0; BUCKET_COUNT], is_dirty: false };
+        let index = RowIndex {
+            digests: vec![0; BUCKET_COUNT],
+            lookup_digests: LookupDigests::default(),
+            running_ids: BTreeSet::new(),
+            earliest_ends_ms: BTreeMap::new(),
+        };
+        let (mut store, mut id_checksum) = (Self { database, metadata, index, is_dirty: false }, 0u64);
         for bucket in 0..BUCKET_COUNT {
             let rows = store.database.list_bucket(bucket)?;
-            store.digests[bucket] = rows.iter().fold(0, |sum, row| sum ^ hash_summary(&row.summary));
+            for row in &rows {
+                store.index.add_row(row);
+                id_checksum = id_checksum.wrapping_add(hash_id(row.summary.id));
+            }
             visit_bucket(&mut store, bucket, &rows)?;
         }
+        if id_checksum != metadata.id_checksum {
+            return Err(StoreError::Corrupt("the IDs in the table requests do not match their checksum".into()));
+        }
+        store.find_requests(None)?;
         Ok(store)
+    }
+
+    fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>> {
+        let rows = self.database.list_bucket(bucket)?;
+        if rows.iter().fold(0, |digest, row| digest ^ hash_summary(&row.summary)) != self.index.digests[bucket] {
+            return Err(StoreError::Corrupt(format!(
+                "the {} rows of bucket {bucket} do not match its digest",
+                rows.len()
+            )));
+        }
+        Ok(rows)
+    }
+
+    /// Returns `None` only if the whole bucket is intact, since a damaged key hides its row and can hide others.
+    fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>> {
+        let row = self.database.read_row(id)?;
+        if row.is_none() && self.list_bucket(get_bucket(id))?.iter().any(|row| row.summary.id == id) {
+            return Err(StoreError::Corrupt(format!("the table requests is out of order at {id}")));
+        }
+        Ok(row)
+    }
+
+    /// Returns the requests that have `key` and are not deleted. `None` only verifies all lookup entries.
+    fn find_requests(&mut self, key: Option<LookupKey>) -> StoreResult<Vec<RequestId>> {
+        let bounds = key.map_or([LookupKey([0; 16]), LookupKey([u8::MAX; 16])], LookupKey::get_partition_bounds);
+        let (mut ids, mut digests) = (Vec::new(), LookupDigests::default());
+        self.database.visit_lookup_entries(bounds, &mut |entry_key, id| {
+            digests.toggle_entry(entry_key, id);
+            ids.extend((Some(entry_key) == key).then_some(id));
+        })?;
+        self.index.lookup_digests.verify_entries(&digests, key).map(|()| ids)
+    }
+
+    /// Returns up to `EXPIRY_BATCH_SIZE` requests that stopped running at or before `latest_ms`.
+    fn list_ended(&mut self, latest_ms: i64) -> StoreResult<Vec<Summary>> {
+        let due_entries = self.index.earliest_ends_ms.iter().filter(|(_, earliest_ms)| **earliest_ms <= latest_ms);
+        let mut summaries = Vec::new();
+        for bucket in Vec::from_iter(due_entries.map(|(&bucket, _)| bucket)) {
+            let rows = self.list_bucket(bucket)?;
+            match rows.iter().filter_map(|row| row.ended_at_ms).min() {
+                Some(earliest_ms) => self.index.earliest_ends_ms.insert(bucket, earliest_ms),
+                None => self.index.earliest_ends_ms.remove(&bucket),
+            };
+            let due_rows = rows.into_iter().filter(|row| row.ended_at_ms.is_some_and(|end_ms| end_ms <= latest_ms));
+            summaries.extend(due_rows.map(|row| row.summary).take(EXPIRY_BATCH_SIZE - summaries.len()));
+            if summaries.len() == EXPIRY_BATCH_SIZE {
+                break;
+            }
+        }
+        Ok(summaries)
     }
 
     pub fn get_epoch_counter(&self) -> u64 {
@@ -222,7 +360,6 @@ impl<D: Database> Store<D> {
 
     /// The reply may be sent only after `commit_commands`.
     pub fn execute_command(&mut self, command: &StoreCommand) -> StoreResult<StoreReply> {
-        let into_summaries = |rows: Vec<Row>| rows.into_iter().map(|row| row.summary);
         let clock_ms = self.metadata.clock_ms;
         match command {
             StoreCommand::BeginEpoch { counter } => {
@@ -230,37 +367,38 @@ impl<D: Database> Store<D> {
                 self.metadata.epoch_counter = self.metadata.epoch_counter.max(*counter);
                 self.is_dirty = true;
                 let file_byte_count = self.database.get_file_byte_count()?;
-                return Ok(StoreReply::Digests { digests: self.digests.clone(), file_byte_count });
+                return Ok(StoreReply::Digests { digests: self.index.digests.clone(), file_byte_count });
             }
             StoreCommand::ListBuckets(buckets) => {
                 let mut summaries = Vec::new();
                 for &bucket in buckets {
-                    summaries.extend(into_summaries(self.database.list_bucket(bucket)?));
+                    summaries.extend(self.list_bucket(bucket)?.into_iter().map(|row| row.summary));
                 }
                 return Ok(StoreReply::Summaries(summaries));
             }
             StoreCommand::Read(ranges) => return self.read_ranges(ranges).map(StoreReply::Records),
             StoreCommand::ReadRunning => {
-                let rows = self.database.list_running()?.into_iter();
-                let records = rows.map(|row| read_record(&mut self.database, row, true, clock_ms));
-                return records.collect::<StoreResult<_>>().map(StoreReply::Records);
+                let mut records = Vec::new();
+                for id in self.index.running_ids.clone() {
+                    let row = self.read_row(id)?.expect("a bucket that matches its digest has each running request");
+                    records.push(read_record(&mut self.database, row, true, clock_ms)?);
+                }
+                return Ok(StoreReply::Records(records));
             }
             StoreCommand::FindKey(key_hash) => {
                 let mut newest = None;
-                for id in self.database.list_key(key_hash)? {
+                for id in self.find_requests(Some(LookupKey::from_idempotency_key(key_hash)))? {
                     newest = newest.max(Some((self.database.read_body(id)?.order, id)));
                 }
                 return Ok(StoreReply::Key(newest.map(|(_, id)| id)));
             }
             StoreCommand::ListExpired { retention_ms } => {
-                let latest_ms = clock_ms.saturating_sub_unsigned(*retention_ms);
-                let rows = self.database.list_ended(latest_ms, EXPIRY_BATCH_SIZE)?;
-                return Ok(StoreReply::Summaries(into_summaries(rows).collect()));
+                return self.list_ended(clock_ms.saturating_sub_unsigned(*retention_ms)).map(StoreReply::Summaries);
             }
             StoreCommand::ListErased(ids) => {
                 let mut erased_ids = Vec::new();
                 for &id in ids {
-                    if self.database.read_row(id)?.is_none_or(|row| row.summary.state.is_deleted()) {
+                    if self.read_row(id)?.is_none_or(|row| row.summary.state.is_deleted()) {
                         erased_ids.push(id);
                     }
                 }
@@ -270,7 +408,8 @@ impl<D: Database> Store<D> {
                 return Ok(StoreReply::Space { is_nearly_full: self.database.is_nearly_full()? });
             }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
-            StoreCommand::FinishMerge => self.database.remove_unused_files()?,
+            // The worker removes the files.
+            StoreCommand::FinishMerge => {}
             StoreCommand::SaveClock => self.is_dirty = true,
             StoreCommand::Image(_) => unreachable!("the worker executes image commands"),
         }
@@ -285,7 +424,7 @@ impl<D: Database> Store<D> {
     fn read_ranges(&mut self, ranges: &[ReadRange]) -> StoreResult<Vec<Update>> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for range in ranges {
-            let Some(row) = self.database.read_row(range.id)? else { continue };
+            let Some(row) = self.read_row(range.id)? else { continue };
             let mut record = read_record(&mut self.database, row, range.includes_body, self.metadata.clock_ms)?;
             record.first_index = range.first_index.min(record.get_end_index());
             record.tokens.drain(..record.first_index as usize);
@@ -301,7 +440,8 @@ impl<D: Database> Store<D> {
     /// Joins `update` into its record.
     fn apply_update(&mut self, update: &Update) -> StoreResult<()> {
         let id = update.id;
-        let previous = self.database.read_row(id)?;
+        // A whole record is new or comes from a merge, which has verified its bucket.
+        let previous = if update.body.is_some() { self.database.read_row(id)? } else { self.read_row(id)? };
         let previous_summary = previous.as_ref().map(|row| &row.summary);
         let stored_count = previous_summary.map_or(0, |summary| summary.token_count);
         let offered = Summary { id, state: update.state.clone(), token_count: update.get_end_index() };
@@ -309,33 +449,40 @@ impl<D: Database> Store<D> {
         if previous_summary == Some(&summary) {
             return Ok(());
         }
-        if summary.state.is_deleted() {
-            self.database.erase_content(id)?;
+        let mut row = Row::from_summary(summary);
+        if row.summary.state.is_deleted() {
+            previous.iter().try_for_each(|previous| self.database.erase_content(previous))?;
         } else {
             // The earlier part is missing only if this store has just replaced a corrupt one, which ends the epoch.
             let Some(known_count) = stored_count.checked_sub(update.first_index) else { return Ok(()) };
-            if previous.is_none() {
-                let Some(body) = &update.body else { return Ok(()) };
-                self.database.write_body(id, body)?;
-            }
-            if summary.token_count > stored_count {
-                self.database.append_tokens(id, stored_count, &update.tokens[known_count as usize..])?;
+            (row.part_count, row.lookup_keys) = match (&previous, &update.body) {
+                (Some(previous), _) => (previous.part_count, previous.lookup_keys.clone()),
+                (None, Some(body)) => (self.database.write_body(id, body)?, list_lookup_keys(body)),
+                (None, None) => return Ok(()),
+            };
+            if row.summary.token_count > stored_count {
+                row.part_count +=
+                    self.database.append_tokens(id, stored_count, &update.tokens[known_count as usize..])?;
             }
         }
-        self.write_summary(previous.as_ref(), summary, update.age_ms)
+        self.replace_row(previous.as_ref(), row, update.age_ms)
     }
 
-    /// Replaces the row `previous`, and updates its bucket's digest.
-    fn write_summary(&mut self, previous: Option<&Row>, summary: Summary, age_ms: u64) -> StoreResult<()> {
-        let ended_at_ms = match previous {
-            Some(row) if row.summary.state == summary.state => row.ended_at_ms,
-            _ if summary.state.is_running() || summary.state.is_deleted() => None,
+    /// Sets `row.ended_at_ms`, and updates the index.
+    fn replace_row(&mut self, previous: Option<&Row>, mut row: Row, age_ms: u64) -> StoreResult<()> {
+        let state = &row.summary.state;
+        row.ended_at_ms = match previous {
+            Some(previous) if previous.summary.state == *state => previous.ended_at_ms,
+            _ if state.is_running() || state.is_deleted() => None,
             _ => Some(self.metadata.clock_ms.saturating_sub_unsigned(age_ms)),
         };
-        self.digests[get_bucket(summary.id)] ^=
-            previous.map_or(0, |row| hash_summary(&row.summary)) ^ hash_summary(&summary);
+        match previous {
+            Some(previous) => self.index.remove_row(previous),
+            None => self.metadata.id_checksum = self.metadata.id_checksum.wrapping_add(hash_id(row.summary.id)),
+        }
+        self.index.add_row(&row);
         self.is_dirty = true;
-        self.database.write_row(&Row { summary, ended_at_ms })
+        self.database.write_row(&row, previous.is_none())
     }
 }
 

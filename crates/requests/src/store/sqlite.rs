@@ -7,20 +7,28 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rusqlite::{Connection, ErrorCode, OpenFlags, Params, params};
-use serde::de::DeserializeOwned;
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, ffi, params};
 
-use super::encoding::{seal_row, seal_value, unseal_row, unseal_value};
 use super::files::StoreFiles;
-use super::{BUCKET_BIT_COUNT, Database, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult};
+use super::frame::{BODY_INDEX, Frame, FrameKind, ValueAssembler, get_key_bounds, split_value};
+use super::lookup::LookupKey;
+use super::stored::{
+    decode_body, decode_metadata, decode_row, decode_tokens, encode_body, encode_metadata, encode_row, encode_tokens,
+};
+use super::verification::{CHECKS, visit_frames, visit_rows};
+use super::wal::verify_wal;
+use super::{Database, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult, get_bucket_bounds};
 use crate::api::{RequestId, Token};
 use crate::record::Body;
 
-/// Covers the schema and the postcard encoding of every saved type.
-pub const STORE_FORMAT_VERSION: u32 = 2;
+/// Covers the schema, the frames, and the meaning of the names in `stored`.
+pub const STORE_FORMAT_VERSION: u32 = 3;
 
 /// `application_id` is this plus the format version, which distinguishes another format from a damaged header.
 pub(super) const APPLICATION_ID_BASE: i64 = 0x4341_4c00;
+
+pub(super) const PAGE_BYTE_COUNT: usize = 4096;
 
 /// SQLite's page cache. The operating system caches the file too, and a larger one would only grow with the tombstones.
 const CACHE_KIB: u32 = 512;
@@ -28,40 +36,87 @@ const CACHE_KIB: u32 = 512;
 /// SQLite's page cache while an image takes a store's records, which dirty pages all over its indexes.
 const JOIN_CACHE_KIB: u32 = 16 << 10;
 
-/// The `first_index` of the chunk that holds the body.
-const BODY_INDEX: i64 = -1;
+/// `frame` defines `key` and `data`, which must stay adjacent.
+const SCHEMA: [&str; 4] = [
+    "CREATE TABLE metadata (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
+    "CREATE TABLE requests (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
+    "CREATE TABLE chunks (key BLOB NOT NULL UNIQUE, data BLOB NOT NULL) STRICT",
+    "CREATE TABLE lookup_keys (key BLOB, id BLOB, PRIMARY KEY (key, id)) STRICT, WITHOUT ROWID",
+];
 
-/// `encoding` defines the `data` values. The other columns only serve the indexes.
-const SCHEMA: &str = "
-    CREATE TABLE metadata (id INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;
-    CREATE TABLE requests (
-        id BLOB PRIMARY KEY, is_running INTEGER NOT NULL, ended_at_ms INTEGER, data BLOB NOT NULL
-    ) STRICT, WITHOUT ROWID;
-    CREATE INDEX running_requests ON requests (is_running) WHERE is_running;
-    CREATE INDEX ended_requests ON requests (ended_at_ms) WHERE ended_at_ms IS NOT NULL;
-    CREATE TABLE chunks (
-        id BLOB NOT NULL, first_index INTEGER NOT NULL, key_hash BLOB, data BLOB NOT NULL,
-        UNIQUE (id, first_index)
-    ) STRICT;
-    CREATE INDEX idempotency_keys ON chunks (key_hash) WHERE key_hash IS NOT NULL;
-";
+const METADATA_KEY: [u8; 16] = [0; 16];
+
+const SELECT_PARTS: &str = "SELECT key, data FROM chunks WHERE key BETWEEN ? AND ? ORDER BY key";
 
 impl From<rusqlite::Error> for StoreError {
     fn from(error: rusqlite::Error) -> Self {
+        use rusqlite::Error::{FromSqlConversionFailure, InvalidColumnType, SqlInputError, SqliteFailure, Utf8Error};
         // Only the code is reported: a message about a damaged schema can quote the file's bytes.
-        match error.sqlite_error() {
-            Some(error) => match error.code {
+        match error {
+            SqliteFailure(error, _) | SqlInputError { error, .. } => match error.code {
                 ErrorCode::DiskFull => Self::DiskFull,
-                // The file was opened for writing before, so `ReadOnly` comes from its header.
-                ErrorCode::DatabaseCorrupt
-                | ErrorCode::ReadOnly
-                | ErrorCode::NotADatabase
-                | ErrorCode::ConstraintViolation
-                | ErrorCode::Unknown => Self::Corrupt(error.to_string()),
+                _ if error.extended_code.get() == ffi::SQLITE_IOERR_WRITE => Self::WriteFailed,
+                ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase => Self::Corrupt(error.to_string()),
+                ErrorCode::Unknown | ErrorCode::ConstraintViolation | ErrorCode::ReadOnly => {
+                    Self::Sql(error.to_string())
+                }
                 _ => Self::Io(error.to_string()),
             },
-            None => Self::Corrupt("a column or a value does not match the schema".into()),
+            FromSqlConversionFailure(index, ..) | InvalidColumnType(index, ..) | Utf8Error(index, _) => {
+                Self::Corrupt(format!("column {index} of a row does not have the type or size of the schema"))
+            }
+            error => Self::Sql(error.to_string()),
         }
+    }
+}
+
+/// For the fixed statements that read the header and the schema: only the file can make those fail.
+pub(super) fn convert_header_error(error: rusqlite::Error) -> StoreError {
+    match error.into() {
+        StoreError::Sql(message) => StoreError::Corrupt(format!("its header or schema is invalid: {message}")),
+        error => error,
+    }
+}
+
+/// Closing the connection leaves the write-ahead log as it is, so that damage does not spread before a salvage.
+pub(super) fn open_connection(path: &Path) -> StoreResult<Connection> {
+    let connection =
+        Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+    connection.set_prepared_statement_cache_capacity(32);
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    // `secure_delete` needs the bundled SQLite: old versions leave copies of moved cells (journal/secure-deletion.md).
+    // An exclusive lock keeps the WAL index in memory. `fullfsync` only has an effect on macOS.
+    let statements = format!(
+        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = {PAGE_BYTE_COUNT}; PRAGMA journal_mode = WAL;
+         PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
+         PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 8388608;"
+    );
+    connection.execute_batch(&statements).map_err(convert_header_error)?;
+    Ok(connection)
+}
+
+/// Creates the schema in an empty file.
+fn verify_schema(connection: &Connection) -> StoreResult<()> {
+    let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
+    let schema: Vec<String> = connection
+        .prepare("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL")
+        .and_then(|mut statement| statement.query_map([], |row| row.get(0))?.collect())
+        .map_err(convert_header_error)?;
+    let (version, application_id) = (read_pragma("user_version")?, read_pragma("application_id")?);
+    if (version, application_id, schema.len()) == (0, 0, 0) {
+        let (schema, application_id) = (SCHEMA.join(";"), APPLICATION_ID_BASE + i64::from(STORE_FORMAT_VERSION));
+        Ok(connection.execute_batch(&format!(
+            "BEGIN; {schema}; PRAGMA user_version = {STORE_FORMAT_VERSION}; PRAGMA application_id = {application_id}; COMMIT;"
+        ))?)
+    } else if application_id != APPLICATION_ID_BASE + version {
+        Err(StoreError::Corrupt(format!("user_version {version} does not match application_id {application_id:#x}")))
+    } else if version != i64::from(STORE_FORMAT_VERSION) {
+        Err(StoreError::UnsupportedFormat { found: version as u32, supported: STORE_FORMAT_VERSION })
+    } else if schema != SCHEMA {
+        Err(StoreError::Corrupt(format!("its schema is not that of format {version}")))
+    } else {
+        // A damaged header can make the database read-only.
+        connection.execute_batch("DELETE FROM metadata WHERE key IS NULL").map_err(convert_header_error)
     }
 }
 
@@ -79,30 +134,9 @@ pub(crate) struct SqliteDatabase {
 
 impl SqliteDatabase {
     pub fn open(path: &Path, files: StoreFiles, progress_count: Arc<AtomicU64>) -> StoreResult<Self> {
-        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(path, flags)?;
-        connection.set_prepared_statement_cache_capacity(32);
-        // `secure_delete` needs the bundled SQLite: old versions leave copies of moved cells (journal/secure-deletion.md).
-        // An exclusive lock keeps the WAL index in memory. `fullfsync` only has an effect on macOS.
-        connection.execute_batch(
-            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
-             PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-             PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 8388608;",
-        )?;
-        let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
-        let application_id = APPLICATION_ID_BASE + i64::from(STORE_FORMAT_VERSION);
-        let set_version =
-            format!("PRAGMA user_version = {STORE_FORMAT_VERSION}; PRAGMA application_id = {application_id};");
-        match (read_pragma("user_version")?, read_pragma("application_id")? - APPLICATION_ID_BASE) {
-            (0, _) => connection.execute_batch(&format!("BEGIN; {SCHEMA} {set_version} COMMIT;"))?,
-            // Every value of format 1 is valid in format 2. The new version keeps the old program from misreading new ones.
-            (1, 1) => connection.execute_batch(&format!("BEGIN; {set_version} COMMIT;"))?,
-            (version, _) if version == i64::from(STORE_FORMAT_VERSION) => {}
-            (version, repeated_version) if version == repeated_version => {
-                return Err(StoreError::UnsupportedFormat { found: version as u32, supported: STORE_FORMAT_VERSION });
-            }
-            _ => return Err(StoreError::Corrupt("user_version and application_id disagree".into())),
-        }
+        verify_wal(path)?;
+        let connection = open_connection(path)?;
+        verify_schema(&connection)?;
         let database = Self {
             connection,
             file: File::open(path)?,
@@ -115,45 +149,89 @@ impl SqliteDatabase {
         database.set_cache_size(CACHE_KIB).map(|()| database)
     }
 
+    /// Reads the whole file. A write to a store with a damaged page structure could overwrite intact records.
+    pub fn verify_content(&self) -> StoreResult<()> {
+        CHECKS.iter().try_for_each(|verify| verify(&self.connection, &self.progress_count))
+    }
+
+    /// Moves the write-ahead log into the database file, and removes it. No transaction may be open.
+    pub fn close_cleanly(self) -> StoreResult<()> {
+        self.truncate_wal()?;
+        Ok(self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false).map(drop)?)
+    }
+
     fn record_progress(&self) {
         self.progress_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    fn execute_statement(&mut self, statement: &str, parameters: impl Params) -> StoreResult<()> {
+    /// Returns the number of changed rows.
+    fn execute_statement(&mut self, statement: &str, parameters: impl Params) -> StoreResult<usize> {
         if self.connection.is_autocommit() {
             self.connection.execute_batch("BEGIN")?;
         }
-        self.connection.prepare_cached(statement)?.execute(parameters)?;
         self.record_progress();
-        Ok(())
+        Ok(self.connection.prepare_cached(statement)?.execute(parameters)?)
     }
 
-    /// `statement` selects (id, data).
-    fn query_data<T>(
+    /// `statement` selects (key, data).
+    fn query_frames<T>(
         &self,
         statement: &str,
         parameters: impl Params,
-        unseal: impl Fn(RequestId, &[u8]) -> StoreResult<T>,
+        mut convert: impl FnMut(Frame) -> StoreResult<T>,
     ) -> StoreResult<Vec<T>> {
-        let mut statement = self.connection.prepare_cached(statement)?;
-        self.record_progress();
-        let values = statement.query_and_then(parameters, |row| {
-            self.record_progress();
-            unseal(RequestId(row.get(0)?), row.get_ref(1)?.as_blob().map_err(rusqlite::Error::from)?)
+        let mut values = Vec::new();
+        visit_frames(&self.connection, statement, parameters, &self.progress_count, |frame| {
+            convert(frame).map(|value| values.push(value))
         })?;
-        values.collect()
+        Ok(values)
     }
 
-    fn query_values<T: DeserializeOwned>(&self, statement: &str, parameters: impl Params) -> StoreResult<Vec<T>> {
-        self.query_data(statement, parameters, unseal_value)
+    /// Calls `visit` with the first index and the bytes of each whole value.
+    fn visit_values(
+        &self,
+        id: RequestId,
+        first_indexes: [u32; 2],
+        mut visit: impl FnMut(u32, &[u8]) -> StoreResult<()>,
+    ) -> StoreResult<()> {
+        let mut assembler = ValueAssembler::default();
+        self.visit_parts(id, first_indexes, |frame| {
+            assembler.add_part(frame).map_or(Ok(()), |(first_index, value)| visit(first_index, value))
+        })
     }
 
-    fn query_rows(&self, statement: &str, parameters: impl Params) -> StoreResult<Vec<Row>> {
-        self.query_data(statement, parameters, unseal_row)
+    fn visit_parts(
+        &self,
+        id: RequestId,
+        first_indexes: [u32; 2],
+        mut visit: impl FnMut(Frame) -> StoreResult<()>,
+    ) -> StoreResult<()> {
+        let bounds = get_key_bounds(id, first_indexes);
+        visit_frames(&self.connection, SELECT_PARTS, bounds, &self.progress_count, |frame| {
+            // SQLite trusts the order of an index, and does not compare each entry with the lower bound.
+            if (&bounds[0][..]..=&bounds[1][..]).contains(&frame.key) {
+                visit(frame)
+            } else {
+                Err(StoreError::Corrupt(format!("the index of chunks is out of order at {id}")))
+            }
+        })
+    }
+
+    /// Returns the number of parts.
+    fn write_value(&mut self, id: RequestId, first_index: u32, value: &[u8]) -> StoreResult<u32> {
+        split_value(id, first_index, value).map(|(key, data)| self.insert_part(&key, &data).map(|()| 1)).sum()
+    }
+
+    fn insert_part(&mut self, key: &[u8], data: &[u8]) -> StoreResult<()> {
+        self.execute_statement("INSERT INTO chunks VALUES (?, ?)", [key, data]).map(drop)
+    }
+
+    pub(super) fn execute_sql(&self, statements: &str) -> StoreResult<()> {
+        Ok(self.connection.execute_batch(statements)?)
     }
 
     fn set_cache_size(&self, size_kib: u32) -> StoreResult<()> {
-        Ok(self.connection.execute_batch(&format!("PRAGMA cache_size = -{size_kib}"))?)
+        self.execute_sql(&format!("PRAGMA cache_size = -{size_kib}"))
     }
 
     /// Makes commits write to the file directly and without a sync, so a crash or an error corrupts it.
@@ -186,119 +264,121 @@ impl SqliteDatabase {
         Ok(bytes)
     }
 
-    /// Copies the body and the tokens of each record in `token_counts`, in one sequential scan of `source`.
+    /// Copies the body and the tokens of each record in `part_counts`, in one sequential scan of `source`.
     /// Returns `Corrupt` if any of them is damaged or missing.
-    pub fn copy_content(&mut self, source: &Self, mut token_counts: HashMap<RequestId, u32>) -> StoreResult<()> {
-        if token_counts.is_empty() {
+    pub fn copy_content(&mut self, source: &Self, mut part_counts: HashMap<RequestId, u32>) -> StoreResult<()> {
+        if part_counts.is_empty() {
             return Ok(());
         }
-        let mut body_count = 0;
-        let mut statement = source.connection.prepare("SELECT id, first_index, data FROM chunks NOT INDEXED")?;
-        let mut chunks = statement.query([])?;
-        while let Some(chunk) = chunks.next()? {
-            self.record_progress();
-            let id = RequestId(chunk.get(0)?);
-            let Some(remaining_count) = token_counts.get_mut(&id) else { continue };
-            let data = chunk.get_ref(2)?.as_blob().map_err(rusqlite::Error::from)?;
-            // The index columns have no checksum, so they are derived from `data` again.
-            if chunk.get::<_, i64>(1)? == BODY_INDEX {
-                self.insert_chunk(id, BODY_INDEX, get_key_hash(&unseal_value(id, data)?), data)?;
-                body_count += 1;
-            } else {
-                let (first_index, tokens): (u32, Vec<Token>) = unseal_value(id, data)?;
-                self.insert_chunk(id, first_index.into(), None, data)?;
-                *remaining_count = remaining_count.wrapping_sub(tokens.len() as u32);
-            }
+        visit_rows(
+            &source.connection,
+            "SELECT key, data FROM chunks NOT INDEXED",
+            [],
+            &source.progress_count,
+            |row| {
+                let (key, data) = (row.get::<_, Vec<u8>>(0)?, row.get::<_, Vec<u8>>(1)?);
+                let Some(remaining_count) = key.first_chunk().and_then(|id| part_counts.get_mut(&RequestId(*id)))
+                else {
+                    return Ok(());
+                };
+                *remaining_count = remaining_count.wrapping_sub(1);
+                Frame::from_columns(&key, &data).and_then(|_| self.insert_part(&key, &data))
+            },
+        )?;
+        match part_counts.into_iter().find(|&(_, remaining_count)| remaining_count != 0) {
+            Some((id, _)) => Err(StoreError::Corrupt(format!("{id} lacks a part of its body or tokens"))),
+            None => Ok(()),
         }
-        if body_count != token_counts.len() || token_counts.values().any(|&remaining_count| remaining_count != 0) {
-            return Err(StoreError::Corrupt("a record lacks its body or some tokens".into()));
-        }
-        Ok(())
-    }
-
-    fn insert_chunk(
-        &mut self,
-        id: RequestId,
-        first_index: i64,
-        key_hash: Option<[u8; 32]>,
-        data: &[u8],
-    ) -> StoreResult<()> {
-        self.execute_statement("INSERT INTO chunks VALUES (?, ?, ?, ?)", params![id.0, first_index, key_hash, data])
     }
 }
 
 impl Database for SqliteDatabase {
     fn read_metadata(&mut self) -> StoreResult<Metadata> {
-        Ok(self.query_values("SELECT zeroblob(16), data FROM metadata", [])?.pop().unwrap_or_default())
+        let mut values =
+            self.query_frames("SELECT key, data FROM metadata", [], |frame| decode_metadata(frame.payload))?;
+        Ok(values.pop().unwrap_or_default())
     }
 
     fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>> {
-        Ok(self.query_rows("SELECT id, data FROM requests WHERE id = ?", [id.0])?.pop())
+        let mut rows = self.query_frames("SELECT key, data FROM requests WHERE key = ?", [id.0], decode_row)?;
+        Ok(rows.pop().filter(|row| row.summary.id == id))
     }
 
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>> {
-        let first_id = (bucket as u128) << (128 - BUCKET_BIT_COUNT);
-        let bounds = [first_id, first_id | u128::MAX >> BUCKET_BIT_COUNT].map(u128::to_be_bytes);
-        self.query_rows("SELECT id, data FROM requests WHERE id BETWEEN ? AND ? ORDER BY id", bounds)
+        let statement = "SELECT key, data FROM requests WHERE key BETWEEN ? AND ? ORDER BY key";
+        self.query_frames(statement, get_bucket_bounds(bucket), decode_row)
     }
 
-    fn list_running(&mut self) -> StoreResult<Vec<Row>> {
-        let rows: Vec<Row> =
-            self.query_rows("SELECT id, data FROM requests INDEXED BY running_requests WHERE is_running", [])?;
-        check_index(rows, |row| row.summary.state.is_running())
-    }
-
-    fn list_ended(&mut self, latest_ms: i64, limit: usize) -> StoreResult<Vec<Row>> {
-        let statement = "SELECT id, data FROM requests WHERE ended_at_ms <= ? ORDER BY ended_at_ms LIMIT ?";
-        let rows: Vec<Row> = self.query_rows(statement, [latest_ms, limit as i64])?;
-        check_index(rows, |row| row.ended_at_ms.is_some_and(|ended_at_ms| ended_at_ms <= latest_ms))
-    }
-
-    fn list_key(&mut self, key_hash: &[u8; 32]) -> StoreResult<Vec<RequestId>> {
-        let mut statement = self.connection.prepare_cached("SELECT id FROM chunks WHERE key_hash = ?")?;
-        Ok(statement.query_map([key_hash], |row| row.get(0).map(RequestId))?.collect::<Result<_, _>>()?)
+    fn visit_lookup_entries(
+        &mut self,
+        [first_key, last_key]: [LookupKey; 2],
+        visit: &mut dyn FnMut(LookupKey, RequestId),
+    ) -> StoreResult<()> {
+        let statement = "SELECT key, id FROM lookup_keys WHERE key BETWEEN ? AND ?";
+        visit_rows(&self.connection, statement, [first_key.0, last_key.0], &self.progress_count, |row| {
+            visit(LookupKey(row.get(0)?), RequestId(row.get(1)?));
+            Ok(())
+        })
     }
 
     fn read_body(&mut self, id: RequestId) -> StoreResult<Arc<Body>> {
-        let statement = "SELECT id, data FROM chunks WHERE id = ? AND first_index = ?";
-        let body = self.query_values(statement, params![id.0, BODY_INDEX])?.pop();
-        body.ok_or_else(|| StoreError::Corrupt(format!("{id} has no body")))
+        let mut body = None;
+        self.visit_values(id, [BODY_INDEX; 2], |_, value| decode_body(id, value).map(|value| body = Some(value)))?;
+        body.ok_or_else(|| StoreError::Corrupt(format!("{id} lacks a part of its body")))
     }
 
     fn read_tokens(&mut self, id: RequestId) -> StoreResult<Vec<Token>> {
-        let statement = "SELECT id, data FROM chunks WHERE id = ? AND first_index >= 0 ORDER BY first_index";
         let mut tokens = Vec::new();
-        for (first_index, chunk) in self.query_values::<(u32, Vec<Token>)>(statement, [id.0])? {
+        self.visit_values(id, [0, BODY_INDEX - 1], |first_index, value| {
             if first_index as usize != tokens.len() {
                 return Err(StoreError::Corrupt(format!("{id} has no token at index {}", tokens.len())));
             }
-            tokens.extend(chunk);
-        }
+            decode_tokens(id, value).map(|chunk| tokens.extend(chunk))
+        })?;
         Ok(tokens)
     }
 
-    fn write_row(&mut self, row: &Row) -> StoreResult<()> {
+    fn write_row(&mut self, row: &Row, is_new: bool) -> StoreResult<()> {
         let id = row.summary.id;
-        let parameters = params![id.0, row.summary.state.is_running(), row.ended_at_ms, seal_row(row)];
-        self.execute_statement("INSERT OR REPLACE INTO requests VALUES (?, ?, ?, ?)", parameters)
+        self.execute_statement("INSERT OR REPLACE INTO requests VALUES (?, ?)", params![id.0, encode_row(row)])?;
+        for key in row.lookup_keys.iter().filter(|_| is_new) {
+            self.execute_statement("INSERT INTO lookup_keys VALUES (?, ?)", [key.0, id.0])?;
+        }
+        Ok(())
     }
 
-    fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<()> {
-        self.insert_chunk(id, BODY_INDEX, get_key_hash(body), &seal_value(id, body))
+    fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32> {
+        self.write_value(id, BODY_INDEX, &encode_body(body))
     }
 
-    fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<()> {
-        self.insert_chunk(id, first_index.into(), None, &seal_value(id, &(first_index, tokens)))
+    fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<u32> {
+        self.write_value(id, first_index, &encode_tokens(tokens))
     }
 
-    fn erase_content(&mut self, id: RequestId) -> StoreResult<()> {
+    /// A damaged index could hide a part, or select another record's, so the parts are verified and counted first.
+    fn erase_content(&mut self, row: &Row) -> StoreResult<()> {
+        let (id, first_indexes, mut part_count) = (row.summary.id, [0, BODY_INDEX], 0);
+        self.visit_parts(id, first_indexes, |_| {
+            part_count += 1;
+            Ok(())
+        })?;
         self.has_erased_content = true;
-        self.execute_statement("DELETE FROM chunks WHERE id = ?", [id.0])
+        let mut erased_count =
+            self.execute_statement("DELETE FROM chunks WHERE key BETWEEN ? AND ?", get_key_bounds(id, first_indexes))?;
+        for key in &row.lookup_keys {
+            erased_count +=
+                self.execute_statement("DELETE FROM lookup_keys WHERE key = ? AND id = ?", [key.0, id.0])?;
+        }
+        let expected_count = row.part_count as usize + row.lookup_keys.len();
+        if (part_count, erased_count) != (row.part_count, expected_count) {
+            return Err(StoreError::Corrupt(format!("{id} has {erased_count} of {expected_count} parts and keys")));
+        }
+        Ok(())
     }
 
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()> {
-        let data = seal_value(RequestId([0; 16]), &metadata);
-        self.execute_statement("INSERT OR REPLACE INTO metadata VALUES (0, ?)", [data])?;
+        let frame = Frame { kind: FrameKind::Metadata, key: &METADATA_KEY, payload: &encode_metadata(metadata) };
+        self.execute_statement("INSERT OR REPLACE INTO metadata VALUES (?, ?)", [frame.key, &frame.encode_data()])?;
         self.connection.execute_batch("COMMIT")?;
         self.record_progress();
         if self.has_wal && self.has_erased_content {
@@ -318,17 +398,4 @@ impl Database for SqliteDatabase {
     fn is_nearly_full(&mut self) -> StoreResult<bool> {
         Ok(self.files.is_nearly_full()?)
     }
-
-    fn remove_unused_files(&mut self) -> StoreResult<()> {
-        Ok(self.files.remove_unused_files(&|| self.record_progress())?)
-    }
-}
-
-fn get_key_hash(body: &Body) -> Option<[u8; 32]> {
-    body.request.idempotency.as_ref().map(|idempotency| idempotency.key_hash)
-}
-
-/// Index entries have no checksum, so each row that one selects is compared with the condition.
-fn check_index(rows: Vec<Row>, is_match: impl Fn(&Row) -> bool) -> StoreResult<Vec<Row>> {
-    if rows.iter().all(is_match) { Ok(rows) } else { Err(StoreError::Corrupt("an index does not match".into())) }
 }

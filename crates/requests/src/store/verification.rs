@@ -1,39 +1,36 @@
-//! Checks a database file while it is sent to other nodes. Otherwise replacing disks one by one would spread one disk's damage to all.
+//! Checks a whole database file: when it is opened, and while it is sent to other nodes. Otherwise replacing disks one
+//! by one would spread one disk's damage to all.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, RandomState};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 
-use rusqlite::types::ValueRef;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, OpenFlags, Params};
 
-use super::encoding::verify_checksum;
+use super::frame::Frame;
+use super::sqlite::convert_header_error;
 use super::{StoreError, StoreResult};
-use crate::api::RequestId;
 
-/// (index, table, columns, condition) for each index of the schema.
-const INDEXES: [(&str, &str, &str, &str); 4] = [
-    ("sqlite_autoindex_chunks_1", "chunks", "id, first_index, rowid", "true"),
-    ("idempotency_keys", "chunks", "key_hash, rowid", "key_hash IS NOT NULL"),
-    ("running_requests", "requests", "id", "is_running"),
-    ("ended_requests", "requests", "ended_at_ms, id", "ended_at_ms IS NOT NULL"),
-];
+type Check = fn(&Connection, &AtomicU64) -> StoreResult<()>;
 
-/// Checks that run on their own threads. They leave the rows of `requests` to `Store::open`.
+/// They leave the tables `requests` and `lookup_keys` to `Store::open`.
+pub const CHECKS: [Check; 3] = [verify_pages, verify_chunks, verify_chunk_index];
+
+/// `CHECKS` on their own threads.
 #[derive(Default)]
 pub struct Verification(Vec<JoinHandle<StoreResult<()>>>);
 
 impl Verification {
     /// The result is meaningless if the file at `path` changes before `wait_for_result` returns.
-    pub fn start(path: &Path, progress_count: &Arc<AtomicU64>) -> StoreResult<Self> {
-        let spawn_check = |verify: fn(&Connection, &AtomicU64) -> StoreResult<()>| {
-            let (connection, progress_count) = (open_immutable(path)?, Arc::clone(progress_count));
-            Ok(thread::Builder::new().spawn(move || verify(&connection, &progress_count))?)
+    pub fn start(path: &Path, progress_count: &Arc<AtomicU64>) -> Self {
+        let spawn_check = |verify: Check| {
+            let (path, progress_count) = (path.to_owned(), Arc::clone(progress_count));
+            thread::spawn(move || verify(&open_immutable(&path)?, &progress_count))
         };
-        [verify_pages, verify_chunks, verify_indexes].into_iter().map(spawn_check).collect::<StoreResult<_>>().map(Self)
+        Self(CHECKS.map(spawn_check).into())
     }
 
     /// Returns `Ok` when it is called again.
@@ -52,61 +49,66 @@ fn open_immutable(path: &Path) -> StoreResult<Connection> {
 }
 
 fn verify_pages(connection: &Connection, _: &AtomicU64) -> StoreResult<()> {
-    match connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0))?.as_str() {
-        "ok" => Ok(()),
-        _ => Err(StoreError::Corrupt("its pages are inconsistent".into())),
-    }
+    let result: String =
+        connection.query_row("PRAGMA quick_check(1)", [], |row| row.get(0)).map_err(convert_header_error)?;
+    // The other results name pages and columns, but a damaged schema could make them quote content.
+    if result == "ok" { Ok(()) } else { Err(StoreError::Corrupt("PRAGMA quick_check reports a damaged page".into())) }
 }
 
 fn verify_chunks(connection: &Connection, progress_count: &AtomicU64) -> StoreResult<()> {
-    visit_rows(connection, "SELECT id, data FROM chunks", progress_count, |row| {
-        verify_checksum(RequestId(row.get(0)?), row.get_ref(1)?.as_blob().map_err(rusqlite::Error::from)?).map(drop)
-    })
+    visit_frames(connection, "SELECT key, data FROM chunks NOT INDEXED", [], progress_count, |_| Ok(()))
 }
 
 /// Compares sums of hashes in two scans. `PRAGMA integrity_check` looks up each row, which takes five times as long.
-fn verify_indexes(connection: &Connection, progress_count: &AtomicU64) -> StoreResult<()> {
-    for (index, table, columns, condition) in INDEXES {
-        let sum_hashes = |access: &str| {
-            let (mut sum, statement) = (0u64, format!("SELECT {columns} FROM {table} {access} WHERE {condition}"));
-            visit_rows(connection, &statement, progress_count, |row| {
-                sum = sum.wrapping_add(hash_row(row)?);
-                Ok(())
-            })
-            .map(|()| sum)
-        };
-        // On a table without row IDs, `NOT INDEXED` still allows a covering index.
-        let table_access = if table == "requests" { "INDEXED BY sqlite_autoindex_requests_1" } else { "NOT INDEXED" };
-        if sum_hashes(table_access)? != sum_hashes(&format!("INDEXED BY {index}"))? {
-            return Err(StoreError::Corrupt(format!("the index {index} does not match its table")));
-        }
+fn verify_chunk_index(connection: &Connection, progress_count: &AtomicU64) -> StoreResult<()> {
+    let hasher = RandomState::new();
+    let sum_hashes = |access: &str| {
+        let mut sum = 0u64;
+        visit_rows(connection, &format!("SELECT key, rowid FROM chunks {access}"), [], progress_count, |row| {
+            sum = sum.wrapping_add(hasher.hash_one((get_blob(row, 0)?, row.get::<_, i64>(1)?)));
+            Ok(())
+        })
+        .map(|()| sum)
+    };
+    if sum_hashes("NOT INDEXED")? == sum_hashes("INDEXED BY sqlite_autoindex_chunks_1")? {
+        Ok(())
+    } else {
+        Err(StoreError::Corrupt("the table chunks does not match its index".into()))
     }
-    Ok(())
 }
 
-fn hash_row(row: &rusqlite::Row) -> StoreResult<u64> {
-    let mut hasher = DefaultHasher::new();
-    for column_index in 0..row.as_ref().column_count() {
-        match row.get_ref(column_index)? {
-            ValueRef::Integer(value) => value.hash(&mut hasher),
-            value => value.as_blob().map_err(rusqlite::Error::from)?.hash(&mut hasher),
-        }
-    }
-    Ok(hasher.finish())
+fn get_blob<'a>(row: &'a rusqlite::Row, column_index: usize) -> StoreResult<&'a [u8]> {
+    let value = row.get_ref(column_index)?;
+    value.as_blob().map_err(|_| StoreError::Corrupt(format!("column {column_index} has type {}", value.data_type())))
 }
 
-fn visit_rows(
+/// `statement` selects (key, data).
+pub fn visit_frames(
     connection: &Connection,
     statement: &str,
+    parameters: impl Params,
+    progress_count: &AtomicU64,
+    mut visit: impl FnMut(Frame) -> StoreResult<()>,
+) -> StoreResult<()> {
+    visit_rows(connection, statement, parameters, progress_count, |row| {
+        visit(Frame::from_columns(get_blob(row, 0)?, get_blob(row, 1)?)?)
+    })
+}
+
+pub fn visit_rows(
+    connection: &Connection,
+    statement: &str,
+    parameters: impl Params,
     progress_count: &AtomicU64,
     mut visit: impl FnMut(&rusqlite::Row) -> StoreResult<()>,
 ) -> StoreResult<()> {
     // The threads share the counter's cache line.
     const PROGRESS_ROW_COUNT: usize = 64;
-    let mut statement = connection.prepare(statement)?;
-    for (row_index, result) in statement.query_and_then([], |row| visit(row))?.enumerate() {
+    progress_count.fetch_add(1, Ordering::Relaxed);
+    let mut statement = connection.prepare_cached(statement)?;
+    for (row_count, result) in (1usize..).zip(statement.query_and_then(parameters, |row| visit(row))?) {
         result?;
-        if row_index.is_multiple_of(PROGRESS_ROW_COUNT) {
+        if row_count.is_multiple_of(PROGRESS_ROW_COUNT) {
             progress_count.fetch_add(1, Ordering::Relaxed);
         }
     }

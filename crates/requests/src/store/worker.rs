@@ -2,18 +2,16 @@
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use super::files::StoreFiles;
+use super::salvage::salvage_records;
 use super::sqlite::SqliteDatabase;
 use super::verification::Verification;
-use super::{
-    BUCKET_COUNT, Database, IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply,
-    StoreResult, read_record,
-};
+use super::{IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult};
 
 /// Says where the reply of a store command goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +43,18 @@ pub(crate) struct StoreWorker {
     image_byte_count: u64,
     /// Of this store's own file, while its image is read.
     verification: Verification,
+    /// Quarantined files that may hold intact records which could not be read.
+    unreadable_paths: Vec<PathBuf>,
+    /// A merge is in progress, and whether it has written another node's records to this store.
+    has_merged_records: Option<bool>,
+}
+
+impl Drop for StoreWorker {
+    fn drop(&mut self) {
+        if let Some(Err(error)) = self.store.take().map(|store| store.database.close_cleanly()) {
+            tracing::warn!(%error, "cannot checkpoint the write-ahead log of the request store");
+        }
+    }
 }
 
 impl StoreWorker {
@@ -56,6 +66,8 @@ impl StoreWorker {
             clock_advanced_at: Instant::now(),
             image_byte_count: 0,
             verification: Verification::default(),
+            unreadable_paths: Vec::new(),
+            has_merged_records: None,
         };
         match worker.execute_batch(&[]) {
             Ok(_) => {}
@@ -67,6 +79,11 @@ impl StoreWorker {
 
     pub fn get_epoch_counter(&self) -> u64 {
         self.store.as_ref().map_or(0, Store::get_epoch_counter)
+    }
+
+    #[cfg(test)]
+    pub fn evict_cached_pages(&mut self) {
+        self.store.iter().for_each(|store| store.database.execute_sql("PRAGMA shrink_memory").unwrap());
     }
 
     /// Commits all queued jobs together, until it receives `None`.
@@ -96,13 +113,13 @@ impl StoreWorker {
     /// After `Corrupt`, the next batch runs on a new store that lacks records, so the epoch must end.
     pub fn execute_batch(&mut self, commands: &[StoreCommand]) -> StoreResult<Vec<StoreReply>> {
         match self.attempt_batch(commands) {
-            Err(StoreError::DiskFull) if self.files.release_reserve() => {
-                tracing::warn!("the disk is full; released the reserve of the request store");
+            Err(error @ (StoreError::DiskFull | StoreError::WriteFailed)) if self.files.release_reserve() => {
+                tracing::warn!(%error, "released the disk reserve of the request store");
                 self.execute_batch(commands)
             }
             Err(error @ StoreError::Corrupt(_)) => {
-                tracing::error!(%error, "setting the request store aside; this node catches up from the others");
-                self.files.set_database_aside()?;
+                tracing::error!(%error, "rebuilding the request store; this node then catches up from the others");
+                self.files.quarantine_database(true)?;
                 Err(error)
             }
             result => result,
@@ -123,7 +140,13 @@ impl StoreWorker {
                 StoreCommand::Image(ImageCommand::Discard) => self.discard_image()?,
                 StoreCommand::Image(ImageCommand::Write { offset, bytes, .. }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
+                StoreCommand::FinishMerge => self.erase_unused_files()?,
                 _ => reply = store.execute_command(command)?,
+            }
+            match (command, &mut self.has_merged_records) {
+                (StoreCommand::BeginEpoch { .. }, state @ None) => *state = Some(false),
+                (StoreCommand::Write(_) | StoreCommand::Image(ImageCommand::Install), Some(state)) => *state = true,
+                _ => {}
             }
             replies.push(reply);
         }
@@ -136,6 +159,23 @@ impl StoreWorker {
         self.counters.progress_count.fetch_add(1, Ordering::Relaxed);
     }
 
+    /// An unreadable file is kept unless another node had records for this one, since it may be the only copy.
+    fn erase_unused_files(&mut self) -> StoreResult<()> {
+        let has_merged_records = self.has_merged_records.take() == Some(true);
+        for path in self.files.list_quarantined_databases()? {
+            if has_merged_records || !self.unreadable_paths.contains(&path) {
+                self.files.erase_database(&path, &|| self.record_progress())?;
+            } else {
+                tracing::error!(
+                    file = %path.display(),
+                    "keeping a request store that cannot be read in full, since no other node had its records; \
+                     deletion and expiry do not reach this file"
+                );
+            }
+        }
+        self.discard_image()
+    }
+
     /// The source verifies its file during the transfer, which takes no time and is one check for all targets.
     fn read_image(&mut self, store: &mut Store<SqliteDatabase>, offset: u64) -> StoreResult<StoreReply> {
         if offset == 0 {
@@ -143,7 +183,7 @@ impl StoreWorker {
             let _ = self.verification.wait_for_result();
             store.commit_commands()?;
             store.database.truncate_wal()?;
-            self.verification = Verification::start(&self.files.get_database_path(), &self.counters.progress_count)?;
+            self.verification = Verification::start(&self.files.get_database_path(), &self.counters.progress_count);
         }
         let bytes = store.database.read_image(offset)?;
         let is_last = bytes.len() < IMAGE_PART_BYTE_COUNT;
@@ -181,7 +221,7 @@ impl StoreWorker {
         if std::mem::take(&mut self.image_byte_count) == 0 {
             return Ok(store);
         }
-        let Store { database, metadata, digests, is_dirty } = match self.complete_image(&mut store) {
+        let Store { database, metadata, index, is_dirty } = match self.complete_image(&mut store) {
             Ok(image) => image,
             Err(error) => {
                 tracing::warn!(%error, "cannot use the image of another node's request store; copying its records");
@@ -189,11 +229,11 @@ impl StoreWorker {
             }
         };
         store.commit_commands()?;
-        store.database.truncate_wal()?;
-        drop((store, database));
+        store.database.close_cleanly()?;
+        database.close_cleanly()?;
         self.files.install_image(&|| self.record_progress())?;
         tracing::info!("installed the image of another node's request store");
-        Ok(Store { database: self.open_database(&self.files.get_database_path())?, metadata, digests, is_dirty })
+        Ok(Store { database: self.open_database(&self.files.get_database_path())?, metadata, index, is_dirty })
     }
 
     /// Returns the image, once its file is synced and also holds every record and tombstone of `store`.
@@ -216,30 +256,24 @@ impl StoreWorker {
         SqliteDatabase::open(path, self.files.clone(), Arc::clone(&self.counters.progress_count))
     }
 
-    fn open_store(&self) -> StoreResult<Store<SqliteDatabase>> {
-        let mut store = Store::open(self.open_database(&self.files.create_database_file()?)?)?;
-        for path in self.files.list_corrupt_databases()? {
-            if let Ok(source) = self.open_database(&path) {
-                salvage_records(source, &mut store)?;
+    /// Copies in the records of quarantined files, and of a store of an older format, which stay until the next merge.
+    fn open_store(&mut self) -> StoreResult<Store<SqliteDatabase>> {
+        let database = match self.open_database(&self.files.create_database_file()?) {
+            Err(StoreError::UnsupportedFormat { found, supported }) if found < supported => {
+                tracing::info!(from = found, to = supported, "upgrading the format of the request store");
+                self.files.quarantine_database(false)?;
+                self.open_database(&self.files.create_database_file()?)?
+            }
+            result => result?,
+        };
+        database.verify_content()?;
+        let mut store = Store::open(database)?;
+        self.unreadable_paths.clear();
+        for path in self.files.list_quarantined_databases()? {
+            if !salvage_records(&path, &mut store, &|| self.record_progress())? {
+                self.unreadable_paths.push(path);
             }
         }
         Ok(store)
     }
-}
-
-/// Copies every record whose checksums hold, since a corrupt store may be the only surviving one.
-fn salvage_records(mut source: SqliteDatabase, store: &mut Store<SqliteDatabase>) -> StoreResult<()> {
-    let metadata = source.read_metadata().unwrap_or_default();
-    store.execute_command(&StoreCommand::BeginEpoch { counter: metadata.epoch_counter })?;
-    for bucket in 0..BUCKET_COUNT {
-        for row in source.list_bucket(bucket).unwrap_or_default() {
-            if let Ok(record) = read_record(&mut source, row, true, metadata.clock_ms) {
-                store.apply_update(&record)?;
-            }
-        }
-        if (bucket + 1) % 32 == 0 {
-            store.commit_commands()?;
-        }
-    }
-    Ok(())
 }

@@ -28,16 +28,16 @@ fn open_service(directory: &Path, options: RequestOptions) -> RequestService {
     RequestService::open_with_settings(directory, create_settings(options, Fingerprint::default())).unwrap()
 }
 
-fn open_services(directories: &[TempDir]) -> Vec<RequestService> {
+pub(super) fn open_services(directories: &[TempDir]) -> Vec<RequestService> {
     directories.iter().map(|directory| open_service(directory.path(), RequestOptions::default())).collect()
 }
 
-fn create_directories(count: usize) -> Vec<TempDir> {
+pub(super) fn create_directories(count: usize) -> Vec<TempDir> {
     (0..count).map(|_| tempdir().unwrap()).collect()
 }
 
-struct RunningEpoch {
-    ended: CancellationToken,
+pub(super) struct RunningEpoch {
+    pub ended: CancellationToken,
     tasks: JoinSet<EpochEnd>,
     has_lease: Arc<AtomicBool>,
     /// By rank.
@@ -45,7 +45,7 @@ struct RunningEpoch {
 }
 
 impl RunningEpoch {
-    async fn start(services: &[RequestService]) -> Self {
+    pub async fn start(services: &[RequestService]) -> Self {
         let (epoch, started_at) = (Self::spawn_tasks(services, usize::MAX), Instant::now());
         while !services.iter().all(RequestService::is_serving) {
             assert!(started_at.elapsed() < TIMEOUT && !epoch.ended.is_cancelled(), "the epoch did not form");
@@ -55,7 +55,7 @@ impl RunningEpoch {
     }
 
     /// The epoch ends when a rank has sent more than `max_byte_count`.
-    fn spawn_tasks(services: &[RequestService], max_byte_count: usize) -> Self {
+    pub fn spawn_tasks(services: &[RequestService], max_byte_count: usize) -> Self {
         let counter = services.iter().map(RequestService::get_last_epoch_counter).max().unwrap() + 1;
         let (senders, receivers): (Vec<_>, Vec<_>) = services.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let (ended, mut tasks) = (CancellationToken::new(), JoinSet::new());
@@ -98,7 +98,7 @@ impl RunningEpoch {
         Self { ended, tasks, has_lease, sent_byte_counts }
     }
 
-    async fn end_epoch(self) -> Vec<EpochEnd> {
+    pub async fn end_epoch(self) -> Vec<EpochEnd> {
         self.ended.cancel();
         self.tasks.join_all().await
     }
@@ -185,7 +185,7 @@ async fn finished_request_expires_on_every_node() {
     epoch.end_epoch().await;
 }
 
-fn write_updates(directory: &TempDir, updates: Vec<Update>) {
+pub(super) fn write_updates(directory: &TempDir, updates: Vec<Update>) {
     let files = StoreFiles { directory: directory.path().to_owned(), min_free_byte_count: 0 };
     StoreWorker::open(files, Arc::default()).unwrap().execute_batch(&[StoreCommand::Write(updates)]).unwrap();
 }
@@ -204,7 +204,10 @@ fn get_store_path(directory: &TempDir) -> PathBuf {
 
 /// Forms a group, and returns the bytes that each node sent and whether each node's store file was replaced.
 async fn merge_stores(directories: &[TempDir]) -> (Vec<usize>, Vec<bool>) {
-    let services = open_services(directories);
+    merge_services(open_services(directories), directories).await
+}
+
+async fn merge_services(services: Vec<RequestService>, directories: &[TempDir]) -> (Vec<usize>, Vec<bool>) {
     // An open file keeps its inode number from being reused.
     let files: Vec<_> = directories.iter().map(|directory| File::open(get_store_path(directory)).unwrap()).collect();
     let epoch = RunningEpoch::start(&services).await;
@@ -286,31 +289,37 @@ async fn unrelated_stores_are_joined_after_epochs_that_ended_during_their_copies
     assert_stored_requests(&directories, 4500, &[0, 1500, 3000]).await;
 }
 
-/// Returns 2 directories that hold request 0. The first copy is damaged, and its store also has requests 1 to 2,999.
-fn create_stores_with_damaged_copy() -> Vec<TempDir> {
+/// Returns 2 directories that hold request 0. The first also has requests 1 to 2,999.
+fn create_stores_with_shared_request() -> Vec<TempDir> {
     let directories = create_directories(2);
     let request = NewRequest { presentation: b"canary".to_vec(), ..create_request(0, 8) };
     let record = create_record(create_id(0), request, Phase::Completed(FinishReason::Length), 8);
     directories.iter().for_each(|directory| write_updates(directory, vec![record.clone()]));
     write_finished_requests(&directories[0], 1..3000);
+    directories
+}
+
+/// Damages the first copy of request 0 after the check that opening a store makes.
+fn open_services_with_damaged_copy(directories: &[TempDir]) -> Vec<RequestService> {
+    let services = open_services(directories);
     let mut bytes = std::fs::read(get_store_path(&directories[0])).unwrap();
     let offset = bytes.windows(6).position(|window| window == b"canary").unwrap();
     bytes[offset] ^= 1;
     std::fs::write(get_store_path(&directories[0]), bytes).unwrap();
-    directories
+    services
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn damaged_source_is_repaired_by_the_concurrent_copy() {
-    let directories = create_stores_with_damaged_copy();
+    let directories = create_stores_with_shared_request();
     write_finished_requests(&directories[1], 3000..5000);
-    assert_eq!(merge_stores(&directories).await.1, [true, true]);
+    assert_eq!(merge_services(open_services_with_damaged_copy(&directories), &directories).await.1, [true, true]);
     assert_stored_requests(&directories, 5000, &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn damaged_store_does_not_replace_the_only_good_copy_of_a_record() {
-    let directories = create_stores_with_damaged_copy();
-    assert_eq!(merge_stores(&directories).await.1, [false, false]);
+    let directories = create_stores_with_shared_request();
+    assert_eq!(merge_services(open_services_with_damaged_copy(&directories), &directories).await.1, [false, false]);
     assert_stored_requests(&directories[1..], 3000, &[]).await;
 }

@@ -1,0 +1,240 @@
+//! The unit of storage: a key and a payload with a checksum, small enough for one SQLite page.
+//!
+//! SQLite stores a row's columns contiguously, so a frame is `key, MARKER, kind, payload length, payload, checksum` in
+//! the file. `scan_frames` therefore finds it without any header, page pointer or index, all of which lack checksums.
+
+use std::io::{self, Read};
+
+use super::{StoreError, StoreResult};
+use crate::api::RequestId;
+
+/// No byte occurs in UTF-8, so client text cannot imitate a frame, even after a bit flip.
+const MARKER: [u8; 3] = [0xfe, 0xf9, 0xc1];
+
+/// With its key and header, a frame stays below the 4,061 bytes from which a table with row IDs uses overflow pages.
+pub const MAX_PART_BYTE_COUNT: usize = 4000;
+
+/// The same for a table without row IDs, whose limit is 1,002 bytes.
+pub const MAX_ROW_BYTE_COUNT: usize = 960;
+
+const MAX_KEY_BYTE_COUNT: usize = size_of::<PartKey>();
+
+/// The most bytes that `scan_frames` reads from a marker on.
+const MAX_DATA_BYTE_COUNT: usize = MAX_PART_BYTE_COUNT + 14;
+
+/// Bounds the time of a scan, since one correction can compute 32,000 checksums.
+const MAX_CORRECTION_ATTEMPT_COUNT: usize = 32;
+
+/// The request ID, the first token index, a hash of the whole value, and the part's index. Integers are big-endian.
+pub type PartKey = [u8; 28];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FrameKind {
+    Metadata = 1,
+    Row = 2,
+    /// Tombstones are permanent, so they have no length field and half a checksum.
+    Tombstone = 3,
+    Part = 4,
+    LastPart = 5,
+}
+
+impl FrameKind {
+    fn from_byte(byte: u8) -> Option<Self> {
+        [Self::Metadata, Self::Row, Self::Tombstone, Self::Part, Self::LastPart]
+            .into_iter()
+            .find(|&kind| kind as u8 == byte)
+    }
+
+    fn get_key_byte_count(self) -> usize {
+        if matches!(self, Self::Part | Self::LastPart) { size_of::<PartKey>() } else { size_of::<RequestId>() }
+    }
+
+    /// Returns the byte counts before and after the payload.
+    fn get_overhead(self) -> (usize, usize) {
+        if self == Self::Tombstone { (MARKER.len() + 1, 4) } else { (MARKER.len() + 3, 8) }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Frame<'a> {
+    pub kind: FrameKind,
+    pub key: &'a [u8],
+    pub payload: &'a [u8],
+}
+
+fn compute_checksum(key: &[u8], bytes: &[u8]) -> blake3::Hash {
+    blake3::Hasher::new().update(key).update(bytes).finalize()
+}
+
+/// Returns the kind and the byte count of the `data` value that `bytes` starts with.
+fn parse_header(bytes: &[u8]) -> Option<(FrameKind, usize)> {
+    let (&kind, remainder) = bytes.strip_prefix(&MARKER)?.split_first()?;
+    let kind = FrameKind::from_byte(kind)?;
+    let payload_byte_count =
+        if kind == FrameKind::Tombstone { 0 } else { u16::from_le_bytes(*remainder.first_chunk()?).into() };
+    let (header_byte_count, checksum_byte_count) = kind.get_overhead();
+    (payload_byte_count <= MAX_PART_BYTE_COUNT)
+        .then_some((kind, header_byte_count + payload_byte_count + checksum_byte_count))
+}
+
+impl<'a> Frame<'a> {
+    /// Returns the `data` column.
+    pub fn encode_data(&self) -> Vec<u8> {
+        let mut data = [&MARKER[..], &[self.kind as u8]].concat();
+        if self.kind != FrameKind::Tombstone {
+            data.extend((self.payload.len() as u16).to_le_bytes());
+            data.extend(self.payload);
+        }
+        let checksum = compute_checksum(self.key, &data);
+        data.extend(&checksum.as_bytes()[..self.kind.get_overhead().1]);
+        data
+    }
+
+    pub fn from_columns(key: &'a [u8], data: &'a [u8]) -> StoreResult<Self> {
+        Self::parse_columns(key, data).ok_or_else(|| {
+            let name = key.first_chunk().map_or("a malformed key".into(), |id| RequestId(*id).to_string());
+            StoreError::Corrupt(format!("a value of {} bytes under {name} does not match its checksum", data.len()))
+        })
+    }
+
+    fn parse_columns(key: &'a [u8], data: &'a [u8]) -> Option<Self> {
+        let (kind, byte_count) = parse_header(data)?;
+        if (key.len(), data.len()) != (kind.get_key_byte_count(), byte_count) {
+            return None;
+        }
+        let (header_byte_count, checksum_byte_count) = kind.get_overhead();
+        let (bytes, checksum) = data.split_at(byte_count - checksum_byte_count);
+        let is_valid = compute_checksum(key, bytes).as_bytes().starts_with(checksum);
+        is_valid.then(|| Self { kind, key, payload: &bytes[header_byte_count..] })
+    }
+
+    /// Returns the frame whose marker is at `offset`, and the offset of its end.
+    fn parse_at(bytes: &'a [u8], offset: usize) -> Option<(Self, usize)> {
+        let (kind, byte_count) = parse_header(&bytes[offset..])?;
+        let key = &bytes[offset.checked_sub(kind.get_key_byte_count())?..offset];
+        Some((Self::parse_columns(key, bytes.get(offset..offset + byte_count)?)?, offset + byte_count))
+    }
+
+    pub fn get_id(&self) -> RequestId {
+        RequestId(*self.key.first_chunk().expect("every key starts with a request ID"))
+    }
+}
+
+/// Inverts the bit, if there is one, that makes the frame at `offset` valid. Returns whether it did.
+fn correct_bit(bytes: &mut [u8], offset: usize) -> bool {
+    let header_end = offset + FrameKind::Part.get_overhead().0;
+    let end = parse_header(&bytes[offset..]).map_or(header_end, |(_, byte_count)| offset + byte_count);
+    for bit_index in offset.saturating_sub(MAX_KEY_BYTE_COUNT) * 8..end.min(bytes.len()) * 8 {
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        if Frame::parse_at(bytes, offset).is_some() {
+            return true;
+        }
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+    }
+    false
+}
+
+/// Calls `visit` with each frame in `file` that is valid or has one flipped bit, and with its payload's offset in the
+/// file. The offset is `None` if a bit was corrected.
+pub fn scan_frames(
+    mut file: impl Read,
+    record_progress: &dyn Fn(),
+    mut visit: impl FnMut(Frame, Option<u64>),
+) -> io::Result<()> {
+    const BLOCK_BYTE_COUNT: usize = 1 << 20;
+    let (mut bytes, mut file_offset, mut offset, mut attempt_count) = (Vec::new(), 0, 0, 0);
+    loop {
+        let is_last_block = file.by_ref().take(BLOCK_BYTE_COUNT as u64).read_to_end(&mut bytes)? < BLOCK_BYTE_COUNT;
+        let end = bytes.len().saturating_sub(if is_last_block { MARKER.len() } else { MAX_DATA_BYTE_COUNT });
+        while offset < end {
+            let distance: u32 =
+                MARKER.iter().zip(&bytes[offset..]).map(|(left, right)| (left ^ right).count_ones()).sum();
+            if distance > 1 {
+                offset += 1;
+                continue;
+            }
+            // A marker occurs by chance in hashes, but then rarely before a valid header.
+            let mut header = bytes[offset..bytes.len().min(offset + 6)].to_vec();
+            header[..MARKER.len()].copy_from_slice(&MARKER);
+            let is_checksum_search = distance == 0 && parse_header(&header).is_some();
+            let mut is_corrected = false;
+            if Frame::parse_at(&bytes, offset).is_none()
+                && (!is_checksum_search || attempt_count < MAX_CORRECTION_ATTEMPT_COUNT)
+            {
+                attempt_count += usize::from(is_checksum_search);
+                is_corrected = correct_bit(&mut bytes, offset);
+                record_progress();
+            }
+            let Some((frame, frame_end)) = Frame::parse_at(&bytes, offset) else {
+                offset += 1;
+                continue;
+            };
+            visit(frame, (!is_corrected).then_some(file_offset + (offset + frame.kind.get_overhead().0) as u64));
+            offset = frame_end;
+        }
+        if is_last_block {
+            return Ok(());
+        }
+        let consumed_byte_count = offset - MAX_KEY_BYTE_COUNT;
+        bytes.drain(..consumed_byte_count);
+        (file_offset, offset) = (file_offset + consumed_byte_count as u64, MAX_KEY_BYTE_COUNT);
+        record_progress();
+    }
+}
+
+/// The `first_index` of the value that holds a record's body.
+pub const BODY_INDEX: u32 = u32::MAX;
+
+/// The bytes of a `PartKey` that all parts of one value share.
+const VALUE_KEY_BYTE_COUNT: usize = 24;
+
+/// Returns the inclusive range of the keys of all parts whose `first_index` is in `first_indexes`.
+pub fn get_key_bounds(id: RequestId, first_indexes: [u32; 2]) -> [PartKey; 2] {
+    [(first_indexes[0], u32::MIN), (first_indexes[1], u32::MAX)]
+        .map(|(first_index, bound)| create_part_key(id, first_index, bound, bound))
+}
+
+fn create_part_key(id: RequestId, first_index: u32, value_hash: u32, part_index: u32) -> PartKey {
+    let mut key = [0; size_of::<PartKey>()];
+    key[..16].copy_from_slice(&id.0);
+    key[16..].copy_from_slice([first_index, value_hash, part_index].map(u32::to_be_bytes).as_flattened());
+    key
+}
+
+/// Returns the key and the `data` column of each part of `value`. The hash in the key keeps a scan from combining them
+/// with the parts of a write that was rolled back.
+pub fn split_value(id: RequestId, first_index: u32, value: &[u8]) -> impl Iterator<Item = (PartKey, Vec<u8>)> {
+    let value_hash = u32::from_le_bytes(*blake3::hash(value).as_bytes().first_chunk().expect("32 bytes hold 4"));
+    let part_count = value.len().div_ceil(MAX_PART_BYTE_COUNT);
+    value.chunks(MAX_PART_BYTE_COUNT).enumerate().map(move |(part_index, payload)| {
+        let key = create_part_key(id, first_index, value_hash, part_index as u32);
+        let kind = if part_index + 1 == part_count { FrameKind::LastPart } else { FrameKind::Part };
+        (key, Frame { kind, key: &key, payload }.encode_data())
+    })
+}
+
+/// Joins parts, in the order of their keys, into values. It drops a value that lacks a part.
+#[derive(Default)]
+pub struct ValueAssembler {
+    /// Of the part that continues `value`.
+    next_key: Option<PartKey>,
+    value: Vec<u8>,
+}
+
+impl ValueAssembler {
+    /// Returns (first index, value) at a value's last part.
+    pub fn add_part(&mut self, frame: Frame) -> Option<(u32, &[u8])> {
+        let mut key = PartKey::try_from(frame.key).ok()?;
+        let read_integer = |offset| u32::from_be_bytes(*key[offset..].first_chunk().expect("the key has this field"));
+        let (first_index, part_index) = (read_integer(16), read_integer(VALUE_KEY_BYTE_COUNT));
+        if part_index == 0 {
+            self.value.clear();
+        } else if self.next_key != Some(key) {
+            return None;
+        }
+        self.value.extend(frame.payload);
+        key[VALUE_KEY_BYTE_COUNT..].copy_from_slice(&(part_index + 1).to_be_bytes());
+        self.next_key = Some(key);
+        (frame.kind == FrameKind::LastPart).then_some((first_index, &self.value))
+    }
+}

@@ -1,0 +1,323 @@
+//! The saved form of every type: MessagePack with the names below. Other types may change without changing it.
+//!
+//! Each `remote` definition must list every field or variant of its type, so the compiler reports a new one here.
+//! Give a new field `#[serde(default, skip_serializing_if = "is_default")]`: older records then get the default, and
+//! `STORE_FORMAT_VERSION` stays. Keep a renamed field's saved name with `#[serde(rename = "...")]`.
+//!
+//! Unknown names are refused, since a program that ignored a newer one's field would generate other tokens.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use caldera_engine::{FinishReason, Refusal, SamplingParameters, TokenLogprobs};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::frame::{Frame, FrameKind, MAX_ROW_BYTE_COUNT};
+use super::lookup::LookupKey;
+use super::{Metadata, Row, StoreError, StoreResult};
+use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, Token};
+use crate::record::{Body, Fingerprint, Phase, State, Summary, Suspicion, Version};
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// Defines `$module`, for `#[serde(with)]` on an `Option` of a type that has a `remote` definition.
+macro_rules! define_optional {
+    ($module:ident, $type:ty, $definition:literal) => {
+        mod $module {
+            use super::*;
+
+            #[derive(Serialize, Deserialize)]
+            #[serde(transparent)]
+            struct Wrapper(#[serde(with = $definition)] $type);
+
+            pub fn serialize<S: Serializer>(value: &Option<$type>, serializer: S) -> Result<S::Ok, S::Error> {
+                value.as_ref().map(|value| Wrapper(value.to_owned())).serialize(serializer)
+            }
+
+            pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Option<$type>, D::Error> {
+                Ok(Option::<Wrapper>::deserialize(deserializer)?.map(|wrapper| wrapper.0))
+            }
+        }
+    };
+}
+
+define_optional!(optional_idempotency, Idempotency, "StoredIdempotency");
+define_optional!(optional_finish_reason, FinishReason, "StoredFinishReason");
+define_optional!(optional_logprobs, TokenLogprobs, "StoredLogprobs");
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "NewRequest", deny_unknown_fields)]
+struct StoredRequest {
+    #[serde(with = "StoredOwner")]
+    owner: Owner,
+    #[serde(with = "optional_idempotency", default, skip_serializing_if = "is_default")]
+    idempotency: Option<Idempotency>,
+    prompt: Vec<u32>,
+    #[serde(with = "StoredSampling")]
+    sampling: SamplingParameters,
+    #[serde(default, skip_serializing_if = "is_default")]
+    max_token_count: Option<u32>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    stop_token_ids: Vec<u32>,
+    output_options_json: String,
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_background: bool,
+    #[serde(with = "serde_bytes")]
+    presentation: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "SamplingParameters", deny_unknown_fields)]
+struct StoredSampling {
+    temperature: f32,
+    top_p: f32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    top_k: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    min_p: f32,
+    seed: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    presence_penalty: f32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    frequency_penalty: f32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    logit_bias: Vec<(u32, f32)>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    top_logprob_count: Option<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Owner")]
+struct StoredOwner(#[serde(with = "serde_bytes")] [u8; 32]);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Idempotency", deny_unknown_fields)]
+struct StoredIdempotency {
+    #[serde(with = "serde_bytes")]
+    key_hash: [u8; 32],
+    #[serde(with = "serde_bytes")]
+    body_hash: [u8; 32],
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Fingerprint", deny_unknown_fields)]
+struct StoredFingerprint {
+    #[serde(with = "serde_bytes")]
+    engine: [u8; 32],
+    #[serde(with = "serde_bytes")]
+    tokenizer: [u8; 32],
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Version", deny_unknown_fields)]
+struct StoredVersion {
+    epoch_counter: u64,
+    sequence: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredBody {
+    #[serde(serialize_with = "StoredRequest::serialize", deserialize_with = "deserialize_request")]
+    request: Arc<NewRequest>,
+    #[serde(with = "StoredFingerprint")]
+    fingerprint: Fingerprint,
+    #[serde(with = "StoredVersion")]
+    order: Version,
+}
+
+fn deserialize_request<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<NewRequest>, D::Error> {
+    StoredRequest::deserialize(deserializer).map(Arc::new)
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "TokenLogprobs", deny_unknown_fields)]
+struct StoredLogprobs {
+    logprob: f32,
+    top_logprobs: Vec<(u32, f32)>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "FinishReason")]
+enum StoredFinishReason {
+    Stop,
+    Length,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Token", deny_unknown_fields)]
+struct StoredToken {
+    id: u32,
+    #[serde(with = "optional_logprobs", default, skip_serializing_if = "is_default")]
+    logprobs: Option<TokenLogprobs>,
+    #[serde(with = "optional_finish_reason", default, skip_serializing_if = "is_default")]
+    finish: Option<FinishReason>,
+}
+
+#[derive(Serialize)]
+#[serde(transparent)]
+struct TokenWriter<'a>(#[serde(with = "StoredToken")] &'a Token);
+
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct TokenReader(#[serde(with = "StoredToken")] Token);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Suspicion", deny_unknown_fields)]
+struct StoredSuspicion {
+    token_count: u32,
+    prefill_token_count: u32,
+    stalled_epoch_count: u8,
+    failed_trial_count: u8,
+    window_exponent: u8,
+    is_on_trial: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Refusal", deny_unknown_fields)]
+enum StoredRefusal {
+    QueueFull { queue_limit: usize },
+    ContextLengthExceeded { prompt_token_count: usize, context_length: usize },
+    KvCapacityExceeded { token_count: usize, kv_token_capacity: usize },
+    EmptyPrompt,
+    InvalidTokenId { vocabulary_size: usize },
+    AlreadyFinished,
+    NonFiniteValue,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "RequestError", deny_unknown_fields)]
+enum StoredError {
+    Unavailable,
+    NotFound,
+    Refused(#[serde(with = "StoredRefusal")] Refusal),
+    DiskFull { node_name: String },
+    IdempotencyConflict,
+    Cancelled,
+    Deleted,
+    ModelChanged,
+    CrashedGroup { trial_count: u8 },
+    Diverged { index: u32 },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Phase", deny_unknown_fields)]
+enum StoredPhase {
+    Running(#[serde(with = "StoredSuspicion")] Suspicion),
+    Interrupted { last_delivered_index: i64 },
+    Completed(#[serde(with = "StoredFinishReason")] FinishReason),
+    Failed(#[serde(with = "StoredError")] RequestError),
+    Deleted,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "State", deny_unknown_fields)]
+struct StoredState {
+    #[serde(with = "StoredVersion")]
+    version: Version,
+    #[serde(with = "StoredPhase")]
+    phase: Phase,
+    #[serde(default, skip_serializing_if = "is_default")]
+    cached_token_count: Option<u32>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    release_limit: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_cancelling: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredRow<'a> {
+    #[serde(with = "StoredState")]
+    state: State,
+    token_count: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    ended_at_ms: Option<i64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    part_count: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    lookup_keys: Cow<'a, [LookupKey]>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Metadata", deny_unknown_fields)]
+struct StoredMetadata {
+    epoch_counter: u64,
+    clock_ms: i64,
+    #[serde(default)]
+    id_checksum: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct MetadataWrapper(#[serde(with = "StoredMetadata")] Metadata);
+
+pub fn encode_named(value: &impl Serialize) -> Vec<u8> {
+    rmp_serde::to_vec_named(value).expect("MessagePack encodes every stored type")
+}
+
+/// `bytes` has a valid checksum, so a failure is no corruption. The decoder's message could quote client text.
+fn decode_named<T: DeserializeOwned>(bytes: &[u8], describe_value: impl FnOnce() -> String) -> StoreResult<T> {
+    rmp_serde::from_slice(bytes).map_err(|_| StoreError::UnsupportedValue(describe_value()))
+}
+
+pub fn encode_body(Body { request, fingerprint, order }: &Body) -> Vec<u8> {
+    encode_named(&StoredBody { request: Arc::clone(request), fingerprint: *fingerprint, order: *order })
+}
+
+pub fn decode_body(id: RequestId, bytes: &[u8]) -> StoreResult<Arc<Body>> {
+    let StoredBody { request, fingerprint, order } = decode_named(bytes, || format!("the body of {id}"))?;
+    Ok(Arc::new(Body { request, fingerprint, order }))
+}
+
+pub fn encode_tokens(tokens: &[Token]) -> Vec<u8> {
+    encode_named(&Vec::from_iter(tokens.iter().map(TokenWriter)))
+}
+
+pub fn decode_tokens(id: RequestId, bytes: &[u8]) -> StoreResult<Vec<Token>> {
+    let tokens: Vec<TokenReader> = decode_named(bytes, || format!("the tokens of {id}"))?;
+    Ok(tokens.into_iter().map(|token| token.0).collect())
+}
+
+/// Returns the `data` column.
+pub fn encode_row(
+    Row { summary: Summary { id, state, token_count }, ended_at_ms, part_count, lookup_keys }: &Row,
+) -> Vec<u8> {
+    if state.is_deleted() {
+        return Frame { kind: FrameKind::Tombstone, key: &id.0, payload: &[] }.encode_data();
+    }
+    let payload = encode_named(&StoredRow {
+        state: state.clone(),
+        token_count: *token_count,
+        ended_at_ms: *ended_at_ms,
+        part_count: *part_count,
+        lookup_keys: lookup_keys.into(),
+    });
+    debug_assert!(payload.len() <= MAX_ROW_BYTE_COUNT, "a scan cannot find a row of {} bytes", payload.len());
+    Frame { kind: FrameKind::Row, key: &id.0, payload: &payload }.encode_data()
+}
+
+pub fn decode_row(frame: Frame) -> StoreResult<Row> {
+    let id = frame.get_id();
+    match frame.kind {
+        FrameKind::Tombstone => Ok(Row::from_summary(Summary { id, state: State::TOMBSTONE, token_count: 0 })),
+        FrameKind::Row => {
+            let StoredRow { state, token_count, ended_at_ms, part_count, lookup_keys } =
+                decode_named(frame.payload, || format!("the state of {id}"))?;
+            let summary = Summary { id, state, token_count };
+            Ok(Row { summary, ended_at_ms, part_count, lookup_keys: lookup_keys.into_owned() })
+        }
+        _ => Err(StoreError::Corrupt(format!("the row of {id} holds a value of another table"))),
+    }
+}
+
+pub fn encode_metadata(metadata: Metadata) -> Vec<u8> {
+    encode_named(&MetadataWrapper(metadata))
+}
+
+pub fn decode_metadata(bytes: &[u8]) -> StoreResult<Metadata> {
+    decode_named(bytes, || "its metadata".into()).map(|MetadataWrapper(metadata)| metadata)
+}

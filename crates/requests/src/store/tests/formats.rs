@@ -1,0 +1,113 @@
+//! Stores that other versions of the program wrote.
+
+use super::*;
+use crate::store::frame::{BODY_INDEX, Frame, split_value};
+
+#[test]
+fn newer_format_is_refused_and_kept() {
+    let directory = tempdir().unwrap();
+    drop(open_worker(directory.path()));
+    let files = get_files(directory.path());
+    let statements = format!("PRAGMA user_version = 4; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 4);
+    rusqlite::Connection::open(files.get_database_path()).unwrap().execute_batch(&statements).unwrap();
+    let result = StoreWorker::open(files.clone(), Arc::default());
+    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 4, supported: 3 })));
+    assert!(files.list_quarantined_databases().unwrap().is_empty());
+}
+
+/// Version 0.1.0 wrote `create_format_records` into the file, in epoch 41.
+#[test]
+fn store_of_format_1_opens_whole_and_accepts_writes() {
+    assert_store_opens_whole(FORMAT_1_STORE);
+}
+
+/// The first program with format 3 wrote the file. If this fails, a saved name has changed, or a new field lacks a default.
+#[test]
+fn store_of_format_3_opens_whole_and_accepts_writes() {
+    assert_store_opens_whole(include_bytes!("fixtures/format-3-phases.sqlite3"));
+}
+
+const FORMAT_1_STORE: &[u8] = include_bytes!("fixtures/format-1-phases.sqlite3");
+
+fn assert_store_opens_whole(bytes: &[u8]) {
+    let (directory, new_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let files = get_files(directory.path());
+    fs::write(files.get_database_path(), bytes).unwrap();
+    let mut records = create_format_records();
+    let mut new_worker = open_worker(new_directory.path());
+    for _ in 0..2 {
+        let mut worker = open_worker(directory.path());
+        assert_eq!(worker.get_epoch_counter(), 41);
+        for (index, expected) in (0..).zip(&records) {
+            let record = Update { age_ms: 0, ..read_one_record(&mut worker, index).unwrap().unwrap() };
+            assert!(encode_value(&record) == encode_value(expected), "record {index}");
+        }
+        let key_hash = get_key_hash(&records[2]);
+        let reply = execute_command(&mut worker, StoreCommand::FindKey(key_hash));
+        assert!(matches!(reply, StoreReply::Key(id) if id == Some(create_id(2))));
+
+        (records[0].state.release_limit, records[0].state.is_cancelling) = (300, true);
+        records[3] = Update::from_state(create_id(3), State::TOMBSTONE);
+        let commands =
+            [StoreCommand::Write(records.clone()), StoreCommand::BeginEpoch { counter: 41 }, StoreCommand::FinishMerge];
+        let [digests, new_digests] = [&mut worker, &mut new_worker]
+            .map(|worker| worker.execute_batch(&commands).map(|_| get_digests(worker)).unwrap());
+        assert_eq!(digests, new_digests);
+    }
+    assert!(files.list_quarantined_databases().unwrap().is_empty());
+    let connection = rusqlite::Connection::open(files.get_database_path()).unwrap();
+    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(3));
+}
+
+#[test]
+fn old_store_with_a_flipped_bit_in_its_header_is_upgraded_whole_or_kept() {
+    let (records, mut kept_count) = (create_format_records(), 0);
+    for offset in 0..100 {
+        let directory = tempdir().unwrap();
+        let files = get_files(directory.path());
+        fs::write(files.get_database_path(), FORMAT_1_STORE).unwrap();
+        flip_bit(&files.get_database_path(), offset, offset % 8);
+        let mut worker = open_worker(directory.path());
+        worker.execute_batch(&[StoreCommand::BeginEpoch { counter: 0 }, StoreCommand::FinishMerge]).unwrap();
+        for (index, expected) in (0..).zip(&records) {
+            let record = read_one_record(&mut worker, index).unwrap();
+            assert!(record.is_some_and(|record| is_same_record(&record, expected)), "offset {offset}, record {index}");
+        }
+        kept_count += files.list_quarantined_databases().unwrap().len();
+    }
+    // A damaged list of free pages fails the check that no row was missed.
+    assert!(kept_count <= 12, "{kept_count} files were kept");
+}
+
+#[test]
+fn damaged_row_of_an_old_store_costs_only_its_record() {
+    let directory = tempdir().unwrap();
+    let path = get_files(directory.path()).get_database_path();
+    fs::write(&path, FORMAT_1_STORE).unwrap();
+    list_offsets(&path, &create_id(2).0).into_iter().for_each(|offset| flip_bit(&path, offset + 15, 0));
+    let mut worker = open_worker(directory.path());
+    assert!((0..8).all(|index| read_one_record(&mut worker, index).unwrap().is_some() == (index != 2)));
+}
+
+#[test]
+fn intact_value_with_an_unknown_field_is_refused_and_kept() {
+    let directory = tempdir().unwrap();
+    let (files, record) = (get_files(directory.path()), create_canary_record(1, 1));
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![record.clone()]));
+    let connection = rusqlite::Connection::open(files.get_database_path()).unwrap();
+    let statement = "DELETE FROM chunks WHERE key = (SELECT max(key) FROM chunks) RETURNING key, data";
+    let (key, data): (Vec<u8>, Vec<u8>) = connection.query_row(statement, [], |row| row.try_into()).unwrap();
+    let mut body = Frame::from_columns(&key, &data).unwrap().payload.to_vec();
+    // The first byte of a small MessagePack map counts its fields.
+    body[0] += 1;
+    body.extend([stored::encode_named(&"future"), stored::encode_named(&true)].concat());
+    for (key, data) in split_value(record.id, BODY_INDEX, &body) {
+        connection.execute("INSERT INTO chunks VALUES (?, ?)", [&key[..], &data]).unwrap();
+    }
+    drop(connection);
+    let mut worker = open_worker(directory.path());
+    for _ in 0..2 {
+        assert!(matches!(read_one_record(&mut worker, 1), Err(StoreError::UnsupportedValue(_))));
+    }
+    assert!(files.list_quarantined_databases().unwrap().is_empty());
+}

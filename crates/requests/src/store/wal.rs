@@ -1,0 +1,76 @@
+//! Detects a damaged write-ahead log. SQLite takes the first invalid frame for the end of the log, and so would silently
+//! drop every later commit. The format is in section 4 of <https://www.sqlite.org/fileformat2.html>.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::path::Path;
+
+use super::files::get_wal_path;
+use super::sqlite::PAGE_BYTE_COUNT;
+use super::{StoreError, StoreResult};
+
+const FRAME_HEADER_BYTE_COUNT: usize = 24;
+
+fn read_integer(bytes: &[u8], offset: usize) -> u32 {
+    u32::from_be_bytes(*bytes[offset..].first_chunk().expect("the header has this field"))
+}
+
+fn extend_checksum(mut sums: [u32; 2], bytes: &[u8], is_big_endian: bool) -> [u32; 2] {
+    let decode_word = if is_big_endian { u32::from_be_bytes } else { u32::from_le_bytes };
+    for &[first, second] in bytes.as_chunks::<4>().0.as_chunks::<2>().0 {
+        sums[0] = sums[0].wrapping_add(decode_word(first)).wrapping_add(sums[1]);
+        sums[1] = sums[1].wrapping_add(decode_word(second)).wrapping_add(sums[0]);
+    }
+    sums
+}
+
+/// Returns `false` if the file ends first.
+fn fill_buffer(reader: &mut impl Read, buffer: &mut [u8]) -> io::Result<bool> {
+    match reader.read_exact(buffer) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+/// Returns `Corrupt` if SQLite would ignore a frame that may belong to a confirmed commit. Call it before SQLite opens
+/// the database. A crash during a commit can look the same, which then costs a rebuild of the store and no record.
+pub fn verify_wal(database_path: &Path) -> StoreResult<()> {
+    let mut reader = match File::open(get_wal_path(database_path)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => BufReader::new(result?),
+    };
+    let (mut header, mut frame) = ([0; 32], [0; FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT]);
+    if !fill_buffer(&mut reader, &mut header)? {
+        return Ok(());
+    }
+    let is_big_endian = header[3] & 1 == 1;
+    let mut sums = extend_checksum([0; 2], &header[..24], is_big_endian);
+    if sums != [24, 28].map(|offset| read_integer(&header, offset)) {
+        return Err(StoreError::Corrupt("the header of its write-ahead log does not match its checksum".into()));
+    }
+    let (mut first_invalid_index, mut last_index, mut has_later_commit) = (None, 0, false);
+    for frame_index in 0.. {
+        if !fill_buffer(&mut reader, &mut frame)? {
+            break;
+        }
+        sums = extend_checksum(extend_checksum(sums, &frame[..8], is_big_endian), &frame[24..], is_big_endian);
+        // A frame from before the log restarted has another salt, whose second half is random.
+        let salt_distance: u32 =
+            frame[8..16].iter().zip(&header[16..24]).map(|(left, right)| (left ^ right).count_ones()).sum();
+        if salt_distance > 1 {
+            continue;
+        }
+        if salt_distance == 1 || sums != [16, 20].map(|offset| read_integer(&frame, offset)) {
+            first_invalid_index.get_or_insert(frame_index);
+        }
+        has_later_commit |= first_invalid_index.is_some() && read_integer(&frame, 4) != 0;
+        last_index = frame_index;
+    }
+    // The damage in a last frame may be in the field that marks it as a commit.
+    match first_invalid_index.filter(|&index| has_later_commit || index == last_index) {
+        Some(index) => {
+            Err(StoreError::Corrupt(format!("frame {index} of its write-ahead log does not match its checksum")))
+        }
+        None => Ok(()),
+    }
+}
