@@ -24,7 +24,7 @@ const PROBE_DURATION_NS: f64 = 2e6;
 const ROUND_TRIP_COUNT: usize = 4;
 
 /// One rank's measurements.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Measurements {
     /// One model per link.
     links: Vec<LinkModel>,

@@ -39,6 +39,7 @@ pub struct Link {
 #[derive(Clone, Debug)]
 pub struct CommunicatorOptions {
     pub rank: usize,
+    /// Its members take part in all operations.
     pub topology: Topology,
     pub epoch: u64,
     pub emulation: LinkEmulation,
@@ -78,7 +79,7 @@ impl Communicator {
         options.emulation.validate()?;
         links.sort_by_key(|link| link.peer_rank);
         let peers: Vec<_> = links.iter().map(|link| link.peer_rank).collect();
-        if rank >= topology.get_rank_count() || peers != topology.get_neighbors(rank) {
+        if !topology.iterate_members().any(|member| member == rank) || peers != topology.get_neighbors(rank) {
             let cables = topology.get_cables();
             return Err(CollectiveError::InvalidArgument(format!(
                 "rank {rank} has links to {peers:?}, but the cables are {cables:?}"
@@ -118,6 +119,10 @@ impl Communicator {
         self.options.topology.get_rank_count()
     }
 
+    pub fn get_topology(&self) -> &Topology {
+        &self.options.topology
+    }
+
     pub fn get_monitor(&self) -> Arc<LinkMonitor> {
         Arc::clone(&self.monitor)
     }
@@ -137,6 +142,9 @@ impl Communicator {
         let mut reports = vec![Vec::new(); self.get_rank_count()];
         self.exchange(pool, &vec![report; reports.len()], &mut reports)?;
         let parse_report = |(peer_rank, report): (usize, &Vec<u8>)| {
+            if !self.options.topology.get_members().contains(peer_rank) {
+                return Ok(Measurements::default());
+            }
             let error = CollectiveError::Link { peer_rank, error: LinkError::Malformed("invalid calibration report") };
             postcard::from_bytes::<Measurements>(report).map_err(|_| self.monitor.record_error(error))
         };
@@ -223,7 +231,7 @@ impl Communicator {
         poll_channels(pool, context, &mut self.connections, &mut self.channels[..CHANNEL_COUNT], wait)
     }
 
-    /// Replaces `message` on every rank by that of rank 0. Only the calling thread waits, so the pool's workers can park.
+    /// Replaces `message` on every rank by that of the leader. Only the calling thread waits, so the pool's workers can park.
     pub fn broadcast(&mut self, _pool: &ThreadPool, message: &mut Vec<u8>) -> Result<(), CollectiveError> {
         let id = self.begin_operation(BROADCAST_CHANNEL, Operation::Broadcast)?;
         self.check_message(message)?;
@@ -234,7 +242,8 @@ impl Communicator {
         Ok(())
     }
 
-    /// Sets `incoming[s]` on rank `d` to `outgoing[d]` of rank `s`, for all ranks `s` and `d`.
+    /// Sets `incoming[s]` on rank `d` to `outgoing[d]` of rank `s`, for all members `s` and `d`. Both slices have an entry
+    /// for every rank, and `incoming` is empty for a rank that is no member.
     pub fn exchange(
         &mut self,
         pool: &ThreadPool,
@@ -246,12 +255,13 @@ impl Communicator {
         self.check_entry_count("incoming", incoming)?;
         outgoing.iter().try_for_each(|message| self.check_message(message))?;
         self.route_messages(pool, id, |rank| &outgoing[rank])?;
+        incoming.iter_mut().for_each(Vec::clear);
         self.exchange_router.deliver_messages(|source, payload| replace_bytes(&mut incoming[source], payload));
         replace_bytes(&mut incoming[self.options.rank], &outgoing[self.options.rank]);
         Ok(())
     }
 
-    /// Sets `incoming[s]` on rank 0 to the `message` of rank `s`. Other ranks ignore `incoming`.
+    /// Sets `incoming[s]` on the leader to the `message` of member `s`, or empties it. Other ranks ignore `incoming`.
     pub fn gather(
         &mut self,
         pool: &ThreadPool,
@@ -260,9 +270,10 @@ impl Communicator {
     ) -> Result<(), CollectiveError> {
         let id = self.begin_operation(BLOCKING_CHANNEL, Operation::Gather)?;
         self.check_message(message)?;
-        if self.options.rank == 0 {
+        if self.options.rank == self.options.topology.get_leader() {
             self.check_entry_count("incoming", incoming)?;
-            replace_bytes(&mut incoming[0], message);
+            incoming.iter_mut().for_each(Vec::clear);
+            replace_bytes(&mut incoming[self.options.rank], message);
         }
         self.route_messages(pool, id, |_| message)?;
         self.gather_router.deliver_messages(|source, payload| replace_bytes(&mut incoming[source], payload));

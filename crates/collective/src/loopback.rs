@@ -39,7 +39,7 @@ pub fn connect_local_links(topology: &Topology, is_encrypted: bool) -> io::Resul
     Ok(links)
 }
 
-/// Returns one communicator per rank, joined by encrypted loopback connections. Each must run on its own thread.
+/// Returns one communicator per member, joined by encrypted loopback connections. Each must run on its own thread.
 ///
 /// Panics if the sockets cannot be created or `emulation` is invalid.
 pub fn connect_local_group(
@@ -52,7 +52,12 @@ pub fn connect_local_group(
         let options = CommunicatorOptions { rank, topology: topology.clone(), epoch: 1, emulation, wait_policy };
         Communicator::new(options, links).expect("cannot create a communicator")
     };
-    links.into_iter().enumerate().map(create_communicator).collect()
+    links
+        .into_iter()
+        .enumerate()
+        .filter(|&(rank, _)| topology.get_members().contains(rank))
+        .map(create_communicator)
+        .collect()
 }
 
 /// Connects one rank process to its neighbors, which listen on the loopback `ports`. Keys are derived from `secret`,

@@ -12,7 +12,7 @@ use crate::frame::{Frame, FrameId, Operation};
 use crate::topology::{MAX_RANK_COUNT, Topology};
 use crate::wait::{WaitContext, Waiter};
 
-/// A message is named by its source and destination. A broadcast is one message from rank 0 to rank 0.
+/// A message is named by its source and destination. A broadcast is one message from the leader to the leader.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct MessageId {
     source: usize,
@@ -47,12 +47,13 @@ pub(crate) fn split_links<'a, T>(mut links: &'a mut [T], pool: &ThreadPool) -> i
 
 impl Router {
     pub(crate) fn new(operation: Operation, topology: &Topology, rank: usize) -> Self {
-        let rank_count = topology.get_rank_count();
         // (round, message, sender, receiver)
         let mut hops = BTreeSet::new();
-        for destination in 0..if operation == Operation::Exchange { rank_count } else { 1 } {
+        for destination in
+            topology.iterate_members().take(if operation == Operation::Exchange { usize::MAX } else { 1 })
+        {
             let next_hops = topology.compute_next_hops(1 << destination);
-            for source in 0..rank_count {
+            for source in topology.iterate_members() {
                 let mut path: Vec<_> = std::iter::successors(Some(source), |&rank| next_hops[rank]).collect();
                 if operation == Operation::Broadcast {
                     path.reverse();

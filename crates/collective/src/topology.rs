@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
 pub use caldera_system::MAX_RANK_COUNT;
@@ -22,8 +23,10 @@ pub enum TopologyError {
     InvalidCable(usize, usize, usize),
     #[error("cable {0}-{1} is listed twice")]
     DuplicateCable(usize, usize),
-    #[error("no path of cables joins rank {0} to rank 0")]
+    #[error("no path of cables joins rank {0} to the first rank")]
     Disconnected(usize),
+    #[error("the members {0:?} must be one or more of the {1} ranks")]
+    InvalidMembers(NodeSet, usize),
     #[error("unknown topology {0:?}, expected mesh, cliques, cube or ring")]
     UnknownName(String),
 }
@@ -87,10 +90,11 @@ fn check_rank_count(rank_count: usize) -> Result<(), TopologyError> {
     if (1..=MAX_RANK_COUNT).contains(&rank_count) { Ok(()) } else { Err(TopologyError::RankCount(rank_count)) }
 }
 
-/// A connected, undirected graph of 1 to 16 ranks.
+/// A connected, undirected graph of 1 to 16 ranks. Ranks that are no members keep their number, and have no cables.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topology {
     neighbor_sets: Vec<RankSet>,
+    members: RankSet,
 }
 
 impl Topology {
@@ -115,7 +119,8 @@ impl Topology {
 
     pub fn from_cables(rank_count: usize, cables: &[(usize, usize)]) -> Result<Self, TopologyError> {
         check_rank_count(rank_count)?;
-        let mut topology = Self { neighbor_sets: vec![0; rank_count] };
+        let mut topology =
+            Self { neighbor_sets: vec![0; rank_count], members: RankSet::MAX >> (MAX_RANK_COUNT - rank_count) };
         for &(first, second) in cables {
             if first == second || first.max(second) >= rank_count {
                 return Err(TopologyError::InvalidCable(first, second, rank_count));
@@ -126,12 +131,43 @@ impl Topology {
             topology.neighbor_sets[first] |= 1 << second;
             topology.neighbor_sets[second] |= 1 << first;
         }
-        match topology.compute_distances(1).iter().position(|&distance| distance == usize::MAX) {
+        topology.check_connected()
+    }
+
+    /// Returns the graph of `members` alone, if their own cables connect them.
+    pub fn select_members(&self, members: NodeSet) -> Result<Self, TopologyError> {
+        if members.is_empty() || !members.is_subset(self.get_members()) {
+            return Err(TopologyError::InvalidMembers(members, self.get_rank_count()));
+        }
+        let members: RankSet = members.iter().map(|rank| 1 << rank).sum();
+        let select_neighbors =
+            |(rank, set): (usize, &RankSet)| if members >> rank & 1 == 1 { set & members } else { 0 };
+        Self { neighbor_sets: self.neighbor_sets.iter().enumerate().map(select_neighbors).collect(), members }
+            .check_connected()
+    }
+
+    fn check_connected(self) -> Result<Self, TopologyError> {
+        let distances = self.compute_distances(1 << self.get_leader());
+        match self.iterate_members().find(|&rank| distances[rank] == usize::MAX) {
             Some(rank) => Err(TopologyError::Disconnected(rank)),
-            None => Ok(topology),
+            None => Ok(self),
         }
     }
 
+    pub fn get_members(&self) -> NodeSet {
+        self.iterate_members().fold(NodeSet::EMPTY, NodeSet::with)
+    }
+
+    /// Returns the first member, which is the root of broadcasts and gathers.
+    pub fn get_leader(&self) -> usize {
+        self.members.trailing_zeros() as usize
+    }
+
+    pub(crate) fn iterate_members(&self) -> impl Iterator<Item = usize> + use<> {
+        iterate_ranks(self.members)
+    }
+
+    /// Includes the ranks that are no members.
     pub fn get_rank_count(&self) -> usize {
         self.neighbor_sets.len()
     }
@@ -152,11 +188,17 @@ impl Topology {
 
     /// Returns the largest number of hops between two ranks.
     pub fn compute_diameter(&self) -> usize {
-        (0..self.get_rank_count()).flat_map(|rank| self.compute_distances(1 << rank)).max().unwrap_or(0)
+        self.iterate_members().map(|rank| self.compute_eccentricity(rank)).max().unwrap_or(0)
+    }
+
+    /// Returns the largest number of hops from `rank` to a member.
+    pub(crate) fn compute_eccentricity(&self, rank: usize) -> usize {
+        let distances = self.compute_distances(1 << rank);
+        self.iterate_members().map(|member| distances[member]).max().unwrap_or(0)
     }
 
     pub(crate) fn get_all_ranks(&self) -> RankSet {
-        RankSet::MAX >> (MAX_RANK_COUNT - self.get_rank_count())
+        self.members
     }
 
     /// Returns the hops from each rank to the nearest rank of `roots`, or `usize::MAX` if there is no path.

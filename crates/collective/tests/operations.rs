@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use caldera_collective::{CHANNEL_COUNT, LinkEmulation, Topology, TopologyKind, Wait, connect_local_group};
-use caldera_system::WaitPolicy;
+use caldera_collective::{
+    CHANNEL_COUNT, LinkEmulation, Topology, TopologyError, TopologyKind, Wait, connect_local_group,
+};
+use caldera_system::{NodeSet, WaitPolicy};
 use common::{compute_sum, create_rng, generate_graph, generate_values, run_group, run_ranks};
 use rand::RngExt;
 
@@ -41,6 +43,41 @@ fn every_schedule_sums_exactly_on_named_topologies() {
 #[test]
 fn every_schedule_sums_exactly_on_random_graphs() {
     (0..24).for_each(|seed| check_every_schedule(&generate_graph(seed), seed));
+}
+
+#[test]
+fn every_operation_works_without_any_one_rank() {
+    for (kind, absent_rank) in TopologyKind::ALL.into_iter().flat_map(|kind| [0, 3, 7].map(|rank| (kind, rank))) {
+        let members = NodeSet::from_count(8).without(absent_rank);
+        let (topology, leader) =
+            (kind.build_topology(8).unwrap().select_members(members).unwrap(), members.first().unwrap());
+        let absent_values = generate_values(1, absent_rank, 5000);
+        let expected: Vec<_> =
+            compute_sum(1, 8, 5000).iter().zip(absent_values).map(|(sum, value)| sum.wrapping_sub(value)).collect();
+        run_group(&topology, |communicator, pool| {
+            let rank = communicator.get_rank();
+            communicator.calibrate(pool).unwrap();
+            for name in communicator.list_schedules() {
+                communicator.force_schedule(Some(&name)).unwrap();
+                let mut values = generate_values(1, rank, 5000);
+                communicator.all_reduce(pool, &mut values).unwrap();
+                assert!(values == expected, "{kind} {name} without {absent_rank}");
+            }
+            let mut message = vec![rank as u8];
+            communicator.broadcast(pool, &mut message).unwrap();
+            assert_eq!(message, [leader as u8]);
+            let messages: Vec<_> =
+                (0..8).map(|source| vec![source as u8; usize::from(source != absent_rank)]).collect();
+            let mut incoming = vec![vec![9]; 8];
+            communicator.exchange(pool, &vec![vec![rank as u8]; 8], &mut incoming).unwrap();
+            assert_eq!(incoming, messages);
+            incoming.fill(vec![9]);
+            communicator.gather(pool, &[rank as u8], &mut incoming).unwrap();
+            assert!(rank != leader || incoming == messages);
+        });
+    }
+    let ends = NodeSet::from_node(0).with(2);
+    assert_eq!(Topology::ring(4).unwrap().select_members(ends), Err(TopologyError::Disconnected(2)));
 }
 
 fn create_message(source: usize, destination: usize, byte_count: usize) -> Vec<u8> {

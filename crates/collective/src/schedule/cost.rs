@@ -84,7 +84,7 @@ impl ScheduleCost {
                 * chunk_size
         };
         let mut max_frame_segment_count = 0;
-        for rank in 0..topology.get_rank_count() {
+        for rank in topology.iterate_members() {
             let plan = RankPlan::new(schedule, topology, rank);
             for (round, loads) in plan.rounds.iter().zip(&mut rounds) {
                 let mut load = Load { operand_size: get_operand_size(&round.sums), ..Load::default() };

@@ -134,7 +134,7 @@ fn merge_owner_groups(graph: &Topology, groups: &[RankSet]) -> Vec<RankSet> {
 pub(crate) fn generate_schedules(topology: &Topology) -> Vec<Schedule> {
     let rank_count = topology.get_rank_count();
     let mut schedules = vec![Schedule::new("direct".into(), topology, &[topology.get_all_ranks()])];
-    let mut groups: Vec<RankSet> = (0..rank_count).map(|rank| 1 << rank).collect();
+    let mut groups: Vec<RankSet> = topology.iterate_members().map(|rank| 1 << rank).collect();
     while groups.len() > 1 {
         let schedule = Schedule::new(format!("scatter-{}", groups.len()), topology, &groups);
         // Larger groups send more bytes, so they must save a round.
@@ -149,10 +149,11 @@ pub(crate) fn generate_schedules(topology: &Topology) -> Vec<Schedule> {
         groups = merged;
     }
     // Schedules with fewer frames win when CPU time matters more than latency.
-    let center = (0..rank_count).min_by_key(|&rank| topology.compute_distances(1 << rank).into_iter().max());
+    let center = topology.iterate_members().min_by_key(|&rank| topology.compute_eccentricity(rank));
     schedules.push(Schedule::new("tree".into(), topology, &[1 << center.expect("a topology has a rank")]));
     for kind in [TopologyKind::Cliques, TopologyKind::Cube] {
         let subgraph = kind.build_topology(rank_count).expect("the rank count is valid");
+        let Ok(subgraph) = subgraph.select_members(topology.get_members()) else { continue };
         if subgraph != *topology && subgraph.get_cables().iter().all(|&(low, high)| topology.has_cable(low, high)) {
             schedules.push(Schedule::new(format!("direct-{kind}"), &subgraph, &[subgraph.get_all_ranks()]));
         }
