@@ -51,3 +51,7 @@ Measured as a second lane beside decode, it lost 13% (above). The variant withou
 compute during one wait and travel in the next decode frame, so they advance at half the rate, and a chunk spans two steps.
 A trace also left it little time. After sends, receives and prefetch, the threads that set the pace have none: they do not
 even finish their prefetch ([row-groups](row-groups.md)).
+
+## Replaced
+
+These lanes and their selector were last present in 74e4957. [forward-pass](forward-pass.md) describes their replacement.

@@ -65,3 +65,8 @@ threads. It therefore stayed the slowest. On this machine the step is bound by C
 | One key per sender, so that a thread encrypts once for all its links | No encryption at all gains 6.1%, and this removes a third of it | A rank could forge another's frames |
 | One fork-join per step | Three fork-joins of 2.6 us per layer, about 3% | Attention's buffers would need `unsafe` sharing in the model crate |
 | Shorter work between steps | 0.77 ms in all: head 0.11, logits exchange 0.19, sampling 0.14, report and plan 0.25 | Three of these are network hops |
+
+## Removed
+
+Row groups were last present in 74e4957. They ran only if a stage's weights fitted in a core's cache, which no model that
+needs several machines does. [forward-pass](forward-pass.md) has the cost of their removal.
