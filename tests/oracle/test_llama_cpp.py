@@ -1,5 +1,6 @@
-"""Checks that need the llama.cpp programs in PATH. They are skipped without them."""
+"""Checks that need the llama.cpp programs in PATH. Without them they are skipped, or fail if CI is set."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -17,7 +18,9 @@ from test_long_context import ROPE_TYPES
 from test_weight_types import LOW_QUERY_KEY_GAIN, SHAPE
 from tiny_models import MODEL_OPTIONS, create_model, save_model
 
-pytestmark = pytest.mark.skipif(shutil.which("llama-results") is None, reason="llama.cpp is not in PATH")
+pytestmark = pytest.mark.skipif(
+    shutil.which("llama-results") is None and "CI" not in os.environ, reason="llama.cpp is not in PATH"
+)
 # With the BOS token and the 3 bytes of the leading space marker, this gives 196 tokens.
 TEXT = "The_method_of_claim_1,_wherein_the_resin_is_cured_at_90_degrees." * 3
 
@@ -51,3 +54,35 @@ def test_split_q4_k_m_file_runs_on_8_ranks(model_type: str, tmp_path: Path) -> N
     print(f"median error {error:.1e}")
     assert error < 4e-2
     assert logits.tobytes() == compute_caldera_logits(path, [token_ids]).tobytes()
+
+
+PRESETS = ["Q4_0", "Q4_1", "Q5_0", "Q5_1", "Q8_0", "Q3_K_S", "Q3_K_M", "Q3_K_L", "Q4_K_S", "Q4_K_M", "Q5_K_S", "Q5_K_M"]
+PRESETS += ["Q6_K", "IQ4_NL", "IQ4_XS", "MXFP4_MOE"]
+
+
+@pytest.fixture(scope="module")
+def float_model_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Rows of 96 and 192 weights make llama-quantize substitute types for K-quants. Beside it is imatrix.gguf."""
+    directory = tmp_path_factory.mktemp("presets")
+    sizes = {"hidden_size": 256, "moe_intermediate_size": 96, "num_hidden_layers": 8, "num_experts": 3}
+    path = save_model(create_model("qwen3_moe", query_key_gain=LOW_QUERY_KEY_GAIN, **sizes), "gguf", directory)
+    (directory / "text.txt").write_text(TEXT)
+    options = ("--ctx-size", 64, "--threads", 1, "--no-ppl", "--output", directory / "imatrix.gguf")
+    run_program("llama-imatrix", "--model", path, "--file", directory / "text.txt", *options)
+    return path
+
+
+@pytest.mark.parametrize("has_importance_matrix", [False, True])
+@pytest.mark.parametrize("preset", PRESETS)
+def test_preset_equals_its_decoded_weights(
+    preset: str, has_importance_matrix: bool, float_model_path: Path, tmp_path: Path
+) -> None:
+    path, decoded_path = tmp_path / "quantized.gguf", tmp_path / "decoded.gguf"
+    options = ("--imatrix", float_model_path.with_name("imatrix.gguf")) if has_importance_matrix else ()
+    run_program("llama-quantize", *options, float_model_path, path, preset, 1)
+    run_program("llama-quantize", "--allow-requantize", path, decoded_path, "F32", 1)
+    print({tensor.tensor_type.name for tensor in gguf.GGUFReader(path).tensors})
+    logits, expected = (
+        compute_caldera_logits(file, [list(range(8))], "--precision", "high") for file in (path, decoded_path)
+    )
+    assert compute_relative_errors(logits, expected).max() < 1e-3

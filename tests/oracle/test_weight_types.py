@@ -17,8 +17,10 @@ from tiny_models import create_model, generate_token_ids, save_model
 TOLERANCES = {"standard": 3e-2, "high": 5e-4}
 TOKEN_IDS = generate_token_ids(40)
 TYPE_NAMES = ["Q4_0", "Q5_0", "Q8_0", "Q4_K", "Q5_K", "Q6_K", "F16", "BF16"]
-# The `gguf` package cannot encode K-quants. These are their f16 fields, by index in the block, for a mean near zero.
-K_QUANT_SCALES = {"Q4_K": {0: 1.0, 1: 7.5}, "Q5_K": {0: 1.0, 1: 15.5}, "Q6_K": {104: 1.0}}
+TYPE_NAMES += ["Q4_1", "Q5_1", "Q3_K", "IQ4_NL", "IQ4_XS", "MXFP4"]
+# The `gguf` package cannot encode these types. These are their f16 fields, by index in the block, for a mean near zero.
+BLOCK_SCALES = {"Q4_K": {0: 1.0, 1: 7.5}, "Q5_K": {0: 1.0, 1: 15.5}, "Q6_K": {104: 1.0}}
+BLOCK_SCALES |= {"Q3_K": {54: 1.0}, "IQ4_NL": {0: 1.0}, "IQ4_XS": {0: 1.0}}
 # On 8 ranks, a width of 1,536 cuts K-quant blocks of 256 weights, and so does each pair of heads.
 SHAPE: dict[str, Any] = {
     "hidden_size": 256,
@@ -30,12 +32,15 @@ SHAPE: dict[str, Any] = {
 LOW_QUERY_KEY_GAIN = 0.8
 
 
-def generate_k_quant(values: np.ndarray, weight_type: GGMLQuantizationType) -> np.ndarray:
+def generate_blocks(values: np.ndarray, weight_type: GGMLQuantizationType) -> np.ndarray:
     """Return random blocks with the shape and standard deviation of `values`."""
-    block_shape = (values.size // 256, gguf.GGML_QUANT_SIZES[weight_type][1])
+    block_width, block_byte_count = gguf.GGML_QUANT_SIZES[weight_type]
+    block_shape = (values.size // block_width, block_byte_count)
     blocks = np.random.default_rng(values.view(np.uint32).flat[0]).integers(0, 256, block_shape, dtype=np.uint8)
-    scales = K_QUANT_SCALES[weight_type.name]
-    blocks.view(np.float16)[:, list(scales)] = list(scales.values())
+    scales = BLOCK_SCALES[weight_type.name]
+    # A random sign removes the mean of the levels.
+    signs = 1.0 - 2.0 * (blocks[:, -3:-2] & 1)
+    blocks.view(np.float16)[:, list(scales)] = signs * list(scales.values())
     blocks.view(np.float16)[:, list(scales)] *= values.std() / gguf.dequantize(blocks, weight_type).std()
     return blocks.reshape(*values.shape[:-1], -1)
 
@@ -46,7 +51,7 @@ def create_overwriting_encoder(type_names: list[str]) -> MatrixEncoder:
 
     def encode_matrix(values: np.ndarray) -> tuple[np.ndarray, GGMLQuantizationType]:
         weight_type = next(weight_types)
-        encoded = (generate_k_quant if weight_type.name in K_QUANT_SCALES else gguf.quantize)(values, weight_type)
+        encoded = (generate_blocks if weight_type.name in BLOCK_SCALES else gguf.quantize)(values, weight_type)
         values[...] = gguf.dequantize(encoded, weight_type)
         return encoded, weight_type
 
@@ -57,7 +62,9 @@ def create_overwriting_encoder(type_names: list[str]) -> MatrixEncoder:
     ("model_type", "type_name"), [("llama", name) for name in TYPE_NAMES] + [("qwen3_moe", "mixed")]
 )
 def test_logits_match_transformers(model_type: str, type_name: str, tmp_path: Path) -> None:
-    model, path = create_model(model_type, query_key_gain=LOW_QUERY_KEY_GAIN, **SHAPE), tmp_path / "model.gguf"
+    # All experts are active, because one choice that rounding changes would dominate the error of all later positions.
+    model = create_model(model_type, query_key_gain=LOW_QUERY_KEY_GAIN, num_experts_per_tok=8, **SHAPE)
+    path = tmp_path / "model.gguf"
     write_gguf(model, path, create_overwriting_encoder(TYPE_NAMES if type_name == "mixed" else [type_name]))
     expected = compute_transformers_logits(model, TOKEN_IDS)
     for precision, tolerance in TOLERANCES.items():

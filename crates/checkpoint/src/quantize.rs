@@ -1,4 +1,4 @@
-//! Encoders for the GGUF weight types that have no search step, and the lossless widening of Q5_0.
+//! Encoders for the GGUF weight types that have no search step.
 
 use caldera_kernels::WeightType;
 use half::{bf16, f16};
@@ -6,7 +6,7 @@ use half::{bf16, f16};
 /// Appends the GGUF encoding of `values`. Q4_0 and Q8_0 give the same bytes as the `gguf` Python package.
 ///
 /// # Panics
-/// If `weight_type` is a K-quant.
+/// If `weight_type` is quantized, and neither Q4_0 nor Q8_0.
 pub(crate) fn quantize_row(weight_type: WeightType, values: &[f32], output: &mut Vec<u8>) {
     let blocks = values.as_chunks::<32>().0;
     match weight_type {
@@ -26,7 +26,7 @@ pub(crate) fn quantize_row(weight_type: WeightType, values: &[f32], output: &mut
                 output.extend((0..16).map(|index| levels[index] | levels[index + 16] << 4));
             }
         }
-        WeightType::Q4K | WeightType::Q5K | WeightType::Q6K => panic!("{weight_type:?} has no encoder"),
+        _ => panic!("{weight_type:?} has no encoder"),
     }
 }
 
@@ -46,16 +46,4 @@ fn append_scale(scale: f32, output: &mut Vec<u8>) -> f32 {
 /// Equals `value.round() as i8`, which is a library call on baseline x86-64.
 fn round_half_away(value: f32) -> i8 {
     (value + 0.5f32.next_down().copysign(value)) as i8
-}
-
-/// Appends Q8_0 blocks with exactly the values of the Q5_0 `blocks`.
-pub(crate) fn widen_q5_0(blocks: &[u8], output: &mut Vec<u8>) {
-    for block in blocks.as_chunks::<22>().0 {
-        let high_bits = u32::from_le_bytes([block[2], block[3], block[4], block[5]]);
-        output.extend(&block[..2]);
-        output.extend((0..32).map(|index| {
-            let low_bits = (block[6 + index % 16] >> (index / 16 * 4)) & 15;
-            (low_bits | ((high_bits >> index) as u8 & 1) << 4).wrapping_sub(16)
-        }));
-    }
 }

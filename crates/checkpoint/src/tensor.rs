@@ -8,37 +8,13 @@ use caldera_kernels::{WeightType, dequantize_row, is_finite_row};
 
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
-use crate::quantize::{quantize_row, widen_q5_0};
-
-/// The encoding of a tensor in its file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StoredType {
-    Native(WeightType),
-    /// `llama-quantize` substitutes it for Q4_K in rows that are not a multiple of 256. It is read as Q8_0.
-    Q5_0,
-}
-
-impl StoredType {
-    /// Returns the number of weights and of bytes in one block.
-    pub fn get_block_shape(self) -> (usize, usize) {
-        match self {
-            Self::Native(weight_type) => (weight_type.get_block_width(), weight_type.get_block_byte_count()),
-            Self::Q5_0 => (32, 22),
-        }
-    }
-
-    /// `weight_count` is a multiple of the block size.
-    pub(crate) fn count_bytes(self, weight_count: usize) -> usize {
-        let (block_weight_count, block_byte_count) = self.get_block_shape();
-        weight_count / block_weight_count * block_byte_count
-    }
-}
+use crate::quantize::quantize_row;
 
 /// One entry of a file's tensor directory.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TensorEntry {
     pub name: String,
-    pub stored_type: StoredType,
+    pub stored_type: WeightType,
     /// Outermost dimension first, as in PyTorch.
     pub shape: Vec<usize>,
     /// From the start of the file.
@@ -49,7 +25,7 @@ impl TensorEntry {
     /// Returns the size of the tensor's data, after checking that its rows are whole blocks and that it is not empty.
     pub fn get_byte_count(&self) -> Result<u64> {
         let (name, shape) = (&self.name, &self.shape);
-        let block_weight_count = self.stored_type.get_block_shape().0;
+        let block_weight_count = self.stored_type.get_block_width();
         let column_count = shape.last().copied().unwrap_or(1);
         ensure!(
             column_count.is_multiple_of(block_weight_count),
@@ -57,7 +33,7 @@ impl TensorEntry {
         );
         let weight_count = shape.iter().try_fold(1usize, |product, &size| product.checked_mul(size));
         match weight_count {
-            Some(weight_count @ 1..0x1_0000_0000_0000) => Ok(self.stored_type.count_bytes(weight_count) as u64),
+            Some(weight_count @ 1..0x1_0000_0000_0000) => Ok(self.stored_type.get_row_byte_count(weight_count) as u64),
             _ => Err(refusal!("tensor {name:?} has invalid shape {shape:?}")),
         }
     }
@@ -113,10 +89,7 @@ impl TensorTable {
         ensure!(entry.shape == shape, "tensor {name:?} has shape {:?}, expected {shape:?}", entry.shape);
         let (&column_count, outer_shape) = shape.split_last().expect("every role has at least one dimension");
         Ok(Tensor {
-            weight_type: match entry.stored_type {
-                StoredType::Native(weight_type) => weight_type,
-                StoredType::Q5_0 => WeightType::Q8_0,
-            },
+            weight_type: entry.stored_type,
             row_count: outer_shape.iter().product(),
             column_count,
             stored_type: entry.stored_type,
@@ -138,7 +111,7 @@ pub struct Tensor {
     pub weight_type: WeightType,
     pub row_count: usize,
     pub column_count: usize,
-    stored_type: StoredType,
+    stored_type: WeightType,
     offset: u64,
     pub(crate) name: Arc<str>,
     pub(crate) file: Arc<SourceFile>,
@@ -155,11 +128,11 @@ pub struct ReadBuffers {
 impl Tensor {
     /// Returns the size of one row of `weight_type`.
     pub fn get_row_byte_count(&self) -> usize {
-        StoredType::Native(self.weight_type).count_bytes(self.column_count)
+        self.weight_type.get_row_byte_count(self.column_count)
     }
 
     pub fn get_stored_row_byte_count(&self) -> usize {
-        self.stored_type.count_bytes(self.column_count)
+        self.stored_type.get_row_byte_count(self.column_count)
     }
 
     /// Returns whether the weights have at least 8 bits both in the file and after quantization at load.
@@ -179,7 +152,7 @@ impl Tensor {
 
     /// Makes reads return `weight_type` if the tensor is stored as floats and its rows are whole blocks.
     pub(crate) fn set_quantization(&mut self, weight_type: WeightType) {
-        if self.stored_type.get_block_shape().0 == 1 && self.column_count.is_multiple_of(32) {
+        if !self.stored_type.is_quantized() && self.column_count.is_multiple_of(32) {
             self.weight_type = weight_type;
         }
     }
@@ -208,7 +181,7 @@ impl Tensor {
         let ReadBuffers { stored, values, converted } = buffers;
         let stored_row_byte_count = self.get_stored_row_byte_count();
         self.file.read_range(self.offset, self.row_count * stored_row_byte_count, stored)?;
-        let output_type = StoredType::Native(self.weight_type);
+        let output_type = self.weight_type;
         if self.stored_type == output_type {
             return Ok(stored);
         }
@@ -216,15 +189,10 @@ impl Tensor {
         values.resize(end - start, 0.0);
         converted.clear();
         for (row_index, row) in stored.chunks_exact(stored_row_byte_count).enumerate() {
-            let blocks = &row[self.stored_type.count_bytes(start)..self.stored_type.count_bytes(end)];
-            converted.resize(row_index * self.get_row_byte_count() + output_type.count_bytes(start), 0);
-            match self.stored_type {
-                StoredType::Q5_0 => widen_q5_0(blocks, converted),
-                StoredType::Native(stored_type) => {
-                    dequantize_row(stored_type, blocks, values);
-                    quantize_row(self.weight_type, values, converted);
-                }
-            }
+            let blocks = &row[self.stored_type.get_row_byte_count(start)..self.stored_type.get_row_byte_count(end)];
+            converted.resize(row_index * self.get_row_byte_count() + output_type.get_row_byte_count(start), 0);
+            dequantize_row(self.stored_type, blocks, values);
+            quantize_row(self.weight_type, values, converted);
         }
         converted.resize(self.row_count * self.get_row_byte_count(), 0);
         Ok(converted)

@@ -59,7 +59,8 @@ pub(crate) struct QuantizedBlock {
     pub(crate) sum_times_minus_8: i32,
     pub(crate) sum_times_minus_128: i32,
     pub(crate) half_sums_times_minus_32: [i32; 2],
-    padding: [i32; 2],
+    pub(crate) sum_times_minus_16: i32,
+    padding: i32,
 }
 
 /// A buffer of `row_capacity` rows of `width` values, initially zero.
@@ -253,7 +254,8 @@ fn quantize_block<S: Simd>(simd: S, values: [S::F32; 2], magnitude: f32) -> Quan
         sum_times_minus_8: -8 * sum,
         sum_times_minus_128: -128 * sum,
         half_sums_times_minus_32: [-32 * low_sum, -32 * high_sum],
-        padding: [0; 2],
+        sum_times_minus_16: -16 * sum,
+        padding: 0,
     }
 }
 

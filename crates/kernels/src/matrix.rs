@@ -5,7 +5,12 @@
 //!
 //! | Type | Lines of a block |
 //! |---|---|
-//! | Q4_0 | f16 scales, 8 of nibbles |
+//! | Q4_0, IQ4_NL | f16 scales, 8 of nibbles |
+//! | Q4_1 | f16 scales, 8 of nibbles, negated f16 minima |
+//! | Q5_0 | f16 scales, 8 of nibbles, 2 of high bits |
+//! | Q5_1 | f16 scales, 8 of nibbles, 2 of high bits, negated f16 minima |
+//! | IQ4_XS, MXFP4 | 8 of nibbles. One line with the 8-bit scales of two blocks precedes each pair of blocks |
+//! | Q3_K | sub-scales, 4 of bit pairs, 2 of high bits |
 //! | Q8_0 | f16 scales, 16 of bytes with a bias of 128 |
 //! | Q4_K | sub-scales, 8 of nibbles |
 //! | Q5_K | sub-scales, 8 of nibbles, 2 of high bits |
@@ -24,21 +29,22 @@ use caldera_system::{CACHE_LINE_BYTE_COUNT, HugeBuffer};
 
 use crate::activations::BLOCK_WIDTH;
 use crate::simd::LANE_COUNT;
-use crate::weight_type::{DecodedBlock, SUPER_BLOCK_LENGTH, WeightType, decode_block};
+use crate::weight_type::{DecodedBlock, SUPER_BLOCK_LENGTH, WeightType, decode_block, with_constant_type};
 
 /// The number of outputs in a panel.
 pub const PANEL_WIDTH: usize = 2 * LANE_COUNT;
-/// The lines of a block at which the quants and their high bits start.
-pub(crate) const FIRST_QUANT_LINE: usize = 1;
-pub(crate) const FIRST_HIGH_BIT_LINE: usize = 9;
 
 pub(crate) type Line = [u8; CACHE_LINE_BYTE_COUNT];
 
 impl WeightType {
     pub(crate) const fn get_block_line_count(self) -> usize {
         match self {
-            Self::Q4_0 | Self::Q4K => 9,
-            Self::Q5K => 11,
+            Self::Q3K => 7,
+            Self::IQ4XS | Self::MXFP4 => 8,
+            Self::Q4_0 | Self::Q4K | Self::IQ4NL => 9,
+            Self::Q4_1 => 10,
+            Self::Q5_0 | Self::Q5K => 11,
+            Self::Q5_1 => 12,
             Self::Q6K => 13,
             Self::Q8_0 => 17,
             Self::F16 | Self::BF16 => 32,
@@ -50,9 +56,42 @@ impl WeightType {
     pub(crate) const fn get_header_line_count(self) -> usize {
         match self {
             Self::Q4K | Self::Q5K => 2,
-            Self::Q6K => 1,
+            Self::Q3K | Self::Q6K | Self::IQ4XS => 1,
             _ => 0,
         }
+    }
+
+    /// Returns whether two blocks share one line of scales, which is outside both.
+    pub(crate) const fn has_paired_scales(self) -> bool {
+        matches!(self, Self::IQ4XS | Self::MXFP4)
+    }
+
+    /// Returns the number of lines, after a panel's header, that hold its first `block_count` blocks.
+    pub(crate) const fn count_block_lines(self, block_count: usize) -> usize {
+        block_count * self.get_block_line_count() + if self.has_paired_scales() { block_count.div_ceil(2) } else { 0 }
+    }
+
+    /// Returns the line of a block's scales and the block's first line, both counted from the end of the panel's header.
+    pub(crate) const fn locate_block(self, block_index: usize) -> (usize, usize) {
+        let first_line = self.count_block_lines(block_index + 1) - self.get_block_line_count();
+        (if self.has_paired_scales() { self.count_block_lines(block_index / 2 * 2) } else { first_line }, first_line)
+    }
+
+    /// Returns the number of bits of each quant in the first lines of quants, and in the lines of high bits after them.
+    pub(crate) const fn get_quant_bit_counts(self) -> [usize; 2] {
+        match self {
+            Self::Q3K => [2, 1],
+            Self::Q5_0 | Self::Q5_1 | Self::Q5K => [4, 1],
+            Self::Q6K => [4, 2],
+            Self::Q8_0 => [8, 0],
+            _ => [4, 0],
+        }
+    }
+
+    /// Returns the lines of a block at which the quants and their high bits start.
+    pub(crate) const fn get_first_quant_lines(self) -> [usize; 2] {
+        let first_line = if self.has_paired_scales() { 0 } else { 1 };
+        [first_line, first_line + 2 * self.get_quant_bit_counts()[0]]
     }
 }
 
@@ -90,7 +129,7 @@ impl MatrixLayout {
     }
 
     fn get_panel_line_count(self) -> usize {
-        self.get_panel_header_line_count() + self.get_block_count() * self.weight_type.get_block_line_count()
+        self.get_panel_header_line_count() + self.weight_type.count_block_lines(self.get_block_count())
     }
 
     fn assert_valid(self) {
@@ -120,17 +159,12 @@ pub fn pack_matrix(layout: MatrixLayout, source: MatrixSource<'_>, target: &mut 
         "first_input {} is not a multiple of 32",
         source.first_input
     );
-    // Each call is specialized for its constant type.
-    match layout.weight_type {
-        WeightType::Q4_0 => pack_panels(WeightType::Q4_0, layout, source, target),
-        WeightType::Q8_0 => pack_panels(WeightType::Q8_0, layout, source, target),
-        WeightType::Q4K => pack_panels(WeightType::Q4K, layout, source, target),
-        WeightType::Q5K => pack_panels(WeightType::Q5K, layout, source, target),
-        WeightType::Q6K => pack_panels(WeightType::Q6K, layout, source, target),
-        WeightType::F16 => pack_panels(WeightType::F16, layout, source, target),
-        WeightType::BF16 => pack_panels(WeightType::BF16, layout, source, target),
-        WeightType::F32 => pack_panels(WeightType::F32, layout, source, target),
-    }
+    with_constant_type!(layout.weight_type, |TYPE_INDEX| pack_panels(
+        WeightType::ALL[TYPE_INDEX],
+        layout,
+        source,
+        target
+    ));
 }
 
 #[inline(always)]
@@ -143,9 +177,10 @@ fn pack_panels(weight_type: WeightType, layout: MatrixLayout, source: MatrixSour
         let first_output = panel_index * PANEL_WIDTH;
         let (headers, blocks) = panel.split_at_mut(layout.get_panel_header_line_count());
         headers.as_flattened_mut().fill(0);
-        for (block_index, block) in blocks.chunks_exact_mut(weight_type.get_block_line_count()).enumerate() {
-            // Zero scales make the padding outputs zero.
-            block.as_flattened_mut().fill(0);
+        // Zero scales make the padding outputs zero.
+        blocks.as_flattened_mut().fill(0);
+        for block_index in 0..layout.get_block_count() {
+            let (scale_line, first_line) = weight_type.locate_block(block_index);
             let header_line_count = weight_type.get_header_line_count();
             let header =
                 &mut headers[(phase + block_index) / SUPER_BLOCK_LENGTH * header_line_count..][..header_line_count];
@@ -153,10 +188,13 @@ fn pack_panels(weight_type: WeightType, layout: MatrixLayout, source: MatrixSour
                 let row = &source.bytes[(first_output + column) * source.row_byte_count..];
                 if weight_type.is_quantized() {
                     let decoded = decode_block(weight_type, row, first_block + block_index);
-                    pack_quantized_column(weight_type, &decoded, column, header, block);
+                    if weight_type.has_paired_scales() {
+                        blocks[scale_line][block_index % 2 * PANEL_WIDTH + column] = decoded.sub_scales[0];
+                    }
+                    pack_quantized_column(weight_type, &decoded, column, header, &mut blocks[first_line..]);
                 } else {
                     let offset = weight_type.get_row_byte_count(source.first_input + block_index * BLOCK_WIDTH);
-                    pack_float_column(weight_type, &row[offset..], column, block);
+                    pack_float_column(weight_type, &row[offset..], column, &mut blocks[first_line..]);
                 }
             }
         }
@@ -181,13 +219,16 @@ fn pack_quantized_column(
     header: &mut [Line],
     block: &mut [Line],
 ) {
-    if header.is_empty() {
-        block[0].as_chunks_mut().0[column] = decoded.scales[0];
-    } else {
-        for (line, scale) in header.iter_mut().zip(decoded.scales) {
-            line.as_chunks_mut().0[column] = scale;
-        }
-        [block[0][column], block[0][PANEL_WIDTH + column]] = decoded.sub_scales;
+    for (line, scale) in header.iter_mut().zip(decoded.scales) {
+        line.as_chunks_mut().0[column] = scale;
+    }
+    match weight_type {
+        _ if weight_type.has_paired_scales() => {}
+        _ if header.is_empty() => block[0].as_chunks_mut().0[column] = decoded.scales[0],
+        _ => [block[0][column], block[0][PANEL_WIDTH + column]] = decoded.sub_scales,
+    }
+    if matches!(weight_type, WeightType::Q4_1 | WeightType::Q5_1) {
+        block[weight_type.get_block_line_count() - 1].as_chunks_mut().0[column] = decoded.scales[1];
     }
     let groups = bytemuck::cast::<_, [[u8; 4]; 8]>(decoded.quants).map(u32::from_le_bytes);
     // Stores `bit_count` bits of each quant, from bit `shift` upwards, in the lines from `first_line` on.
@@ -199,14 +240,11 @@ fn pack_quantized_column(
             lanes[column % LANE_COUNT] = fields.sum::<u32>().to_le_bytes();
         }
     };
-    match weight_type {
-        WeightType::Q8_0 => store_bits(FIRST_QUANT_LINE, 0, 8),
-        _ => store_bits(FIRST_QUANT_LINE, 0, 4),
-    }
-    match weight_type {
-        WeightType::Q5K => store_bits(FIRST_HIGH_BIT_LINE, 4, 1),
-        WeightType::Q6K => store_bits(FIRST_HIGH_BIT_LINE, 4, 2),
-        _ => {}
+    let ([low_line, high_line], [low_bit_count, high_bit_count]) =
+        (weight_type.get_first_quant_lines(), weight_type.get_quant_bit_counts());
+    store_bits(low_line, 0, low_bit_count);
+    if high_bit_count > 0 {
+        store_bits(high_line, low_bit_count, high_bit_count);
     }
 }
 

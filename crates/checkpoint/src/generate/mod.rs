@@ -52,7 +52,7 @@ pub fn generate_model(path: impl AsRef<Path>, shape: &GeneratedShape, seed: u64)
     let file = Mutex::new(file);
     run_in_parallel(get_core_count(), jobs.zip(0..), |bytes: &mut Vec<u8>, ((entry, recipe, rows), job_index)| {
         let column_count = entry.shape[entry.shape.len() - 1];
-        let offset = entry.offset + entry.stored_type.count_bytes(rows.start * column_count) as u64;
+        let offset = entry.offset + entry.stored_type.get_row_byte_count(rows.start * column_count) as u64;
         bytes.clear();
         recipe.append_rows(rows, column_count, seed, job_index, bytes);
         file.lock().expect("a write does not panic").write_all_at(bytes, offset)

@@ -8,7 +8,7 @@ use super::values::{Distribution, Recipe, list_router_gains};
 use crate::architecture::{Architecture, Presence};
 use crate::binding::ExpertNames;
 use crate::gguf::get_tensor_names;
-use crate::tensor::{StoredType, TensorEntry};
+use crate::tensor::TensorEntry;
 
 // Each gain is the RMS of a matrix's output for an input of RMS 1.
 /// Attention scores have standard deviation `QUERY_KEY_GAIN` squared.
@@ -26,7 +26,7 @@ struct TensorList<'a> {
 
 impl TensorList<'_> {
     fn add_tensor(&mut self, name: &str, shape: &[usize], weight_type: WeightType, distribution: Distribution) {
-        let (name, stored_type) = (format!("{}{name}", self.prefix), StoredType::Native(weight_type));
+        let (name, stored_type) = (format!("{}{name}", self.prefix), weight_type);
         let entry = TensorEntry { name, stored_type, shape: shape.to_vec(), offset: 0 };
         self.tensors.push((entry, Recipe { weight_type, distribution }));
     }
@@ -58,7 +58,7 @@ impl TensorList<'_> {
         self.add_matrix(name, &[self.shape.vocabulary_size, self.shape.hidden_size], distribution);
         let (entry, recipe) = self.tensors.last_mut().expect("add_matrix appends a tensor");
         if self.shape.successor_logit > 0.0 && recipe.weight_type.get_block_width() == 256 {
-            (entry.stored_type, recipe.weight_type) = (StoredType::Native(WeightType::Q8_0), WeightType::Q8_0);
+            (entry.stored_type, recipe.weight_type) = (WeightType::Q8_0, WeightType::Q8_0);
         }
     }
 

@@ -20,7 +20,7 @@ use crate::binding::bind_tensors;
 use crate::checkpoint::ModelFiles;
 use crate::error::Result;
 use crate::file::SourceFile;
-pub use crate::tensor::{StoredType, TensorEntry};
+pub use crate::tensor::TensorEntry;
 
 pub(crate) fn open_model(path: &Path) -> Result<ModelFiles> {
     bind_model(split::open_parts(path)?).map_err(|error| error.add_path(path))

@@ -2,7 +2,7 @@
 
 use super::header::{ARRAY_TYPE_ID, Header, MAGIC, get_alignment};
 use super::metadata::MetadataValue;
-use super::types::get_stored_type_id;
+use super::types::get_type_id;
 use crate::error::Result;
 
 /// Assigns every tensor of `header` its offset in the file. Returns the encoded header and the size of the file.
@@ -24,7 +24,7 @@ pub fn encode_header(header: &mut Header) -> Result<(Vec<u8>, u64)> {
         append_string(&tensor.name, &mut output);
         output.extend((tensor.shape.len() as u32).to_le_bytes());
         output.extend(tensor.shape.iter().rev().flat_map(|&size| (size as u64).to_le_bytes()));
-        output.extend(get_stored_type_id(tensor.stored_type).to_le_bytes());
+        output.extend(get_type_id(tensor.stored_type).to_le_bytes());
         output.extend(tensor.offset.to_le_bytes());
     }
     output.resize(output.len().next_multiple_of(alignment as usize), 0);

@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 use super::read_json;
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
-use crate::tensor::{StoredType, TensorEntry, validate_disjoint};
+use crate::tensor::{TensorEntry, validate_disjoint};
 
 #[derive(Deserialize)]
 struct Member {
@@ -41,12 +41,7 @@ fn convert_member(name: String, member: Value, data_offset: u64, file_byte_count
         "BF16" => WeightType::BF16,
         _ => return Err(refusal!("tensor {name:?} has unsupported type {dtype} (supported: F32, F16, BF16)")),
     };
-    let entry = TensorEntry {
-        name,
-        stored_type: StoredType::Native(weight_type),
-        shape,
-        offset: data_offset.saturating_add(start),
-    };
+    let entry = TensorEntry { name, stored_type: weight_type, shape, offset: data_offset.saturating_add(start) };
     ensure!(
         end.checked_sub(start) == Some(entry.get_byte_count()?),
         "tensor {:?} has data offsets {start}..{end}, which disagree with its shape {:?}",

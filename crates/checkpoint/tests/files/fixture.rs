@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use caldera_checkpoint::gguf::{Header, StoredType, TensorEntry, encode_header, parse_header};
+use caldera_checkpoint::gguf::{Header, TensorEntry, encode_header, parse_header};
 use caldera_checkpoint::{Checkpoint, GeneratedShape, Metadata, OpenOptions, Tensor, WeightType, generate_model};
 
 #[derive(Clone, Default)]
@@ -31,7 +31,7 @@ impl GgufFile {
     }
 
     pub fn add_vector(&mut self, name: &str, values: &[f32]) {
-        let stored_type = StoredType::Native(WeightType::F32);
+        let stored_type = WeightType::F32;
         let entry = TensorEntry { name: name.to_owned(), stored_type, shape: vec![values.len()], offset: 0 };
         self.tensors.push((entry, values.iter().flat_map(|value| value.to_le_bytes()).collect()));
     }

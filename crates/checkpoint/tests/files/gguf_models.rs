@@ -1,4 +1,3 @@
-use caldera_checkpoint::gguf::StoredType;
 use caldera_checkpoint::{Architecture, GeneratedShape, MetadataValue, WeightType, WeightTypeMix};
 
 use crate::fixture::{GgufFile, assert_refused, get_preset, list_matrices, open_bytes, open_path, read_matrices};
@@ -47,11 +46,8 @@ fn unsupported_tensor_type_is_refused_from_the_header_alone() {
     let mut bytes = GgufFile::generate(&get_preset("tiny")).encode();
     let name = b"blk.1.ffn_down.weight";
     let type_offset = bytes.windows(name.len()).position(|window| window == name).unwrap() + name.len() + 4 + 2 * 8;
-    bytes[type_offset] = 23;
-    assert_refused(
-        open_bytes(&bytes[..type_offset + 4]),
-        "tensor \"blk.1.ffn_down.weight\" has unsupported type IQ4_XS",
-    );
+    bytes[type_offset] = 10;
+    assert_refused(open_bytes(&bytes[..type_offset + 4]), "tensor \"blk.1.ffn_down.weight\" has unsupported type Q2_K");
 }
 
 #[test]
@@ -101,18 +97,6 @@ fn alignment_and_file_type_do_not_affect_mixed_tensors() {
         let types: Vec<_> = list_matrices(&checkpoint).iter().map(|tensor| tensor.weight_type).collect();
         assert!(WeightType::ALL.iter().all(|weight_type| types.contains(weight_type)));
     }
-}
-
-#[test]
-fn q5_0_is_widened_without_loss() {
-    let mut model = GgufFile::generate(&get_preset("tiny"));
-    let (mut entry, _) = model.remove_tensor("token_embd.weight");
-    entry.stored_type = StoredType::Q5_0;
-    // Scale 0.5, high bits set for the last 16 weights, and low nibbles that count up: weight `i` has level `i`.
-    let block: Vec<u8> = [0x00, 0x38, 0, 0, 0xff, 0xff].into_iter().chain((0..16).map(|index| index * 0x11)).collect();
-    model.tensors.push((entry, block.repeat(2048 * 4)));
-    let values = model.open().unwrap().get_tensors().embedding.read_values().unwrap();
-    assert!(values.iter().enumerate().all(|(index, &value)| value == ((index % 32) as f32 - 16.0) * 0.5));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::activations::{Activations, BLOCK_WIDTH, FloatBlock, QuantizedBlock};
-use crate::matrix::{FIRST_HIGH_BIT_LINE, FIRST_QUANT_LINE, Line};
+use crate::matrix::Line;
 use crate::simd::Simd;
 use crate::weight_type::WeightType;
 
@@ -18,6 +18,16 @@ macro_rules! unroll {
     })*};
 }
 
+/// The parts of a panel that hold one block.
+#[derive(Clone, Copy)]
+pub(super) struct Block<'a> {
+    /// The f16 scales of the block's super-block.
+    pub(super) header: &'a [Line],
+    /// Defined only if the type `has_paired_scales`.
+    pub(super) paired_scales: &'a [[i8; 16]; 2],
+    pub(super) lines: &'a [Line],
+}
+
 /// A weight type, as a type parameter.
 pub(super) trait Format {
     const TYPE: WeightType;
@@ -25,11 +35,10 @@ pub(super) trait Format {
 
     fn get_inputs(activations: &Activations) -> &[Self::Input];
 
-    /// Adds the product of `block` and `inputs` to `sums`. `header` holds the scales of the block's super-block.
+    /// Adds the product of `block` and `inputs` to `sums`.
     fn accumulate_block<S: Simd, const R: usize>(
         simd: S,
-        header: &[Line],
-        block: &[Line],
+        block: Block<'_>,
         inputs: [&Self::Input; R],
         sums: &mut Tile<S::F32, R>,
     );
@@ -45,42 +54,76 @@ fn load_f16_pair<S: Simd>(simd: S, line: &Line) -> [S::F32; 2] {
     [simd.widen_f16(&halves[0]), simd.widen_f16(&halves[1])]
 }
 
-/// Returns the f16 scales in `header_line` times sub-scale `index` of `block`. The product is exact.
+/// Returns the f16 scales in `header_line` times `sub_scales`. The product is exact.
 #[inline(always)]
-fn load_sub_scales<S: Simd>(simd: S, header_line: &Line, block: &[Line], index: usize) -> [S::F32; 2] {
-    let sub_scales: &[[i8; 16]; 4] = bytemuck::cast_ref(&block[0]);
+fn multiply_scales<S: Simd>(simd: S, header_line: &Line, sub_scales: &[[i8; 16]; 2]) -> [S::F32; 2] {
     let mut scales = load_f16_pair(simd, header_line);
-    for (vector, scale) in scales.iter_mut().enumerate() {
-        *scale = simd.mul_f32(*scale, simd.convert_to_f32(simd.widen_i8(&sub_scales[2 * index + vector])));
+    for (scale, sub_scales) in scales.iter_mut().zip(sub_scales) {
+        *scale = simd.mul_f32(*scale, simd.convert_to_f32(simd.widen_i8(sub_scales)));
     }
     scales
 }
 
+/// Returns the f16 scales in line `header_index` of the header times sub-scale `index` of `block`.
+#[inline(always)]
+fn load_sub_scales<S: Simd>(simd: S, block: Block<'_>, header_index: usize, index: usize) -> [S::F32; 2] {
+    let sub_scales: &[[[i8; 16]; 2]; 2] = bytemuck::cast_ref(&block.lines[0]);
+    multiply_scales(simd, &block.header[header_index], &sub_scales[index])
+}
+
+/// Returns the powers of two whose exponent fields are `exponents`.
+#[inline(always)]
+fn load_powers<S: Simd>(simd: S, exponents: &[i8; 16]) -> S::F32 {
+    simd.cast_bits_to_f32(simd.shift_left_i32(simd.and_i32(simd.widen_i8(exponents), simd.splat_i32(0xff)), 23))
+}
+
+/// Returns `bit_count` bits of each quant of `group`, from the `lines` that hold them, at bit `target_shift`.
+#[inline(always)]
+fn load_bits<S: Simd>(
+    simd: S,
+    lines: &[Line],
+    bit_count: usize,
+    target_shift: usize,
+    group: usize,
+    vector: usize,
+) -> S::I32 {
+    let field_count = 8 / bit_count;
+    let (fields, shift) = (simd.load_bytes(&lines[group / field_count * 2 + vector]), group % field_count * bit_count);
+    if bit_count == 8 {
+        return fields;
+    }
+    let aligned = match shift < target_shift {
+        true => simd.shift_left_i32(fields, (target_shift - shift) as u32),
+        false => simd.shift_right_u32(fields, (shift - target_shift) as u32),
+    };
+    simd.and_i32(aligned, simd.splat_i32(0x0101_0101 * (((1 << bit_count) - 1) << target_shift)))
+}
+
 impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
-    /// Returns the unsigned quants of one group of 4 inputs.
+    /// Whether the integers use all 8 bits, with a bias of 128.
+    const HAS_FULL_BYTES: bool = Self::TYPE.get_quant_bias() == 128;
+
+    /// Returns the unsigned integers of one group of 4 inputs.
     #[inline(always)]
     fn load_quants<S: Simd>(simd: S, block: &[Line], group: usize, vector: usize) -> S::I32 {
-        if const { matches!(Self::TYPE, WeightType::Q8_0) } {
-            return simd.load_bytes(&block[FIRST_QUANT_LINE + 2 * group + vector]);
+        let [low_line, high_line] = const { Self::TYPE.get_first_quant_lines() };
+        let [low_bit_count, high_bit_count] = const { Self::TYPE.get_quant_bit_counts() };
+        let low_bits = load_bits(simd, &block[low_line..], low_bit_count, 0, group, vector);
+        if const { Self::TYPE.get_quant_bit_counts()[1] > 0 } {
+            return simd
+                .or_i32(low_bits, load_bits(simd, &block[high_line..], high_bit_count, low_bit_count, group, vector));
         }
-        let nibbles = simd.load_bytes(&block[FIRST_QUANT_LINE + group / 2 * 2 + vector]);
-        let low_bits = simd.and_i32(simd.shift_right_u32(nibbles, group as u32 % 2 * 4), simd.splat_i32(0x0f0f_0f0f));
-        let (line, shift, mask) = match Self::TYPE {
-            WeightType::Q5K => (vector, group as u32, 0x1010_1010),
-            WeightType::Q6K => (group / 4 * 2 + vector, group as u32 % 4 * 2, 0x3030_3030),
-            _ => return low_bits,
-        };
-        let fields = simd.load_bytes(&block[FIRST_HIGH_BIT_LINE + line]);
-        let aligned =
-            if shift < 4 { simd.shift_left_i32(fields, 4 - shift) } else { simd.shift_right_u32(fields, shift - 4) };
-        simd.or_i32(low_bits, simd.and_i32(aligned, simd.splat_i32(mask)))
+        match const { Self::TYPE.get_codebook() } {
+            Some(codebook) => simd.look_up_bytes(codebook, low_bits),
+            None => low_bits,
+        }
     }
 
     /// Returns the number of groups whose products `dot_u7_i8_pairs` can sum without overflow.
     const fn get_pair_group_count() -> usize {
         match Self::TYPE {
             WeightType::Q6K => 2,
-            WeightType::Q5K => 4,
+            WeightType::Q3K | WeightType::Q5_0 | WeightType::Q5_1 | WeightType::Q5K | WeightType::MXFP4 => 4,
             _ => 8,
         }
     }
@@ -103,7 +146,7 @@ impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
                     // With an index instead of this iterator, AVX-512 spills the tiles of K-quants and loses 20%.
                     for (vector, dot) in dots[row].iter_mut().enumerate().take(END).skip(START) {
                         let pair = &mut pairs[row][vector];
-                        if const { matches!(Self::TYPE, WeightType::Q8_0) } {
+                        if const { Self::HAS_FULL_BYTES } {
                             *dot = simd.dot_offset_i8(*dot, quants[vector], values);
                         } else if const { S::HAS_BYTE_DOT } {
                             *dot = simd.dot_u7_i8(*dot, quants[vector], values);
@@ -120,14 +163,16 @@ impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
         dots
     }
 
-    /// Returns the terms that cancel the bias of the quants: of the block or, for Q6_K, of half `half`.
+    /// Returns the terms that cancel the bias of the quants: of the block or, for Q3_K and Q6_K, of half `half`.
     #[inline(always)]
     fn load_offsets<S: Simd, const R: usize>(simd: S, inputs: [&QuantizedBlock; R], half: usize) -> Tile<S::I32, R> {
         let mut offsets = [[simd.splat_i32(0); 2]; R];
         for row in 0..R {
             let offset = match Self::TYPE {
                 WeightType::Q4_0 => inputs[row].sum_times_minus_8,
-                WeightType::Q8_0 if S::DOT_OFFSET == 128 => inputs[row].sum_times_minus_128,
+                WeightType::Q5_0 | WeightType::MXFP4 => inputs[row].sum_times_minus_16,
+                _ if Self::HAS_FULL_BYTES && S::DOT_OFFSET == 128 => inputs[row].sum_times_minus_128,
+                WeightType::Q3K => inputs[row].half_sums_times_minus_32[half] >> 3,
                 WeightType::Q6K => inputs[row].half_sums_times_minus_32[half],
                 _ => 0,
             };
@@ -140,29 +185,38 @@ impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
     #[inline(always)]
     fn accumulate_vectors<S: Simd, const R: usize, const START: usize, const END: usize>(
         simd: S,
-        header: &[Line],
-        block: &[Line],
+        block: Block<'_>,
         inputs: [&QuantizedBlock; R],
         sums: &mut Tile<S::F32, R>,
     ) {
-        if const { matches!(Self::TYPE, WeightType::Q6K) } {
+        if const { matches!(Self::TYPE, WeightType::Q3K | WeightType::Q6K) } {
             unroll!(half in [0, 1] {
-                let dots = Self::multiply_groups::<S, R, START, END>(simd, block, inputs, 4 * half..4 * half + 4);
-                add_scaled_dots::<S, R, START, END>(simd, dots, load_sub_scales(simd, &header[0], block, half), inputs, sums);
+                let dots = Self::multiply_groups::<S, R, START, END>(simd, block.lines, inputs, 4 * half..4 * half + 4);
+                add_scaled_dots::<S, R, START, END>(simd, dots, load_sub_scales(simd, block, 0, half), inputs, sums);
             });
             return;
         }
-        let dots = Self::multiply_groups::<S, R, START, END>(simd, block, inputs, 0..8);
-        if const { matches!(Self::TYPE, WeightType::Q4K | WeightType::Q5K) } {
-            add_scaled_dots::<S, R, START, END>(simd, dots, load_sub_scales(simd, &header[0], block, 0), inputs, sums);
-            let minima = load_sub_scales(simd, &header[1], block, 1);
-            for row in 0..R {
-                for (sum, &minimum) in sums[row][START..END].iter_mut().zip(&minima[START..END]) {
-                    *sum = simd.fma_f32(minimum, simd.splat_f32(inputs[row].negated_scaled_sum), *sum);
-                }
+        let dots = Self::multiply_groups::<S, R, START, END>(simd, block.lines, inputs, 0..8);
+        let scales = match Self::TYPE {
+            WeightType::Q4K | WeightType::Q5K => load_sub_scales(simd, block, 0, 0),
+            WeightType::IQ4XS => multiply_scales(simd, &block.header[0], block.paired_scales),
+            WeightType::MXFP4 => {
+                [load_powers(simd, &block.paired_scales[0]), load_powers(simd, &block.paired_scales[1])]
             }
-        } else {
-            add_scaled_dots::<S, R, START, END>(simd, dots, load_f16_pair(simd, &block[0]), inputs, sums);
+            _ => load_f16_pair(simd, &block.lines[0]),
+        };
+        add_scaled_dots::<S, R, START, END>(simd, dots, scales, inputs, sums);
+        let minima = match Self::TYPE {
+            WeightType::Q4K | WeightType::Q5K => load_sub_scales(simd, block, 1, 1),
+            WeightType::Q4_1 | WeightType::Q5_1 => {
+                load_f16_pair(simd, &block.lines[Self::TYPE.get_block_line_count() - 1])
+            }
+            _ => return,
+        };
+        for row in 0..R {
+            for (sum, &minimum) in sums[row][START..END].iter_mut().zip(&minima[START..END]) {
+                *sum = simd.fma_f32(minimum, simd.splat_f32(inputs[row].negated_scaled_sum), *sum);
+            }
         }
     }
 }
@@ -195,18 +249,17 @@ impl<const TYPE_INDEX: usize> Format for Quantized<TYPE_INDEX> {
     #[inline(always)]
     fn accumulate_block<S: Simd, const R: usize>(
         simd: S,
-        header: &[Line],
-        block: &[Line],
+        block: Block<'_>,
         inputs: [&QuantizedBlock; R],
         sums: &mut Tile<S::F32, R>,
     ) {
         if const { S::HAS_BYTE_DOT || R <= 2 } {
-            return Self::accumulate_vectors::<S, R, 0, 2>(simd, header, block, inputs, sums);
+            return Self::accumulate_vectors::<S, R, 0, 2>(simd, block, inputs, sums);
         }
         // The dot products of only one vector fit in registers. Without the fence, both passes would share their
         // broadcasts of the inputs, and spill them.
-        Self::accumulate_vectors::<S, R, 0, 1>(simd, header, block, inputs, sums);
-        Self::accumulate_vectors::<S, R, 1, 2>(simd, header, block, std::hint::black_box(inputs), sums);
+        Self::accumulate_vectors::<S, R, 0, 1>(simd, block, inputs, sums);
+        Self::accumulate_vectors::<S, R, 1, 2>(simd, block, std::hint::black_box(inputs), sums);
     }
 }
 
@@ -222,8 +275,7 @@ impl<const TYPE_INDEX: usize> Format for Float<TYPE_INDEX> {
     #[inline(always)]
     fn accumulate_block<S: Simd, const R: usize>(
         simd: S,
-        _header: &[Line],
-        block: &[Line],
+        Block { lines: block, .. }: Block<'_>,
         inputs: [&FloatBlock; R],
         sums: &mut Tile<S::F32, R>,
     ) {

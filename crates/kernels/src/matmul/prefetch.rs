@@ -16,7 +16,7 @@ impl Prefetcher {
     #[inline(always)]
     pub(super) fn new(current: Panels<'_>, pass_count: usize, next: Option<Panels<'_>>) -> Self {
         let Some(next) = next else { return Self::default() };
-        let block_byte_count = current.weight_type.get_block_line_count() * CACHE_LINE_BYTE_COUNT;
+        let block_byte_count = current.weight_type.count_block_lines(2) * CACHE_LINE_BYTE_COUNT / 2;
         Self { address: next.lines.as_ptr().addr(), step_byte_count: block_byte_count.div_ceil(pass_count) }
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::block::{Float, Format, Quantized, Tile};
+use super::block::{Block, Float, Format, Quantized, Tile};
 use super::prefetch::Prefetcher;
 use crate::activations::Activations;
 use crate::matrix::{Line, PANEL_WIDTH, Panels};
@@ -72,6 +72,13 @@ pub(super) fn run_tile<S: Simd>(simd: S, weight_type: WeightType, height: usize,
         Q4K => run_format::<S, Quantized<{ Q4K as usize }>>(simd, height, kernel),
         Q5K => run_format::<S, Quantized<{ Q5K as usize }>>(simd, height, kernel),
         Q6K => run_format::<S, Quantized<{ Q6K as usize }>>(simd, height, kernel),
+        Q4_1 => run_format::<S, Quantized<{ Q4_1 as usize }>>(simd, height, kernel),
+        Q5_0 => run_format::<S, Quantized<{ Q5_0 as usize }>>(simd, height, kernel),
+        Q5_1 => run_format::<S, Quantized<{ Q5_1 as usize }>>(simd, height, kernel),
+        Q3K => run_format::<S, Quantized<{ Q3K as usize }>>(simd, height, kernel),
+        IQ4NL => run_format::<S, Quantized<{ IQ4NL as usize }>>(simd, height, kernel),
+        IQ4XS => run_format::<S, Quantized<{ IQ4XS as usize }>>(simd, height, kernel),
+        MXFP4 => run_format::<S, Quantized<{ MXFP4 as usize }>>(simd, height, kernel),
         F16 => run_format::<S, Float<{ F16 as usize }>>(simd, height, kernel),
         BF16 => run_format::<S, Float<{ BF16 as usize }>>(simd, height, kernel),
         F32 => run_format::<S, Float<{ F32 as usize }>>(simd, height, kernel),
@@ -127,18 +134,26 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
         for block_index in blocks {
             prefetcher.advance();
             let header_start = (usize::from(panels.phase) + block_index) / SUPER_BLOCK_LENGTH * header_line_count;
-            let block_start = panels.header_line_count as usize + block_index * block_line_count;
+            let (scale_line, first_line) = F::TYPE.locate_block(block_index);
+            let block_start = panels.header_line_count as usize + first_line;
             // SAFETY: the caller guarantees that the block exists in the rows and in the panel, which has a header for
             // each of its blocks at any phase.
-            let (header, block, inputs) = unsafe {
+            let (block, inputs) = unsafe {
                 let mut inputs = [self.0[0].get_unchecked(block_index); R];
                 for (input, row) in inputs.iter_mut().zip(self.0) {
                     *input = row.get_unchecked(block_index);
                 }
-                let header = panel.get_unchecked(header_start..header_start + header_line_count);
-                (header, panel.get_unchecked(block_start..block_start + block_line_count), inputs)
+                let scale_halves = bytemuck::cast_ref::<_, [_; 2]>(
+                    panel.get_unchecked(panels.header_line_count as usize + scale_line),
+                );
+                let block = Block {
+                    header: panel.get_unchecked(header_start..header_start + header_line_count),
+                    paired_scales: &scale_halves[block_index % 2],
+                    lines: panel.get_unchecked(block_start..block_start + block_line_count),
+                };
+                (block, inputs)
             };
-            F::accumulate_block(simd, header, block, inputs, &mut sums);
+            F::accumulate_block(simd, block, inputs, &mut sums);
         }
         sums
     }

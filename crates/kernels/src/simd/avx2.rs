@@ -85,6 +85,10 @@ unsafe impl Simd for Avx2 {
         shift_right_u16(vector: Self::I32, bit_count: u32) -> Self::I32 {
             map_parts!(_mm256_srl_epi16; vector; _mm_cvtsi32_si128(bit_count as i32))
         }
+        look_up_bytes(table: [u8; 16], indexes: Self::I32) -> Self::I32 {
+            let tables = transmute::<[[u8; 16]; 4], Self::I32>([table; 4]);
+            map_parts!(_mm256_shuffle_epi8; tables, indexes)
+        }
         convert_to_f32(vector: Self::I32) -> Self::F32 { map_parts!(_mm256_cvtepi32_ps; vector) }
         convert_i64_to_f32(values: &[i64; LANE_COUNT]) -> Self::F32 {
             // AVX2 converts only 32-bit integers, which almost all values are.

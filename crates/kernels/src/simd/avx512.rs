@@ -80,6 +80,9 @@ unsafe impl Simd for Avx512 {
         }
         // LLVM would merge two plain loads of `line` into an instruction of its own, which takes a vector dispatch slot.
         load_operand(line: &Line) -> __m512i { std::ptr::from_ref(line).cast::<__m512i>().read_volatile() }
+        look_up_bytes(table: [u8; 16], indexes: __m512i) -> __m512i {
+            _mm512_shuffle_epi8(transmute::<[[u8; 16]; 4], __m512i>([table; 4]), indexes)
+        }
         convert_to_f32(vector: __m512i) -> __m512 { _mm512_cvtepi32_ps(vector) }
         round_to_i32(vector: __m512) -> __m512i { _mm512_cvtps_epi32(vector) }
         widen_f16(bits: &[u16; LANE_COUNT]) -> __m512 { _mm512_cvtph_ps(_mm256_loadu_si256(bits.as_ptr().cast())) }

@@ -74,6 +74,9 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
         self.and_i32(self.shift_right_u32(vector, bit_count), self.splat_i32((0xffff >> bit_count) * 0x1_0001))
     }
 
+    /// Replaces each byte of `indexes`, which must be below 16, with its element of `table`.
+    fn look_up_bytes(self, table: [u8; 16], indexes: Self::I32) -> Self::I32;
+
     /// Rounds to nearest, ties to even.
     fn convert_to_f32(self, vector: Self::I32) -> Self::F32;
     /// Rounds to nearest, ties to even.

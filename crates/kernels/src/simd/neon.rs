@@ -84,6 +84,10 @@ unsafe impl Simd for Neon {
             let shifted = map_parts!(vshlq_u32; unsigned; vdupq_n_s32(-(bit_count as i32)));
             map_parts!(vreinterpretq_s32_u32; shifted)
         }
+        look_up_bytes(table: [u8; 16], indexes: Self::I32) -> Self::I32 {
+            let (tables, indexes) = ([vld1q_u8(table.as_ptr()); 4], map_parts!(vreinterpretq_u8_s32; indexes));
+            transmute::<[uint8x16_t; 4], Self::I32>(map_parts!(vqtbl1q_u8; tables, indexes))
+        }
         convert_to_f32(vector: Self::I32) -> Self::F32 { map_parts!(vcvtq_f32_s32; vector) }
         round_to_i32(vector: Self::F32) -> Self::I32 { map_parts!(vcvtnq_s32_f32; vector) }
         widen_f16(bits: &[u16; LANE_COUNT]) -> Self::F32 {

@@ -84,6 +84,11 @@ unsafe impl Simd for Portable {
     }
 
     #[inline]
+    fn look_up_bytes(self, table: [u8; 16], indexes: Self::I32) -> Self::I32 {
+        indexes.map(|lane| i32::from_le_bytes(lane.to_le_bytes().map(|index| table[usize::from(index & 15)])))
+    }
+
+    #[inline]
     fn convert_to_f32(self, vector: Self::I32) -> Self::F32 {
         vector.map(|lane| lane as f32)
     }

@@ -78,11 +78,14 @@ fn extreme_quants_do_not_saturate() {
 #[test]
 fn greatest_quants_do_not_overflow_in_any_tile() {
     let configurations = Configurations::new();
-    let scale_offsets: [(_, &[usize]); 4] =
-        [(WeightType::Q4_0, &[0]), (WeightType::Q4K, &[0, 2]), (WeightType::Q5K, &[0, 2]), (WeightType::Q6K, &[208])];
-    for (weight_type, offsets) in scale_offsets {
+    for weight_type in WeightType::ALL.into_iter().filter(|weight_type| weight_type.is_quantized()) {
         let mut block = vec![0xff; weight_type.get_block_byte_count()];
-        offsets.iter().for_each(|&offset| block[offset..offset + 2].copy_from_slice(&half::f16::ONE.to_le_bytes()));
+        if weight_type == WeightType::MXFP4 {
+            block.fill(0x77);
+        }
+        for &offset in weight_type.get_scale_offsets() {
+            block[offset..offset + 2].copy_from_slice(&half::f16::ONE.to_le_bytes());
+        }
         let row_bytes = block.repeat(weight_type.get_row_byte_count(256) / block.len());
         let tensor = Tensor::from_bytes(weight_type, row_bytes.repeat(32), 256);
         let (matrix, weight_sum) = (tensor.pack(0..32), tensor.values[0][..32].iter().sum::<f32>());
@@ -107,7 +110,7 @@ fn gated_projections_are_near_the_f64_formula_and_confine_nan_to_its_row() {
     // More jobs than fit in one batch, with mixed types, widths and row counts.
     let experts: Vec<([Tensor; 2], [Matrix; 2])> = (0..16)
         .map(|index| {
-            let types = [WeightType::ALL[index % 8], WeightType::ALL[(index + index / 8 * 3) % 8]];
+            let types = [index, index + index / 8 * 3].map(|index| WeightType::ALL[index % WeightType::ALL.len()]);
             let tensors =
                 types.map(|weight_type| Tensor::generate(&mut random, weight_type, [64, 40, 32][index % 3], width));
             let matrices = tensors.each_ref().map(|tensor| tensor.pack(0..width));

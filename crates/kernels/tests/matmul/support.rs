@@ -55,14 +55,17 @@ impl Tensor {
         let row_byte_count = weight_type.get_row_byte_count(input_count);
         let mut bytes: Vec<u8> = (0..output_count * row_byte_count).map(|_| random.draw_index(256) as u8).collect();
         for block in bytes.chunks_exact_mut(weight_type.get_block_byte_count()) {
-            let (offsets, magnitude): (&[usize], f32) = match weight_type {
-                WeightType::Q4_0 => (&[0], 0.1),
-                WeightType::Q8_0 => (&[0], 0.01),
-                WeightType::Q4K | WeightType::Q5K => (&[0, 2], 0.001),
-                WeightType::Q6K => (&[208], 0.0002),
-                _ => (&[0], 1.0),
+            if weight_type == WeightType::MXFP4 {
+                block[0] = 120 + block[0] % 4;
+            }
+            let magnitude = match weight_type {
+                WeightType::Q4_0 | WeightType::Q4_1 | WeightType::Q5_0 | WeightType::Q5_1 => 0.1,
+                WeightType::Q8_0 | WeightType::IQ4NL => 0.01,
+                WeightType::Q3K | WeightType::Q4K | WeightType::Q5K => 0.001,
+                WeightType::Q6K | WeightType::IQ4XS => 0.0002,
+                _ => 1.0,
             };
-            for &offset in offsets {
+            for &offset in if weight_type.is_quantized() { weight_type.get_scale_offsets() } else { &[0] } {
                 let value = random.draw_value() * magnitude;
                 match weight_type {
                     WeightType::F32 => block.copy_from_slice(&value.to_le_bytes()),

@@ -32,9 +32,8 @@ fn packing_preserves_every_weight_at_every_phase() {
             });
             for (index, actual) in output.into_iter().enumerate() {
                 let expected = tensor.values[index % 33][first_input + index / 33] * 127.0;
-                // Q4_K and Q5_K subtract the minimum after rounding a term of up to 127 * 31 * 63 * 0.001.
-                let tolerance =
-                    if matches!(weight_type, WeightType::Q4K | WeightType::Q5K) { 4e-5 } else { 2e-7 * expected.abs() };
+                // Types with minima subtract the minimum after rounding a term of up to 127 * 31 * 63 * 0.001.
+                let tolerance = if weight_type.get_scale_offsets().len() == 2 { 4e-5 } else { 2e-7 * expected.abs() };
                 assert!(
                     (actual - expected).abs() <= tolerance,
                     "{weight_type} at {first_input}: {actual} != {expected}"
