@@ -31,6 +31,15 @@ pub fn watch_termination() -> Result<CancellationToken> {
     Ok(token)
 }
 
+/// The usual soft limit of 1,024 or 256 descriptors would cap the node's client connections.
+pub fn raise_descriptor_limit() -> Result<()> {
+    /// Well above what a node uses, and the most that macOS accepts.
+    const DESCRIPTOR_COUNT: u64 = 10_240;
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let current = current.map(|current| current.max(DESCRIPTOR_COUNT).min(maximum.unwrap_or(u64::MAX)));
+    setrlimit(Resource::Nofile, Rlimit { current, maximum }).context("cannot raise the limit on open files")
+}
+
 /// A core dump would hold client text.
 pub fn disable_core_dumps() -> Result<()> {
     // Linux ignores a limit of 0 when it pipes dumps to a program, but a limit of 1 prevents both a pipe and a file.

@@ -6,11 +6,11 @@ pub mod formation;
 mod local;
 pub mod network;
 mod node;
-mod panic_guard;
 pub mod resources;
 mod settings;
 mod status;
 
+use caldera_system::panic_guard;
 pub use certificates::{Authority, CertificatePaths, CertificateUse, create_private_directory};
 pub use config::{CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig, normalize_name};
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};

@@ -1,5 +1,6 @@
 //! The interface that the HTTP server calls. It works the same on every node.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -7,6 +8,8 @@ use async_trait::async_trait;
 use caldera_engine::{FinishReason, Refusal, SamplingParameters, TokenLogprobs};
 use futures_util::stream::BoxStream;
 use serde::{Deserialize, Serialize};
+
+use crate::listing::{RequestFilter, RequestListing};
 
 /// 128 random bits, displayed as `req-` and 32 hexadecimal digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,8 +30,9 @@ impl fmt::Debug for RequestId {
 impl FromStr for RequestId {
     type Err = RequestError;
 
-    /// Returns `NotFound` for a malformed ID, since no request has it.
+    /// Returns `NotFound` for a malformed ID, since no request has it. Letter case and surrounding spaces are ignored.
     fn from_str(text: &str) -> Result<Self, RequestError> {
+        let text = text.trim().to_ascii_lowercase();
         let digits = text.strip_prefix("req-").filter(|digits| digits.len() == 32).ok_or(RequestError::NotFound)?;
         u128::from_str_radix(digits, 16).map(|value| Self(value.to_be_bytes())).map_err(|_| RequestError::NotFound)
     }
@@ -58,6 +62,15 @@ impl Idempotency {
     }
 }
 
+/// What a listing shows of a request. It has no effect on the output.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RequestMetadata {
+    /// The name of the API key. Empty if the request had no key.
+    pub key_name: String,
+    pub created_unix_s: u64,
+    pub labels: BTreeMap<String, String>,
+}
+
 /// Immutable once it is saved. The output tokens are a function of it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct NewRequest {
@@ -75,6 +88,7 @@ pub struct NewRequest {
     pub is_background: bool,
     /// Saved for the server and returned in `RequestInfo`: creation time, endpoint, stream options.
     pub presentation: Vec<u8>,
+    pub metadata: RequestMetadata,
 }
 
 /// What the server needs to format the output of a saved request.
@@ -128,6 +142,8 @@ pub enum StreamEvent {
 /// Continues across epochs. Dropping `events` before its end means that the client closed its connection.
 pub struct RequestStream {
     pub info: RequestInfo,
+    /// This call created the request, so no token of the stream is a replay.
+    pub is_new: bool,
     pub events: BoxStream<'static, StreamEvent>,
 }
 
@@ -147,6 +163,17 @@ pub enum RequestStatus {
 }
 
 impl RequestStatus {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Running => "running",
+            Self::Cancelling => "cancelling",
+            Self::Interrupted { .. } => "interrupted",
+            Self::Completed(_) => "completed",
+            Self::Failed(RequestError::Cancelled) => "cancelled",
+            Self::Failed(_) => "failed",
+        }
+    }
+
     /// Returns whether tokens can still follow.
     pub fn is_generating(&self) -> bool {
         matches!(self, Self::Running | Self::Cancelling)
@@ -157,6 +184,8 @@ impl RequestStatus {
 pub struct RequestSnapshot {
     pub info: RequestInfo,
     pub status: RequestStatus,
+    pub token_count: u32,
+    /// Empty in the leader's reply, which they follow as events.
     pub tokens: Vec<Token>,
     pub cached_token_count: u32,
 }
@@ -190,18 +219,17 @@ pub enum RequestError {
     CrashedGroup { trial_count: u8 },
     #[error("the token regenerated at index {index} differs from the one that was already sent")]
     Diverged { index: u32 },
+    /// 503.
+    #[error("the group is draining, and neither accepts a new request nor continues an interrupted one")]
+    Draining,
 }
 
 impl RequestError {
-    /// Returns whether the same call, or a resume, can succeed later.
-    pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unavailable | Self::DiskFull { .. } | Self::Refused(Refusal::QueueFull { .. }))
-    }
-
     /// Returns the stable `error.code` of the HTTP API.
     pub fn get_code(&self) -> &'static str {
         match self {
             Self::Unavailable => "group_unavailable",
+            Self::Draining => "group_draining",
             Self::NotFound => "request_not_found",
             Self::Refused(Refusal::QueueFull { .. }) => "queue_full",
             Self::Refused(Refusal::ContextLengthExceeded { .. }) => "context_length_exceeded",
@@ -219,12 +247,20 @@ impl RequestError {
     }
 }
 
+/// Whether a call may start a computation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    Open,
+    /// The call gets `RequestError::Draining` unless its request is running or has ended.
+    Draining,
+}
+
 /// Outside an epoch, every method returns `Unavailable`. A write that returns it may still have taken effect.
 #[async_trait]
 pub trait RequestBackend: Send + Sync {
     /// `Ok` is the acknowledgement: every node has synced the request. A known idempotency key opens the stream of
     /// the earlier request from index 0.
-    async fn submit(&self, request: NewRequest) -> Result<RequestStream, RequestError>;
+    async fn submit(&self, request: NewRequest, admission: Admission) -> Result<RequestStream, RequestError>;
 
     /// Continues the request if it is interrupted. `starting_after` is `None` to receive every token.
     async fn open_stream(
@@ -232,6 +268,7 @@ pub trait RequestBackend: Send + Sync {
         owner: Owner,
         id: RequestId,
         starting_after: Option<u32>,
+        admission: Admission,
     ) -> Result<RequestStream, RequestError>;
 
     async fn get_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
@@ -239,6 +276,9 @@ pub trait RequestBackend: Send + Sync {
     /// Returns the state after the cancellation. A request that has already ended keeps its state.
     /// The state is `Cancelling` if tokens that a crash lost are still missing after 2 s.
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
+
+    /// Returns the matching requests, the newest first.
+    async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError>;
 
     /// Returns when no file on any node holds the request's content.
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError>;

@@ -1,13 +1,18 @@
 //! The calls and streams of this node's clients, as a state machine without I/O. It outlives epochs.
 //!
-//! A reader pulls events. One that stops reading delays nobody, and its buffer never exceeds its request's output.
+//! A reader pulls events. One that stops reading delays nobody, and its buffer never exceeds one flow control window.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use crate::api::{Owner, RequestError, RequestId, RequestStatus, StreamEvent, Token};
-use crate::message::{Call, CallId, Event, Operation, Reply};
+use crate::api::{Admission, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, StreamEvent, Token};
+use crate::listing::ListingPage;
+use crate::message::{Call, CallId, Event, Operation, Reply, TokenWindow};
+
+/// A new epoch sends this many of a stream's latest tokens again, so that a divergence is detected. It covers the tokens
+/// that a crash can lose.
+const COMPARED_TOKEN_COUNT: u32 = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Subscription {
@@ -63,11 +68,16 @@ impl Stream {
 struct Client {
     request_id: RequestId,
     owner: Owner,
-    /// The first reply has not arrived.
+    /// The first reply has not arrived, or not all of its tokens.
     is_awaiting_reply: bool,
     unread_reply: Option<Reply>,
+    /// A reply whose tokens are arriving.
+    partial_snapshot: Option<RequestSnapshot>,
+    unread_page: Option<ListingPage>,
     stream: Option<Stream>,
     subscription: Subscription,
+    /// The latest `TokenWindow::end_index` that the leader was given.
+    window_end_index: u32,
     /// The reader is gone, and the leader is told so when it has registered the stream.
     is_closed: bool,
     waker: Option<Waker>,
@@ -81,12 +91,38 @@ impl Client {
     }
 
     fn create_call(&self, call_id: CallId, operation: Operation) -> Call {
-        Call { call_id, request_id: self.request_id, owner: self.owner, operation }
+        Call { call_id, request_id: self.request_id, owner: self.owner, operation, admission: Admission::Open }
+    }
+
+    /// Returns the call that moves the window, once half of it is consumed.
+    fn extend_window(&mut self, call_id: CallId, consumed_count: u32, window_token_count: u32) -> Option<Call> {
+        let end_index = consumed_count + window_token_count;
+        if self.subscription != Subscription::Active || end_index < self.window_end_index + window_token_count / 2 {
+            return None;
+        }
+        self.window_end_index = end_index;
+        Some(self.create_call(call_id, Operation::ExtendWindow { end_index }))
+    }
+
+    fn finish_complete_snapshot(&mut self) {
+        let is_complete = |snapshot: &mut RequestSnapshot| snapshot.tokens.len() == snapshot.token_count as usize;
+        if let Some(snapshot) = self.partial_snapshot.take_if(is_complete) {
+            self.subscription = Subscription::None;
+            self.set_reply(Ok(Some(snapshot)));
+        }
+    }
+
+    /// Only the first reply of a call is kept, and not that of a later epoch's `Reattach`.
+    fn set_reply(&mut self, reply: Reply) {
+        if std::mem::take(&mut self.is_awaiting_reply) {
+            self.unread_reply = Some(reply);
+        }
+        self.wake_reader();
     }
 
     fn fail_call(&mut self, error: RequestError) {
         if std::mem::take(&mut self.is_awaiting_reply) {
-            self.stream = None;
+            (self.stream, self.partial_snapshot) = (None, None);
             self.unread_reply = Some(Err(error));
         } else if let Some(stream) = &mut self.stream {
             stream.end.get_or_insert(Err(error));
@@ -100,6 +136,7 @@ pub(crate) struct Clients {
     clients: BTreeMap<CallId, Client>,
     last_call_id: CallId,
     grace_period: Duration,
+    window_token_count: u32,
     /// `None` while this node serves.
     outage_started_at: Option<Duration>,
     is_shut_down: bool,
@@ -108,11 +145,12 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn new(grace_period: Duration) -> Self {
+    pub fn new(grace_period: Duration, window_token_count: u32) -> Self {
         Self {
             clients: BTreeMap::new(),
             last_call_id: 0,
             grace_period,
+            window_token_count,
             outage_started_at: Some(Duration::ZERO),
             is_shut_down: false,
             outbox: Vec::new(),
@@ -140,6 +178,7 @@ impl Clients {
         owner: Owner,
         operation: Operation,
         starting_after: Option<u32>,
+        admission: Admission,
     ) -> Result<CallId, RequestError> {
         if !self.is_serving() {
             return Err(RequestError::Unavailable);
@@ -152,18 +191,22 @@ impl Clients {
             unread_progress: None,
             end: None,
         });
+        let has_tokens = stream.is_some() || matches!(operation, Operation::Get | Operation::Cancel);
         let client = Client {
             request_id,
             owner,
             is_awaiting_reply: true,
             unread_reply: None,
-            subscription: if stream.is_some() { Subscription::Requested } else { Subscription::None },
+            partial_snapshot: None,
+            unread_page: None,
+            window_end_index: self.window_token_count,
+            subscription: if has_tokens { Subscription::Requested } else { Subscription::None },
             stream,
             is_closed: false,
             waker: None,
         };
         self.last_call_id += 1;
-        self.outbox.push(client.create_call(self.last_call_id, operation));
+        self.outbox.push(Call { admission, ..client.create_call(self.last_call_id, operation) });
         self.clients.insert(self.last_call_id, client);
         Ok(self.last_call_id)
     }
@@ -175,7 +218,12 @@ impl Clients {
         client.unread_reply.take().map_or(Poll::Pending, Poll::Ready)
     }
 
-    /// Must be called again at `get_grace_deadline`.
+    /// Returns the result of a `List` call that has its reply.
+    pub fn take_page(&mut self, call_id: CallId) -> Option<ListingPage> {
+        self.clients.get_mut(&call_id)?.unread_page.take()
+    }
+
+    /// Must be called again at `get_grace_deadline`. It may add a call to `outbox`.
     pub fn poll_event(&mut self, call_id: CallId, now: Duration, waker: &Waker) -> Poll<StreamEvent> {
         let is_grace_elapsed = self.get_grace_deadline().is_some_and(|deadline| now >= deadline);
         let client = self.clients.get_mut(&call_id).expect("the call is not closed");
@@ -184,6 +232,7 @@ impl Clients {
             let index = stream.read_count;
             stream.read_count += 1;
             let is_prefix = Some(index) <= stream.starting_after;
+            self.outbox.extend(client.extend_window(call_id, index + 1, self.window_token_count));
             return Poll::Ready(if is_prefix {
                 StreamEvent::Prefix { index, token }
             } else {
@@ -210,13 +259,13 @@ impl Clients {
     /// Only a close inside an epoch reaches the leader, so a failure never interrupts a request.
     pub fn close_call(&mut self, call_id: CallId) {
         let Some(client) = self.clients.get_mut(&call_id) else { return };
-        match (client.subscription, &client.stream) {
-            (Subscription::Requested, _) => return client.is_closed = true,
-            (Subscription::Active, Some(stream)) => {
-                let operation = Operation::Close { last_delivered_index: stream.get_last_delivered_index() };
-                self.outbox.push(client.create_call(call_id, operation));
+        match client.subscription {
+            Subscription::Requested => return client.is_closed = true,
+            Subscription::Active => {
+                let last_delivered_index = client.stream.as_ref().map_or(-1, Stream::get_last_delivered_index);
+                self.outbox.push(client.create_call(call_id, Operation::Close { last_delivered_index }));
             }
-            _ => {}
+            Subscription::None => {}
         }
         self.clients.remove(&call_id);
     }
@@ -224,9 +273,11 @@ impl Clients {
     pub fn start_serving(&mut self) {
         self.outage_started_at = None;
         for (&call_id, client) in &mut self.clients {
-            if client.stream.as_ref().is_some_and(|stream| stream.end.is_none()) {
-                client.subscription = Subscription::Requested;
-                self.outbox.push(client.create_call(call_id, Operation::Reattach));
+            if let Some(stream) = client.stream.as_ref().filter(|stream| stream.end.is_none()) {
+                let first_index = (stream.token_ids.len() as u32).saturating_sub(COMPARED_TOKEN_COUNT);
+                let window = TokenWindow { first_index, end_index: stream.read_count + self.window_token_count };
+                (client.subscription, client.window_end_index) = (Subscription::Requested, window.end_index);
+                self.outbox.push(client.create_call(call_id, Operation::Reattach(window)));
             }
         }
     }
@@ -252,34 +303,46 @@ impl Clients {
         self.clients.values_mut().for_each(|client| client.fail_call(RequestError::Unavailable));
     }
 
-    pub fn handle_reply(&mut self, call_id: CallId, mut reply: Reply) {
+    pub fn handle_reply(&mut self, call_id: CallId, reply: Reply) {
         let Some(client) = self.clients.get_mut(&call_id).filter(|_| !self.is_shut_down) else { return };
-        match (&mut reply, &mut client.stream) {
-            (Err(error), _) => client.fail_call(error.clone()),
-            (Ok(Some(snapshot)), Some(stream)) => {
+        match reply {
+            Err(error) => client.fail_call(error),
+            Ok(None) => client.set_reply(Ok(None)),
+            Ok(Some(snapshot)) => {
                 // An idempotency key may have selected an earlier request.
-                client.request_id = snapshot.info.id;
-                let is_running = snapshot.status.is_generating();
-                client.subscription = if is_running { Subscription::Active } else { Subscription::None };
-                (0..)
-                    .zip(std::mem::take(&mut snapshot.tokens))
-                    .for_each(|(index, token)| stream.push_token(index, token));
-                stream.apply_status(snapshot.status.clone(), snapshot.cached_token_count);
+                (client.request_id, client.subscription) = (snapshot.info.id, Subscription::Active);
+                if let Some(read_count) = client.stream.as_ref().map(|stream| stream.read_count) {
+                    // The reader may have consumed its buffer while a `Reattach` was in transit.
+                    self.outbox.extend(client.extend_window(call_id, read_count, self.window_token_count));
+                    client.set_reply(Ok(Some(snapshot)));
+                } else {
+                    client.partial_snapshot = Some(snapshot);
+                    client.finish_complete_snapshot();
+                }
             }
-            _ => {}
         }
-        if std::mem::take(&mut client.is_awaiting_reply) {
-            client.unread_reply = Some(reply);
-        }
-        client.wake_reader();
         if client.is_closed {
             self.close_call(call_id);
         }
     }
 
+    pub fn handle_listing(&mut self, call_id: CallId, page: ListingPage) {
+        if let Some(client) = self.clients.get_mut(&call_id) {
+            client.unread_page = Some(page);
+            client.set_reply(Ok(None));
+        }
+    }
+
     pub fn handle_event(&mut self, call_id: CallId, event: Event) {
         let Some(client) = self.clients.get_mut(&call_id) else { return };
-        let Some(stream) = &mut client.stream else { return };
+        let Some(stream) = &mut client.stream else {
+            if let (Some(snapshot), Event::Token { index, token }) = (&mut client.partial_snapshot, event) {
+                snapshot.tokens.push(token);
+                client.finish_complete_snapshot();
+                self.outbox.extend(client.extend_window(call_id, index + 1, self.window_token_count));
+            }
+            return;
+        };
         match event {
             Event::Token { index, token } => stream.push_token(index, token),
             Event::Progress { cached_token_count, processed_token_count } => {
@@ -293,10 +356,12 @@ impl Clients {
         client.wake_reader();
     }
 
-    /// Ends the open streams of a deleted request, and drops their copies of its tokens.
+    /// Ends the open streams and partial snapshots of a deleted request, and drops their copies of its tokens.
     pub fn erase_request(&mut self, id: RequestId) {
-        for client in self.clients.values_mut().filter(|client| client.request_id == id && !client.is_awaiting_reply) {
-            if let Some(stream) = &mut client.stream {
+        for client in self.clients.values_mut().filter(|client| client.request_id == id) {
+            if client.partial_snapshot.is_some() {
+                client.fail_call(RequestError::NotFound);
+            } else if let Some(stream) = client.stream.as_mut().filter(|_| !client.is_awaiting_reply) {
                 (stream.token_ids, stream.unread_tokens) = Default::default();
                 stream.end = Some(Err(RequestError::Deleted));
                 client.wake_reader();

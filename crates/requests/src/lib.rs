@@ -7,6 +7,7 @@ mod api;
 mod clients;
 mod epoch;
 mod leader;
+mod listing;
 mod merge;
 mod message;
 mod node;
@@ -19,6 +20,7 @@ mod tests;
 
 pub use api::*;
 pub use epoch::*;
+pub use listing::{RequestAction, RequestFilter, RequestListing, apply_action};
 pub use options::RequestOptions;
 pub use service::RequestService;
 pub use store::StoreError;

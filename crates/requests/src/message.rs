@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::{NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token};
+use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token};
+use crate::listing::{ListingPage, RequestFilter};
 use crate::record::{Update, Version};
 use crate::store::{StoreCommand, StoreReply};
 
@@ -13,12 +14,28 @@ pub(crate) const LEADER_RANK: usize = 0;
 /// Unique within one node process. A stream keeps the ID of the call that opened it, across epochs.
 pub(crate) type CallId = u64;
 
+/// The token indexes that the leader may send to one reader.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct TokenWindow {
+    pub first_index: u32,
+    pub end_index: u32,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Submit(Arc<NewRequest>),
     Open,
     /// `Open` for a stream of an earlier epoch, which a full queue must not refuse.
-    Reattach,
+    Reattach(TokenWindow),
+    /// Raises `TokenWindow::end_index` of an earlier call with the same ID. There is no reply.
+    ExtendWindow {
+        end_index: u32,
+    },
+    /// Answered with `Message::Listing`. It ignores the call's request ID and owner.
+    List {
+        filter: Arc<RequestFilter>,
+        after: Option<RequestId>,
+    },
     Get,
     Cancel,
     Delete,
@@ -36,9 +53,10 @@ pub(crate) struct Call {
     pub request_id: RequestId,
     pub owner: Owner,
     pub operation: Operation,
+    pub admission: Admission,
 }
 
-/// `Delete` returns `None`. For a stream, `Event`s follow a snapshot whose status `is_generating`.
+/// `Delete` returns `None`. The tokens of a snapshot follow as `Event`s, and for a stream so does the final state.
 pub(crate) type Reply = Result<Option<RequestSnapshot>, RequestError>;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,6 +85,10 @@ pub(crate) enum Message {
     Reply {
         call_id: CallId,
         reply: Reply,
+    },
+    Listing {
+        call_id: CallId,
+        page: ListingPage,
     },
     /// The events of one step for the streams of the destination node.
     Events(Vec<(CallId, Event)>),

@@ -42,7 +42,7 @@ pub(crate) struct Node {
 impl Node {
     pub fn new(settings: Settings) -> Self {
         Self {
-            clients: Clients::new(settings.options.grace_period),
+            clients: Clients::new(settings.options.grace_period, settings.window_token_count),
             settings: Arc::new(settings),
             now: Duration::ZERO,
             rank: None,
@@ -167,6 +167,7 @@ impl Node {
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
             Message::Serve => self.clients.start_serving(),
             Message::Reply { call_id, reply } => self.clients.handle_reply(call_id, reply),
+            Message::Listing { call_id, page } => self.clients.handle_listing(call_id, page),
             Message::Events(events) => {
                 events.into_iter().for_each(|(call_id, event)| self.clients.handle_event(call_id, event));
             }

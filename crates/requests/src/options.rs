@@ -30,9 +30,14 @@ pub(crate) type StopDetector = Box<dyn FnMut(u32, bool) -> bool + Send>;
 /// Takes `NewRequest::output_options_json`, and returns `None` if the request has no stop string.
 pub(crate) type StopDetectorFactory = Box<dyn Fn(&str) -> Option<StopDetector> + Send + Sync>;
 
+/// With 20 log-probabilities per token, one window has about 50 KiB.
+pub(crate) const WINDOW_TOKEN_COUNT: u32 = 256;
+
 /// What stays the same for the life of a node process.
 pub(crate) struct Settings {
     pub options: RequestOptions,
     pub fingerprint: Fingerprint,
     pub create_stop_detector: StopDetectorFactory,
+    /// How far the leader may send ahead of a reader. At least 2.
+    pub window_token_count: u32,
 }

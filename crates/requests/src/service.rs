@@ -10,6 +10,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use caldera_system::panic_guard::PanicGuard;
 use caldera_text::{OutputDecoder, OutputOptions, TextModel};
 use futures_util::Stream;
 use tokio::sync::Notify;
@@ -18,9 +19,10 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use crate::api::*;
 use crate::epoch::{Epoch, EpochEnd, LeaderScheduler, StoreProgress};
 use crate::leader::Leader;
+use crate::listing::{RequestFilter, RequestListing};
 use crate::message::{CallId, Message, Operation};
 use crate::node::{Node, Output};
-use crate::options::{RequestOptions, Settings, StopDetector};
+use crate::options::{RequestOptions, Settings, StopDetector, WINDOW_TOKEN_COUNT};
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
@@ -53,12 +55,14 @@ struct Shared {
 
 impl Shared {
     fn lock_node(&self) -> MutexGuard<'_, Locked> {
-        // A panic ends the epoch, which discards the leader's state.
+        // A panic inside `update_node` ends the process. Other holders of the lock change only their own call.
         self.locked.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn update_node<T>(&self, update: impl FnOnce(&mut Node) -> T) -> T {
         let Locked { node, connections } = &mut *self.lock_node();
+        // Declared after the lock, so that no other thread sees a partial update.
+        let _guard = PanicGuard::new();
         let get_deadline = |node: &Node| node.get_leader().and_then(Leader::get_deadline);
         let previous_deadline = get_deadline(node);
         node.set_time(self.started_at.elapsed());
@@ -107,8 +111,9 @@ struct StoreThread {
 
 impl Drop for StoreThread {
     fn drop(&mut self) {
-        if self.jobs.send(None).is_ok() && self.thread.take().is_some_and(|thread| thread.join().is_err()) {
-            tracing::error!("the request store thread panicked");
+        if let (Ok(()), Some(thread)) = (self.jobs.send(None), self.thread.take()) {
+            // A panic of that thread ends the process.
+            let _ = thread.join();
         }
     }
 }
@@ -147,7 +152,10 @@ impl RequestService {
                 Box::new(move |token_id, is_last| decoder.push(token_id, is_last).is_stopped) as StopDetector
             })
         });
-        Self::open_with_settings(data_directory, Settings { options, fingerprint, create_stop_detector })
+        Self::open_with_settings(
+            data_directory,
+            Settings { options, fingerprint, create_stop_detector, window_token_count: WINDOW_TOKEN_COUNT },
+        )
     }
 
     pub(crate) fn open_with_settings(data_directory: &Path, settings: Settings) -> Result<Self, StoreError> {
@@ -168,6 +176,7 @@ impl RequestService {
         // This thread ends when `shared` is dropped.
         let weak_shared = Arc::downgrade(&shared);
         std::thread::Builder::new().name("disk-space".into()).spawn(move || {
+            let _guard = PanicGuard::new();
             for address in space_check_receiver {
                 let result = files.is_nearly_full().map_err(StoreError::from);
                 let Some(shared) = weak_shared.upgrade() else { return };
@@ -177,9 +186,10 @@ impl RequestService {
             }
         })?;
         let thread_shared = Arc::clone(&shared);
-        let thread = std::thread::Builder::new()
-            .name("request-store".into())
-            .spawn(move || worker.run_jobs(&job_receiver, |result| thread_shared.handle_store_result(result)))?;
+        let thread = std::thread::Builder::new().name("request-store".into()).spawn(move || {
+            let _guard = PanicGuard::new();
+            worker.run_jobs(&job_receiver, |result| thread_shared.handle_store_result(result));
+        })?;
         Ok(Self { shared, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
     }
 
@@ -256,11 +266,13 @@ impl RequestService {
         owner: Owner,
         operation: Operation,
         starting_after: Option<u32>,
+        admission: Admission,
     ) -> Result<(OpenCall, Option<RequestSnapshot>), RequestError> {
         if !self.is_serving() {
             return Err(RequestError::Unavailable);
         }
-        let call_id = self.shared.update_node(|node| node.clients.start_call(id, owner, operation, starting_after))?;
+        let call_id =
+            self.shared.update_node(|node| node.clients.start_call(id, owner, operation, starting_after, admission))?;
         let call = OpenCall { shared: Arc::clone(&self.shared), call_id, grace_timer: None, is_ended: false };
         match poll_fn(|context| self.shared.lock_node().node.clients.poll_reply(call_id, context.waker())).await {
             // A later epoch without this node may have the request.
@@ -275,7 +287,7 @@ impl RequestService {
         owner: Owner,
         operation: Operation,
     ) -> Result<RequestSnapshot, RequestError> {
-        self.call_leader(id, owner, operation, None).await?.1.ok_or(RequestError::Unavailable)
+        self.call_leader(id, owner, operation, None, Admission::Open).await?.1.ok_or(RequestError::Unavailable)
     }
 
     async fn call_for_stream(
@@ -284,16 +296,20 @@ impl RequestService {
         owner: Owner,
         operation: Operation,
         starting_after: Option<u32>,
+        admission: Admission,
     ) -> Result<RequestStream, RequestError> {
-        let (call, snapshot) = self.call_leader(id, owner, operation, starting_after).await?;
-        Ok(RequestStream { info: snapshot.ok_or(RequestError::Unavailable)?.info, events: Box::pin(call) })
+        let (call, snapshot) = self.call_leader(id, owner, operation, starting_after, admission).await?;
+        let info = snapshot.ok_or(RequestError::Unavailable)?.info;
+        Ok(RequestStream { info, is_new: false, events: Box::pin(call) })
     }
 }
 
 #[async_trait]
 impl RequestBackend for RequestService {
-    async fn submit(&self, request: NewRequest) -> Result<RequestStream, RequestError> {
-        self.call_for_stream(RequestId(rand::random()), request.owner, Operation::Submit(Arc::new(request)), None).await
+    async fn submit(&self, request: NewRequest, admission: Admission) -> Result<RequestStream, RequestError> {
+        let (id, owner) = (RequestId(rand::random()), request.owner);
+        let stream = self.call_for_stream(id, owner, Operation::Submit(Arc::new(request)), None, admission).await?;
+        Ok(RequestStream { is_new: stream.info.id == id, ..stream })
     }
 
     async fn open_stream(
@@ -301,8 +317,9 @@ impl RequestBackend for RequestService {
         owner: Owner,
         id: RequestId,
         starting_after: Option<u32>,
+        admission: Admission,
     ) -> Result<RequestStream, RequestError> {
-        self.call_for_stream(id, owner, Operation::Open, starting_after).await
+        self.call_for_stream(id, owner, Operation::Open, starting_after, admission).await
     }
 
     async fn get_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
@@ -313,8 +330,26 @@ impl RequestBackend for RequestService {
         self.call_for_snapshot(id, owner, Operation::Cancel).await
     }
 
+    async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError> {
+        let (filter, mut after, mut listings) = (Arc::new(filter), None, Vec::new());
+        loop {
+            let operation = Operation::List { filter: Arc::clone(&filter), after };
+            let (call, _) =
+                self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await?;
+            let page = self.shared.lock_node().node.clients.take_page(call.call_id);
+            // A later epoch without this node may have more requests.
+            let page = page.filter(|_| self.is_serving()).ok_or(RequestError::Unavailable)?;
+            listings.extend(page.listings);
+            after = page.continues_after;
+            if after.is_none() {
+                listings.sort_by_key(|listing| std::cmp::Reverse(listing.order));
+                return Ok(listings);
+            }
+        }
+    }
+
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
-        self.call_leader(id, owner, Operation::Delete, None).await.map(drop)
+        self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await.map(drop)
     }
 }
 
@@ -335,10 +370,17 @@ impl Stream for OpenCall {
             return Poll::Ready(None);
         }
         let now = self.shared.started_at.elapsed();
-        let (poll, grace_deadline) = {
+        let (poll, grace_deadline, has_call) = {
             let clients = &mut self.shared.lock_node().node.clients;
-            (clients.poll_event(self.call_id, now, context.waker()), clients.get_grace_deadline())
+            (
+                clients.poll_event(self.call_id, now, context.waker()),
+                clients.get_grace_deadline(),
+                !clients.outbox.is_empty(),
+            )
         };
+        if has_call {
+            self.shared.update_node(|_| {});
+        }
         self.is_ended = matches!(poll, Poll::Ready(StreamEvent::Finished { .. } | StreamEvent::Error { .. }));
         let remaining: Option<Duration> = grace_deadline.map(|deadline| deadline.saturating_sub(now));
         self.grace_timer = remaining.map(|remaining| Box::pin(tokio::time::sleep(remaining)));

@@ -92,7 +92,7 @@ impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         use RequestError::*;
         let (status, parameter) = match &error {
-            Unavailable | DiskFull { .. } => (StatusCode::SERVICE_UNAVAILABLE, None),
+            Unavailable | Draining | DiskFull { .. } => (StatusCode::SERVICE_UNAVAILABLE, None),
             NotFound | Deleted => (StatusCode::NOT_FOUND, None),
             Refused(Refusal::QueueFull { .. }) => (StatusCode::TOO_MANY_REQUESTS, None),
             Refused(Refusal::NonFiniteValue) | CrashedGroup { .. } | Diverged { .. } => {

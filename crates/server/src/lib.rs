@@ -6,8 +6,10 @@
 mod access;
 mod body;
 mod error;
+mod idle;
 mod limits;
 mod listener;
+mod listing;
 mod metrics;
 mod node;
 mod options;
@@ -30,10 +32,12 @@ use caldera_requests::RequestBackend;
 use caldera_text::TextModel;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::access::key_ring::KeyRing;
 pub use crate::access::keys::{KeyError, KeyFile, KeyList, KeyRecord};
 pub use crate::access::node_origins::NodeOrigin;
+use crate::access::revocation::enforce_revocations;
 pub use crate::error::ApiError;
 pub use crate::listener::TlsFiles;
 pub use crate::options::ServerOptions;
@@ -112,7 +116,11 @@ impl Server {
     ) -> Result<(), ServeError> {
         let listener = tokio::net::TcpListener::from_std(self.listener).map_err(ServeError::Start)?;
         let state = routes::ServerState::new(&self.options, self.keys, group, services).map_err(ServeError::Start)?;
-        listener::accept_connections(listener, self.tls, routes::create_router(Arc::new(state)), shutdown).await;
+        let state = Arc::new(state);
+        let _revocations = AbortOnDropHandle::new(tokio::spawn(enforce_revocations(Arc::clone(&state))));
+        let connection_limit = self.options.connection_limit;
+        listener::accept_connections(listener, self.tls, routes::create_router(state), connection_limit, shutdown)
+            .await;
         Ok(())
     }
 }

@@ -17,6 +17,8 @@ pub const MAX_STOP_STRING_BYTE_COUNT: usize = 256;
 pub const MAX_LOGIT_BIAS_COUNT: usize = 1024;
 /// Bounds `Idempotency-Key` and a gateway's identity header.
 pub const MAX_IDENTIFIER_BYTE_COUNT: usize = 256;
+/// Bounds the names and values in `metadata`. OpenAI's limits allow 9,216 characters.
+pub const MAX_LABEL_BYTE_COUNT: usize = 16 << 10;
 pub const MAX_CONNECTION_COUNT: usize = 4096;
 
 pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);

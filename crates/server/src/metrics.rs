@@ -50,7 +50,7 @@ impl HttpMetrics {
         self.stream_errors.get_or_create(&vec![("code", code.into())]).inc();
     }
 
-    pub fn encode_with_status(&self, status: &ClusterStatus) -> String {
+    pub fn encode_with_status(&self, status: &ClusterStatus, is_disk_full: bool) -> String {
         let mut registry = Registry::with_prefix("caldera");
         registry.register("http_responses", "HTTP responses of this node", self.responses.clone());
         registry.register(
@@ -70,7 +70,7 @@ impl HttpMetrics {
             self.token_gap_seconds.clone(),
         );
         let mut registry = SnapshotRegistry(registry);
-        registry.add_group(status);
+        registry.add_group(status, is_disk_full);
         registry.add_nodes(status);
         registry.add_links(&status.links);
         if let Some(scheduler) = &status.scheduler {
@@ -106,12 +106,13 @@ impl SnapshotRegistry {
         self.0.register(name, help, family);
     }
 
-    fn add_group(&mut self, status: &ClusterStatus) {
-        self.add_gauge(
-            "group_serving",
-            "1 while this node accepts requests",
-            (status.state == GroupState::Serving).into(),
-        );
+    fn add_group(&mut self, status: &ClusterStatus, is_disk_full: bool) {
+        let state =
+            if is_disk_full && status.state == GroupState::Serving { "disk_full" } else { status.state.get_name() };
+        self.add_gauge("group_serving", "1 while this node accepts new requests", (state == "serving").into());
+        let samples = ["serving", "forming", "draining", "disk_full"]
+            .map(|name| (vec![("state", name.to_owned())], Some((name == state).into())));
+        self.add_gauges("group_state", "1 for the state of the group, as this node sees it", samples.into_iter());
         self.add_counter("ended_epochs", "Epochs that ended in the life of this process", status.ended_epoch_count);
     }
 

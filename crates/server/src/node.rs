@@ -2,19 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use caldera_cluster::network::Membership;
 use caldera_cluster::{ClusterStatus, Node};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::{GroupView, KeyRing, ServeError, Server, Services};
-
-/// How soon a change to this node's key file reaches its peers.
-const KEY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The view of a node, whose membership answers while the rest of it is still starting.
 struct NodeView {
@@ -74,16 +69,19 @@ async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>,
 
 async fn replicate_keys(membership: Arc<Membership>, ring: Arc<KeyRing>) {
     let mut peer_lists = membership.subscribe_api_keys();
-    let (mut published_keys, mut merged_lists) = (None, BTreeMap::new());
+    let (mut own_keys, mut published_keys, mut merged_lists) = (ring.subscribe_keys(), None, BTreeMap::new());
     loop {
-        let keys = ring.get_keys();
+        let keys = Arc::clone(&own_keys.borrow_and_update());
         if published_keys.as_ref() != Some(&keys) {
             membership.publish_api_keys(keys.to_json());
             published_keys = Some(keys);
         }
         let lists = peer_lists.borrow_and_update().clone();
         if lists == merged_lists {
-            let _ = timeout(KEY_POLL_INTERVAL, peer_lists.changed()).await;
+            tokio::select! {
+                _ = peer_lists.changed() => {}
+                _ = own_keys.changed() => {}
+            }
             continue;
         }
         for (_, json) in lists.iter().filter(|&(rank, json)| merged_lists.get(rank) != Some(json)) {

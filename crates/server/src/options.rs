@@ -7,7 +7,7 @@ use std::time::Duration;
 use caldera_cluster::{CertificateUse, ClusterConfig, NodeConfig};
 use serde::Deserialize;
 
-use crate::listener::TlsFiles;
+use crate::listener::{TlsFiles, compute_connection_limit};
 use crate::{NodeOrigin, ServeError};
 
 const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -25,6 +25,8 @@ pub struct ServerOptions {
     pub peers: Vec<NodeOrigin>,
     /// The longest silence in a stream. The chat page reconnects after 30 s of it.
     pub keep_alive_interval: Duration,
+    /// At this count, a new connection replaces the one that has been idle longest, or waits for one.
+    pub connection_limit: usize,
 }
 
 #[derive(Deserialize)]
@@ -46,6 +48,7 @@ impl ServerOptions {
             allowed_hosts: Vec::new(),
             peers: Vec::new(),
             keep_alive_interval: DEFAULT_KEEP_ALIVE_INTERVAL,
+            connection_limit: compute_connection_limit(),
         }
     }
 

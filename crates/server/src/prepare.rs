@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use caldera_engine::Refusal;
-use caldera_requests::{Idempotency, NewRequest, Owner, RequestError};
+use caldera_requests::{Idempotency, NewRequest, Owner, RequestError, RequestMetadata};
 use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
 
 use crate::Services;
@@ -15,6 +15,7 @@ use crate::render::Presentation;
 pub struct Submission {
     pub endpoint: Endpoint,
     pub owner: Owner,
+    pub key_name: String,
     pub idempotency_key: Option<String>,
 }
 
@@ -24,7 +25,7 @@ pub struct PreparedRequest {
 }
 
 pub fn prepare_request(services: &Services, submission: Submission, body: &[u8]) -> Result<PreparedRequest, ApiError> {
-    let Submission { endpoint, owner, idempotency_key } = submission;
+    let Submission { endpoint, owner, key_name, idempotency_key } = submission;
     let mut parsed = parse_request(endpoint, body)?;
     let vocabulary_size = services.vocabulary_size;
     if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
@@ -62,6 +63,7 @@ pub fn prepare_request(services: &Services, submission: Submission, body: &[u8])
         output_options_json: serde_json::to_string(&output_options).expect("the options are valid JSON"),
         is_background: parsed.is_background,
         presentation: serde_json::to_vec(&presentation).expect("the presentation is valid JSON"),
+        metadata: RequestMetadata { key_name, created_unix_s: presentation.created_unix_s, labels: parsed.labels },
     };
     Ok(PreparedRequest { request, is_streamed: parsed.is_streamed })
 }

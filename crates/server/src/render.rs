@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use caldera_engine::{FinishReason, TokenLogprobs};
-use caldera_requests::{RequestError, RequestId, RequestInfo, RequestSnapshot, RequestStatus, Token};
+use caldera_requests::{RequestId, RequestInfo, RequestSnapshot, RequestStatus, Token};
 use caldera_text::{OutputDecoder, OutputDelta, OutputOptions, TextModel, ToolCall};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
@@ -205,25 +205,16 @@ fn spell_token(bytes: &[u8]) -> String {
 /// Returns the body of `GET /v1/requests/{id}`.
 pub fn render_snapshot(text_model: &Arc<TextModel>, snapshot: &RequestSnapshot) -> Result<Value, ApiError> {
     let last_token_index = snapshot.tokens.len() as i64 - 1;
-    let mut body = json!({"id": snapshot.info.id.to_string(), "object": "request", "status": null, "last_token_index": last_token_index});
+    let mut body = json!({"id": snapshot.info.id.to_string(), "object": "request", "status": snapshot.status.get_name(), "last_token_index": last_token_index});
     let mut finish_reason = None;
-    body["status"] = match &snapshot.status {
-        RequestStatus::Running => "running",
-        RequestStatus::Cancelling => "cancelling",
+    match &snapshot.status {
+        RequestStatus::Running | RequestStatus::Cancelling => {}
         RequestStatus::Interrupted { last_delivered_index } => {
-            body["last_delivered_index"] = (*last_delivered_index).into();
-            "interrupted"
+            body["last_delivered_index"] = (*last_delivered_index).into()
         }
-        RequestStatus::Completed(reason) => {
-            finish_reason = Some(*reason);
-            "completed"
-        }
-        RequestStatus::Failed(error) => {
-            body["error"] = ApiError::from(error.clone()).to_json();
-            if *error == RequestError::Cancelled { "cancelled" } else { "failed" }
-        }
+        RequestStatus::Completed(reason) => finish_reason = Some(*reason),
+        RequestStatus::Failed(error) => body["error"] = ApiError::from(error.clone()).to_json(),
     }
-    .into();
     let renderer = Renderer::new(text_model, &snapshot.info)?;
     body["result"] = renderer.render_completion(&snapshot.tokens, finish_reason, snapshot.cached_token_count);
     Ok(body)

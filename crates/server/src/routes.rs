@@ -13,7 +13,8 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use caldera_requests::{Owner, RequestError, RequestId, RequestSnapshot, RequestStatus};
+use caldera_requests::{Admission, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, RequestStream};
+use futures_util::StreamExt;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tower_http::cors::{AllowOrigin, CorsLayer};
@@ -22,11 +23,12 @@ use crate::access::{AccessPolicy, Caller, get_identifier};
 use crate::body::{discard_request, read_body};
 use crate::error::{ApiError, REQUEST_ID_HEADER, format_request_id};
 use crate::limits::MAX_BUFFERED_BYTE_COUNT;
+use crate::listing::{delete_requests, list_requests};
 use crate::metrics::{self, HttpMetrics};
 use crate::parse::Endpoint;
 use crate::prepare::{PreparedRequest, Submission, prepare_request};
 use crate::render::render_snapshot;
-use crate::stream::{StreamOrigin, respond_with_completion, respond_with_events};
+use crate::stream::{EventSource, respond_with_completion, respond_with_events};
 use crate::workers::{Priority, WorkerPool};
 use crate::{GroupView, KeyRing, ServerOptions, Services, pages};
 
@@ -41,14 +43,14 @@ pub struct ServerState {
     services: Arc<OnceLock<Services>>,
     pub metrics: HttpMetrics,
     pub keep_alive_interval: Duration,
-    access: AccessPolicy,
+    pub access: AccessPolicy,
     body_budget: Arc<Semaphore>,
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
     start_unix_s: u64,
 }
 
-type SharedState = State<Arc<ServerState>>;
+pub type SharedState = State<Arc<ServerState>>;
 
 impl ServerState {
     pub fn new(
@@ -57,18 +59,12 @@ impl ServerState {
         group: Arc<dyn GroupView>,
         services: Arc<OnceLock<Services>>,
     ) -> io::Result<Self> {
-        let is_loopback = options.address.ip().is_loopback();
         Ok(Self {
             group,
             services,
             metrics: HttpMetrics::default(),
             keep_alive_interval: options.keep_alive_interval,
-            access: AccessPolicy {
-                is_loopback,
-                allowed_hosts: options.allowed_hosts.clone(),
-                peers: options.peers.clone(),
-                keys,
-            },
+            access: AccessPolicy::new(options, keys)?,
             body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTE_COUNT)),
             small_job_workers: WorkerPool::new("api-small-jobs", 1, Priority::Normal)?,
             large_job_workers: WorkerPool::new("api-large-jobs", LOW_PRIORITY_THREAD_COUNT, Priority::Low)?,
@@ -101,13 +97,16 @@ impl ServerState {
             .await
     }
 
-    fn check_readiness(&self) -> Result<(), ApiError> {
-        let group = &self.group;
-        if group.is_draining() {
-            let message = "the group is draining, and accepts no new request";
-            return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "group_draining", message));
+    fn get_admission(&self) -> Admission {
+        if self.group.is_draining() { Admission::Draining } else { Admission::Open }
+    }
+
+    /// `is_retry` says that the call may only join a saved request, which a drain allows.
+    fn check_readiness(&self, is_retry: bool) -> Result<(), RequestError> {
+        if self.group.is_draining() && !is_retry {
+            return Err(RequestError::Draining);
         }
-        if group.is_serving() && !self.access.keys.is_stale() { Ok(()) } else { Err(RequestError::Unavailable.into()) }
+        if self.group.is_serving() && !self.access.keys.is_stale() { Ok(()) } else { Err(RequestError::Unavailable) }
     }
 
     fn describe_model(&self) -> Result<Value, ApiError> {
@@ -141,6 +140,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
     pages::create_page_routes(&state.access.peers)
         .route("/v1/completions", create_handler(Endpoint::Completions))
         .route("/v1/chat/completions", create_handler(Endpoint::ChatCompletions))
+        .route("/v1/requests", get(list_requests).delete(delete_requests))
         .route("/v1/requests/{id}", get(get_request).delete(delete_request))
         .route("/v1/requests/{id}/stream", get(resume_request))
         .route("/v1/requests/{id}/cancel", post(cancel_request))
@@ -165,11 +165,12 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
 async fn guard_request(State(state): SharedState, mut request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    state.access.reload_keys().await;
     let headers = request.headers();
     // After a start on an empty or old disk, an unknown key may be valid and a known one revoked. No group is serving
     // this node then, so only the routes that answer during an outage use the keys that it has.
     let are_keys_stale = state.access.keys.is_stale();
-    let needs_group = route.starts_with("/v1/requests/") || route.ends_with("/completions");
+    let needs_group = route.starts_with("/v1/requests") || route.ends_with("/completions");
     let caller = state.access.check_host_and_origin(headers).and_then(|()| match state.access.authenticate(headers) {
         Err(_) if route == HEALTH_PATH => Ok(None),
         _ if are_keys_stale && needs_group => Err(RequestError::Unavailable.into()),
@@ -177,9 +178,16 @@ async fn guard_request(State(state): SharedState, mut request: Request, next: Ne
         caller => caller.map(Some),
     });
     let mut response = match caller {
-        Ok(caller) => {
-            caller.map(|caller| request.extensions_mut().insert(caller));
-            next.run(request).await
+        Ok(None) => next.run(request).await,
+        Ok(Some(caller)) => {
+            let revocation = state.access.watch_revocation(&caller);
+            request.extensions_mut().insert(caller);
+            // A handler that has a request ID names it in its own error.
+            tokio::select! {
+                biased;
+                response = next.run(request) => response,
+                error = revocation => error.into_response(),
+            }
         }
         Err(error) => {
             discard_request(request);
@@ -204,29 +212,45 @@ async fn create_completion(
     let submission = Submission {
         endpoint,
         owner: caller.get_owner(&headers)?,
+        key_name: caller.get_key_name(),
         idempotency_key: get_identifier(&headers, "Idempotency-Key")?,
     };
-    state.check_readiness()?;
+    state.check_readiness(submission.idempotency_key.is_some())?;
     let worker_state = Arc::clone(&state);
     let workers = state.get_workers(body.is_small());
     let PreparedRequest { mut request, is_streamed } =
         workers.run(move || prepare_request(worker_state.get_services()?, submission, body.get_bytes())).await?;
     let responds_early = !is_streamed && prefers_async_response(&headers);
     request.is_background |= responds_early;
-    let stream = state.get_services()?.backend.submit(request).await?;
-    if is_streamed {
-        respond_with_events(state, stream, StreamOrigin::Submitted)
-    } else if responds_early {
-        let snapshot = RequestSnapshot {
-            info: stream.info,
+    let owner = request.owner;
+    let stream = state.get_services()?.backend.submit(request, state.get_admission()).await?;
+    if responds_early {
+        return accept_background_request(&state, owner, stream).await;
+    }
+    let source = EventSource::new(state, &caller, stream, None);
+    if is_streamed { respond_with_events(source) } else { respond_with_completion(source).await }
+}
+
+async fn accept_background_request(
+    state: &ServerState,
+    owner: Owner,
+    stream: RequestStream,
+) -> Result<Response, ApiError> {
+    let RequestStream { info, is_new, events } = stream;
+    let snapshot = if is_new {
+        RequestSnapshot {
+            info,
             status: RequestStatus::Running,
+            token_count: 0,
             tokens: Vec::new(),
             cached_token_count: 0,
-        };
-        Ok((StatusCode::ACCEPTED, state.respond_with_snapshot(snapshot).await?).into_response())
+        }
     } else {
-        respond_with_completion(state, stream).await
-    }
+        // The earlier call may not have been a background one, whose request stops when its last stream is closed.
+        tokio::spawn(events.count());
+        state.get_services()?.backend.get_request(owner, info.id).await?
+    };
+    Ok((StatusCode::ACCEPTED, state.respond_with_snapshot(snapshot).await?).into_response())
 }
 
 /// By RFC 7240, `Prefer` is a list that may span several headers, and each preference may have parameters.
@@ -249,12 +273,13 @@ impl<S: Send + Sync> FromRequestParts<S> for Target {
         let caller = parts.extensions.get::<Caller>().ok_or_else(|| ApiError::internal("the caller is unknown"))?;
         let owner = caller.get_owner(&parts.headers)?;
         let id: Result<Path<String>, PathRejection> = Path::from_request_parts(parts, state).await;
-        Ok(Self { owner, id: id.map_err(|_| RequestError::NotFound)?.trim().to_ascii_lowercase().parse()? })
+        Ok(Self { owner, id: id.map_err(|_| RequestError::NotFound)?.parse()? })
     }
 }
 
 async fn resume_request(
     State(state): SharedState,
+    Extension(caller): Extension<Caller>,
     Target { owner, id }: Target,
     Query(query): Query<Vec<(String, String)>>,
 ) -> Result<Response, ApiError> {
@@ -269,8 +294,8 @@ async fn resume_request(
         },
         _ => return Err(create_error()),
     };
-    let stream = state.get_services()?.backend.open_stream(owner, id, starting_after).await?;
-    respond_with_events(state, stream, StreamOrigin::Resumed { starting_after })
+    let stream = state.get_services()?.backend.open_stream(owner, id, starting_after, state.get_admission()).await?;
+    respond_with_events(EventSource::new(state, &caller, stream, starting_after))
 }
 
 async fn get_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Response, ApiError> {
@@ -289,9 +314,11 @@ async fn delete_request(State(state): SharedState, Target { owner, id }: Target)
 /// Names what is missing only to a caller who may read `/v1/cluster`.
 async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>) -> Result<Json<Value>, ApiError> {
     let is_authenticated = caller.is_some();
-    state.check_readiness().map_err(|error| match caller.and_then(|_| state.group.get_status().problem) {
-        Some(message) => ApiError { message, ..error },
-        None => error,
+    state.check_readiness(false).map_err(ApiError::from).map_err(|error| {
+        match caller.and_then(|_| state.group.get_status().problem) {
+            Some(message) => ApiError { message, ..error },
+            None => error,
+        }
     })?;
     // Not part of `check_readiness`, since a retry with an idempotency key needs no disk space.
     if let Some(node_name) = state.group.find_full_node() {
@@ -302,5 +329,8 @@ async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>
 }
 
 async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
-    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], state.metrics.encode_with_status(&state.group.get_status()))
+    (
+        [(CONTENT_TYPE, metrics::CONTENT_TYPE)],
+        state.metrics.encode_with_status(&state.group.get_status(), state.group.find_full_node().is_some()),
+    )
 }

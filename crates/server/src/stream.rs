@@ -10,59 +10,67 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use caldera_requests::{RequestError, RequestStream, StreamEvent};
+use caldera_requests::{RequestError, RequestInfo, RequestStream, StreamEvent};
 use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::access::Caller;
 use crate::error::{ApiError, REQUEST_ID_HEADER, format_request_id};
 use crate::render::Renderer;
 use crate::routes::ServerState;
 
 /// The backend's events, with metrics and a guaranteed last event.
-struct EventSource {
+pub struct EventSource {
     state: Arc<ServerState>,
+    info: RequestInfo,
     events: BoxStream<'static, StreamEvent>,
+    revocation: BoxFuture<'static, ApiError>,
     last_index: i64,
+    /// The time of the latest token, or of the acknowledgement. `None` unless this stream created the request, since
+    /// other streams replay tokens.
     last_token_time: Option<Instant>,
-    /// `None` for a resumed request.
-    acknowledgement_time: Option<Instant>,
 }
 
 impl EventSource {
-    fn new(state: Arc<ServerState>, events: BoxStream<'static, StreamEvent>, origin: StreamOrigin) -> Self {
+    pub fn new(state: Arc<ServerState>, caller: &Caller, stream: RequestStream, starting_after: Option<u32>) -> Self {
         state.metrics.open_streams.inc();
-        let (last_index, acknowledgement_time) = match origin {
-            StreamOrigin::Submitted => (-1, Some(Instant::now())),
-            StreamOrigin::Resumed { starting_after } => (starting_after.map_or(-1, i64::from), None),
-        };
-        Self { state, events, last_index, last_token_time: None, acknowledgement_time }
+        Self {
+            revocation: Box::pin(state.access.watch_revocation(caller)),
+            state,
+            info: stream.info,
+            events: stream.events,
+            last_index: starting_after.map_or(-1, i64::from),
+            last_token_time: stream.is_new.then(Instant::now),
+        }
     }
 
-    /// Cancel-safe.
-    async fn receive_event(&mut self) -> StreamEvent {
+    /// Returns an error in place of `StreamEvent::Error`. Cancel-safe.
+    async fn receive_event(&mut self) -> Result<StreamEvent, ApiError> {
         // The replay of a long request is always ready, and must not keep other streams from running.
         tokio::task::coop::consume_budget().await;
-        let last_delivered_index = self.last_index;
-        let event = self
-            .events
-            .next()
-            .await
-            .unwrap_or(StreamEvent::Error { error: RequestError::Unavailable, last_delivered_index });
+        let event = tokio::select! {
+            biased;
+            error = &mut self.revocation => Err(error),
+            event = self.events.next() => match event {
+                Some(StreamEvent::Error { error, .. }) => Err(error.into()),
+                Some(event) => Ok(event),
+                None => Err(RequestError::Unavailable.into()),
+            },
+        };
         let metrics = &self.state.metrics;
         match &event {
-            StreamEvent::Token { index, .. } => {
-                let now = Instant::now();
-                match (self.last_token_time.replace(now), self.acknowledgement_time) {
-                    (Some(time), _) => metrics.token_gap_seconds.observe((now - time).as_secs_f64()),
-                    (None, Some(time)) => metrics.first_token_seconds.observe((now - time).as_secs_f64()),
-                    (None, None) => {}
+            Ok(StreamEvent::Token { index, .. }) => {
+                if let Some(time) = &mut self.last_token_time {
+                    let histogram = if *index == 0 { &metrics.first_token_seconds } else { &metrics.token_gap_seconds };
+                    histogram.observe(std::mem::replace(time, Instant::now()).elapsed().as_secs_f64());
                 }
                 self.last_index = (*index).into();
             }
-            StreamEvent::Error { error, .. } => metrics.count_stream_error(error.get_code()),
+            Err(error) => metrics.count_stream_error(error.code),
             _ => {}
         }
         event
@@ -73,12 +81,6 @@ impl Drop for EventSource {
     fn drop(&mut self) {
         self.state.metrics.open_streams.dec();
     }
-}
-
-#[derive(Clone, Copy)]
-pub enum StreamOrigin {
-    Submitted,
-    Resumed { starting_after: Option<u32> },
 }
 
 struct EventEncoder {
@@ -117,8 +119,15 @@ impl EventEncoder {
         if self.source.state.group.is_serving() { ": keep-alive\n\n" } else { ": waiting for the group\n\n" }.into()
     }
 
-    fn encode_event(&mut self, event: StreamEvent) -> Option<String> {
-        self.has_ended = matches!(event, StreamEvent::Finished { .. } | StreamEvent::Error { .. });
+    fn encode_event(&mut self, event: Result<StreamEvent, ApiError>) -> Option<String> {
+        self.has_ended = matches!(event, Ok(StreamEvent::Finished { .. }) | Err(_));
+        let event = match event {
+            Ok(event) => event,
+            Err(error) => {
+                let error = error.with_position(self.renderer.id, self.source.last_index);
+                return Some(format!("data: {}\n\n", json!({"error": error.to_json()})));
+            }
+        };
         Some(match event {
             StreamEvent::Prefix { token, .. } => {
                 self.renderer.decode_token(&token);
@@ -144,10 +153,7 @@ impl EventEncoder {
                 }
                 text + "data: [DONE]\n\n"
             }
-            StreamEvent::Error { error, last_delivered_index } => {
-                let error = ApiError::from(error).with_position(self.renderer.id, last_delivered_index);
-                format!("data: {}\n\n", json!({"error": error.to_json()}))
-            }
+            StreamEvent::Error { .. } => return None,
         })
     }
 
@@ -157,17 +163,13 @@ impl EventEncoder {
     }
 }
 
-pub fn respond_with_events(
-    state: Arc<ServerState>,
-    stream: RequestStream,
-    origin: StreamOrigin,
-) -> Result<Response, ApiError> {
-    let renderer = Renderer::new(&state.get_services()?.text, &stream.info)?;
+pub fn respond_with_events(source: EventSource) -> Result<Response, ApiError> {
+    let (id, renderer) = (source.info.id, Renderer::new(&source.state.get_services()?.text, &source.info)?);
     let mut head = renderer.render_head(true).to_string();
     head.pop();
     let encoder = EventEncoder {
-        keep_alive_timer: Box::pin(sleep(state.keep_alive_interval)),
-        source: EventSource::new(state, stream.events, origin),
+        keep_alive_timer: Box::pin(sleep(source.state.keep_alive_interval)),
+        source,
         renderer,
         chunk_prefix: format!("data: {head},\"choices\":["),
         last_write_time: Instant::now(),
@@ -178,20 +180,18 @@ pub fn respond_with_events(
     });
     // The second header stops nginx from buffering the response.
     let headers = [(CONTENT_TYPE.as_str(), "text/event-stream"), ("x-accel-buffering", "no")];
-    Ok((headers, [(REQUEST_ID_HEADER, format_request_id(stream.info.id))], Body::from_stream(body)).into_response())
+    Ok((headers, [(REQUEST_ID_HEADER, format_request_id(id))], Body::from_stream(body)).into_response())
 }
 
 /// Waits for the end of the request.
-pub async fn respond_with_completion(state: Arc<ServerState>, stream: RequestStream) -> Result<Response, ApiError> {
-    let RequestStream { info, events } = stream;
-    let mut source = EventSource::new(Arc::clone(&state), events, StreamOrigin::Submitted);
+pub async fn respond_with_completion(mut source: EventSource) -> Result<Response, ApiError> {
+    let (state, info) = (Arc::clone(&source.state), source.info.clone());
     let mut tokens = Vec::new();
     let (reason, cached_token_count) = loop {
-        match source.receive_event().await {
+        match source.receive_event().await.map_err(|error| error.with_position(info.id, -1))? {
             StreamEvent::Prefix { token, .. } | StreamEvent::Token { token, .. } => tokens.push(token),
-            StreamEvent::Progress { .. } => {}
+            StreamEvent::Progress { .. } | StreamEvent::Error { .. } => {}
             StreamEvent::Finished { reason, cached_token_count, .. } => break (reason, cached_token_count),
-            StreamEvent::Error { error, .. } => return Err(ApiError::from(error).with_position(info.id, -1)),
         }
     };
     let renderer = Renderer::new(&state.get_services()?.text, &info)?;

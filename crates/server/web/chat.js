@@ -16,6 +16,10 @@ let turns = [];
 /** @type {AbortController | null} Set while a reply streams. */
 let activeController = null;
 
+const createRandomId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+/** Labels every request of this page, so that a deletion also finds one whose ID never arrived. */
+const conversationId = createRandomId();
+
 /** An error that a retry cannot resolve. */
 class PermanentError extends Error {}
 
@@ -24,7 +28,7 @@ class Reply {
   lastIndex = -1;
   finishReason = null;
   usage = null;
-  idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  idempotencyKey = createRandomId();
 
   constructor(messages) {
     this.messages = messages;
@@ -102,7 +106,7 @@ class Reply {
     return fetchFromActiveNode("v1/chat/completions", {
       method: "POST",
       headers: { "Content-Type": "application/json", "Idempotency-Key": this.idempotencyKey },
-      body: JSON.stringify({ messages: this.messages, temperature: 0.7, stream: true, stream_options: { include_usage: true } }),
+      body: JSON.stringify({ messages: this.messages, temperature: 0.7, stream: true, stream_options: { include_usage: true }, metadata: { conversation: conversationId } }),
       signal,
     });
   }
@@ -192,12 +196,11 @@ function sendPrompt() {
 async function deleteConversation() {
   const deletedTurns = [...turns];
   await selectNode();
-  for (const { reply } of deletedTurns.filter((turn) => turn.reply.requestId)) {
-    const response = await fetchFromActiveNode(`v1/requests/${reply.requestId}`, { method: "DELETE" }).catch(() => null);
-    // With a key that the user has entered, 404 may only mean that it is another owner's.
-    if (!response?.ok && (response?.status !== 404 || usesEnteredKey())) {
-      return turns.at(-1).reply.setStatus("The conversation was not deleted, because the group is unavailable. Try again.", "bad");
-    }
+  const response = await fetchFromActiveNode(`v1/requests?metadata[conversation]=${conversationId}`, { method: "DELETE" }).catch(() => null);
+  const deleted = response?.ok ? (await response.json()).data : null;
+  // With a key that the user has entered, an empty result may only mean that it is another owner's.
+  if (!deleted || (deleted.length === 0 && usesEnteredKey())) {
+    return turns.at(-1).reply.setStatus("The conversation was not deleted, because the group is unavailable. Try again.", "bad");
   }
   for (const { reply } of deletedTurns) {
     reply.element.previousElementSibling?.remove();

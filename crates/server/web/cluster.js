@@ -5,7 +5,7 @@ const REQUEST_TIMEOUT_MS = 3000;
 const GRAPH_RADIUS = 165;
 // With more cables the labels overlap, and only the tooltips show the latency.
 const MAX_LABELLED_LINK_COUNT = 28;
-const SEVERITIES = { serving: "good", missing: "bad", refused: "bad", forming: "bad" };
+const SEVERITIES = { serving: "good", missing: "bad", refused: "bad", forming: "bad", "disk full": "bad" };
 
 const getElement = (id) => document.getElementById(id);
 const getSeverity = (state) => SEVERITIES[state] ?? "warning";
@@ -116,7 +116,17 @@ function showProblem(problem) {
   Object.assign(getElement("outage"), { hidden: !problem, textContent: problem ?? "" });
 }
 
+/** A full disk refuses every new request, although the group has all its nodes. */
+function markFullDisks(status) {
+  const fullNodes = status.nodes.filter((node) => node.is_disk_nearly_full);
+  for (const node of fullNodes) node.state = "disk full";
+  if (fullNodes.length === 0 || status.state === "forming") return;
+  status.state = "disk full";
+  status.problem = `New requests are refused, because the disk is nearly full on ${fullNodes.map((node) => node.name).join(", ")}.`;
+}
+
 function renderStatus(status) {
+  markFullDisks(status);
   const epochEnd = status.last_epoch_end;
   getElement("summary").textContent = [status.model, status.epoch && `epoch ${status.epoch}`, `seen from ${status.reporting_node}`].filter(Boolean).join(" · ");
   getElement("last-outage").textContent = epochEnd ? `Epoch ${epochEnd.epoch} ended ${formatNumber(epochEnd.age_s)} s ago: ${epochEnd.reason}` : "";

@@ -9,6 +9,7 @@ mod interface;
 #[allow(unsafe_code)]
 mod memory;
 mod node_set;
+pub mod panic_guard;
 #[allow(unsafe_code)]
 mod pool;
 #[allow(unsafe_code)]

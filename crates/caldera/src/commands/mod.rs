@@ -11,6 +11,7 @@ mod logits;
 mod node;
 mod plan;
 mod reference;
+mod requests;
 mod status;
 mod tokenize;
 mod up;
@@ -38,6 +39,9 @@ pub enum Command {
     Plan(Box<plan::PlanArguments>),
     /// Create, list and revoke API keys
     Keys(keys::KeysArguments),
+    /// List, cancel and delete saved requests by ID, owner or label. It shows no client text
+    #[command(subcommand)]
+    Requests(requests::RequestsCommand),
     /// Write a cluster file and a bundle of certificates for each machine, and print the cabling list
     ///
     /// Without --node, it rebuilds the bundles from the cluster file in --output, which you may have edited.
@@ -71,6 +75,7 @@ impl Command {
             Self::Bench(command) => command.run(),
             Self::Plan(arguments) => plan::run(&arguments),
             Self::Keys(arguments) => keys::run(arguments),
+            Self::Requests(command) => block_on(requests::run(command)),
             Self::Init(arguments) => init::run(arguments),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Doctor(arguments) => block_on(doctor::run(arguments)),

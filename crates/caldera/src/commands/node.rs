@@ -8,7 +8,7 @@ use caldera_server::{Server, ServerOptions};
 use clap::Args;
 use tokio_util::sync::CancellationToken;
 
-use crate::runtime::{block_on, watch_termination};
+use crate::runtime::{block_on, raise_descriptor_limit, watch_termination};
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -27,6 +27,7 @@ pub fn run(arguments: NodeArguments) -> Result<()> {
     if arguments.exit_with_parent {
         watch_parent()?;
     }
+    raise_descriptor_limit()?;
     let config = ClusterConfig::load(&arguments.config)?;
     let rank = config.get_rank(&arguments.name)?;
     block_on(async {
@@ -51,9 +52,11 @@ pub fn run(arguments: NodeArguments) -> Result<()> {
             outcome
         };
         let serve = async {
-            let served = server.serve_node(membership, started_node, server_shutdown.clone()).await;
+            // The server has its own runtime, so that no amount of client work delays a heartbeat.
+            let serve_node = server.serve_node(membership, started_node, server_shutdown.clone());
+            let served = tokio::task::spawn_blocking(|| block_on(async { Ok(serve_node.await?) })).await;
             termination.cancel();
-            served
+            served?
         };
         let (outcome, served) = tokio::join!(run_node, serve);
         served?;

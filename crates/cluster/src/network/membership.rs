@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use caldera_requests::RequestService;
 use caldera_system::get_monotonic_ns;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc, watch};
@@ -40,6 +41,11 @@ const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(20);
 pub trait LocalNode: Send + Sync {
     /// Fills in the measurements of the rank and its data links. `report` keeps its values between calls.
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress;
+
+    /// Returns `None` until the request store is open.
+    fn get_requests(&self) -> Option<RequestService> {
+        None
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -97,7 +103,7 @@ pub struct Membership {
     pub(super) link_inbox: LinkInbox,
     pub(super) leader_tick: Notify,
     pub(super) received_api_keys: watch::Sender<BTreeMap<usize, Vec<u8>>>,
-    local: Arc<dyn LocalNode>,
+    pub(super) local: Arc<dyn LocalNode>,
     sessions: mpsc::UnboundedSender<EpochSession>,
     state: Mutex<State>,
     tasks: TaskTracker,

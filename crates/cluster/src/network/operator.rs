@@ -4,13 +4,16 @@ use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
+use caldera_requests::{RequestAction, RequestFilter, RequestListing};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 pub use super::acceptor::describe_file_mismatch;
 use super::membership::Membership;
+use super::saved_requests::send_action;
 pub use super::status_view::describe_identity_mismatch;
 use super::tls::{Credentials, Route, leave_client_tls};
 use super::wire::{Hello, NodeReport, Purpose, read_message};
@@ -106,20 +109,33 @@ impl OperatorClient {
         self.send_request(rank, Purpose::Diagnose, STATUS_TIMEOUT + PROBE_TIMEOUT * cable_count).await
     }
 
+    /// Returns the affected requests, without their labels. It needs a serving group.
+    pub async fn apply_request_action(
+        &self,
+        action: RequestAction,
+        filter: &RequestFilter,
+    ) -> Result<Vec<RequestListing>> {
+        let rank = self.config.get_rank(&self.get_any_status().await?.reporting_node)?;
+        send_action(&mut self.connect_to_node(rank, Purpose::SavedRequests).await?, action, filter).await
+    }
+
     async fn send_request<T: DeserializeOwned>(
         &self,
         rank: usize,
         purpose: Purpose,
         answer_timeout: Duration,
     ) -> Result<T> {
+        let answer = timeout(answer_timeout, read_message(&mut self.connect_to_node(rank, purpose).await?)).await;
+        answer.with_context(|| format!("{} did not answer within {answer_timeout:?}", self.config.nodes[rank].name))?
+    }
+
+    async fn connect_to_node(&self, rank: usize, purpose: Purpose) -> Result<impl AsyncRead + AsyncWrite + Unpin> {
         let node = &self.config.nodes[rank];
         let route =
             Route { peer_name: &node.name, address: node.control_dial.unwrap_or(node.control), source_ip: None };
         let hello =
             Hello { name: self.credentials.name.clone(), incarnation: 0, membership_entries: Vec::new(), purpose };
-        let (mut stream, _) = self.credentials.connect(route, &hello).await?;
-        let answer = timeout(answer_timeout, read_message(&mut stream)).await;
-        answer.with_context(|| format!("{} did not answer within {answer_timeout:?}", node.name))?
+        Ok(self.credentials.connect(route, &hello).await?.0)
     }
 }
 

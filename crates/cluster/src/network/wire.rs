@@ -11,7 +11,7 @@ use crate::formation::{ChannelKind, Heartbeat};
 
 /// Covers everything that nodes exchange: these messages, request messages, step plans and collective frames.
 /// It is sent before any postcard message, because postcard cannot skip unknown fields.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 const MAX_FRAME_BYTE_COUNT: usize = 4 << 20;
 /// A request message is sent in fragments of this size, so that heartbeats can pass it.
 pub const FRAGMENT_BYTE_COUNT: usize = 64 << 10;
@@ -42,6 +42,8 @@ pub enum Purpose {
     SetDraining(bool),
     /// Answered with a `Diagnosis`.
     Diagnose,
+    /// Continues as `saved_requests` defines.
+    SavedRequests,
 }
 
 /// The acceptor's incarnation, or the reason for its refusal.

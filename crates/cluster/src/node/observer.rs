@@ -84,6 +84,10 @@ impl Observer {
 }
 
 impl LocalNode for Observer {
+    fn get_requests(&self) -> Option<RequestService> {
+        self.lock_sources().requests.clone()
+    }
+
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
         let Sources { load_progress, rank_monitor, requests, links, averages } = &mut *self.lock_sources();
         let RankOptions { kernels, pool, .. } = &self.plan.rank_options;

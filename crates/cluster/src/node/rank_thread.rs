@@ -29,7 +29,7 @@ impl RankThread {
     pub fn spawn(plan: Arc<NodePlan>, observer: Arc<Observer>) -> Result<Self> {
         let ((jobs, job_receiver), (loaded_sender, loaded)) = (mpsc::channel(), oneshot::channel());
         let run = move || {
-            let _guard = PanicGuard;
+            let _guard = PanicGuard::new();
             let record_progress = |loaded_count, total_count| observer.set_load_progress(loaded_count, total_count);
             match Rank::load(&plan.checkpoint, plan.rank_options.clone(), &record_progress) {
                 Ok(mut rank) => {

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use caldera_engine::Refusal;
-
 use super::entry::Entry;
+use super::subscription::Subscriber;
 use super::{Leader, Pending, RankCall};
-use crate::api::{NewRequest, RequestError, RequestId};
-use crate::message::{Call, Message, Operation, ProtocolError, Reply};
+use crate::api::{Admission, NewRequest, RequestError, RequestId};
+use crate::message::{Call, Message, Operation, ProtocolError, Reply, TokenWindow};
 use crate::record::{Body, Phase, State, Suspicion, Update, Version};
 use crate::store::{ReadRange, StoreCommand};
 
@@ -16,7 +15,12 @@ impl Leader {
         self.serving_since.ok_or(ProtocolError)?;
         let call = RankCall { rank, call };
         match &call.call.operation {
-            Operation::Submit(_) => self.check_disk_space(call),
+            // A listing takes the same path, so that it cannot overtake a submission.
+            Operation::Submit(_) | Operation::List { after: None, .. } => self.check_disk_space(call),
+            Operation::List { .. } => self.start_listing(call),
+            &Operation::ExtendWindow { end_index } => {
+                self.extend_window(call.call.request_id, rank, call.call.call_id, end_index);
+            }
             Operation::Expire(_) => return Err(ProtocolError),
             Operation::Close { .. } if !self.entries.contains_key(&call.call.request_id) => {}
             _ => self.route_call(call),
@@ -37,7 +41,7 @@ impl Leader {
     }
 
     pub(super) fn start_submission(&mut self, call: RankCall) {
-        let Operation::Submit(request) = call.call.operation.clone() else { return };
+        let Operation::Submit(request) = call.call.operation.clone() else { return self.start_listing(call) };
         let Some(idempotency) = &request.idempotency else { return self.create_request(request, call) };
         let calls = self.key_calls.entry(idempotency.key_hash).or_default();
         calls.push(call);
@@ -60,6 +64,9 @@ impl Leader {
 
     /// Admission precedes the write, and prefill may start during it. The call is answered when the write is confirmed.
     fn create_request(&mut self, request: Arc<NewRequest>, call: RankCall) {
+        if call.call.admission == Admission::Draining {
+            return self.send_reply(&call, Err(RequestError::Draining));
+        }
         if let Some(rank) = self.full_rank {
             return self.send_reply(&call, Err(RequestError::DiskFull { node_name: self.node_names[rank].clone() }));
         }
@@ -128,9 +135,9 @@ impl Leader {
                 continue;
             }
             if entry.unconfirmed_write_count == 0
-                && let Some(reply) = self.execute_call(id, &call)
+                && let Err(error) = self.execute_call(id, &call)
             {
-                self.send_reply(&call, reply);
+                self.send_reply(&call, Err(error));
                 continue;
             }
             // A call that started a write runs again when that is confirmed, and then only reads.
@@ -139,26 +146,27 @@ impl Leader {
                 entry.deferred_calls.push(call);
             }
         }
-        let entry = self.get_entry(id);
-        if !entry.state.is_running() && entry.unconfirmed_write_count == 0 {
-            self.entries.remove(&id);
-        }
+        self.drop_unused_entry(id);
     }
 
-    /// The entry's state is confirmed. Returns `None` if the call started a write or has no reply.
-    fn execute_call(&mut self, id: RequestId, RankCall { rank, call }: &RankCall) -> Option<Reply> {
+    /// The entry's state is confirmed. Unless it returns an error, the call is answered, starts a write or has no reply.
+    fn execute_call(&mut self, id: RequestId, RankCall { rank, call }: &RankCall) -> Result<(), RequestError> {
         let tokenizer_fingerprint = self.settings.fingerprint.tokenizer;
+        let first_window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
         let entry = self.get_entry(id);
-        let subscriber = (*rank, call.call_id);
         let is_interrupted = matches!(entry.state.phase, Phase::Interrupted { .. });
         match &call.operation {
             Operation::Close { last_delivered_index } => {
-                let was_only_subscriber = entry.subscribers == [subscriber];
-                entry.subscribers.retain(|&other| other != subscriber);
-                if was_only_subscriber && !entry.body.request.is_background && !entry.state.is_cancelling {
+                let was_only_stream =
+                    entry.remove_subscriber(*rank, call.call_id).is_some_and(|closed| closed.is_stream())
+                        && !entry.subscribers.iter().any(Subscriber::is_stream);
+                let is_interruptible =
+                    entry.state.is_running() && !entry.state.is_cancelling && !entry.body.request.is_background;
+                if was_only_stream && is_interruptible {
                     self.write_phase(id, Phase::Interrupted { last_delivered_index: *last_delivered_index });
                 }
             }
+            Operation::List { .. } | Operation::ExtendWindow { .. } => unreachable!("`handle_call` executes these"),
             Operation::Expire(version) if *version != entry.state.version => {}
             Operation::Delete | Operation::Expire(_) => self.delete_request(id),
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
@@ -166,34 +174,32 @@ impl Leader {
             }
             Operation::Cancel if entry.state.is_running() || is_interrupted => self.start_cancellation(id),
             Operation::Submit(request) if request.idempotency != entry.body.request.idempotency => {
-                return Some(Err(RequestError::IdempotencyConflict));
+                return Err(RequestError::IdempotencyConflict);
             }
             // Another tokenizer would turn the saved token IDs into other text.
             _ if entry.body.fingerprint.tokenizer != tokenizer_fingerprint => {
-                return Some(Err(RequestError::ModelChanged));
+                return Err(RequestError::ModelChanged);
             }
-            Operation::Get | Operation::Cancel => return Some(Ok(Some(entry.create_snapshot()))),
-            Operation::Submit(_) | Operation::Open | Operation::Reattach if is_interrupted => {
-                let result = self.resume_request(id, matches!(call.operation, Operation::Reattach));
-                return result.err().map(|refusal| Err(RequestError::Refused(refusal)));
+            Operation::Get | Operation::Cancel => self.send_snapshot(id, *rank, call.call_id),
+            Operation::Submit(_) | Operation::Open if is_interrupted && call.admission == Admission::Draining => {
+                return Err(RequestError::Draining);
             }
-            Operation::Submit(_) | Operation::Open | Operation::Reattach => {
-                if entry.state.is_running() {
-                    entry.subscribers.push(subscriber);
-                }
-                return Some(Ok(Some(entry.create_snapshot())));
+            Operation::Submit(_) | Operation::Open | Operation::Reattach(_) if is_interrupted => {
+                return self.resume_request(id, matches!(call.operation, Operation::Reattach(_)));
             }
+            Operation::Submit(_) | Operation::Open => self.open_stream(id, *rank, call.call_id, first_window),
+            Operation::Reattach(window) => self.open_stream(id, *rank, call.call_id, *window),
         }
-        None
+        Ok(())
     }
 
-    fn resume_request(&mut self, id: RequestId, skips_admission: bool) -> Result<(), Refusal> {
+    fn resume_request(&mut self, id: RequestId, skips_admission: bool) -> Result<(), RequestError> {
         if let Some(phase) = self.check_fingerprint(&self.entries[&id]) {
             self.write_phase(id, phase);
             return Ok(());
         }
         if !skips_admission {
-            self.admit_generation(id)?;
+            self.admit_generation(id).map_err(RequestError::Refused)?;
         }
         let phase = self.get_entry(id).create_clear_phase(0);
         self.write_phase(id, phase);

@@ -1,4 +1,4 @@
-//! A request in the leader's memory: running, or the subject of a call or an unconfirmed write.
+//! A request in the leader's memory: running, or the subject of a call, a subscription or an unconfirmed write.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,6 +6,7 @@ use std::time::Duration;
 use caldera_engine::{Generation, GenerationId};
 
 use super::RankCall;
+use super::subscription::Subscriber;
 use crate::api::{RequestError, RequestId, RequestInfo, RequestSnapshot, RequestStatus, Token};
 use crate::message::CallId;
 use crate::options::StopDetector;
@@ -50,8 +51,7 @@ pub(super) struct Entry {
     pub deferred_calls: Vec<RankCall>,
     /// (rank, call, deadline) of each cancellation that waits for lost tokens.
     pub cancel_calls: Vec<(usize, CallId, Duration)>,
-    /// (rank, call) of each open stream.
-    pub subscribers: Vec<(usize, CallId)>,
+    pub subscribers: Vec<Subscriber>,
     /// `Some` while the request is in the scheduler.
     pub generation_id: Option<GenerationId>,
     pub stop_detector: Option<StopDetector>,
@@ -107,14 +107,7 @@ impl Entry {
     }
 
     pub fn get_status(&self) -> RequestStatus {
-        match self.state.phase.clone() {
-            Phase::Running(_) if self.state.is_cancelling => RequestStatus::Cancelling,
-            Phase::Running(_) => RequestStatus::Running,
-            Phase::Interrupted { last_delivered_index } => RequestStatus::Interrupted { last_delivered_index },
-            Phase::Completed(reason) => RequestStatus::Completed(reason),
-            Phase::Failed(error) => RequestStatus::Failed(error),
-            Phase::Deleted => RequestStatus::Failed(RequestError::Deleted),
-        }
+        get_status(&self.state)
     }
 
     pub fn create_snapshot(&self) -> RequestSnapshot {
@@ -127,7 +120,8 @@ impl Entry {
                 presentation: request.presentation.clone(),
             },
             status: self.get_status(),
-            tokens: self.tokens[..self.released_count].to_vec(),
+            token_count: self.released_count as u32,
+            tokens: Vec::new(),
             cached_token_count: self.state.cached_token_count.unwrap_or(0),
         }
     }
@@ -144,5 +138,16 @@ impl Entry {
             max_token_count: request.max_token_count,
             stop_token_ids: request.stop_token_ids.clone(),
         }
+    }
+}
+
+pub(super) fn get_status(state: &State) -> RequestStatus {
+    match state.phase.clone() {
+        Phase::Running(_) if state.is_cancelling => RequestStatus::Cancelling,
+        Phase::Running(_) => RequestStatus::Running,
+        Phase::Interrupted { last_delivered_index } => RequestStatus::Interrupted { last_delivered_index },
+        Phase::Completed(reason) => RequestStatus::Completed(reason),
+        Phase::Failed(error) => RequestStatus::Failed(error),
+        Phase::Deleted => RequestStatus::Failed(RequestError::Deleted),
     }
 }

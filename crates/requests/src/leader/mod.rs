@@ -4,10 +4,12 @@
 //! it. Only running requests stay in memory; others are read from the leader's own store for the time of a call.
 
 mod calls;
+mod directory;
 mod entry;
 mod generation;
 mod isolation;
 mod release;
+mod subscription;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +17,9 @@ use std::time::Duration;
 
 use caldera_engine::{GenerationId, SchedulerHandle};
 
+use self::directory::Directory;
 use self::entry::Entry;
-use crate::api::{Owner, RequestId};
+use crate::api::{Admission, Owner, RequestId};
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
 use crate::options::Settings;
@@ -50,6 +53,7 @@ enum Pending {
     FindKey([u8; 32]),
     ListExpired,
     ListErased,
+    Directory,
 }
 
 pub(crate) struct Leader {
@@ -74,6 +78,8 @@ pub(crate) struct Leader {
     /// Submissions that wait for the lookup of their idempotency key.
     key_calls: BTreeMap<[u8; 32], Vec<RankCall>>,
     pending: BTreeMap<u64, Pending>,
+    /// `Some` from the first listing.
+    directory: Option<Directory>,
     /// The source of tickets, generation IDs and admission order.
     last_sequence: u64,
     /// The suspect that runs alone, or will once its write is confirmed.
@@ -111,6 +117,7 @@ impl Leader {
             loading_calls: BTreeMap::new(),
             key_calls: BTreeMap::new(),
             pending: BTreeMap::new(),
+            directory: None,
             last_sequence: BACKGROUND_TICKET,
             trial_id: None,
             full_rank: None,
@@ -223,13 +230,20 @@ impl Leader {
                 }
                 for summary in summaries {
                     let operation = Operation::Expire(summary.state.version);
-                    let call = Call { call_id: 0, request_id: summary.id, owner: Owner([0; 32]), operation };
+                    let call = Call {
+                        call_id: 0,
+                        request_id: summary.id,
+                        owner: Owner([0; 32]),
+                        operation,
+                        admission: Admission::Open,
+                    };
                     self.route_call(RankCall { rank: LEADER_RANK, call });
                 }
             }
             (Pending::ListErased, StoreReply::Ids(ids)) => {
                 self.scheduler.purge_requests(ids.into_iter().map(|id| id.0).collect());
             }
+            (Pending::Directory, reply) => self.continue_directory(reply)?,
             _ => return Err(ProtocolError),
         }
         Ok(())
@@ -340,6 +354,10 @@ impl Leader {
         if has_cancel_calls {
             self.answer_cancel_calls();
         }
+        if let Some(directory) = &mut self.directory {
+            let entry = &self.entries[&id];
+            directory.update_listing(id, &entry.body, &entry.state, entry.released_count as u32);
+        }
         let entry = self.get_entry(id);
         let calls = std::mem::take(&mut entry.deferred_calls);
         if entry.state.is_deleted() {
@@ -347,18 +365,13 @@ impl Leader {
             self.broadcast_message(&Message::Deleted(id));
             return calls.into_iter().for_each(|call| self.answer_absent_request(call, true));
         }
-        if !entry.state.is_running() {
-            let cached_token_count = entry.state.cached_token_count.unwrap_or(0);
-            let event = Event::Ended { status: entry.get_status(), cached_token_count };
-            self.publish_event(id, &event);
-            self.get_entry(id).subscribers.clear();
-        }
         self.execute_calls(id, calls);
     }
 
-    fn publish_event(&mut self, id: RequestId, event: &Event) {
-        for &(rank, call_id) in &self.entries[&id].subscribers {
-            self.rank_events[rank].push((call_id, event.clone()));
+    fn drop_unused_entry(&mut self, id: RequestId) {
+        let entry = self.get_entry(id);
+        if !entry.state.is_running() && entry.unconfirmed_write_count == 0 && entry.subscribers.is_empty() {
+            self.entries.remove(&id);
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Leader;
 use super::entry::Entry;
 use crate::api::{RequestError, RequestId};
-use crate::message::{CallId, Event, Message};
+use crate::message::{CallId, Message};
 use crate::record::Phase;
 
 /// How far a new limit is ahead of the tokens, and so the most that a cancellation generates beyond the saved ones.
@@ -66,12 +66,8 @@ impl Leader {
     /// Sends the tokens below the confirmed limit to the open streams.
     pub(super) fn release_tokens(&mut self, id: RequestId) {
         let entry = self.get_entry(id);
-        let first_index = entry.released_count;
-        entry.released_count = entry.tokens.len().min(entry.confirmed_limit as usize).max(first_index);
-        for index in first_index..entry.released_count {
-            let token = self.entries[&id].tokens[index].clone();
-            self.publish_event(id, &Event::Token { index: index as u32, token });
-        }
+        entry.released_count = entry.tokens.len().min(entry.confirmed_limit as usize).max(entry.released_count);
+        self.update_subscribers(id);
     }
 
     /// If one request is near its limit, raises the limits of all that have unsaved tokens, so that one sync serves all.
@@ -103,13 +99,17 @@ impl Leader {
 
     /// Answers the delayed cancellations whose request has ended or whose deadline has passed.
     pub(super) fn answer_cancel_calls(&mut self) {
+        let mut due_calls = Vec::new();
         for entry in self.entries.values_mut().filter(|entry| entry.unconfirmed_write_count == 0) {
             let is_due =
                 |&mut (.., deadline): &mut (usize, CallId, Duration)| !entry.state.is_running() || self.now >= deadline;
-            for (rank, call_id, _) in entry.cancel_calls.extract_if(.., is_due).collect::<Vec<_>>() {
-                let is_deleted = entry.state.is_deleted();
-                let reply = if is_deleted { Err(RequestError::NotFound) } else { Ok(Some(entry.create_snapshot())) };
-                self.outbox.push((rank, Message::Reply { call_id, reply }));
+            due_calls.extend(entry.cancel_calls.extract_if(.., is_due).map(|call| (entry.id, call)));
+        }
+        for (id, (rank, call_id, _)) in due_calls {
+            if self.entries[&id].state.is_deleted() {
+                self.outbox.push((rank, Message::Reply { call_id, reply: Err(RequestError::NotFound) }));
+            } else {
+                self.send_snapshot(id, rank, call_id);
             }
         }
     }

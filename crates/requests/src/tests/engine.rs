@@ -8,8 +8,8 @@ use caldera_engine::{
     SchedulerPort, TokenLogprobs,
 };
 
-use crate::api::{NewRequest, Owner, RequestId, Token};
-use crate::options::{RequestOptions, Settings, StopDetector};
+use crate::api::{NewRequest, Owner, RequestId, RequestMetadata, Token};
+use crate::options::{RequestOptions, Settings, StopDetector, WINDOW_TOKEN_COUNT};
 use crate::record::Fingerprint;
 
 pub const OWNER: Owner = Owner([1; 32]);
@@ -30,6 +30,7 @@ pub fn create_request(tag: u32, max_token_count: u32) -> NewRequest {
         output_options_json: String::new(),
         is_background: false,
         presentation: Vec::new(),
+        metadata: RequestMetadata::default(),
     }
 }
 
@@ -59,7 +60,7 @@ pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> Set
         });
         (options == STOP_OPTIONS).then_some(detector)
     });
-    Settings { options, fingerprint, create_stop_detector }
+    Settings { options, fingerprint, create_stop_detector, window_token_count: WINDOW_TOKEN_COUNT }
 }
 
 pub struct ScriptedEngine {

@@ -9,10 +9,10 @@ use caldera_engine::{GenerationEvent, create_scheduler};
 
 use super::create_id;
 use super::engine::{LIMITS, OWNER, ScriptedEngine, create_settings};
-use crate::api::{NewRequest, Owner, RequestError, RequestId, RequestSnapshot, StreamEvent};
-use crate::message::{CallId, Operation, Reply};
+use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, StreamEvent};
+use crate::message::{CallId, Message, Operation, Reply};
 use crate::node::{Node, Output};
-use crate::options::RequestOptions;
+use crate::options::{RequestOptions, Settings, WINDOW_TOKEN_COUNT};
 use crate::record::{Fingerprint, encode_value};
 use crate::store::memory::{Disk, MemoryDatabase};
 use crate::store::worker::{ReplyAddress, StoreJob};
@@ -31,7 +31,7 @@ pub struct Machine {
 #[derive(Clone, Copy)]
 pub struct CallHandle {
     pub rank: usize,
-    call_id: CallId,
+    pub call_id: CallId,
 }
 
 #[derive(Default)]
@@ -39,6 +39,7 @@ pub struct Group {
     pub machines: Vec<Machine>,
     pub options: RequestOptions,
     pub fingerprint: Fingerprint,
+    window_token_count: u32,
     pub now: Duration,
     /// By (source rank, destination rank).
     links: BTreeMap<(usize, usize), VecDeque<Vec<u8>>>,
@@ -47,11 +48,17 @@ pub struct Group {
     cached_ids: BTreeSet<RequestId>,
     engine_events: VecDeque<Vec<GenerationEvent>>,
     submission_count: u32,
+    /// Of the messages that carry stream events or replies.
+    pub max_message_byte_count: usize,
 }
 
 impl Group {
     pub fn create(rank_count: usize, options: RequestOptions) -> Self {
-        let mut group = Self { options, ..Self::default() };
+        Self::create_with_window(rank_count, options, WINDOW_TOKEN_COUNT)
+    }
+
+    pub fn create_with_window(rank_count: usize, options: RequestOptions, window_token_count: u32) -> Self {
+        let mut group = Self { options, window_token_count, ..Self::default() };
         group.machines = (0..rank_count).map(|_| group.create_machine(Disk::default())).collect();
         group
     }
@@ -64,7 +71,10 @@ impl Group {
 
     pub fn create_machine(&self, disk: Disk) -> Machine {
         Machine {
-            node: Node::new(create_settings(self.options, self.fingerprint)),
+            node: Node::new(Settings {
+                window_token_count: self.window_token_count,
+                ..create_settings(self.options, self.fingerprint)
+            }),
             store: Store::open(MemoryDatabase::from_disk(disk)).unwrap(),
             jobs: VecDeque::new(),
             replies: VecDeque::new(),
@@ -83,7 +93,11 @@ impl Group {
         for output in machine.node.take_outputs() {
             match output {
                 Output::Send(peer, message) => {
-                    self.links.entry((rank, peer)).or_default().push_back(encode_value(&message))
+                    let bytes = encode_value(&message);
+                    if matches!(message, Message::Events(_) | Message::Reply { .. }) {
+                        self.max_message_byte_count = self.max_message_byte_count.max(bytes.len());
+                    }
+                    self.links.entry((rank, peer)).or_default().push_back(bytes);
                 }
                 Output::Store(job) => machine.jobs.push_back(job),
             }
@@ -209,7 +223,8 @@ impl Group {
         operation: Operation,
         starting_after: Option<u32>,
     ) -> Result<CallHandle, RequestError> {
-        let call_id = self.update_node(rank, |node| node.clients.start_call(id, owner, operation, starting_after))?;
+        let call_id = self
+            .update_node(rank, |node| node.clients.start_call(id, owner, operation, starting_after, Admission::Open))?;
         Ok(CallHandle { rank, call_id })
     }
 
@@ -232,7 +247,8 @@ impl Group {
     }
 
     pub fn poll_event(&mut self, call: CallHandle) -> Option<StreamEvent> {
-        match self.machines[call.rank].node.clients.poll_event(call.call_id, self.now, Waker::noop()) {
+        let now = self.now;
+        match self.update_node(call.rank, |node| node.clients.poll_event(call.call_id, now, Waker::noop())) {
             Poll::Ready(event) => Some(event),
             Poll::Pending => None,
         }

@@ -2,6 +2,7 @@
 
 mod engine;
 mod group;
+mod load;
 mod model;
 mod random_schedules;
 mod scenarios;

@@ -142,7 +142,12 @@ impl Simulation {
         let is_explained = match error {
             RequestError::NotFound | RequestError::Deleted => history.is_some_and(|history| history.is_delete_sent),
             RequestError::Cancelled => history.is_some_and(|history| history.is_cancel_sent),
-            _ => error.is_retryable(),
+            _ => matches!(
+                error,
+                RequestError::Unavailable
+                    | RequestError::DiskFull { .. }
+                    | RequestError::Refused(caldera_engine::Refusal::QueueFull { .. })
+            ),
         };
         check!(is_explained, "promise 3: {id:?} got {error:?}");
         Ok(())
@@ -416,7 +421,11 @@ fn run_schedule(seed: u64, planted_fault: PlantedFault) -> Result<usize, String>
     let grace_period = Duration::from_secs([1, 300][random.random_range(0..2)]);
     let mut simulation = Simulation {
         random,
-        group: Group::create(rank_count, RequestOptions { grace_period, ..RequestOptions::default() }),
+        group: Group::create_with_window(
+            rank_count,
+            RequestOptions { grace_period, ..RequestOptions::default() },
+            [4, 16, 256][seed as usize % 3],
+        ),
         planted_fault,
         requests: Vec::new(),
         histories: BTreeMap::new(),

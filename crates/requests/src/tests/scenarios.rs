@@ -22,7 +22,14 @@ type StreamEnd = Option<Result<FinishReason, (RequestError, i64)>>;
 /// Returns the tokens that have arrived, and the end if it has.
 fn read_stream(group: &mut Group, call: CallHandle) -> (Vec<Token>, StreamEnd) {
     let mut tokens = Vec::new();
-    while let Some(event) = group.poll_event(call) {
+    let poll_event = |group: &mut Group| {
+        group.poll_event(call).or_else(|| {
+            // The reader may have extended its window.
+            while group.deliver_message(call.rank, 0) || group.deliver_message(0, call.rank) {}
+            group.poll_event(call)
+        })
+    };
+    while let Some(event) = poll_event(group) {
         match event {
             StreamEvent::Token { token, .. } => tokens.push(token),
             StreamEvent::Finished { reason, .. } => return (tokens, Some(Ok(reason))),

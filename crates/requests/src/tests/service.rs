@@ -124,7 +124,7 @@ async fn stream_survives_a_replaced_leader_and_resumes_from_one_disk() {
     let mut services = open_services(&directories);
     let epoch = RunningEpoch::start(&services).await;
     let (request, mut tokens) = (create_request(1, 400), Vec::new());
-    let mut stream = services[2].submit(request.clone()).await.unwrap();
+    let mut stream = services[2].submit(request.clone(), Admission::Open).await.unwrap();
     let id = stream.info.id;
     read_tokens(&mut stream, &mut tokens, 20).await;
     epoch.end_epoch().await;
@@ -140,7 +140,7 @@ async fn stream_survives_a_replaced_leader_and_resumes_from_one_disk() {
     directories = vec![tempdir().unwrap(), leader_directory];
     let services = open_services(&directories);
     let epoch = RunningEpoch::start(&services).await;
-    let mut stream = services[0].open_stream(OWNER, id, Some(59)).await.unwrap();
+    let mut stream = services[0].open_stream(OWNER, id, Some(59), Admission::Open).await.unwrap();
     let end = read_tokens(&mut stream, &mut tokens, usize::MAX).await;
     assert!(matches!(end, StreamEvent::Finished { reason: FinishReason::Length, token_count: 400, .. }));
     assert!(tokens == compute_reference(&request) && stream.events.next().await.is_none());
@@ -154,9 +154,9 @@ async fn lost_lease_refuses_calls_and_grace_period_wakes_the_reader() {
     let options = RequestOptions { grace_period: Duration::from_millis(200), ..RequestOptions::default() };
     let services = [open_service(directory.path(), options)];
     let epoch = RunningEpoch::start(&services).await;
-    let mut stream = services[0].submit(create_request(1, 1_000_000)).await.unwrap();
+    let mut stream = services[0].submit(create_request(1, 1_000_000), Admission::Open).await.unwrap();
     epoch.has_lease.store(false, Ordering::Relaxed);
-    assert_eq!(services[0].submit(create_request(2, 1)).await.err(), Some(RequestError::Unavailable));
+    assert_eq!(services[0].submit(create_request(2, 1), Admission::Open).await.err(), Some(RequestError::Unavailable));
     epoch.end_epoch().await;
     let (mut tokens, started_at) = (Vec::new(), Instant::now());
     let end = read_tokens(&mut stream, &mut tokens, usize::MAX).await;
@@ -173,7 +173,7 @@ async fn finished_request_expires_on_every_node() {
     let services: Vec<_> = directories.iter().map(|directory| open_service(directory.path(), options)).collect();
     let epoch = RunningEpoch::start(&services).await;
     let request = NewRequest { presentation: b"canary".repeat(2), is_background: true, ..create_request(1, 2) };
-    let (started_at, id) = (Instant::now(), services[1].submit(request).await.unwrap().info.id);
+    let (started_at, id) = (Instant::now(), services[1].submit(request, Admission::Open).await.unwrap().info.id);
     while services[1].get_request(OWNER, id).await.is_ok() {
         assert!(started_at.elapsed() < TIMEOUT, "the request did not expire");
         tokio::time::sleep(Duration::from_millis(20)).await;
@@ -196,6 +196,42 @@ fn write_finished_requests(directory: &TempDir, indexes: std::ops::Range<u32>) {
         create_record(create_id(index), request, Phase::Completed(FinishReason::Length), 8)
     };
     write_updates(directory, indexes.map(create_finished_record).collect());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn listing_covers_a_store_of_several_pages() {
+    let directory = tempdir().unwrap();
+    write_finished_requests(&directory, 0..2500);
+    write_updates(&directory, vec![Update::from_state(create_id(7), State::TOMBSTONE)]);
+    let services = [open_service(directory.path(), RequestOptions::default())];
+    let epoch = RunningEpoch::start(&services).await;
+    let listings = services[0].list_requests(RequestFilter::default()).await.unwrap();
+    let mut ids: Vec<_> = listings.iter().map(|listing| listing.id).collect();
+    let mut expected_ids: Vec<_> = (0..2500).filter(|&index| index != 7).map(create_id).collect();
+    ids.sort();
+    expected_ids.sort();
+    assert_eq!(ids, expected_ids);
+    assert!(listings.iter().all(|listing| (listing.prompt_token_count, listing.token_count) == (64, 8)));
+    epoch.end_epoch().await;
+}
+
+/// The test runs itself in a child process, in which the coordinator panics on the thread of a submission.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn panic_in_the_coordinator_ends_the_process() {
+    const DIRECTORY_VARIABLE: &str = "CALDERA_TEST_PANIC_DIRECTORY";
+    if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
+        let mut settings = create_settings(RequestOptions::default(), Fingerprint::default());
+        settings.create_stop_detector = Box::new(|_| panic!("injected"));
+        let services = [RequestService::open_with_settings(directory.as_ref(), settings).unwrap()];
+        let _epoch = RunningEpoch::start(&services).await;
+        let submission = services[0].submit(create_request(1, 1), Admission::Open);
+        let _ = tokio::time::timeout(Duration::from_secs(20), submission).await;
+        std::process::exit(0);
+    }
+    let (directory, mut command) = (tempdir().unwrap(), std::process::Command::new(std::env::current_exe().unwrap()));
+    command.args(["--nocapture", "panic_in_the_coordinator"]).env(DIRECTORY_VARIABLE, directory.path());
+    let output = command.output().unwrap();
+    assert!(output.status.code() == Some(101) && String::from_utf8_lossy(&output.stderr).contains("injected"));
 }
 
 fn get_store_path(directory: &TempDir) -> PathBuf {

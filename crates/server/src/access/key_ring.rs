@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::SystemTime;
 
+use tokio::sync::watch;
+
 use super::keys::{KeyError, KeyFile, KeyList};
 
 /// Changes whenever the file is replaced or edited. `None` if it does not exist.
@@ -12,7 +14,8 @@ type FileVersion = Option<(u64, u64, Option<SystemTime>)>;
 
 pub struct KeyRing {
     file: KeyFile,
-    state: Mutex<(FileVersion, Arc<KeyList>)>,
+    file_version: Mutex<FileVersion>,
+    keys: watch::Sender<Arc<KeyList>>,
     is_stale: AtomicBool,
     was_file_damaged: bool,
 }
@@ -28,8 +31,8 @@ impl KeyRing {
             }
             result => (result?, false),
         };
-        let state = Mutex::new((version, Arc::new(keys)));
-        Ok(Self { file, state, is_stale: AtomicBool::new(false), was_file_damaged })
+        let (file_version, keys) = (Mutex::new(version), watch::Sender::new(Arc::new(keys)));
+        Ok(Self { file, file_version, keys, is_stale: AtomicBool::new(false), was_file_damaged })
     }
 
     /// Returns whether a key has ever been created. The file exists only then, so a damaged one counts.
@@ -46,18 +49,32 @@ impl KeyRing {
         self.is_stale.store(is_stale, Ordering::Release);
     }
 
-    /// Costs one `stat` unless the file has changed. Deleting or damaging the file never removes a record.
     pub fn get_keys(&self) -> Arc<KeyList> {
+        Arc::clone(&self.keys.borrow())
+    }
+
+    pub fn subscribe_keys(&self) -> watch::Receiver<Arc<KeyList>> {
+        self.keys.subscribe()
+    }
+
+    /// Blocks for one `stat` unless the file has changed. Deleting or damaging the file never removes a record.
+    pub fn reload_file(&self) {
+        let known_version = &mut *self.file_version.lock().unwrap_or_else(PoisonError::into_inner);
         let version = get_file_version(&self.file);
-        let (known_version, keys) = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
-        if *known_version != version {
+        if std::mem::replace(known_version, version) != version {
             match self.file.read() {
-                Ok(list) => Arc::make_mut(keys).merge(&list),
+                Ok(list) => self.add_keys(&list),
                 Err(error) => tracing::warn!(%error, "keeping the previous API keys"),
             }
-            *known_version = version;
         }
-        Arc::clone(keys)
+    }
+
+    fn add_keys(&self, list: &KeyList) {
+        self.keys.send_if_modified(|keys| {
+            let previous_keys = Arc::clone(keys);
+            Arc::make_mut(keys).merge(list);
+            *keys != previous_keys
+        });
     }
 
     /// Adds a list from `KeyList::to_json`. It takes effect even if it cannot be saved. Blocks on the disk.
@@ -65,12 +82,8 @@ impl KeyRing {
         let Ok(peer_keys) = serde_json::from_slice(json) else {
             return tracing::warn!("ignoring a malformed API key list from a peer");
         };
-        let keys = {
-            let (_, keys) = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
-            Arc::make_mut(keys).merge(&peer_keys);
-            Arc::clone(keys)
-        };
-        if let Err(error) = self.file.merge_keys(&keys) {
+        self.add_keys(&peer_keys);
+        if let Err(error) = self.file.merge_keys(&self.get_keys()) {
             tracing::warn!(%error, "cannot save the API keys of a peer");
         }
     }

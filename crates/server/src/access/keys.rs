@@ -88,7 +88,20 @@ impl KeyList {
 
     /// The lookup compares hashes, so its timing reveals nothing about a key.
     pub fn find_active_record(&self, key: &str) -> Option<&KeyRecord> {
-        self.0.get(&hash_key(key)).filter(|record| !record.is_revoked)
+        self.get_active_record(&hash_key(key))
+    }
+
+    pub(super) fn get_active_record(&self, key_hash: &str) -> Option<&KeyRecord> {
+        self.0.get(key_hash).filter(|record| !record.is_revoked)
+    }
+
+    /// Returns the names whose keys are all revoked, in order.
+    pub(super) fn list_revoked_names(&self) -> Vec<String> {
+        let mut are_revoked = BTreeMap::new();
+        for record in self.0.values() {
+            *are_revoked.entry(&record.name).or_insert(true) &= record.is_revoked;
+        }
+        are_revoked.into_iter().filter(|&(_, is_revoked)| is_revoked).map(|(name, _)| name.clone()).collect()
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -102,7 +115,7 @@ impl KeyList {
     }
 }
 
-fn hash_key(key: &str) -> String {
+pub(super) fn hash_key(key: &str) -> String {
     blake3::hash(key.as_bytes()).to_hex().to_string()
 }
 

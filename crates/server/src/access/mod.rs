@@ -3,9 +3,12 @@
 pub mod key_ring;
 pub mod keys;
 pub mod node_origins;
+pub mod revocation;
 
+use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
@@ -14,27 +17,73 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use caldera_requests::Owner;
 
 use self::key_ring::KeyRing;
-use self::keys::KeyRecord;
+use self::keys::{KeyRecord, hash_key};
 use self::node_origins::NodeOrigin;
+use crate::ServerOptions;
 use crate::error::ApiError;
 use crate::limits::MAX_IDENTIFIER_BYTE_COUNT;
+use crate::workers::{Priority, WorkerPool};
 
 /// The owner of every request while no key is required. No key name contains a colon.
 const ANONYMOUS_OWNER: &str = ":anonymous";
+/// While the disk is slower than this, requests use the keys in memory.
+const RELOAD_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct AccessPolicy {
-    pub is_loopback: bool,
+    is_loopback: bool,
     /// Names of reverse proxies in front of a loopback listener.
-    pub allowed_hosts: Vec<String>,
+    allowed_hosts: Vec<String>,
     pub peers: Vec<NodeOrigin>,
     pub keys: Arc<KeyRing>,
+    key_file_reader: WorkerPool,
 }
 
 /// Who sent a request: a key, or anyone on loopback.
 #[derive(Clone)]
-pub struct Caller(Option<KeyRecord>);
+pub struct Caller(Option<CallerKey>);
+
+#[derive(Clone)]
+struct CallerKey {
+    hash: String,
+    record: KeyRecord,
+}
 
 impl AccessPolicy {
+    pub fn new(options: &ServerOptions, keys: Arc<KeyRing>) -> io::Result<Self> {
+        Ok(Self {
+            is_loopback: options.address.ip().is_loopback(),
+            allowed_hosts: options.allowed_hosts.clone(),
+            peers: options.peers.clone(),
+            keys,
+            key_file_reader: WorkerPool::new("api-keys", 1, Priority::Normal)?,
+        })
+    }
+
+    /// Makes a change to this node's key file take effect, without blocking the runtime.
+    pub async fn reload_keys(&self) {
+        let keys = Arc::clone(&self.keys);
+        let reload = self.key_file_reader.run(move || {
+            keys.reload_file();
+            Ok(())
+        });
+        let _ = tokio::time::timeout(RELOAD_TIMEOUT, reload).await;
+    }
+
+    /// Returns a future that yields an error when the key of `caller` is revoked. Without a key it never completes.
+    pub fn watch_revocation(&self, caller: &Caller) -> impl Future<Output = ApiError> + use<> {
+        let (mut keys, key_hash) = (self.keys.subscribe_keys(), caller.0.as_ref().map(|key| key.hash.clone()));
+        async move {
+            let is_revoked = keys
+                .wait_for(|keys| key_hash.as_ref().is_some_and(|hash| keys.get_active_record(hash).is_none()))
+                .await
+                .is_ok();
+            if !is_revoked {
+                std::future::pending::<()>().await;
+            }
+            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", "the API key was revoked")
+        }
+    }
+
     /// Refuses what a page of another site could make a browser send: directly (`Origin`), or by DNS rebinding (`Host`).
     pub fn check_host_and_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
         let host = headers.get(HOST).and_then(|host| host.to_str().ok()?.parse::<Authority>().ok());
@@ -66,8 +115,8 @@ impl AccessPolicy {
             return Ok(Caller(None));
         }
         let keys = self.keys.get_keys();
-        let record = extract_key(headers).and_then(|key| keys.find_active_record(&key).cloned());
-        record.map(|record| Caller(Some(record))).ok_or_else(|| {
+        let find_key = |hash: String| Some(CallerKey { record: keys.get_active_record(&hash)?.clone(), hash });
+        extract_key(headers).and_then(|key| find_key(hash_key(&key))).map(|key| Caller(Some(key))).ok_or_else(|| {
             let message = "send `Authorization: Bearer KEY` with an active key from `caldera keys create`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })
@@ -75,9 +124,16 @@ impl AccessPolicy {
 }
 
 impl Caller {
+    /// Returns an empty name if no key is required.
+    pub fn get_key_name(&self) -> String {
+        self.0.as_ref().map(|key| key.record.name.clone()).unwrap_or_default()
+    }
+
     /// Returns the key's name, and for a gateway also the user, as an owner. No key name contains a slash.
     pub fn get_owner(&self, headers: &HeaderMap) -> Result<Owner, ApiError> {
-        let Some(record) = &self.0 else { return Ok(Owner::from_identity(ANONYMOUS_OWNER.as_bytes())) };
+        let Some(CallerKey { record, .. }) = &self.0 else {
+            return Ok(Owner::from_identity(ANONYMOUS_OWNER.as_bytes()));
+        };
         let Some(header) = &record.identity_header else { return Ok(Owner::from_identity(record.name.as_bytes())) };
         // Without the header, all users of a misconfigured gateway would share one cache.
         let identity = get_identifier(headers, header)?.ok_or_else(|| {
@@ -133,7 +189,9 @@ mod tests {
     fn off_loopback_any_host_passes_and_a_key_is_always_required() {
         let directory = tempfile::tempdir().unwrap();
         let keys = Arc::new(KeyRing::open(KeyFile::new(directory.path())).unwrap());
-        let policy = AccessPolicy { is_loopback: false, allowed_hosts: Vec::new(), peers: Vec::new(), keys };
+        let policy =
+            AccessPolicy::new(&ServerOptions::new(([192, 0, 2, 1], 8080).into(), directory.path().into()), keys)
+                .unwrap();
         let mut headers = HeaderMap::from_iter([(HOST, "node-0.example:8080".parse().unwrap())]);
         assert!(policy.check_host_and_origin(&headers).is_ok());
         assert_eq!(policy.authenticate(&headers).err().unwrap().status, StatusCode::UNAUTHORIZED);

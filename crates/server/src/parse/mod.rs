@@ -1,6 +1,7 @@
 //! Validates the body of a completion request. It needs no model. The text crate validates each message.
 
 mod fields;
+mod labels;
 mod messages;
 #[cfg(test)]
 mod tests;
@@ -50,6 +51,7 @@ pub struct CompletionRequest {
     pub is_background: bool,
     pub is_streamed: bool,
     pub includes_usage: bool,
+    pub labels: BTreeMap<String, String>,
 }
 
 pub fn parse_request(endpoint: Endpoint, body: &[u8]) -> Result<CompletionRequest, ApiError> {
@@ -82,6 +84,7 @@ pub fn parse_request(endpoint: Endpoint, body: &[u8]) -> Result<CompletionReques
         is_background: body.get_flag("background")?,
         is_streamed: body.get_flag("stream")?,
         includes_usage: stream_options.map_or(Ok(false), |options| options.get_flag("include_usage"))?,
+        labels: labels::parse_labels(&body)?,
         prompt: match endpoint {
             Endpoint::Completions => parse_prompt(&body)?,
             Endpoint::ChatCompletions => parse_chat(&body)?,

@@ -64,13 +64,50 @@ fn revocation_wins_over_the_list_of_an_old_disk() {
     let files = directories.each_ref().map(|directory| KeyFile::new(directory.path()));
     let rings = files.clone().map(|file| KeyRing::open(file).unwrap());
     let [old_key, new_key] = [(); 2].map(|()| files[0].update(|keys| keys.create_key("alice", None)).unwrap());
+    rings[0].reload_file();
     rings[1].merge_peer_keys(&rings[0].get_keys().to_json());
     let old_key_id = blake3::hash(old_key.as_bytes()).to_hex()[..12].to_owned();
     assert_eq!(files[0].update(|keys| keys.revoke_keys(&old_key_id)).unwrap(), 1);
+    rings[0].reload_file();
     for (target, source) in [(0, 1), (1, 0)] {
         rings[target].merge_peer_keys(&rings[source].get_keys().to_json());
         let keys = files[target].read().unwrap();
         assert!(keys.find_active_record(&old_key).is_none() && keys.find_active_record(&new_key).is_some());
+    }
+}
+
+#[tokio::test]
+async fn revocation_ends_streams_and_cancels_the_requests_of_an_owner_without_a_key() {
+    let mut server = TestServer::start(Setup::new(&["a", "b"])).await;
+    server.lock_script().stall_index = Some(1);
+    let [old_key, new_key, other_key] = ["alice", "alice", "bob"].map(|name| server.create_key(name, None));
+    let gateway_key = server.create_key("portal", Some("X-User"));
+    let submit = |key: &str| server.post(COMPLETIONS, json!({"stream": true, "background": true})).bearer_auth(key);
+    let mut streams = Vec::new();
+    for key in [&old_key, &other_key, &gateway_key] {
+        let mut stream = EventStream::open(submit(key).header("X-User", "carol")).await;
+        stream.read_events(1).await;
+        streams.push(stream);
+    }
+    let ids: Vec<_> = streams.iter().map(|stream| stream.id.clone()).collect();
+    let file = KeyFile::new(server.directory.path());
+    file.update(|keys| keys.revoke_keys(&blake3::hash(old_key.as_bytes()).to_hex()[..12])).unwrap();
+    let error = streams.remove(0).read_to_end().await.pop().unwrap()["error"].take();
+    assert_eq!((&error["code"], &error["last_delivered_index"]), (&json!("invalid_api_key"), &json!(0)));
+    let request = fetch_json(server.get(&format!("/v1/requests/{}", ids[0])).bearer_auth(&new_key), 200).await;
+    assert_eq!(request["status"], "running");
+
+    // These revocations happen during an outage.
+    server.end_epoch().await;
+    file.update(|keys| keys.revoke_keys("alice").and(keys.revoke_keys("portal"))).unwrap();
+    assert_eq!(streams.pop().unwrap().read_to_end().await[0]["error"]["code"], "invalid_api_key");
+    server.lock_script().cancelled_ids.clear();
+    server.start_epoch().await;
+    wait_until(|| server.lock_script().cancelled_ids.len() == 2).await;
+    let keys = [server.create_key("alice", None), other_key, server.create_key("portal", Some("X-User"))];
+    for ((id, key), expected_status) in ids.iter().zip(keys).zip(["cancelled", "running", "cancelled"]) {
+        let request = server.get(&format!("/v1/requests/{id}")).bearer_auth(key).header("X-User", "carol");
+        assert_eq!(fetch_json(request, 200).await["status"], expected_status);
     }
 }
 

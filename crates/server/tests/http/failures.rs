@@ -1,5 +1,6 @@
 //! Outages, closed connections, retries, cancellation and deletion.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reqwest::Method;
@@ -112,6 +113,55 @@ async fn respond_async_is_recognized_among_other_preferences() {
     for (preferences, expected_status) in [("wait=10, Respond-Async; x=1", 202), ("wait=10", 200)] {
         let body = fetch_json(server.post(COMPLETIONS, json!({})).header("Prefer", preferences), expected_status).await;
         assert_eq!(body["object"] == "request", expected_status == 202);
+    }
+}
+
+#[tokio::test]
+async fn respond_async_retry_reports_the_saved_state_and_keeps_the_request_running() {
+    let server = start_stalled_server(Setup::new(&["a", "b"]), 1).await;
+    let build_request = || server.post(COMPLETIONS, json!({})).header("Idempotency-Key", "1");
+    let first_attempt = tokio::spawn(build_request().send());
+    wait_until(|| server.lock_script().started.len() == 1).await;
+    first_attempt.abort();
+    wait_until(|| server.lock_script().cancelled_ids.len() == 1).await;
+    let accepted = fetch_json(build_request().header("Prefer", "respond-async"), 202).await;
+    assert_eq!((&accepted["status"], &accepted["result"]["choices"][0]["text"]), (&json!("running"), &json!("a")));
+    server.wait_for_status(accepted["id"].as_str().unwrap(), "running").await;
+    assert_eq!(server.lock_script().cancelled_ids.len(), 1);
+
+    server.lock_script().stall_index = None;
+    let build_request = || server.post(COMPLETIONS, json!({})).header("Idempotency-Key", "2");
+    let completion = fetch_json(build_request(), 200).await;
+    let accepted = fetch_json(build_request().header("Prefer", "respond-async"), 202).await;
+    assert_eq!((&accepted["status"], &accepted["result"]["choices"]), (&json!("completed"), &completion["choices"]));
+}
+
+#[tokio::test]
+async fn drain_allows_retries_and_replays_but_starts_no_computation() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    let build_request = |key| server.post(COMPLETIONS, json!({})).header("Idempotency-Key", key);
+    let completion = fetch_json(build_request("saved"), 200).await;
+    server.lock_script().stall_index = Some(1);
+    let id = server.open_stream(COMPLETIONS, json!({})).await.id;
+    server.wait_for_status(&id, "interrupted").await;
+    server.group.is_draining.store(true, Ordering::Relaxed);
+    assert_eq!(fetch_json(build_request("saved"), 200).await["choices"], completion["choices"]);
+    assert_eq!(server.resume_stream(completion["id"].as_str().unwrap(), 1).await.read_to_end().await.len(), 3);
+    fetch_error(build_request("unknown"), 503, "group_draining").await;
+    fetch_error(server.get(&format!("/v1/requests/{id}/stream")), 503, "group_draining").await;
+    assert_eq!(server.lock_script().started.len(), 2);
+}
+
+#[tokio::test]
+async fn replayed_tokens_do_not_enter_the_latency_histograms() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    for _ in 0..3 {
+        let completion = fetch_json(server.post(COMPLETIONS, json!({})).header("Idempotency-Key", "1"), 200).await;
+        server.resume_stream(completion["id"].as_str().unwrap(), -1).await.read_to_end().await;
+    }
+    let metrics = server.get("/metrics").send().await.unwrap().text().await.unwrap();
+    for expected_line in ["caldera_first_token_seconds_count 1", "caldera_token_gap_seconds_count 2"] {
+        assert!(metrics.lines().any(|line| line == expected_line), "{metrics}");
     }
 }
 

@@ -3,5 +3,7 @@
 mod access;
 mod failures;
 mod harness;
+mod listing;
+mod load;
 mod output;
 mod refusals;

@@ -174,7 +174,7 @@ async fn buffered_bodies_are_bounded_and_small_requests_still_pass() {
 #[tokio::test]
 async fn draining_refuses_only_new_requests() {
     let server = TestServer::start(Setup::new(&["a"])).await;
-    let id = server.open_stream(CHAT, json!({})).await.id;
+    let id = server.open_stream(CHAT, json!({"background": true})).await.id;
     server.group.is_draining.store(true, Ordering::Relaxed);
     fetch_error(server.post(CHAT, json!({})), 503, "group_draining").await;
     fetch_error(server.get("/health"), 503, "group_draining").await;
@@ -186,6 +186,10 @@ async fn health_fails_while_a_disk_is_nearly_full() {
     let server = TestServer::start(Setup::new(&[])).await;
     server.group.is_disk_full.store(true, Ordering::Relaxed);
     fetch_error(server.get("/health"), 503, "disk_full").await;
+    let metrics = server.get("/metrics").send().await.unwrap().text().await.unwrap();
+    assert!(
+        metrics.contains("\ncaldera_group_serving 0") && metrics.contains("caldera_group_state{state=\"disk_full\"} 1")
+    );
     server.group.is_disk_full.store(false, Ordering::Relaxed);
     fetch_json(server.get("/health"), 200).await;
 }
@@ -197,7 +201,8 @@ async fn every_documented_operation_exists() {
     for (path, operations) in document["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys().filter(|key| *key != "parameters") {
             let id: Value = fetch_json(server.post(CHAT, json!({})), 200).await["id"].take();
-            let path = path.replace("{id}", id.as_str().unwrap());
+            let query = if path == "/v1/requests" { "?metadata[matter]=1" } else { "" };
+            let path = path.replace("{id}", id.as_str().unwrap()) + query;
             let request = match method.as_str() {
                 "post" => server.post(&path, json!({})),
                 method => server.build_request(method.to_uppercase().parse().unwrap(), &path),

@@ -3,11 +3,22 @@
 
 const PANIC_EXIT_CODE: i32 = 101;
 
-pub struct PanicGuard;
+/// Ends the process if a panic starts while it is alive.
+pub struct PanicGuard {
+    /// A guard in a destructor must ignore the panic that is already unwinding.
+    was_panicking: bool,
+}
+
+impl PanicGuard {
+    #[expect(clippy::new_without_default)]
+    pub fn new() -> Self {
+        Self { was_panicking: std::thread::panicking() }
+    }
+}
 
 impl Drop for PanicGuard {
     fn drop(&mut self) {
-        if std::thread::panicking() {
+        if std::thread::panicking() && !self.was_panicking {
             std::process::exit(PANIC_EXIT_CODE);
         }
     }
@@ -16,7 +27,7 @@ impl Drop for PanicGuard {
 pub async fn exit_on_panic<T>(task: impl Future<Output = T>) -> T {
     let mut task = std::pin::pin!(task);
     std::future::poll_fn(|context| {
-        let _guard = PanicGuard;
+        let _guard = PanicGuard::new();
         task.as_mut().poll(context)
     })
     .await

@@ -1,0 +1,75 @@
+//! `caldera requests`, revocation and heavy replay, on real processes.
+
+mod support;
+
+use std::process::Output;
+
+use serde_json::{Value, json};
+use support::{EventStream, TestGroup, create_body, create_command, wait_until};
+
+fn run_command(group: &TestGroup, arguments: &[&str]) -> Output {
+    create_command().args(arguments).arg("--config").arg(group.get_data_directory()).output().unwrap()
+}
+
+fn read_output(group: &TestGroup, arguments: &[&str]) -> String {
+    let output = run_command(group, arguments);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Returns (ID, owner, status) for each row.
+fn list_requests(group: &TestGroup, selection: &[&str]) -> Vec<[String; 3]> {
+    let table = read_output(group, &[&["requests", "list"], selection].concat());
+    assert!(!table.contains("canary"));
+    let split_row = |row: &str| std::array::from_fn(|index| row.split_whitespace().nth(index).unwrap().to_owned());
+    table.lines().skip(1).map(split_row).collect()
+}
+
+#[test]
+fn operator_selects_requests_by_id_owner_and_label_and_revocation_cancels_them() {
+    let mut group = TestGroup::start(2, &["--link-latency-us", "2000"]);
+    let alice = read_output(&group, &["keys", "create", "alice"]);
+    let portal = read_output(&group, &["keys", "create", "portal", "--identity-header", "X-User"]);
+    let submit = |key: &str, user: &str, matter: &str| {
+        let mut body = create_body(0, 4, 30_000);
+        (body["background"], body["metadata"]) = (true.into(), json!({"matter": matter}));
+        let request = group.client.post(group.get_url(0) + "/v1/completions").json(&body);
+        EventStream::new(request.bearer_auth(key.trim()).header("X-User", user).send().unwrap()).request_id
+    };
+    let ids = [(&alice, "", "canary-1"), (&alice, "", "canary-2"), (&portal, "Bob", "canary-1"), (&portal, "Eve", "")]
+        .map(|(key, user, matter)| submit(key, user, matter));
+    let create_row =
+        |index: usize, status: &str| [&ids[index], ["alice", "portal"][index / 2], status].map(String::from);
+    assert_eq!(list_requests(&group, &["--owner", "Portal"]), [create_row(3, "running"), create_row(2, "running")]);
+    assert_eq!(list_requests(&group, &["--owner", "portal/Bob"]), [create_row(2, "running")]);
+    assert_eq!(read_output(&group, &["requests", "cancel", &ids[1]]), "Cancelled 1 request(s).\n");
+    for refused in [&["requests", "delete"][..], &["requests", "delete", "--label", "matter=Canary-1"]] {
+        assert!(!run_command(&group, refused).status.success());
+    }
+    assert!(read_output(&group, &["requests", "delete", "--label", "matter=canary-1"]).starts_with("Deleted 2 "));
+    assert_eq!(list_requests(&group, &[]), [create_row(3, "running"), create_row(1, "cancelled")]);
+
+    group.stop();
+    read_output(&group, &["keys", "revoke", "portal"]);
+    group.restart(2, &["--link-latency-us", "2000"]);
+    wait_until("the request is cancelled", || list_requests(&group, &[&ids[3]]) == [create_row(3, "cancelled")]);
+}
+
+#[test]
+fn concurrent_replays_of_a_long_output_end_no_epoch() {
+    const TOKEN_COUNT: u32 = 3000;
+    let group = TestGroup::start(2, &[]);
+    let mut body = create_body(0, 4, TOKEN_COUNT);
+    (body["logprobs"], body["stream"]) = (20.into(), false.into());
+    let completion: Value = group.send_post(0, "/v1/completions", &body).json().unwrap();
+    let id = completion["id"].as_str().unwrap();
+    std::thread::scope(|scope| {
+        for index in 0..200 {
+            let group = &group;
+            scope.spawn(move || {
+                assert_eq!(group.resume_stream(index % 2, id, i64::from(TOKEN_COUNT) - 201).count(), 201)
+            });
+        }
+    });
+    assert_eq!(group.get_cluster_status(0)["ended_epoch_count"], 0);
+}

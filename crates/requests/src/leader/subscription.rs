@@ -1,0 +1,102 @@
+//! Sends a request's tokens to its readers, each within its own flow control window.
+//!
+//! A reader's node extends the window as it consumes tokens. No call therefore copies more than one window, whatever the
+//! length of the output, and a reader that stops holds at most one window on its node.
+
+use super::Leader;
+use super::entry::Entry;
+use crate::api::RequestId;
+use crate::message::{CallId, Event, Message, TokenWindow};
+
+pub(super) struct Subscriber {
+    pub rank: usize,
+    pub call_id: CallId,
+    /// `first_index` is the next token to send.
+    window: TokenWindow,
+    /// The token count of a snapshot, or `None` for a stream, which continues to the end of the request.
+    snapshot_token_count: Option<u32>,
+}
+
+impl Subscriber {
+    pub fn is_stream(&self) -> bool {
+        self.snapshot_token_count.is_none()
+    }
+}
+
+impl Leader {
+    /// Replies with the confirmed state. The tokens up to now follow as events.
+    pub(super) fn send_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
+        let snapshot_token_count = Some(self.entries[&id].released_count as u32);
+        let window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
+        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count });
+    }
+
+    /// Replies with the confirmed state. The tokens from `window.first_index` and the final state follow as events.
+    pub(super) fn open_stream(&mut self, id: RequestId, rank: usize, call_id: CallId, window: TokenWindow) {
+        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count: None });
+    }
+
+    fn add_subscriber(&mut self, id: RequestId, mut subscriber: Subscriber) {
+        let entry = self.entries.get_mut(&id).expect("the caller has the entry");
+        let reply = Message::Reply { call_id: subscriber.call_id, reply: Ok(Some(entry.create_snapshot())) };
+        self.outbox.push((subscriber.rank, reply));
+        if entry.send_window(&mut subscriber, &mut self.rank_events) {
+            entry.subscribers.push(subscriber);
+        }
+    }
+
+    /// The subscription may have ended while the call was in transit.
+    pub(super) fn extend_window(&mut self, id: RequestId, rank: usize, call_id: CallId, end_index: u32) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let Some(mut subscriber) = entry.remove_subscriber(rank, call_id) else { return };
+        subscriber.window.end_index = end_index;
+        if entry.send_window(&mut subscriber, &mut self.rank_events) {
+            entry.subscribers.push(subscriber);
+        }
+        self.drop_unused_entry(id);
+    }
+
+    /// Sends the released tokens that fit in each window, and the final state after the last of them.
+    pub(super) fn update_subscribers(&mut self, id: RequestId) {
+        let entry = self.entries.get_mut(&id).expect("the caller has the entry");
+        let mut subscribers = std::mem::take(&mut entry.subscribers);
+        subscribers.retain_mut(|subscriber| entry.send_window(subscriber, &mut self.rank_events));
+        entry.subscribers = subscribers;
+    }
+
+    pub(super) fn publish_event(&mut self, id: RequestId, event: &Event) {
+        for subscriber in self.entries[&id].subscribers.iter().filter(|subscriber| subscriber.is_stream()) {
+            self.rank_events[subscriber.rank].push((subscriber.call_id, event.clone()));
+        }
+    }
+}
+
+impl Entry {
+    pub(super) fn remove_subscriber(&mut self, rank: usize, call_id: CallId) -> Option<Subscriber> {
+        let index = self.subscribers.iter().position(|other| (other.rank, other.call_id) == (rank, call_id))?;
+        Some(self.subscribers.swap_remove(index))
+    }
+
+    /// Returns whether the subscription continues. `Message::Deleted` ends those of a deleted request.
+    fn send_window(&self, subscriber: &mut Subscriber, rank_events: &mut [Vec<(CallId, Event)>]) -> bool {
+        if self.state.is_deleted() {
+            return true;
+        }
+        let Subscriber { rank, call_id, window, snapshot_token_count } = subscriber;
+        let available_count = snapshot_token_count.unwrap_or(self.released_count as u32);
+        for index in window.first_index..window.end_index.min(available_count) {
+            rank_events[*rank].push((*call_id, Event::Token { index, token: self.tokens[index as usize].clone() }));
+            window.first_index = index + 1;
+        }
+        let is_complete = window.first_index >= available_count;
+        if snapshot_token_count.is_some() {
+            return !is_complete;
+        }
+        let has_ended = is_complete && !self.state.is_running() && self.unconfirmed_write_count == 0;
+        if has_ended {
+            let cached_token_count = self.state.cached_token_count.unwrap_or(0);
+            rank_events[*rank].push((*call_id, Event::Ended { status: self.get_status(), cached_token_count }));
+        }
+        !has_ended
+    }
+}

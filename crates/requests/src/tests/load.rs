@@ -1,0 +1,81 @@
+//! Work and memory per client call are bounded, whatever the size of the output or of the store.
+
+use std::sync::Arc;
+
+use caldera_engine::FinishReason;
+
+use super::engine::{OWNER, compute_reference, create_request};
+use super::group::Group;
+use super::{create_id, create_record};
+use crate::api::{RequestError, StreamEvent};
+use crate::message::Operation;
+use crate::options::{RequestOptions, WINDOW_TOKEN_COUNT};
+use crate::record::Phase;
+use crate::store::StoreCommand;
+
+const TOKEN_COUNT: u32 = 5000;
+/// A token of the scripted engine takes about 20 bytes in an event.
+const WINDOW_BYTE_COUNT: usize = 32 * WINDOW_TOKEN_COUNT as usize;
+
+#[test]
+fn replays_snapshots_and_new_epochs_send_one_window_at_a_time() {
+    let mut group = Group::create(2, RequestOptions::default());
+    let (id, request) = (create_id(1), create_request(1, TOKEN_COUNT));
+    let mut record = create_record(id, request.clone(), Phase::Completed(FinishReason::Length), 0);
+    record.tokens = compute_reference(&request);
+    for machine in &mut group.machines {
+        machine.store.execute_command(&StoreCommand::Write(vec![record.clone()])).unwrap();
+    }
+    group.form_epoch();
+    group.max_message_byte_count = 0;
+    assert!(group.get_snapshot(id).unwrap().tokens == record.tokens);
+    let (call, mut tokens) = (group.open_stream(1, id, None).unwrap(), Vec::new());
+    for round_index in 0.. {
+        let buffered: Vec<_> = std::iter::from_fn(|| group.poll_event(call)).take(TOKEN_COUNT as usize).collect();
+        let token_count = tokens.len();
+        tokens.extend(buffered.iter().filter_map(|event| match event {
+            StreamEvent::Token { token, .. } => Some(token.clone()),
+            _ => None,
+        }));
+        assert!(tokens.len() - token_count <= WINDOW_TOKEN_COUNT as usize);
+        assert!(group.max_message_byte_count <= 2 * WINDOW_BYTE_COUNT, "{}", group.max_message_byte_count);
+        if matches!(buffered.last().unwrap(), StreamEvent::Finished { .. }) {
+            break;
+        }
+        if round_index == 15 {
+            group.form_epoch();
+        }
+        group.deliver_all();
+    }
+    assert!(tokens == record.tokens);
+    group.close_call(call);
+    assert_eq!(group.machines[0].node.get_leader().unwrap().get_item_count(), 0);
+}
+
+#[test]
+fn deletion_ends_a_snapshot_whose_tokens_are_still_arriving() {
+    let mut group = Group::create_with_window(2, RequestOptions::default(), 2);
+    group.form_epoch();
+    let (id, _) = group.submit_request(0, create_request(1, 20)).unwrap();
+    group.run_steps(30);
+    let snapshot_call = group.start_call(1, id, OWNER, Operation::Get, None).unwrap();
+    group.deliver_message(1, 0);
+    let deletion_call = group.start_call(0, id, OWNER, Operation::Delete, None).unwrap();
+    assert!(group.wait_for_reply(deletion_call).is_ok());
+    assert_eq!(group.wait_for_reply(snapshot_call).err(), Some(RequestError::NotFound));
+}
+
+#[test]
+fn listing_has_a_submission_that_preceded_it_and_is_not_yet_saved() {
+    let mut group = Group::start(2);
+    let list = Operation::List { filter: Arc::default(), after: None };
+    for expected_count in 1..=2 {
+        let mut request = create_request(expected_count, 100);
+        request.idempotency = Some(crate::Idempotency::new(OWNER, &expected_count.to_le_bytes(), b""));
+        group.start_submission(1, request).unwrap();
+        let call = group.start_call(1, create_id(0), OWNER, list.clone(), None).unwrap();
+        group.wait_for_reply(call).unwrap();
+        let page = group.machines[1].node.clients.take_page(call.call_id).unwrap();
+        assert_eq!(page.listings.len(), expected_count as usize);
+    }
+}

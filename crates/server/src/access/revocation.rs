@@ -1,0 +1,43 @@
+//! Cancels the unfinished requests of each owner who has no active key left.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use caldera_requests::{RequestAction, RequestFilter, apply_action};
+use tokio::time::sleep;
+
+use crate::routes::ServerState;
+
+/// How soon a change to this node's key file takes effect without a request, and a failed cancellation is repeated.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The second pass finds a request that was authenticated just before the revocation, and saved after the first pass.
+const PASS_COUNT: usize = 2;
+
+/// Every node does this, also when it starts, so no failure can leave such a request running.
+pub async fn enforce_revocations(state: Arc<ServerState>) {
+    let (mut revoked_names, mut remaining_pass_count) = (Vec::new(), 0);
+    let keys = &state.access.keys;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        state.access.reload_keys().await;
+        let names = keys.get_keys().list_revoked_names();
+        if names != revoked_names {
+            (revoked_names, remaining_pass_count) = (names, PASS_COUNT);
+        }
+        // A stale list may lack an owner's new key.
+        if remaining_pass_count == 0 || revoked_names.is_empty() || keys.is_stale() {
+            continue;
+        }
+        let Ok(services) = state.get_services() else { continue };
+        let filter = RequestFilter { identities: revoked_names.clone(), ..RequestFilter::default() };
+        if let Ok(listings) = apply_action(&*services.backend, RequestAction::Cancel, filter).await {
+            remaining_pass_count -= 1;
+            if !listings.is_empty() {
+                tracing::info!(
+                    request_count = listings.len(),
+                    "cancelled the requests of owners without an active key"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! `GET /v1/requests` and `DELETE /v1/requests`, which select the caller's own requests by label.
+
+use axum::Extension;
+use axum::Json;
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing, apply_action};
+use serde_json::{Value, json};
+
+use crate::access::Caller;
+use crate::error::ApiError;
+use crate::routes::SharedState;
+
+const DEFAULT_PAGE_SIZE: usize = 100;
+const MAX_PAGE_SIZE: usize = 1000;
+
+type Parameters = Vec<(String, String)>;
+
+/// Moves each `metadata[NAME]=VALUE` from `parameters` into a filter for the caller's requests.
+fn take_filter(caller: &Caller, headers: &HeaderMap, parameters: &mut Parameters) -> Result<RequestFilter, ApiError> {
+    let mut filter = RequestFilter { owner: Some(caller.get_owner(headers)?), ..RequestFilter::default() };
+    for (name, value) in std::mem::take(parameters) {
+        match name.strip_prefix("metadata[").and_then(|rest| rest.strip_suffix(']')) {
+            Some(label_name) if filter.labels.contains_key(label_name) => {
+                return Err(ApiError::invalid_parameter("metadata", "given at most once for each name"));
+            }
+            Some(label_name) => drop(filter.labels.insert(label_name.to_owned(), value)),
+            None => parameters.push((name, value)),
+        }
+    }
+    Ok(filter)
+}
+
+pub async fn list_requests(
+    State(state): SharedState,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    Query(mut parameters): Query<Parameters>,
+) -> Result<Json<Value>, ApiError> {
+    let filter = take_filter(&caller, &headers, &mut parameters)?;
+    let create_cursor_error = || ApiError::invalid_parameter("after", "the ID of a request in this list");
+    let (mut page_size, mut after) = (DEFAULT_PAGE_SIZE, None);
+    for (name, value) in parameters {
+        match name.as_str() {
+            "limit" => {
+                page_size =
+                    (value.trim().parse().ok().filter(|size| (1..=MAX_PAGE_SIZE).contains(size))).ok_or_else(|| {
+                        ApiError::invalid_parameter("limit", &format!("an integer from 1 to {MAX_PAGE_SIZE}"))
+                    })?;
+            }
+            "after" => after = Some(value.parse::<RequestId>().map_err(|_| create_cursor_error())?),
+            _ => return Err(ApiError::invalid_parameter("query", "made of `metadata[NAME]`, `limit` and `after`")),
+        }
+    }
+    let listings = state.get_services()?.backend.list_requests(filter).await?;
+    let first_index = match after {
+        Some(id) => 1 + listings.iter().position(|listing| listing.id == id).ok_or_else(create_cursor_error)?,
+        None => 0,
+    };
+    let page = &listings[first_index..listings.len().min(first_index + page_size)];
+    Ok(Json(json!({
+        "object": "list",
+        "data": page.iter().map(render_listing).collect::<Value>(),
+        "last_id": page.last().map(|listing| listing.id.to_string()),
+        "has_more": first_index + page.len() < listings.len(),
+    })))
+}
+
+fn render_listing(listing: &RequestListing) -> Value {
+    json!({
+        "id": listing.id.to_string(),
+        "object": "request",
+        "status": listing.status.get_name(),
+        "created": (listing.metadata.created_unix_s > 0).then_some(listing.metadata.created_unix_s),
+        "metadata": listing.metadata.labels,
+        "prompt_tokens": listing.prompt_token_count,
+        "last_token_index": i64::from(listing.token_count) - 1,
+    })
+}
+
+pub async fn delete_requests(
+    State(state): SharedState,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    Query(mut parameters): Query<Parameters>,
+) -> Result<Json<Value>, ApiError> {
+    let filter = take_filter(&caller, &headers, &mut parameters)?;
+    // Otherwise a misspelled or omitted label would erase all of the caller's requests.
+    if filter.labels.is_empty() || !parameters.is_empty() {
+        return Err(ApiError::invalid_parameter("query", "made of one or more `metadata[NAME]=VALUE`"));
+    }
+    let listings = apply_action(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;
+    let render = |listing: &RequestListing| json!({"id": listing.id.to_string(), "object": "request", "deleted": true});
+    Ok(Json(json!({"object": "list", "data": listings.iter().map(render).collect::<Value>()})))
+}

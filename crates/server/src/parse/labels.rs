@@ -1,0 +1,25 @@
+//! Reads the labels of a request from its `metadata`.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Map, Value};
+
+use super::fields::Fields;
+use crate::error::ApiError;
+use crate::limits::MAX_LABEL_BYTE_COUNT;
+
+/// A number or a boolean becomes its JSON text. Gateways also put arrays and objects there, which are not labels.
+pub fn parse_labels(body: &Fields) -> Result<BTreeMap<String, String>, ApiError> {
+    let members: Map<String, Value> = body.get_structured("metadata", "an object")?.unwrap_or_default();
+    let create_label = |(name, value)| match value {
+        Value::String(text) => Some((name, text)),
+        Value::Number(_) | Value::Bool(_) => Some((name, value.to_string())),
+        _ => None,
+    };
+    let labels: BTreeMap<String, String> = members.into_iter().filter_map(create_label).collect();
+    if labels.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > MAX_LABEL_BYTE_COUNT {
+        let expected = format!("an object whose names and values have at most {MAX_LABEL_BYTE_COUNT} bytes together");
+        return Err(body.create_error("metadata", &expected));
+    }
+    Ok(labels)
+}
