@@ -17,7 +17,9 @@ pub const MAX_STOP_STRING_BYTE_COUNT: usize = 256;
 pub const MAX_LOGIT_BIAS_COUNT: usize = 1024;
 /// Bounds `Idempotency-Key` and a gateway's identity header.
 pub const MAX_IDENTIFIER_BYTE_COUNT: usize = 256;
-/// Bounds the names and values in `metadata`. OpenAI's limits allow 9,216 characters.
+/// In characters, as in OpenAI's API.
+pub const MAX_LABEL_LENGTH: usize = 512;
+/// Bounds the names and values of a request's labels. OpenAI's limits allow 9,216 characters.
 pub const MAX_LABEL_BYTE_COUNT: usize = 16 << 10;
 pub const MAX_CONNECTION_COUNT: usize = 4096;
 

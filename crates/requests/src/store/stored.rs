@@ -7,6 +7,7 @@
 //! Unknown names are refused, since a program that ignored a newer one's field would generate other tokens.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use caldera_engine::{FinishReason, Refusal, SamplingParameters, TokenLogprobs};
@@ -16,7 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::frame::{Frame, FrameKind, MAX_ROW_BYTE_COUNT};
 use super::lookup::LookupKey;
 use super::{Metadata, Row, StoreError, StoreResult};
-use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, Token};
+use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata, Token};
 use crate::record::{Body, Fingerprint, Phase, State, Summary, Suspicion, Version};
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -67,6 +68,16 @@ struct StoredRequest {
     is_background: bool,
     #[serde(with = "serde_bytes")]
     presentation: Vec<u8>,
+    #[serde(with = "StoredRequestMetadata", default, skip_serializing_if = "is_default")]
+    metadata: RequestMetadata,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "RequestMetadata", deny_unknown_fields)]
+struct StoredRequestMetadata {
+    key_name: String,
+    created_unix_s: u64,
+    labels: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -201,6 +212,7 @@ enum StoredError {
     ModelChanged,
     CrashedGroup { trial_count: u8 },
     Diverged { index: u32 },
+    Draining,
 }
 
 #[derive(Serialize, Deserialize)]

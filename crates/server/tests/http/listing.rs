@@ -64,6 +64,6 @@ async fn call_that_was_stopped_before_its_response_is_listed() {
     let deleted = fetch_json(server.build_request(Method::DELETE, "/v1/requests?metadata[conversation]=1"), 200).await;
     assert_eq!(list_ids(&deleted).len(), 1);
     assert_eq!(list_ids(&fetch_json(server.get("/v1/requests"), 200).await).len(), 0);
-    let oversized = json!({"metadata": {"title": "x".repeat(20_000)}});
+    let oversized = json!({"metadata": {"x".repeat(20_000): 1}});
     assert_eq!(fetch_error(server.post(CHAT, oversized), 400, "invalid_parameter").await["param"], "metadata");
 }
