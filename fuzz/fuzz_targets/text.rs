@@ -62,7 +62,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         tool_call_format: Some([Hermes, Glm, QwenCoder, Granite, Llama3][usize::from(selector) % 5]),
         ..ChatOutputOptions::default()
     };
-    let options = OutputOptions { stop_strings: Vec::new(), chat: Some(chat) };
+    let options = OutputOptions { chat: Some(chat), ..OutputOptions::default() };
     assert!(decode_reply(&token_ids, &options) == decode_reply(&byte_ids, &options));
 
     if let Ok(text) = String::from_utf8(bytes) {

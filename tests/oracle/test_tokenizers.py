@@ -3,6 +3,7 @@
 import json
 import random
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -152,6 +153,105 @@ def test_template_features(directory: Path, tokenizer: Any, tmp_path: Path) -> N
     expected_text = tokenizer.apply_chat_template(messages, **options)
     assert tokenizer.decode(token_ids, clean_up_tokenization_spaces=False) == expected_text
     assert token_ids == tokenizer.encode(expected_text)
+
+
+def create_added_token(content: str, **flags: bool) -> dict[str, Any]:
+    defaults = {"single_word": False, "lstrip": False, "rstrip": False, "normalized": False, "special": True}
+    return {"content": content, **defaults, **flags}
+
+
+def create_sentencepiece_files() -> dict[str, Any]:
+    """Return the files of a small tokenizer in the form of Llama 2, by name."""
+    pieces = ["<unk>", "<s>", "</s>", *(f"<0x{byte:02X}>" for byte in range(256)), "▁", "a", "b", "▁a", "ab", "<sep>"]
+    normalizers = [{"type": "Prepend", "prepend": "▁"}, {"type": "Replace", "pattern": {"String": " "}, "content": "▁"}]
+    vocabulary = {piece: index for index, piece in enumerate(pieces)}
+    model = {"vocab": vocabulary, "merges": ["▁ a", "a b"], "byte_fallback": True, "unk_token": "<unk>"}
+    template = "{% for message in messages %}{{ message.content }}</s> </s>{% endfor %}"
+    return {
+        "tokenizer.json": {
+            "version": "1.0",
+            "added_tokens": [{"id": index, **create_added_token(pieces[index])} for index in range(3)],
+            "normalizer": {"type": "Sequence", "normalizers": normalizers},
+            "model": {"type": "BPE", **model},
+        },
+        "tokenizer_config.json": {"bos_token": "<s>", "eos_token": "</s>", "chat_template": template},
+    }
+
+
+def set_prefix(files: dict[str, Any], *token_ids: int) -> None:
+    spellings = [files["tokenizer.json"]["added_tokens"][token_id]["content"] for token_id in token_ids]
+    single = [{"SpecialToken": {"id": text, "type_id": 0}} for text in spellings]
+    single.append({"Sequence": {"id": "A", "type_id": 0}})
+    files["tokenizer.json"]["post_processor"] = {
+        "type": "TemplateProcessing",
+        "single": single,
+        "pair": [*single, {"Sequence": {"id": "B", "type_id": 0}}],
+        "special_tokens": {
+            text: {"id": text, "ids": [token_id], "tokens": [text]}
+            for text, token_id in zip(spellings, token_ids, strict=True)
+        },
+    }
+
+
+def set_metaspace(files: dict[str, Any], scheme: str) -> None:
+    pre_tokenizer = {"type": "Metaspace", "replacement": "▁", "prepend_scheme": scheme, "split": False}
+    files["tokenizer.json"].update(normalizer=None, pre_tokenizer=pre_tokenizer)
+
+
+def set_token_variables(files: dict[str, Any]) -> None:
+    files["tokenizer_config.json"].update(
+        pad_token="<unk>",
+        unk_token={"__type": "AddedToken", **create_added_token("<unk>")},
+        extra_special_tokens={"separator_token": "<sep>"},
+        chat_template="{{ pad_token }}{{ unk_token }}{{ messages[0].content }}{{ separator_token }}{{ mask_token }}",
+    )
+
+
+CONFIGURATIONS: dict[str, Callable[[dict[str, Any]], object]] = {
+    "normalized": lambda files: files["tokenizer.json"]["added_tokens"][2].update(normalized=True),
+    "single_word": lambda files: files["tokenizer.json"]["added_tokens"][2].update(single_word=True),
+    "metaspace_first": lambda files: set_metaspace(files, "first"),
+    "metaspace_always": lambda files: set_metaspace(files, "always"),
+    "bos_prefix": lambda files: set_prefix(files, 1),
+    "two_token_prefix": lambda files: set_prefix(files, 0, 1),
+    "add_bos_token": lambda files: files["tokenizer_config.json"].update(add_bos_token=True),
+    "added_tokens_decoder": lambda files: files["tokenizer_config.json"].update(
+        added_tokens_decoder={
+            "2": create_added_token("</s>", rstrip=True),
+            "265": create_added_token("<extra>"),
+            "266": create_added_token("ba", special=False),
+        }
+    ),
+    "added_tokens_file": lambda files: files.update({"added_tokens.json": {"<extra>": 265}}),
+    "additional_special_tokens": lambda files: files["tokenizer_config.json"].update(
+        additional_special_tokens=["<sep>"]
+    ),
+    "token_variables": set_token_variables,
+    "additional_chat_templates": lambda files: files.update(
+        {
+            "chat_template.jinja": "a{{ messages[0].content }}",
+            "additional_chat_templates/tool_use.jinja": "<tool_call>{{ tools | tojson }}{{ messages[0].content }}",
+        }
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CONFIGURATIONS)
+def test_tokenizer_configuration(name: str, tmp_path: Path) -> None:
+    files = create_sentencepiece_files()
+    CONFIGURATIONS[name](files)
+    for file_name, content in files.items():
+        (tmp_path / file_name).parent.mkdir(exist_ok=True)
+        (tmp_path / file_name).write_text(content if isinstance(content, str) else json.dumps(content))
+    tokenizer = transformers.PreTrainedTokenizerFast.from_pretrained(tmp_path)
+    texts = ("a b", " ab", "a</s>b", "a </s> b", "</s></s>a", "a<extra>b <extra> ba<sep>a")
+    prompts = [{"prompt": text, "add_special_tokens": flag} for text in texts for flag in (True, False)]
+    for prompt, token_ids in zip(prompts, encode_requests(tmp_path, prompts), strict=True):
+        assert token_ids == tokenizer.encode(prompt["prompt"], add_special_tokens=prompt["add_special_tokens"]), prompt
+    messages = [{"role": "user", "content": "a b"}]
+    for tools in (None, TOOLS) if name == "additional_chat_templates" else (None,):
+        expected_ids = tokenizer.apply_chat_template(messages, tools=tools, return_dict=False)
+        assert encode_requests(tmp_path, [{"messages": messages, "tools": tools}]) == [expected_ids]
 
 
 def test_sentencepiece_equals_llama_cpp(tmp_path: Path) -> None:

@@ -9,7 +9,7 @@ use caldera_cluster::resources::get_core_count;
 use caldera_engine::{Generation, Reference};
 use caldera_server::{Endpoint, encode_prompt, parse_request};
 use caldera_system::MAX_THREAD_COUNT;
-use caldera_text::{OutputDecoder, OutputOptions, TextModel, TextOptions};
+use caldera_text::{OutputDecoder, OutputOptions, SamplingDefaults, TextModel, TextOptions};
 use indicatif::ProgressBar;
 
 use crate::model_source::KernelArguments;
@@ -33,13 +33,14 @@ struct Job<'a> {
 pub fn verify_records(
     checkpoint: &Checkpoint,
     kernels: &KernelArguments,
+    sampling_overrides: SamplingDefaults,
     records: &[RequestRecord],
     thread_count: Option<usize>,
 ) -> Result<()> {
     let started_at = Instant::now();
     let token_count: usize = records.iter().map(|record| record.token_ids.len()).sum();
     ensure!(token_count > 0, "the records have no token_ids to compare");
-    let text_model = TextModel::load(checkpoint, TextOptions::default())?;
+    let text_model = TextModel::load(checkpoint, TextOptions { sampling_overrides, ..TextOptions::default() })?;
     let mut jobs = (records.iter().enumerate())
         .map(|(index, record)| create_job(&text_model, index, record).with_context(|| format!("record {index}")))
         .collect::<Result<Vec<_>>>()?;
@@ -75,7 +76,8 @@ pub fn verify_records(
 
 fn create_job<'a>(text_model: &TextModel, record_index: usize, record: &'a RequestRecord) -> Result<Job<'a>> {
     let body = serde_json::to_vec(&record.body)?;
-    let request = parse_request(Endpoint::Completions, &body).map_err(|error| anyhow!(error.message))?;
+    let request = parse_request(Endpoint::Completions, &body, text_model.get_sampling_defaults())
+        .map_err(|error| anyhow!(error.message))?;
     ensure!(request.has_seed || request.sampling.temperature == 0.0, "a sampled request needs a seed");
     let (prompt, _) = encode_prompt(text_model, request.prompt)?;
     // One token more than the record has is enough to show that the record ends too early.
@@ -93,7 +95,7 @@ fn create_job<'a>(text_model: &TextModel, record_index: usize, record: &'a Reque
         max_token_count: Some(max_token_count),
         stop_token_ids: if request.ignores_eos { Vec::new() } else { text_model.get_stop_token_ids().to_vec() },
     };
-    let output_options = OutputOptions { stop_strings: request.stop_strings, chat: None };
+    let output_options = OutputOptions { stop_strings: request.stop_strings, ..OutputOptions::default() };
     Ok(Job { record_index, record, generation, output_options, cost })
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 pub use bytesize::ByteSize;
+use caldera_text::SamplingDefaults;
 use serde::{Deserialize, Serialize};
 
 const MAX_WORK_SHARE: usize = 1000;
@@ -57,6 +58,8 @@ define_settings! {
     quantize: String,
     /// A file that replaces the model's chat template.
     chat_template: PathBuf,
+    /// Values for the sampling parameters that a request omits. Each replaces the model's. Equal on all nodes.
+    sampling: SamplingDefaults,
     /// Holds the request store and the lock. Default: the node's name.
     data_directory: PathBuf,
     /// Holds the model hash and the packed weights, in a subdirectory for each node. Default: `cache` in `data_directory`.
@@ -108,6 +111,7 @@ define_settings! {
 impl Settings {
     /// Returns a message that names the first value that is out of range.
     pub(crate) fn validate_ranges(&self) -> Result<(), String> {
+        self.sampling.unwrap_or_default().validate_ranges().map_err(|message| format!("sampling.{message}"))?;
         let max_thread_count = caldera_system::MAX_THREAD_COUNT;
         if let Some(threads) = self.threads.filter(|threads| !(1..=max_thread_count).contains(threads)) {
             return Err(format!("threads is {threads}; set it to a value from 1 to {max_thread_count}"));

@@ -8,12 +8,15 @@ use crate::{HubError, Result};
 const SINGLE_WEIGHT_NAME: &str = "model.safetensors";
 const INDEX_NAME: &str = "model.safetensors.index.json";
 const REQUIRED_NAMES: [&str; 2] = ["config.json", "tokenizer.json"];
-const OPTIONAL_NAMES: [&str; 6] = [
+const OPTIONAL_NAMES: [&str; 9] = [
     "tokenizer_config.json",
     "generation_config.json",
     "special_tokens_map.json",
     "chat_template.jinja",
     "chat_template.json",
+    "added_tokens.json",
+    "additional_chat_templates/default.jinja",
+    "additional_chat_templates/tool_use.jinja",
     INDEX_NAME,
 ];
 

@@ -89,6 +89,16 @@ pub struct NewRequest {
     /// Saved for the server and returned in `RequestInfo`: creation time, endpoint, stream options.
     pub presentation: Vec<u8>,
     pub metadata: RequestMetadata,
+    /// A hash of `cache_salt` and `user`. Requests share cached KV only if this and their owner are equal.
+    pub cache_partition: Option<[u8; 32]>,
+}
+
+impl NewRequest {
+    pub(crate) fn get_cache_scope(&self) -> [u8; 32] {
+        self.cache_partition.map_or(self.owner.0, |partition| {
+            blake3::derive_key("caldera cache scope", [self.owner.0, partition].as_flattened())
+        })
+    }
 }
 
 /// What the server needs to format the output of a saved request.

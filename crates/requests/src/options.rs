@@ -37,7 +37,16 @@ pub(crate) const WINDOW_TOKEN_COUNT: u32 = 256;
 pub(crate) struct Settings {
     pub options: RequestOptions,
     pub fingerprint: Fingerprint,
+    /// What version 0.4.0 saved as `Fingerprint::tokenizer` for the same model files.
+    pub v1_tokenizer_fingerprint: [u8; 32],
     pub create_stop_detector: StopDetectorFactory,
     /// How far the leader may send ahead of a reader. At least 2.
     pub window_token_count: u32,
+}
+
+impl Settings {
+    /// Returns whether tokens that were saved with `fingerprint` still decode to the same text.
+    pub fn matches_tokenizer(&self, fingerprint: &Fingerprint) -> bool {
+        [self.fingerprint.tokenizer, self.v1_tokenizer_fingerprint].contains(&fingerprint.tokenizer)
+    }
 }

@@ -145,6 +145,7 @@ impl RequestService {
         options: RequestOptions,
     ) -> Result<Self, StoreError> {
         let fingerprint = Fingerprint { engine: engine_fingerprint, tokenizer: text.get_fingerprint() };
+        let v1_tokenizer_fingerprint = text.get_v1_fingerprint();
         let create_stop_detector = Box::new(move |options_json: &str| {
             let options: OutputOptions = serde_json::from_str(options_json).ok()?;
             (!options.stop_strings.is_empty()).then(|| {
@@ -154,7 +155,13 @@ impl RequestService {
         });
         Self::open_with_settings(
             data_directory,
-            Settings { options, fingerprint, create_stop_detector, window_token_count: WINDOW_TOKEN_COUNT },
+            Settings {
+                options,
+                fingerprint,
+                v1_tokenizer_fingerprint,
+                create_stop_detector,
+                window_token_count: WINDOW_TOKEN_COUNT,
+            },
         )
     }
 

@@ -16,7 +16,7 @@ const MIN_BYTES_PER_TOKEN: usize = 6;
 /// Takes about 0.2 ms to tokenize.
 const SLICE_BYTE_COUNT: usize = 8 << 10;
 const PAUSE_BETWEEN_SLICES: Duration = Duration::from_millis(1);
-/// Exceeds the tokens that a slice can gain from its two cuts and its BOS token.
+/// Exceeds the tokens that a slice can gain from its two cuts.
 const SLICE_EXCESS_TOKEN_COUNT: usize = 16;
 
 pub fn refuse_certain_overflow(text_model: &TextModel, prompt: &Prompt, context_length: usize) -> Result<(), ApiError> {
@@ -28,7 +28,7 @@ pub fn refuse_certain_overflow(text_model: &TextModel, prompt: &Prompt, context_
     for mut text in texts {
         while !text.is_empty() {
             let (slice, rest) = text.split_at(text.floor_char_boundary(SLICE_BYTE_COUNT));
-            token_count += text_model.encode_prompt(slice)?.len().saturating_sub(SLICE_EXCESS_TOKEN_COUNT);
+            token_count += text_model.encode_prompt(slice, false)?.len().saturating_sub(SLICE_EXCESS_TOKEN_COUNT);
             // Nearer to the limit, the exact count tells the client how much to remove.
             if token_count > context_length + context_length / 4 {
                 let message = format!(
@@ -49,7 +49,7 @@ pub fn refuse_certain_overflow(text_model: &TextModel, prompt: &Prompt, context_
 fn list_rendered_texts(prompt: &Prompt) -> Vec<&str> {
     match prompt {
         Prompt::TokenIds(_) => Vec::new(),
-        Prompt::Text(text) => vec![text],
+        Prompt::Text { text, .. } => vec![text],
         Prompt::Chat { messages, .. } => {
             let contents =
                 messages.iter().filter(|message| message["role"] != "assistant").map(|message| &message["content"]);

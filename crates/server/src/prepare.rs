@@ -26,7 +26,7 @@ pub struct PreparedRequest {
 
 pub fn prepare_request(services: &Services, submission: Submission, body: &[u8]) -> Result<PreparedRequest, ApiError> {
     let Submission { endpoint, owner, key_name, idempotency_key } = submission;
-    let mut parsed = parse_request(endpoint, body)?;
+    let mut parsed = parse_request(endpoint, body, services.text.get_sampling_defaults())?;
     let vocabulary_size = services.vocabulary_size;
     if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
         return Err(ApiError::invalid_parameter("logit_bias", &format!("keyed by token IDs below {vocabulary_size}")));
@@ -62,6 +62,7 @@ pub fn prepare_request(services: &Services, submission: Submission, body: &[u8])
         stop_token_ids: if parsed.ignores_eos { Vec::new() } else { services.text.get_stop_token_ids().to_vec() },
         output_options_json: serde_json::to_string(&output_options).expect("the options are valid JSON"),
         is_background: parsed.is_background,
+        cache_partition: parsed.cache_partition,
         presentation: serde_json::to_vec(&presentation).expect("the presentation is valid JSON"),
         metadata: RequestMetadata { key_name, created_unix_s: presentation.created_unix_s, labels: parsed.labels },
     };
@@ -72,10 +73,22 @@ pub fn prepare_request(services: &Services, submission: Submission, body: &[u8])
 pub fn encode_prompt(text_model: &TextModel, prompt: Prompt) -> Result<(Vec<u32>, OutputOptions), TextError> {
     Ok(match prompt {
         Prompt::TokenIds(token_ids) => (token_ids, OutputOptions::default()),
-        Prompt::Text(text) => (text_model.encode_prompt(&text)?, OutputOptions::default()),
-        Prompt::Chat { messages, tools, template_variables } => {
-            let input = ChatInput { messages: &messages, tools: &tools, template_arguments: Some(&template_variables) };
+        Prompt::Text { text, adds_special_tokens } => {
+            (text_model.encode_prompt(&text, adds_special_tokens)?, OutputOptions::default())
+        }
+        Prompt::Chat { messages, tools, template_variables, adds_special_tokens, thinking_off_parameter } => {
+            let input = ChatInput {
+                messages: &messages,
+                tools: &tools,
+                template_arguments: Some(&template_variables),
+                adds_special_tokens,
+            };
             let ChatPrompt { token_ids, output_options } = text_model.encode_chat(&input)?;
+            let starts_in_reasoning = output_options.chat.as_ref().is_some_and(|chat| chat.starts_in_reasoning);
+            if let Some(parameter) = thinking_off_parameter.filter(|_| starts_in_reasoning) {
+                let problem = "cannot turn reasoning off, because the model's chat template always starts it";
+                return Err(TextError::InvalidParameter { parameter: parameter.into(), problem });
+            }
             (token_ids, output_options)
         }
     })

@@ -12,6 +12,8 @@ pub enum LoadError {
     Unsupported { key: &'static str, name: String, supported: String },
     #[error("the model's tokenizer is invalid: {0}")]
     InvalidTokenizer(String),
+    #[error("the model's sampling default is invalid: {0}; override it in [settings.sampling] of the cluster file")]
+    InvalidSamplingDefault(String),
     #[error("the chat template {path} is invalid: {cause}")]
     InvalidTemplate { path: PathBuf, cause: String },
 }

@@ -9,6 +9,9 @@ mod error;
 mod escape;
 mod model;
 mod output;
+mod pipeline;
+mod sampling;
+mod token_table;
 mod tokenizer;
 
 pub use chat::{ChatInput, ChatPrompt};
@@ -17,4 +20,7 @@ pub use definition::plain::{
 };
 pub use error::{LoadError, TextError};
 pub use model::{TextModel, TextOptions};
-pub use output::{ChatOutputOptions, OutputDecoder, OutputDelta, OutputOptions, ToolCall, ToolCallFormat};
+pub use output::{
+    ChatOutputOptions, DecodingVersion, OutputDecoder, OutputDelta, OutputOptions, ToolCall, ToolCallFormat, ToolTypes,
+};
+pub use sampling::SamplingDefaults;

@@ -9,39 +9,34 @@ use crate::chat::{ChatInput, ChatPrompt, ChatTemplate};
 use crate::definition::directory::read_directory;
 use crate::definition::gguf::read_metadata;
 use crate::definition::plain::define_plain_vocabulary;
-use crate::definition::{TextDefinition, read_text_file};
+use crate::definition::{TextDefinition, parse_added_tokens, read_text_file};
 use crate::error::{LoadError, TextError};
-use crate::output::OutputOptions;
-use crate::tokenizer::{TokenEntry, Tokenizer};
-
-/// Changes whenever saved tokens would decode to other text or end at another token.
-const DECODING_VERSION: u32 = 1;
-
-/// Control tokens that end a reply in every model that has them. Converted files often declare only one.
-const END_OF_TURN_SPELLINGS: &[&str] =
-    &["<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|endoftext|>", "<|end_of_text|>", "<|observation|>"];
+use crate::output::{DecodingVersion, OutputOptions};
+use crate::sampling::SamplingDefaults;
+use crate::token_table::{TokenEntry, TokenTable};
+use crate::tokenizer::Tokenizer;
 
 #[derive(Clone, Debug, Default)]
 pub struct TextOptions {
     /// A Jinja file that replaces the model's chat templates.
     pub chat_template_override: Option<PathBuf>,
-}
-
-/// What decoding needs.
-pub(crate) struct TokenTable {
-    pub entries: Vec<TokenEntry>,
-    pub stop_token_ids: Vec<u32>,
-    pub adds_space_prefix: bool,
+    /// Each value replaces the model's default.
+    pub sampling_overrides: SamplingDefaults,
 }
 
 pub struct TextModel {
     tokenizer: Tokenizer,
-    pub(crate) table: Arc<TokenTable>,
-    /// The BOS token, if every prompt must start with it.
-    required_bos_id: Option<u32>,
+    table: Arc<TokenTable>,
+    /// The table of `DecodingVersion::V1`, which lacks the tokens of `tokenizer_config.json`. Usually it is `table`.
+    v1_table: Arc<TokenTable>,
+    prefix_ids: Vec<u32>,
+    adds_prefix_to_chat: bool,
     chat_template: Result<ChatTemplate, TextError>,
     tool_template: Option<Result<ChatTemplate, TextError>>,
-    fingerprint: [u8; 32],
+    sampling_defaults: SamplingDefaults,
+    unsupported_sampling_names: Vec<&'static str>,
+    encoding_hash: [u8; 32],
+    template_hash: [u8; 32],
 }
 
 impl TextModel {
@@ -78,25 +73,44 @@ impl TextModel {
             definition.chat_template = Some(read_text_file(path)?);
             definition.tool_template = None;
         }
-        let TextDefinition { bos_id, eos_id, chat_template, tool_template, adds_space_prefix, .. } = definition;
+        let TextDefinition { mut tokenizer_json, chat_template, tool_template, prefix_ids, .. } = definition;
         let all_sources: String = chat_template.iter().chain(&tool_template).map(String::as_str).collect();
-        let tokenizer = Tokenizer::new(definition.tokenizer_json, &all_sources)?;
-        let mut entries = tokenizer.get_entries().to_vec();
-        entries.extend(extra_pieces.iter().map(|&piece| TokenEntry { bytes: piece.into(), is_special: false }));
-
-        let mut stop_token_ids = definition.other_stop_ids;
-        stop_token_ids.extend(eos_id);
-        stop_token_ids.extend(END_OF_TURN_SPELLINGS.iter().filter_map(|name| tokenizer.find_control_token(name)));
-        stop_token_ids.sort_unstable();
-        stop_token_ids.dedup();
-        if let Some(id) = stop_token_ids.iter().chain(&bos_id).find(|&&id| id as usize >= entries.len()) {
-            let cause = format!("the BOS or EOS ID {id} is not below the token count of {}", entries.len());
+        let published_tokens = parse_added_tokens(&tokenizer_json)?;
+        let added_tokens = definition.configured_tokens.unwrap_or_else(|| published_tokens.clone());
+        let build_table = |tokens, stop_ids| -> Result<TokenTable, LoadError> {
+            let mut table = TokenTable::new(&tokenizer_json, tokens, stop_ids, &all_sources)?;
+            let extra_entries = extra_pieces.iter().map(|&piece| TokenEntry { bytes: piece.into(), is_special: false });
+            table.entries.extend(extra_entries);
+            Ok(TokenTable { adds_space_prefix: definition.adds_space_prefix, ..table })
+        };
+        let all_stop_ids = [&definition.stop_ids[..], &definition.configured_stop_ids].concat();
+        let table = Arc::new(build_table(&added_tokens, all_stop_ids)?);
+        let v1_table = build_table(&published_tokens, definition.stop_ids)?;
+        let v1_table = if v1_table == *table { Arc::clone(&table) } else { Arc::new(v1_table) };
+        let token_count = table.entries.len();
+        if let Some(id) = table.stop_token_ids.iter().chain(&prefix_ids).find(|&&id| id as usize >= token_count) {
+            let cause = format!("the BOS or EOS ID {id} is not below the token count of {token_count}");
             return Err(LoadError::InvalidTokenizer(cause));
         }
 
-        let get_spelling = |id: u32| String::from_utf8_lossy(&entries[id as usize].bytes).into_owned();
-        let compile =
-            |source: String| ChatTemplate::compile(&source, bos_id.map(get_spelling), eos_id.map(get_spelling));
+        let mut token_spellings = definition.token_spellings;
+        for (name, id) in definition.token_ids {
+            if let Some(entry) = table.entries.get(id as usize) {
+                token_spellings.entry(name).or_insert_with(|| String::from_utf8_lossy(&entry.bytes).into_owned());
+            }
+        }
+        tokenizer_json.sort_all_objects();
+        let adds_prefix_to_chat = definition.adds_prefix_to_chat;
+        let encoding_hash = hash_json(&(&tokenizer_json, &added_tokens, &prefix_ids, adds_prefix_to_chat));
+        let tokenizer = Tokenizer::new(tokenizer_json, added_tokens, &all_sources)?;
+
+        // Jinja2 reads any line ending as a line feed, and ignores the last one.
+        let [chat_template, tool_template] =
+            [chat_template, tool_template].map(|source| source.map(|source| source.replace("\r\n", "\n")));
+        let hashed_sources = [&chat_template, &tool_template]
+            .map(|source| source.as_deref().map(|source| source.strip_suffix('\n').unwrap_or(source)));
+        let template_hash = hash_json(&(hashed_sources, &token_spellings));
+        let compile = |source: String| ChatTemplate::compile(&source, &token_spellings, tokenizer.get_escaper());
         let chat_template = chat_template.map(compile);
         if let (Some(path), Some(Err(cause))) = (options.chat_template_override, &chat_template) {
             return Err(LoadError::InvalidTemplate { path, cause: cause.clone() });
@@ -107,33 +121,60 @@ impl TextModel {
             None => Err(TextError::TemplateUnavailable("the model has no chat template".into())),
         };
         let tool_template = tool_template.map(|source| compile(source).map_err(refuse_chat));
-        let table = Arc::new(TokenTable { entries, stop_token_ids, adds_space_prefix });
-        let required_bos_id = bos_id.filter(|_| definition.adds_bos);
-        let fingerprint = compute_fingerprint(&table);
-        Ok(Self { tokenizer, table, required_bos_id, chat_template, tool_template, fingerprint })
+        Ok(Self {
+            tokenizer,
+            table,
+            v1_table,
+            prefix_ids,
+            adds_prefix_to_chat,
+            chat_template,
+            tool_template,
+            sampling_defaults: definition.sampling.apply_overrides(&options.sampling_overrides)?,
+            unsupported_sampling_names: definition.sampling.unsupported_names,
+            encoding_hash,
+            template_hash,
+        })
     }
 
     /// Encodes the prompt of a plain completion. The client writes the whole prompt, so a control token's spelling
-    /// stands for that token.
-    pub fn encode_prompt(&self, text: &str) -> Result<Vec<u32>, TextError> {
-        Ok(self.ensure_bos(self.tokenizer.encode_raw(text)?))
+    /// stands for that token. With `adds_special_tokens`, the result starts with the model's prefix, such as BOS.
+    pub fn encode_prompt(&self, text: &str, adds_special_tokens: bool) -> Result<Vec<u32>, TextError> {
+        Ok(self.ensure_prefix(self.tokenizer.encode_raw(text)?, adds_special_tokens))
     }
 
     /// Validates a conversation, renders it with the generation prompt, and encodes it.
     pub fn encode_chat(&self, input: &ChatInput) -> Result<ChatPrompt, TextError> {
         let template = self.tool_template.as_ref().filter(|_| !input.tools.is_empty()).unwrap_or(&self.chat_template);
         let (text, chat) = template.as_ref().map_err(Clone::clone)?.render(input, self.tokenizer.get_escaper())?;
+        let needs_prefix = input.adds_special_tokens.unwrap_or(self.adds_prefix_to_chat);
         Ok(ChatPrompt {
-            token_ids: self.ensure_bos(self.tokenizer.encode_escaped(&text)?),
-            output_options: OutputOptions { stop_strings: Vec::new(), chat: Some(chat) },
+            token_ids: self.ensure_prefix(self.tokenizer.encode_escaped(&text)?, needs_prefix),
+            output_options: OutputOptions { chat: Some(chat), ..OutputOptions::default() },
         })
     }
 
-    fn ensure_bos(&self, mut token_ids: Vec<u32>) -> Vec<u32> {
-        if let Some(bos_id) = self.required_bos_id.filter(|id| token_ids.first() != Some(id)) {
-            token_ids.insert(0, bos_id);
+    fn ensure_prefix(&self, mut token_ids: Vec<u32>, needs_prefix: bool) -> Vec<u32> {
+        if needs_prefix && !token_ids.starts_with(&self.prefix_ids) {
+            token_ids.splice(..0, self.prefix_ids.iter().copied());
         }
         token_ids
+    }
+
+    /// Returns the model's defaults for omitted parameters, after `TextOptions::sampling_overrides`.
+    pub fn get_sampling_defaults(&self) -> &SamplingDefaults {
+        &self.sampling_defaults
+    }
+
+    /// Returns the samplers that the model's files enable and that Caldera does not have.
+    pub fn get_unsupported_sampling_names(&self) -> &[&'static str] {
+        &self.unsupported_sampling_names
+    }
+
+    pub(crate) fn get_table(&self, version: DecodingVersion) -> &Arc<TokenTable> {
+        match version {
+            DecodingVersion::V1 => &self.v1_table,
+            DecodingVersion::V2 => &self.table,
+        }
     }
 
     /// Returns the EOS and end-of-turn tokens, in ascending order.
@@ -153,20 +194,25 @@ impl TextModel {
     /// Returns a hash of all that determines the text of saved tokens. It omits the chat template, because a saved
     /// request holds its prompt's token IDs and its `OutputOptions`.
     pub fn get_fingerprint(&self) -> [u8; 32] {
-        self.fingerprint
+        self.table.compute_fingerprint()
+    }
+
+    /// Returns the fingerprint that requests of `DecodingVersion::V1` were saved with. They still replay unchanged.
+    pub fn get_v1_fingerprint(&self) -> [u8; 32] {
+        self.v1_table.compute_fingerprint()
+    }
+
+    /// Returns a hash of the rules that turn text into tokens: normalizer, pre-tokenizer, merges and added tokens.
+    pub fn get_encoding_hash(&self) -> [u8; 32] {
+        self.encoding_hash
+    }
+
+    /// Returns a hash of the chat templates and their special-token variables.
+    pub fn get_template_hash(&self) -> [u8; 32] {
+        self.template_hash
     }
 }
 
-fn compute_fingerprint(table: &TokenTable) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&DECODING_VERSION.to_le_bytes()).update(&[u8::from(table.adds_space_prefix)]);
-    hasher.update(&(table.entries.len() as u64).to_le_bytes());
-    for entry in &table.entries {
-        hasher.update(&(entry.bytes.len() as u64).to_le_bytes()).update(&entry.bytes);
-        hasher.update(&[u8::from(entry.is_special)]);
-    }
-    for id in &table.stop_token_ids {
-        hasher.update(&id.to_le_bytes());
-    }
-    hasher.finalize().into()
+fn hash_json(value: &impl serde::Serialize) -> [u8; 32] {
+    blake3::hash(&serde_json::to_vec(value).expect("every map has string keys")).into()
 }

@@ -44,7 +44,12 @@ fn load_model(metadata: &Metadata) -> TextModel {
 fn encode_request(model: &TextModel, request: &Value) -> Result<ChatPrompt, TextError> {
     let get_array = |name: &str| request[name].as_array().map_or(&[][..], Vec::as_slice);
     let template_arguments = request["arguments"].as_object();
-    model.encode_chat(&ChatInput { messages: get_array("messages"), tools: get_array("tools"), template_arguments })
+    model.encode_chat(&ChatInput {
+        messages: get_array("messages"),
+        tools: get_array("tools"),
+        template_arguments,
+        adds_special_tokens: None,
+    })
 }
 
 fn join_tokens(model: &TextModel, token_ids: &[u32]) -> String {
@@ -63,9 +68,32 @@ fn create_request(role: &str, content: impl Into<Value>) -> Value {
 #[test]
 fn sentencepiece_merges_by_score_and_falls_back_to_bytes() {
     let model = load_model(&create_metadata(""));
-    let token_ids = model.encode_prompt("abc é").unwrap();
+    let token_ids = model.encode_prompt("abc é", true).unwrap();
     let pieces: Vec<&[u8]> = token_ids.iter().map(|&id| model.get_token_bytes(id)).collect();
     assert_eq!(pieces, [&b"<s>"[..], b" a", b"bc", b" ", b"\xC3", b"\xA9"]);
+}
+
+#[test]
+fn gguf_metadata_gives_sampling_defaults_and_token_variables() {
+    let mut metadata = create_metadata("{{ unk_token }}");
+    metadata.insert("tokenizer.ggml.unknown_token_id", 0u32);
+    metadata.insert("general.sampling.temp", 0.6f32);
+    metadata.insert("general.sampling.top_k", 20i32);
+    metadata.insert("general.sampling.min_p", 0.05f32);
+    metadata.insert("general.sampling.mirostat", 2i32);
+    let model = load_model(&metadata);
+    assert_eq!(model.get_sampling_defaults().to_string(), "temperature=0.6 top_k=20 min_p=0.05");
+    assert_eq!(model.get_unsupported_sampling_names(), ["general.sampling.mirostat"]);
+    assert_eq!(encode_request(&model, &create_request("user", "")).unwrap().token_ids, [BOS_ID, 0]);
+}
+
+#[test]
+fn add_special_tokens_decides_about_the_bos() {
+    let model = load_model(&create_metadata("a"));
+    let messages = [json!({"role": "user", "content": ""})];
+    let input = ChatInput { messages: &messages, adds_special_tokens: Some(false), ..ChatInput::default() };
+    assert_eq!(join_tokens(&model, &model.encode_chat(&input).unwrap().token_ids), " a");
+    assert_eq!(join_tokens(&model, &model.encode_prompt("a", false).unwrap()), " a");
 }
 
 #[test]
@@ -123,6 +151,47 @@ fn tools_arguments_and_tool_results_cannot_add_control_tokens() {
 }
 
 #[test]
+fn a_template_cannot_complete_client_text_to_a_control_token() {
+    let template = "<tool_call>{% for key, value in tools[0].function.items() %}<{{ key }}>{{ value }}{% endfor %}\
+        {% for tool_call in tools %}{{ tool_call.function.call }}{% endfor %}<|im_end|>";
+    let model = load_model(&create_metadata(template));
+    for key in ["|im_end|", "|im_end|> a", "s", "/s", "tool_call"] {
+        let mut request = create_request("user", "");
+        request["tools"] = json!([{"function": {"name": "f", "call": "g", key: "v"}}]);
+        let token_ids = encode_request(&model, &request).unwrap().token_ids;
+        let control_ids: Vec<u32> = token_ids.iter().copied().filter(|&id| id <= TOOL_CALL_ID).collect();
+        assert_eq!(control_ids, [BOS_ID, TOOL_CALL_ID, END_OF_TURN_ID], "{key}");
+        let expected = format!("<s><tool_call> <name>f<call>g<{key}>vg<|im_end|>");
+        assert_eq!(join_tokens(&model, &token_ids), expected);
+    }
+}
+
+#[test]
+fn skipped_message_is_refused_at_any_index_and_with_any_text() {
+    let template = "{% for m in messages if m.name != 'skipped' %}{{ m.content }}{% endfor %}";
+    for role in ["system", "user", "tool"] {
+        let messages = ["a", "skipped", "b"].map(|name| json!({"role": role, "name": name, "content": "same"}));
+        assert_eq!(render_request(template, json!({"messages": messages})).unwrap_err().get_parameter(), "messages[1]");
+    }
+    let mut request = create_request("assistant", "a");
+    request["messages"][0]["tool_calls"] = json!([{"function": {"name": "f"}}]);
+    let error = render_request(&format!("{{# tool_calls #}}{template}"), request).unwrap_err();
+    assert_eq!(error.get_parameter(), "messages[0].tool_calls[0]");
+}
+
+/// DeepSeek-R1-Distill's template has these conditions, and concatenates `arguments`.
+#[test]
+fn calls_reach_a_template_that_needs_null_content() {
+    let template = "{% for m in messages %}{% if m.content is none %}{% for call in m.tool_calls %}\
+        {{ call.function.name + ':' + call.function.arguments }}{% endfor %}{% else %}[{{ m.content }}]{% endif %}{% endfor %}";
+    for (content, expected_prefix) in [(Value::Null, ""), ("".into(), ""), ("a".into(), "[a]")] {
+        let mut request = create_request("assistant", content);
+        request["messages"][0]["tool_calls"] = json!([{"function": {"name": "f", "arguments": "{\"k\":1}"}}]);
+        assert_eq!(render_request(template, request).unwrap(), format!(r#"{expected_prefix}f:{{"k": 1}}"#));
+    }
+}
+
+#[test]
 fn templates_have_the_semantics_of_transformers() {
     let template = "{% set state = namespace(count=0) %}\r\n{% for m in messages[::-1] %}\n  {% set state.count = state.count + 1 %}\n\
         {% generation %}{{ m.content.strip().split(' ') | tojson }}{% endgeneration %}\n{% endfor %}\n\
@@ -156,11 +225,11 @@ fn chat_without_a_usable_template_offers_the_override() {
         let model = TextModel::from_plain_vocabulary(&[], template);
         let error = encode_request(&model, &create_request("user", "a")).err().unwrap();
         assert!(error.to_string().contains("--chat-template"));
-        assert_eq!(model.encode_prompt("a</s>").unwrap(), [97, PLAIN_EOS_ID]);
+        assert_eq!(model.encode_prompt("a</s>", true).unwrap(), [97, PLAIN_EOS_ID]);
     }
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "\u{FEFF}b\r\nc").unwrap();
-    let options = TextOptions { chat_template_override: Some(file.path().into()) };
+    let options = TextOptions { chat_template_override: Some(file.path().into()), ..TextOptions::default() };
     let model = TextModel::from_metadata(&create_metadata("{% if"), options).unwrap();
     assert_eq!(
         join_tokens(&model, &encode_request(&model, &create_request("user", "")).unwrap().token_ids),

@@ -2,6 +2,7 @@
 
 use caldera_text::*;
 use proptest::prelude::*;
+use serde_json::json;
 
 /// Decodes `pieces`, and then `final_token_id` if there is one. Also checks a resume after every index.
 fn decode_pieces(pieces: &[&[u8]], final_token_id: Option<u32>, options: &OutputOptions) -> Vec<OutputDelta> {
@@ -35,15 +36,15 @@ fn join_deltas(deltas: &[OutputDelta]) -> (String, String, Vec<String>) {
 }
 
 fn create_chat_options(starts_in_reasoning: bool, tool_call_format: Option<ToolCallFormat>) -> OutputOptions {
-    let string_parameters = vec![("find".into(), "number".into())];
+    let tool = json!({"function": {"name": "find", "parameters": {"properties": {"number": {"type": "string"}}}}});
     let chat = ChatOutputOptions {
         parses_reasoning: true,
         starts_in_reasoning,
         tool_call_format,
-        string_parameters,
+        tool_types: ToolTypes::from_tools(&[tool]),
         ..Default::default()
     };
-    OutputOptions { stop_strings: Vec::new(), chat: Some(chat) }
+    OutputOptions { chat: Some(chat), ..OutputOptions::default() }
 }
 
 /// Decodes `reply` as one token and as one token for each byte, which must give the same result.
@@ -77,7 +78,7 @@ fn stop_and_control_tokens_and_padding_have_no_text() {
 
 #[test]
 fn stop_strings_are_held_back_until_they_are_decided() {
-    let options = OutputOptions { stop_strings: vec![String::new(), "\nABSTRACT".into()], chat: None };
+    let options = OutputOptions { stop_strings: vec![String::new(), "\nABSTRACT".into()], ..OutputOptions::default() };
     let stopped = decode_strings(&["claim", ".\nAB", "STR", "ACT of", "more"], None, &options);
     assert_eq!(list_texts(&stopped), ["claim", ".", "", "", ""]);
     assert_eq!(stopped.iter().position(|delta| delta.is_stopped), Some(3));
@@ -148,6 +149,67 @@ fn a_call_cut_by_the_limit_is_dropped_and_a_malformed_one_is_content() {
     }
 }
 
+#[test]
+fn complete_calls_are_found_in_unusual_forms() {
+    let call = r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#;
+    for (reply, expected_text, expected_arguments) in [
+        (
+            r#"<tool_call>{"name": "f", "arguments": {"k": "\"</tool_call>"}}</tool_call>"#,
+            "",
+            r#"{"k":"\"</tool_call>"}"#,
+        ),
+        ("<tool_call>{\"name\": \"f\", \"arguments\": {\"k\": \"a\nb\"}}</tool_call>", "", r#"{"k":"a\nb"}"#),
+        (r#"<tool_call>{'name': 'f', 'arguments': {'k': [True, '"']}}</tool_call>"#, "", r#"{"k":[true,"\""]}"#),
+        (r#"<tool_call>{"name": "f", "arguments": "{\"k\": 1.10}"}</tool_call>"#, "", r#"{"k":1.10}"#),
+        (r#"<tool_call>{"name": "f"}</tool_call>"#, "", "{}"),
+        (&format!("I'll use <tool_call> tags. {call}"), "I'll use <tool_call> tags.", "{}"),
+        (&format!("<tool_call>{{\"a</tool_call>{call}"), "<tool_call>{\"a</tool_call>", "{}"),
+    ] {
+        let expected = (expected_text.to_owned(), vec![format!("0 f {expected_arguments}")]);
+        assert_eq!(parse_reply(reply, Some(PLAIN_EOS_ID), ToolCallFormat::Hermes), expected);
+    }
+}
+
+#[test]
+fn an_unclosed_value_does_not_absorb_the_next_call() {
+    let call = "<tool_call><function=f><parameter=k>v</parameter></function></tool_call>";
+    let unclosed_call = call.replace("</parameter>", "");
+    let parsed = parse_reply(&format!("{unclosed_call}{call}"), Some(PLAIN_EOS_ID), ToolCallFormat::QwenCoder);
+    assert_eq!(parsed, (unclosed_call, vec![r#"0 f {"k":"v"}"#.to_owned()]));
+}
+
+#[test]
+fn a_call_inside_reasoning_counts_only_if_it_ends_the_turn() {
+    let call = r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#;
+    let options = create_chat_options(true, Some(ToolCallFormat::Hermes));
+    for (reply, final_token_id, expected_reasoning, expected_text, expected_call_count) in [
+        (format!("plan\n{call}\n{call}\n"), Some(PLAIN_EOS_ID), "plan".to_owned(), "", 2),
+        (format!("{call} no, {call}"), Some(PLAIN_EOS_ID), format!("{call} no,"), "", 1),
+        (format!("{call} no"), Some(PLAIN_EOS_ID), format!("{call} no"), "", 0),
+        (format!("plan {call}</think>Answer"), Some(PLAIN_EOS_ID), format!("plan {call}"), "Answer", 0),
+        (format!("plan {call}"), None, format!("plan {call}"), "", 0),
+    ] {
+        let bytes: Vec<&[u8]> = reply.as_bytes().chunks(1).collect();
+        let (reasoning, text, calls) = join_deltas(&decode_pieces(&bytes, final_token_id, &options));
+        assert_eq!((reasoning, text.as_str(), calls.len()), (expected_reasoning, expected_text, expected_call_count));
+    }
+}
+
+/// The expected values are the output of version 0.4.0, faults included.
+#[test]
+fn options_saved_by_version_0_4_0_replay_as_they_were_sent() {
+    let options = r#"{"stop_strings":[],"chat":{"parses_reasoning":true,"starts_in_reasoning":true,
+        "tool_call_format":"QwenCoder","string_parameters":[["f","a"]]}}"#;
+    let options: OutputOptions = serde_json::from_str(options).unwrap();
+    let decode_reply = |reply: &str| join_deltas(&decode_strings(&[reply], Some(PLAIN_EOS_ID), &options));
+    let call = "<tool_call><function=f><parameter=a>1.10</parameter><parameter=b>1.10</parameter>\
+                <parameter=c>False</parameter></function></tool_call>";
+    assert_eq!(decode_reply(&format!("</think>{call}")).2, [r#"0 f {"a":"1.10","b":1.1,"c":"False"}"#]);
+    assert_eq!(decode_reply(call), (call.to_owned(), String::new(), Vec::new()));
+    let call = call.replace("False", "</tool_call>");
+    assert_eq!(decode_reply(&format!("</think>{call}")), (String::new(), call, Vec::new()));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 128, ..ProptestConfig::default() })]
 
@@ -161,7 +223,7 @@ proptest! {
         let mut candidates = prefixes.filter_map(|prefix| stop_strings.iter().filter_map(|stop| prefix.strip_suffix(stop)).min());
         let expected = candidates.next().unwrap_or(&text).to_owned();
         let pieces: Vec<&[u8]> = text.as_bytes().chunks(piece_length).collect();
-        let deltas = decode_pieces(&pieces, None, &OutputOptions { stop_strings, chat: None });
+        let deltas = decode_pieces(&pieces, None, &OutputOptions { stop_strings, ..OutputOptions::default() });
         prop_assert_eq!(list_texts(&deltas).concat(), expected);
     }
 
@@ -169,7 +231,7 @@ proptest! {
     fn parsing_does_not_depend_on_token_boundaries(
         fragments in prop::collection::vec(prop::sample::select(vec![
             "<think>", "</think>", "<tool_call>", "</tool_call>", "<|tool_call|>", "<|python_tag|>", "<", "{", "\n", "é",
-            "find", "<arg_key>k</arg_key>", "<arg_value>", "</arg_value>", r#"{"name":"f","arguments":{}}"#,
+            "\"", "find", "<arg_key>k</arg_key>", "<arg_value>", "</arg_value>", r#"{"name":"f","arguments":{}}"#,
         ]), 1..8),
         format in prop::sample::select(vec![
             ToolCallFormat::Hermes, ToolCallFormat::Glm, ToolCallFormat::QwenCoder, ToolCallFormat::Granite,

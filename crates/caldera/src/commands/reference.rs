@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use caldera_cluster::ClusterConfig;
 use clap::Args;
 
 use crate::model_source::{KernelArguments, ModelArguments};
@@ -17,6 +18,9 @@ pub struct ReferenceArguments {
     /// JSON Lines, each with a /v1/completions request in `body` and its output in `token_ids`
     #[arg(long, value_name = "FILE")]
     records: PathBuf,
+    /// The group's cluster file, if its [settings.sampling] replaces sampling defaults of the model
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     #[command(flatten)]
     kernels: KernelArguments,
     /// Threads in all [default: the available cores]
@@ -26,5 +30,13 @@ pub struct ReferenceArguments {
 
 pub fn run(arguments: ReferenceArguments) -> Result<()> {
     let records = read_records(&arguments.records)?;
-    verify_records(&arguments.model.open()?, &arguments.kernels, &records, arguments.threads.map(usize::from))
+    let config = arguments.config.as_deref().map(ClusterConfig::load).transpose()?;
+    let sampling_overrides = config.and_then(|config| config.get_settings(0).sampling).unwrap_or_default();
+    verify_records(
+        &arguments.model.open()?,
+        &arguments.kernels,
+        sampling_overrides,
+        &records,
+        arguments.threads.map(usize::from),
+    )
 }

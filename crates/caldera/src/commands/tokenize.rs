@@ -25,7 +25,7 @@ pub struct TokenizeArguments {
 
 pub fn run(arguments: TokenizeArguments) -> Result<()> {
     let path = resolve_model(&arguments.model)?;
-    let options = TextOptions { chat_template_override: arguments.chat_template };
+    let options = TextOptions { chat_template_override: arguments.chat_template, ..TextOptions::default() };
     let model = match path.is_dir() {
         true => TextModel::load_directory(&path, options)?,
         false => TextModel::load(&open_checkpoint(&path, None)?, options)?,

@@ -124,7 +124,10 @@ impl GroupArguments {
         };
         let checkpoint = open_checkpoint(&model_path, self.quantize)?;
         Partition::new(checkpoint.get_config(), rank_count)?;
-        TextModel::load(&checkpoint, TextOptions { chat_template_override: self.chat_template.clone() })?;
+        TextModel::load(
+            &checkpoint,
+            TextOptions { chat_template_override: self.chat_template.clone(), ..TextOptions::default() },
+        )?;
 
         let exclusive_cores = list_exclusive_cores();
         let cores = exclusive_cores.clone().unwrap_or_else(|| (0..get_core_count()).collect());

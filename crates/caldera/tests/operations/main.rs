@@ -4,5 +4,6 @@
 
 mod commands;
 mod faults;
+mod model_text;
 mod site;
 mod start;

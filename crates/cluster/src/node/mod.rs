@@ -167,10 +167,16 @@ async fn open_services(
     let text_task = spawn_blocking(move || {
         TextModel::load(
             &text_plan.checkpoint,
-            TextOptions { chat_template_override: text_plan.settings.chat_template.clone() },
+            TextOptions {
+                chat_template_override: text_plan.settings.chat_template.clone(),
+                sampling_overrides: text_plan.settings.sampling.unwrap_or_default(),
+            },
         )
     });
     let text_model = Arc::new(text_task.await??);
+    for name in text_model.get_unsupported_sampling_names() {
+        tracing::warn!("the model's sampling default {name} is not supported, and is not applied");
+    }
     let (content_hash, numerics) = (hash_task.await??, plan.rank_options.numerics);
     let format_hash = |hash: [u8; 32]| blake3::Hash::from_bytes(hash).to_hex()[..32].to_owned();
     let identity = [
@@ -178,6 +184,9 @@ async fn open_services(
         ("KV type", numerics.kv_type.to_string()),
         ("model hash", format_hash(content_hash)),
         ("tokenizer hash", format_hash(text_model.get_fingerprint())),
+        ("hash of the merges and tokenizer rules", format_hash(text_model.get_encoding_hash())),
+        ("chat template hash", format_hash(text_model.get_template_hash())),
+        ("default sampling", text_model.get_sampling_defaults().to_string()),
     ];
     membership.report_identity(identity.map(|(name, value)| (name.to_owned(), value)).into());
 

@@ -151,7 +151,7 @@ impl Leader {
 
     /// The entry's state is confirmed. Unless it returns an error, the call is answered, starts a write or has no reply.
     fn execute_call(&mut self, id: RequestId, RankCall { rank, call }: &RankCall) -> Result<(), RequestError> {
-        let tokenizer_fingerprint = self.settings.fingerprint.tokenizer;
+        let has_same_tokenizer = self.settings.matches_tokenizer(&self.entries[&id].body.fingerprint);
         let first_window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
         let entry = self.get_entry(id);
         let is_interrupted = matches!(entry.state.phase, Phase::Interrupted { .. });
@@ -177,7 +177,7 @@ impl Leader {
                 return Err(RequestError::IdempotencyConflict);
             }
             // Another tokenizer would turn the saved token IDs into other text.
-            _ if entry.body.fingerprint.tokenizer != tokenizer_fingerprint => {
+            _ if !has_same_tokenizer => {
                 return Err(RequestError::ModelChanged);
             }
             Operation::Get | Operation::Cancel => self.send_snapshot(id, *rank, call.call_id),
@@ -213,7 +213,7 @@ impl Leader {
         let token_ids = request.prompt.iter().copied().chain(entry.tokens.iter().map(|token| token.id)).collect();
         // The write cancels the generation first, since a purge spares the pages of a running one.
         self.write_phase(id, Phase::Deleted);
-        self.scheduler.purge_prefix(request.owner.0, token_ids);
+        self.scheduler.purge_prefix(request.get_cache_scope(), token_ids);
         self.scheduler.purge_requests(vec![id.0]);
     }
 }

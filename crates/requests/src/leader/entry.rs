@@ -131,7 +131,7 @@ impl Entry {
         Generation {
             id,
             request_tag: self.id.0,
-            cache_scope: request.owner.0,
+            cache_scope: request.get_cache_scope(),
             prompt: request.prompt.as_slice().into(),
             generated: self.tokens.iter().map(|token| token.id).collect(),
             sampling: request.sampling.clone(),

@@ -12,7 +12,9 @@ use crate::store::StoreCommand;
 impl Leader {
     /// Returns the failure of an unfinished request that other arithmetic would continue.
     pub(super) fn check_fingerprint(&self, entry: &Entry) -> Option<Phase> {
-        (entry.body.fingerprint != self.settings.fingerprint).then_some(Phase::Failed(RequestError::ModelChanged))
+        let saved = &entry.body.fingerprint;
+        (saved.engine != self.settings.fingerprint.engine || !self.settings.matches_tokenizer(saved))
+            .then_some(Phase::Failed(RequestError::ModelChanged))
     }
 
     /// Each start gets a new generation ID, so that events that follow a cancellation are ignored.

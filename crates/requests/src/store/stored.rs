@@ -68,6 +68,8 @@ struct StoredRequest {
     is_background: bool,
     #[serde(with = "serde_bytes")]
     presentation: Vec<u8>,
+    #[serde(with = "serde_bytes", default, skip_serializing_if = "is_default")]
+    cache_partition: Option<[u8; 32]>,
     #[serde(with = "StoredRequestMetadata", default, skip_serializing_if = "is_default")]
     metadata: RequestMetadata,
 }

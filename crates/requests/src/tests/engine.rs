@@ -29,6 +29,7 @@ pub fn create_request(tag: u32, max_token_count: u32) -> NewRequest {
         stop_token_ids: Vec::new(),
         output_options_json: String::new(),
         is_background: false,
+        cache_partition: None,
         presentation: Vec::new(),
         metadata: RequestMetadata::default(),
     }
@@ -51,6 +52,8 @@ pub fn compute_reference(request: &NewRequest) -> Vec<Token> {
     tokens
 }
 
+pub const V1_TOKENIZER_FINGERPRINT: [u8; 32] = [0xA1; 32];
+
 pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> Settings {
     let create_stop_detector = Box::new(|options: &str| {
         let mut run_length = 0;
@@ -60,7 +63,13 @@ pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> Set
         });
         (options == STOP_OPTIONS).then_some(detector)
     });
-    Settings { options, fingerprint, create_stop_detector, window_token_count: WINDOW_TOKEN_COUNT }
+    Settings {
+        options,
+        fingerprint,
+        v1_tokenizer_fingerprint: V1_TOKENIZER_FINGERPRINT,
+        create_stop_detector,
+        window_token_count: WINDOW_TOKEN_COUNT,
+    }
 }
 
 pub struct ScriptedEngine {

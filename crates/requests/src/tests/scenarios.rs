@@ -319,6 +319,19 @@ fn changed_model_replays_saved_tokens_and_never_continues() {
 }
 
 #[test]
+fn request_with_the_tokenizer_fingerprint_of_version_0_4_0_continues() {
+    let mut group = Group::start(2);
+    group.fingerprint.tokenizer = super::engine::V1_TOKENIZER_FINGERPRINT;
+    restart_all_nodes(&mut group);
+    let (id, _) = group.submit_request(1, create_request(1, 20)).unwrap();
+    group.run_steps(3);
+    group.fingerprint.tokenizer = [1; 32];
+    restart_all_nodes(&mut group);
+    group.run_steps(50);
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
+}
+
+#[test]
 fn nearly_full_disk_refuses_by_name_while_running_requests_finish() {
     let mut group = Group::start(3);
     let (id, _) = group.submit_request(1, create_request(1, 20)).unwrap();

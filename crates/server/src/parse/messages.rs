@@ -12,6 +12,15 @@ pub fn normalize_message(index: usize, message: &mut Value) -> Result<(), ApiErr
     if !message["function_call"].is_null() {
         return Err(ApiError::unsupported_parameter(&format!("messages[{index}].function_call"), "use `tool_calls`"));
     }
+    // DeepSeek's and Moonshot's flags for continuing this message.
+    if let Some(name) = ["prefix", "partial"].into_iter().find(|&name| message[name] == true) {
+        return Err(ApiError::unsupported_parameter(&format!("messages[{index}].{name}"), "omit it or send false"));
+    }
+    // vLLM's, OpenRouter's and Ollama's names.
+    let reasoning = ["reasoning", "thinking"].into_iter().map(|name| &message[name]).find(|value| value.is_string());
+    if let Some(reasoning) = reasoning.filter(|_| message["reasoning_content"].is_null()).cloned() {
+        message["reasoning_content"] = reasoning;
+    }
     Ok(())
 }
 

@@ -5,11 +5,13 @@ mod labels;
 mod messages;
 #[cfg(test)]
 mod tests;
+mod thinking;
 mod unsupported;
 
 use std::collections::BTreeMap;
 
 use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters};
+use caldera_text::SamplingDefaults;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -34,9 +36,19 @@ impl Endpoint {
 
 #[derive(PartialEq)]
 pub enum Prompt {
-    Text(String),
+    Text {
+        text: String,
+        adds_special_tokens: bool,
+    },
     TokenIds(Vec<u32>),
-    Chat { messages: Vec<Value>, tools: Vec<Value>, template_variables: Map<String, Value> },
+    Chat {
+        messages: Vec<Value>,
+        tools: Vec<Value>,
+        template_variables: Map<String, Value>,
+        adds_special_tokens: Option<bool>,
+        /// The parameter that turns reasoning off, if one does.
+        thinking_off_parameter: Option<&'static str>,
+    },
 }
 
 #[derive(PartialEq)]
@@ -52,28 +64,45 @@ pub struct CompletionRequest {
     pub is_streamed: bool,
     pub includes_usage: bool,
     pub labels: BTreeMap<String, String>,
+    /// A hash of the parameters that divide an owner's prefix cache, if the request has any.
+    pub cache_partition: Option<[u8; 32]>,
 }
 
-pub fn parse_request(endpoint: Endpoint, body: &[u8]) -> Result<CompletionRequest, ApiError> {
+/// `defaults` has the values of omitted sampling parameters.
+pub fn parse_request(
+    endpoint: Endpoint,
+    body: &[u8],
+    defaults: &SamplingDefaults,
+) -> Result<CompletionRequest, ApiError> {
     let body = Fields::parse_body(body)?;
     unsupported::refuse_unsupported_parameters(&body)?;
-    let get_token_count = |name| body.get_integer(name, 1..=u32::MAX.into());
+    // Other servers read -1 as "no limit" and as "a random seed".
+    let get_token_count = |name| match body.get_integer(name, -1..=-1) {
+        Ok(_) => Ok(None),
+        Err(_) => body.get_integer(name, 1..=u32::MAX.into()),
+    };
+    let get_number = |name, range, default: Option<f64>, api_default| {
+        body.get_number(name, range).map(|number| number.or(default.map(|number| number as f32)).unwrap_or(api_default))
+    };
     let max_token_count = get_token_count("max_completion_tokens")?.or(get_token_count("max_tokens")?);
-    let seed = body.get_integer("seed", i64::MIN.into()..=u64::MAX.into())?;
+    let seed = body.get_integer("seed", i64::MIN.into()..=u64::MAX.into())?.filter(|&seed| seed != -1);
     let stream_options = body.get_object("stream_options")?;
     // A group has one model, and every name selects it.
     body.get_string("model")?;
     Ok(CompletionRequest {
         sampling: SamplingParameters {
-            temperature: body.get_number("temperature", 0.0..=2.0)?.unwrap_or(1.0),
-            top_p: body.get_number("top_p", 0.0..=1.0)?.unwrap_or(1.0),
+            temperature: get_number("temperature", 0.0..=2.0, defaults.temperature, 1.0)?,
+            top_p: get_number("top_p", 0.0..=1.0, defaults.top_p, 1.0)?,
             // Other servers disable it with -1.
-            top_k: body.get_integer("top_k", -1..=u32::MAX.into())?.map_or(0, |count| count.max(0) as u32),
-            min_p: body.get_number("min_p", 0.0..=1.0)?.unwrap_or(0.0),
-            // A negative seed keeps its two's complement bits.
+            top_k: body
+                .get_integer("top_k", -1..=u32::MAX.into())?
+                .or(defaults.top_k.map(i128::from))
+                .map_or(0, |count| count.max(0) as u32),
+            min_p: get_number("min_p", 0.0..=1.0, defaults.min_p, 0.0)?,
+            // Any other negative seed keeps its two's complement bits.
             seed: seed.unwrap_or(0) as u64,
-            presence_penalty: body.get_number("presence_penalty", -2.0..=2.0)?.unwrap_or(0.0),
-            frequency_penalty: body.get_number("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+            presence_penalty: get_number("presence_penalty", -2.0..=2.0, defaults.presence_penalty, 0.0)?,
+            frequency_penalty: get_number("frequency_penalty", -2.0..=2.0, defaults.frequency_penalty, 0.0)?,
             logit_bias: parse_logit_bias(&body)?,
             top_logprob_count: parse_top_logprob_count(endpoint, &body)?,
         },
@@ -85,11 +114,24 @@ pub fn parse_request(endpoint: Endpoint, body: &[u8]) -> Result<CompletionReques
         is_streamed: body.get_flag("stream")?,
         includes_usage: stream_options.map_or(Ok(false), |options| options.get_flag("include_usage"))?,
         labels: labels::parse_labels(&body)?,
+        cache_partition: hash_cache_partition(&body)?,
         prompt: match endpoint {
             Endpoint::Completions => parse_prompt(&body)?,
             Endpoint::ChatCompletions => parse_chat(&body)?,
         },
     })
+}
+
+/// `safety_identifier` is OpenAI's successor of `user`. An empty string equals an omitted parameter.
+fn hash_cache_partition(body: &Fields) -> Result<Option<[u8; 32]>, ApiError> {
+    let mut values = Vec::new();
+    for name in ["cache_salt", "user", "safety_identifier"] {
+        // Some clients send a number or an object as `user`.
+        let value = body.get_structured::<Value>(name, "a string without unpaired surrogates")?;
+        values.extend(value.filter(|value| value != "").map(|value| (name, value)));
+    }
+    let encoded = serde_json::to_vec(&values).expect("the values are valid JSON");
+    Ok((!values.is_empty()).then(|| blake3::derive_key("caldera cache partition", &encoded)))
 }
 
 /// Reads only what determines the prompt, from a body for either endpoint.
@@ -100,11 +142,13 @@ pub fn extract_prompt(body: &[u8]) -> Result<Prompt, ApiError> {
 
 fn parse_prompt(body: &Fields) -> Result<Prompt, ApiError> {
     let json = body.get_raw("prompt")?.map_or("", |prompt| prompt.get());
+    let adds_special_tokens = body.get("add_special_tokens", "true or false")?.unwrap_or(true);
+    let create_text = |text| Prompt::Text { text, adds_special_tokens };
     // Client libraries wrap a single prompt in a batch of one.
     serde_json::from_str(json)
-        .map(Prompt::Text)
+        .map(create_text)
         .or_else(|_| serde_json::from_str(json).map(Prompt::TokenIds))
-        .or_else(|_| serde_json::from_str(json).map(|[text]: [String; 1]| Prompt::Text(text)))
+        .or_else(|_| serde_json::from_str(json).map(|[text]: [String; 1]| create_text(text)))
         .or_else(|_| serde_json::from_str(json).map(|[token_ids]: [Vec<u32>; 1]| Prompt::TokenIds(token_ids)))
         .map_err(|_| body.create_error("prompt", "one string without unpaired surrogates, or one array of token IDs"))
 }
@@ -112,14 +156,18 @@ fn parse_prompt(body: &Fields) -> Result<Prompt, ApiError> {
 fn parse_chat(body: &Fields) -> Result<Prompt, ApiError> {
     let mut template_variables: Map<String, Value> =
         body.get_structured("chat_template_kwargs", "an object")?.unwrap_or_default();
-    if let Some(effort) = body.get_keyword("reasoning_effort")? {
-        template_variables.entry("enable_thinking").or_insert((effort != "none").into());
-        template_variables.entry("reasoning_effort").or_insert(effort.into());
-    }
+    let thinking_off_parameter = thinking::apply_thinking_parameters(body, &mut template_variables)?;
     let messages = body.get_structured("messages", "an array of messages without unpaired surrogates")?;
     let mut messages: Vec<Value> = messages.unwrap_or_default();
     messages.iter_mut().enumerate().try_for_each(|(index, message)| messages::normalize_message(index, message))?;
-    Ok(Prompt::Chat { messages, tools: parse_tools(body)?, template_variables })
+    let adds_special_tokens = body.get("add_special_tokens", "true or false")?;
+    Ok(Prompt::Chat {
+        messages,
+        tools: parse_tools(body)?,
+        template_variables,
+        adds_special_tokens,
+        thinking_off_parameter,
+    })
 }
 
 /// Returns the tools that the model may call, which is none for `tool_choice: "none"`.
@@ -151,6 +199,10 @@ fn parse_top_logprob_count(endpoint: Endpoint, body: &Fields) -> Result<Option<u
 /// The result is sorted by token ID, so the order of the members has no effect.
 fn parse_logit_bias(body: &Fields) -> Result<Vec<(u32, f32)>, ApiError> {
     let expected = format!("an object that maps at most {MAX_LOGIT_BIAS_COUNT} token IDs to numbers from -100 to 100");
+    // llama.cpp's clients send an empty array.
+    if body.get::<[u32; 0]>("logit_bias", "").is_ok() {
+        return Ok(Vec::new());
+    }
     let biases: BTreeMap<u32, f32> = body.get_structured("logit_bias", &expected)?.unwrap_or_default();
     if biases.len() > MAX_LOGIT_BIAS_COUNT || biases.values().any(|bias| bias.abs() > 100.0) {
         return Err(body.create_error("logit_bias", &expected));

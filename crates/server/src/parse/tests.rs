@@ -12,11 +12,11 @@ const CANARY: &str = "canary-7f3a91";
 fn parse_chat_with(members: Value) -> Result<CompletionRequest, ApiError> {
     let mut body = json!({"messages": [{"role": "user", "content": "Hello"}]});
     body.as_object_mut().unwrap().extend(members.as_object().unwrap().clone());
-    parse_request(Endpoint::ChatCompletions, body.to_string().as_bytes())
+    parse_request(Endpoint::ChatCompletions, body.to_string().as_bytes(), &SamplingDefaults::default())
 }
 
 fn parse_completion(body: &str) -> Result<CompletionRequest, ApiError> {
-    parse_request(Endpoint::Completions, body.as_bytes())
+    parse_request(Endpoint::Completions, body.as_bytes(), &SamplingDefaults::default())
 }
 
 fn list_documented_parameters() -> Vec<String> {
@@ -32,7 +32,7 @@ fn null_and_neutral_values_equal_omitted_ones() {
     let names = list_documented_parameters().into_iter().filter(|name| name != "messages");
     let nulls: Value = names.map(|name| (name, Value::Null)).collect();
     let neutral_values = json!({
-        "user": "u", "store": true, "metadata": {"a": "b"}, "n": 1.0, "tools": [], "logit_bias": {}, "stop": "", "top_k": -1,
+        "user": "", "seed": -1, "max_tokens": -1, "max_completion_tokens": -1, "store": true, "metadata": {"a": "b"}, "n": 1.0, "tools": [], "logit_bias": {}, "stop": "", "top_k": -1,
         "response_format": {"type": "text"}, "tool_choice": "auto", "parallel_tool_calls": false, "top_logprobs": 0,
     });
     assert!(parse_chat_with(nulls).unwrap() == expected);
@@ -70,7 +70,7 @@ fn documented_and_unsupported_parameters_are_validated_without_quoting() {
     for name in list_documented_parameters()
         .into_iter()
         .chain(unsupported_names)
-        .filter(|name| !["chat_template_kwargs", "stream_options"].contains(&name.as_str()))
+        .filter(|name| !["chat_template_kwargs", "stream_options", "cache_salt", "user"].contains(&name.as_str()))
     {
         let error =
             parse_chat_with(json!({&name: {CANARY: [CANARY]}})).err().unwrap_or_else(|| panic!("{name} was accepted"));
@@ -84,6 +84,12 @@ fn invalid_values_name_their_parameter() {
     let tool = json!({"type": "function", "function": {"name": "f"}});
     for (members, parameter) in [
         (json!({"n": 2}), "n"),
+        (json!({"enable_thinking": "no"}), "enable_thinking"),
+        (json!({"enable_thinking": true, "thinking": {"type": "disabled"}}), "thinking"),
+        (json!({"thinking": {"type": "enabled", "budget_tokens": 9}}), "thinking.budget_tokens"),
+        (json!({"reasoning": {"max_tokens": 9}}), "reasoning"),
+        (json!({"extra_body": {"top_k": 1}}), "extra_body"),
+        (json!({"messages": [{"role": "assistant", "content": "a", "prefix": true}]}), "messages[0].prefix"),
         (json!({"temperature": 2.1}), "temperature"),
         (json!({"temperature": 1, "Temperature": 0}), "temperature"),
         (json!({"max_tokens": 0}), "max_tokens"),
@@ -115,6 +121,45 @@ fn seeds_and_limits_keep_their_values() {
     }
     assert_eq!(parse_chat_with(json!({"max_tokens": 9, "max_completion_tokens": 5})).unwrap().max_token_count, Some(5));
     assert_eq!(parse_chat_with(json!({})).unwrap().max_token_count, None);
+}
+
+#[test]
+fn sampling_defaults_apply_only_to_omitted_parameters() {
+    let defaults =
+        SamplingDefaults { temperature: Some(0.6), top_p: Some(0.95), top_k: Some(20), ..Default::default() };
+    let parse_sampling = |body: &str| {
+        let sampling = parse_request(Endpoint::Completions, body.as_bytes(), &defaults).unwrap().sampling;
+        (sampling.temperature, sampling.top_p, sampling.top_k)
+    };
+    assert_eq!(parse_sampling(r#"{"prompt":"a","top_p":null,"logit_bias":[]}"#), (0.6, 0.95, 20));
+    assert_eq!(parse_sampling(r#"{"prompt":"a","temperature":0,"top_p":1,"top_k":-1}"#), (0.0, 1.0, 0));
+}
+
+#[test]
+fn every_spelling_of_the_reasoning_switch_sets_the_template_variables() {
+    let parse_switches = |members: Value| match parse_chat_with(members).unwrap().prompt {
+        Prompt::Chat { template_variables, .. } => {
+            ["enable_thinking", "thinking"].map(|name| template_variables[name].as_bool().unwrap())
+        }
+        _ => unreachable!("the endpoint is chat"),
+    };
+    for (is_enabled, keyword, effort) in [(false, "disabled", "none"), (true, "enabled", "high")] {
+        for members in [
+            json!({"enable_thinking": is_enabled}),
+            json!({"thinking": is_enabled}),
+            json!({"think": is_enabled}),
+            json!({"think": effort}),
+            json!({"thinking": {"type": keyword}}),
+            json!({"reasoning": {"enabled": is_enabled}}),
+            json!({"reasoning": {"effort": effort}}),
+            json!({"reasoning_effort": effort}),
+            json!({"reasoning_effort": "low", "enable_thinking": is_enabled}),
+            json!({"chat_template_kwargs": {"thinking": is_enabled}}),
+            json!({"chat_template_kwargs": {"enable_thinking": is_enabled}, "think": !is_enabled}),
+        ] {
+            assert_eq!(parse_switches(members.clone()), [is_enabled; 2], "{members}");
+        }
+    }
 }
 
 #[test]
@@ -153,7 +198,7 @@ proptest! {
             *index.get_mut(&mut body) = byte;
         }
         for endpoint in [Endpoint::Completions, Endpoint::ChatCompletions] {
-            if let Err(error) = parse_request(endpoint, &body) {
+            if let Err(error) = parse_request(endpoint, &body, &SamplingDefaults::default()) {
                 prop_assert!(error.status == 400 && !error.message.contains("canary"), "{error:?}");
             }
         }

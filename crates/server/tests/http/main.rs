@@ -6,4 +6,5 @@ mod harness;
 mod listing;
 mod load;
 mod output;
+mod parameters;
 mod refusals;

@@ -78,9 +78,10 @@ async fn exception_in_the_template_is_a_bad_request() {
 /// The template blocks neither the runtime, which has one thread here, nor the worker of small requests.
 #[tokio::test]
 async fn streams_proceed_while_large_prompts_are_being_prepared() {
-    // The loops make the preparation of a large prompt outlast hundreds of streams.
-    let template = "{% for _ in range(messages[0].content | length // 100) %}{% for _ in range(20000) %}\
-        {% endfor %}{% endfor %}{{ messages[0].content }}";
+    // The loops make the preparation of a large prompt outlast hundreds of streams. Date formatting takes much time
+    // for little fuel, so the template stays within its limit.
+    let template = "{% for _ in range(messages[0].content | length // 100) %}{% for _ in range(20) %}\
+        {% set date = strftime_now('%y' * 1000) %}{% endfor %}{% endfor %}{{ messages[0].content }}";
     let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&["a", "b"]) }).await;
     let mut large_requests = Vec::new();
     for text in ["ACGT".repeat(25_000) + &"\n".repeat(50_000), "x ".repeat(32_000)] {

@@ -1,24 +1,43 @@
 //! Validates OpenAI messages and tools, and converts them to the form that templates expect.
 
-use serde_json::{Map, Value, json};
+use std::borrow::Cow;
+
+use minijinja::Value as TemplateValue;
+use minijinja::value::ValueKind;
+use serde_json::Value;
 
 use super::ChatTemplate;
 use super::json::format_json;
+use super::values::ValueConverter;
 use crate::error::TextError;
-use crate::escape::Escaper;
 use crate::output::{REASONING_END, REASONING_START, ToolCallFormat};
 
 const PART_SEPARATOR: &str = "\n";
 
-pub(super) fn escape_value(value: &Value, escaper: &Escaper) -> Value {
-    match value {
-        Value::String(text) => escaper.escape_text(text, &[]).into(),
-        Value::Array(items) => items.iter().map(|item| escape_value(item, escaper)).collect(),
-        Value::Object(fields) => {
-            fields.iter().map(|(key, item)| (escaper.escape_text(key, &[]), escape_value(item, escaper))).collect()
-        }
-        _ => value.clone(),
-    }
+/// How a template expects an assistant message with tool calls.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CallConvention {
+    /// The template renders the calls only if `content` is `None`. Any content goes into a message before them.
+    pub needs_null_content: bool,
+    /// The template expects `arguments` as encoded JSON, not as an object.
+    pub needs_encoded_arguments: bool,
+}
+
+/// A validated message whose text is escaped.
+#[derive(Clone)]
+pub(super) struct Message<'a> {
+    pub role: &'a str,
+    pub content: String,
+    /// `name`, `tool_call_id` and `reasoning_content`.
+    optional_fields: Vec<(&'static str, TemplateValue)>,
+    pub calls: Vec<Call>,
+}
+
+#[derive(Clone)]
+pub(super) struct Call {
+    id: TemplateValue,
+    pub name: String,
+    arguments: TemplateValue,
 }
 
 pub(super) fn validate_tools(tools: &[Value]) -> Result<(), TextError> {
@@ -28,42 +47,17 @@ pub(super) fn validate_tools(tools: &[Value]) -> Result<(), TextError> {
     }
 }
 
-/// Returns the (function, parameter) pairs whose schema allows exactly `sorted_types`.
-pub(super) fn list_parameters(tools: &[Value], sorted_types: &[&str]) -> Vec<(String, String)> {
-    let mut pairs = Vec::new();
-    for function in tools.iter().map(|tool| &tool["function"]) {
-        let properties = function["parameters"]["properties"].as_object().into_iter().flatten();
-        for (parameter, _) in properties.filter(|(_, schema)| list_types(schema) == sorted_types) {
-            pairs.push((function["name"].as_str().unwrap_or_default().to_owned(), parameter.clone()));
-        }
-    }
-    pairs
-}
-
-/// Returns the types that a JSON schema allows, sorted. An empty name stands for any type.
-fn list_types(schema: &Value) -> Vec<&str> {
-    let alternatives = schema["anyOf"].as_array().or(schema["oneOf"].as_array());
-    let mut types: Vec<&str> = match (&schema["type"], alternatives) {
-        (Value::Array(names), _) => names.iter().filter_map(Value::as_str).collect(),
-        (Value::Null, Some(alternatives)) => alternatives.iter().flat_map(list_types).collect(),
-        (name, _) => vec![name.as_str().unwrap_or_default()],
-    };
-    types.sort_unstable();
-    types.dedup();
-    types
-}
-
-pub(super) fn normalize_messages(
-    messages: &[Value],
+pub(super) fn parse_messages<'a>(
+    messages: &'a [Value],
     template: &ChatTemplate,
-    escaper: &Escaper,
-) -> Result<Vec<Value>, TextError> {
+    converter: &ValueConverter,
+) -> Result<Vec<Message<'a>>, TextError> {
     if messages.is_empty() {
         return Err(TextError::for_parameter("messages", "must have at least one message"));
     }
     let knows_developer_role = template.has_string_literal("developer");
     let renders_tool_calls = template.source.contains("tool_calls");
-    let normalize_message = |(index, message): (usize, &Value)| {
+    let parse_message = |(index, message): (usize, &'a Value)| {
         let path = format!("messages[{index}]");
         let role = match message["role"].as_str() {
             Some("developer") if !knows_developer_role => "system",
@@ -76,40 +70,72 @@ pub(super) fn normalize_messages(
         let is_assistant = role == "assistant";
         // Templates remove earlier reasoning from an assistant's content by searching for these tags.
         let exempt_spellings: &[&str] = if is_assistant { &[REASONING_START, REASONING_END] } else { &[] };
-        let mut content = escaper.escape_text(&join_content(message, is_assistant, &path)?, exempt_spellings);
-        let mut fields = Map::new();
-        fields.insert("role".into(), role.into());
+        let mut content = converter.escape_text(&join_content(message, is_assistant, &path)?, exempt_spellings);
+        let mut optional_fields = Vec::new();
         for name in ["name", "tool_call_id", "reasoning_content"] {
             match &message[name] {
                 Value::Null => {}
-                value @ Value::String(_) => drop(fields.insert(name.into(), escape_value(value, escaper))),
+                value @ Value::String(_) => optional_fields.push((name, converter.convert_value(value))),
                 _ => return Err(TextError::for_parameter(format!("{path}.{name}"), "must be a string")),
             }
         }
-        let calls = parse_tool_calls(&message["tool_calls"], &path)?;
-        if !calls.is_empty() {
-            if renders_tool_calls {
-                fields.insert("tool_calls".into(), escape_value(&calls.into(), escaper));
-            } else if template.tool_call_format == Some(ToolCallFormat::Granite) {
-                // Granite's template expects the calls in the content, as the model wrote them.
-                let functions: Value = calls.iter().map(|call| escape_value(&call["function"], escaper)).collect();
-                content =
-                    format!("{content}{}{}", ToolCallFormat::Granite.get_start_markers()[0], format_json(&functions));
-            } else {
+        let mut calls = parse_tool_calls(&message["tool_calls"], &path, converter)?;
+        if !calls.is_empty() && !renders_tool_calls {
+            if template.tool_call_format != Some(ToolCallFormat::Granite) {
                 let problem = "is not supported by the model's chat template";
                 return Err(TextError::for_parameter(format!("{path}.tool_calls"), problem));
             }
+            // Granite's template expects the calls in the content, as the model wrote them.
+            let functions: Vec<_> = calls.drain(..).map(|call| call.convert_function(false)).collect();
+            content += ToolCallFormat::Granite.get_start_markers()[0];
+            content += &format_json(&functions.into());
         }
-        fields.insert("content".into(), content.into());
-        Ok(fields.into())
+        Ok(Message { role, content, optional_fields, calls })
     };
-    messages.iter().enumerate().map(normalize_message).collect()
+    messages.iter().enumerate().map(parse_message).collect()
 }
 
-fn join_content(message: &Value, is_optional: bool, path: &str) -> Result<String, TextError> {
+/// Returns the template variable `messages`.
+pub(super) fn convert_messages(messages: &[Message], convention: CallConvention) -> TemplateValue {
+    let mut values = Vec::with_capacity(messages.len());
+    for Message { role, content, optional_fields, calls } in messages {
+        let mut fields = vec![("role", TemplateValue::from(*role))];
+        let mut content_value = TemplateValue::from(content.as_str());
+        if !calls.is_empty() && convention.needs_null_content {
+            if !content.trim().is_empty() {
+                values.push(TemplateValue::from_pairs([fields[0].clone(), ("content", content_value)]));
+            }
+            content_value = ().into();
+        }
+        fields.extend_from_slice(optional_fields);
+        if !calls.is_empty() {
+            let convert_call = |call: &Call| {
+                let function = call.convert_function(convention.needs_encoded_arguments);
+                TemplateValue::from_pairs([
+                    ("id", call.id.clone()),
+                    ("type", "function".into()),
+                    ("function", function),
+                ])
+            };
+            fields.push(("tool_calls", calls.iter().map(convert_call).collect::<Vec<_>>().into()));
+        }
+        fields.push(("content", content_value));
+        values.push(TemplateValue::from_pairs(fields));
+    }
+    values.into()
+}
+
+impl Call {
+    fn convert_function(&self, encodes_arguments: bool) -> TemplateValue {
+        let arguments = if encodes_arguments { format_json(&self.arguments).into() } else { self.arguments.clone() };
+        TemplateValue::from_pairs([("name", self.name.as_str().into()), ("arguments", arguments)])
+    }
+}
+
+fn join_content<'a>(message: &'a Value, is_optional: bool, path: &str) -> Result<Cow<'a, str>, TextError> {
     match &message["content"] {
-        Value::String(text) => Ok(text.clone()),
-        Value::Null if is_optional => Ok(String::new()),
+        Value::String(text) => Ok(text.into()),
+        Value::Null if is_optional => Ok("".into()),
         Value::Array(parts) => {
             let texts = parts.iter().enumerate().map(|(index, part)| {
                 part["text"].as_str().filter(|_| part["type"] == "text").ok_or_else(|| {
@@ -117,14 +143,14 @@ fn join_content(message: &Value, is_optional: bool, path: &str) -> Result<String
                     TextError::for_parameter(format!("{path}.content[{index}]"), problem)
                 })
             });
-            Ok(texts.collect::<Result<Vec<_>, _>>()?.join(PART_SEPARATOR))
+            Ok(texts.collect::<Result<Vec<_>, _>>()?.join(PART_SEPARATOR).into())
         }
         _ => Err(TextError::for_parameter(format!("{path}.content"), "must be a string or an array of text parts")),
     }
 }
 
-/// Clients send `arguments` as a JSON string, whereas templates expect the object.
-fn parse_tool_calls(calls: &Value, path: &str) -> Result<Vec<Value>, TextError> {
+/// Clients send `arguments` as a JSON string, whereas most templates expect the object.
+fn parse_tool_calls(calls: &Value, path: &str, converter: &ValueConverter) -> Result<Vec<Call>, TextError> {
     let calls = match calls {
         Value::Null => return Ok(Vec::new()),
         Value::Array(calls) => calls,
@@ -135,15 +161,15 @@ fn parse_tool_calls(calls: &Value, path: &str) -> Result<Vec<Value>, TextError> 
             |field, problem| TextError::for_parameter(format!("{path}.tool_calls[{index}].function.{field}"), problem);
         let name = call["function"]["name"].as_str().ok_or_else(|| refuse("name", "must be a string"))?;
         let arguments = match &call["function"]["arguments"] {
-            Value::Null => json!({}),
-            Value::String(text) if text.trim().is_empty() => json!({}),
-            Value::String(text) => serde_json::from_str(text).unwrap_or_default(),
-            value => value.clone(),
+            Value::String(text) if !text.trim().is_empty() => converter.convert_arguments(text),
+            Value::Null | Value::String(_) => converter.convert_arguments("{}"),
+            value => Some(converter.convert_value(value)),
         };
-        if !arguments.is_object() {
-            return Err(refuse("arguments", "must be a JSON object, encoded as a string"));
-        }
-        Ok(json!({"id": call["id"], "type": "function", "function": {"name": name, "arguments": arguments}}))
+        let problem = "must be a JSON object, encoded as a string, of at most 64 levels; all arguments together may \
+                       have 100000 values";
+        let arguments =
+            arguments.filter(|value| value.kind() == ValueKind::Map).ok_or_else(|| refuse("arguments", problem))?;
+        Ok(Call { id: converter.convert_value(&call["id"]), name: converter.escape_text(name, &[]), arguments })
     };
     calls.iter().enumerate().map(parse_call).collect()
 }

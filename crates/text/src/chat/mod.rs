@@ -1,18 +1,22 @@
 //! Renders conversations with a model's Jinja template, as Transformers does.
 
+mod conversation;
 mod json;
 mod messages;
 mod python;
+mod values;
+
+use std::collections::{BTreeMap, HashSet};
 
 use minijinja::syntax::SyntaxConfig;
-use minijinja::value::Serde;
 use minijinja::{Environment, Error, ErrorKind};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 
 use crate::error::TextError;
-use crate::escape::Escaper;
-use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_START, ToolCallFormat};
-use messages::{escape_value, list_parameters, normalize_messages, validate_tools};
+use crate::escape::{Escaper, is_word_character, unescape_text};
+use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_START, ToolCallFormat, ToolTypes};
+use conversation::{Conversation, is_limit_error};
+use messages::{CallConvention, validate_tools};
 
 const TEMPLATE_NAME: &str = "chat";
 
@@ -23,6 +27,8 @@ pub struct ChatInput<'a> {
     pub tools: &'a [Value],
     /// Further template variables, such as `enable_thinking`.
     pub template_arguments: Option<&'a Map<String, Value>>,
+    /// Whether the prompt must start with the model's prefix, such as BOS. `None` selects the model's default.
+    pub adds_special_tokens: Option<bool>,
 }
 
 pub struct ChatPrompt {
@@ -34,14 +40,21 @@ pub struct ChatPrompt {
 pub(crate) struct ChatTemplate {
     environment: Environment<'static>,
     source: String,
-    special_tokens: Map<String, Value>,
+    /// The words of `source`, in lower case.
+    source_words: HashSet<String>,
+    /// Variables such as `bos_token`.
+    token_spellings: BTreeMap<String, String>,
+    call_convention: CallConvention,
     tool_call_format: Option<ToolCallFormat>,
 }
 
 impl ChatTemplate {
-    pub(crate) fn compile(source: &str, bos_token: Option<String>, eos_token: Option<String>) -> Result<Self, String> {
-        // Jinja2 reads any line ending as a line feed.
-        let source = replace_generation_tags(&source.replace("\r\n", "\n"));
+    pub(crate) fn compile(
+        source: &str,
+        token_spellings: &BTreeMap<String, String>,
+        escaper: &Escaper,
+    ) -> Result<Self, String> {
+        let source = replace_generation_tags(source);
         let mut environment = Environment::new();
         let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build();
         environment.set_syntax(syntax.expect("the default delimiters are valid"));
@@ -57,11 +70,37 @@ impl ChatTemplate {
                 .map_err(|_| Error::new(ErrorKind::InvalidOperation, "invalid date format"))
         });
         environment.add_template_owned(TEMPLATE_NAME, source.clone()).map_err(|error| error.to_string())?;
-        let special_tokens = [("bos_token", bos_token), ("eos_token", eos_token)]
+        let mut template = Self {
+            environment,
+            source_words: source.split(|next| !is_word_character(next)).map(str::to_ascii_lowercase).collect(),
+            token_spellings: token_spellings.clone(),
+            call_convention: CallConvention::default(),
+            tool_call_format: ToolCallFormat::detect(&source),
+            source,
+        };
+        template.call_convention = template.detect_call_convention(escaper).unwrap_or_default();
+        Ok(template)
+    }
+
+    /// Returns the first convention with which the template renders a sample tool call.
+    fn detect_call_convention(&self, escaper: &Escaper) -> Option<CallConvention> {
+        let function = json!({"name": "sample_function", "arguments": {"key": "sample_value"}});
+        let messages = [
+            json!({"role": "user", "content": "Question"}),
+            json!({"role": "assistant", "tool_calls": [{"id": "call00000", "function": function}]}),
+            json!({"role": "tool", "tool_call_id": "call00000", "content": "Result"}),
+        ];
+        let input = ChatInput { messages: &messages, ..ChatInput::default() };
+        let conversation = Conversation::new(self, &input, escaper, &HashSet::new()).ok()?;
+        let conventions = [(false, false), (false, true), (true, false), (true, true)].map(
+            |(needs_null_content, needs_encoded_arguments)| CallConvention {
+                needs_null_content,
+                needs_encoded_arguments,
+            },
+        );
+        conventions
             .into_iter()
-            .filter_map(|(name, spelling)| Some((name.to_owned(), spelling?.into())))
-            .collect();
-        Ok(Self { environment, tool_call_format: ToolCallFormat::detect(&source), source, special_tokens })
+            .find(|&convention| conversation.render_text(convention).is_ok_and(|text| text.contains("sample_value")))
     }
 
     /// Returns the prompt, with client text still escaped, and how to parse the reply.
@@ -75,64 +114,77 @@ impl ChatTemplate {
         if has_tools && self.tool_call_format.is_none() {
             return Err(TextError::for_parameter("tools", "is not supported by the model's chat template"));
         }
-        let mut context = Map::new();
-        context.insert("documents".into(), Value::Null);
-        context.insert("add_generation_prompt".into(), true.into());
-        for (name, value) in input.template_arguments.into_iter().flatten().filter(|(_, value)| !value.is_null()) {
-            if ["messages", "tools", "bos_token", "eos_token"].contains(&name.as_str()) {
-                let problem = "must not set messages, tools, bos_token or eos_token";
-                return Err(TextError::for_parameter("chat_template_kwargs", problem));
-            }
-            context.insert(name.clone(), escape_value(value, escaper));
+        let describe_failure = |error| self.describe_failure(&error);
+        let conversation = Conversation::new(self, input, escaper, &HashSet::new())?;
+        let text = conversation.render_text(self.call_convention).map_err(describe_failure)?;
+        if let Some(path) = conversation.find_omitted_part(self.call_convention).map_err(describe_failure)? {
+            let problem = "would be omitted by the model's chat template; move its text into a user message";
+            return Err(TextError::for_parameter(path, problem));
         }
-        context.extend(self.special_tokens.clone());
-        context.insert("messages".into(), normalize_messages(input.messages, self, escaper)?.into());
-        let tools = has_tools.then(|| input.tools.iter().map(|tool| escape_value(tool, escaper)).collect::<Value>());
-        context.insert("tools".into(), tools.into());
-
-        let text = self.render_context(&context).map_err(|error| self.describe_failure(&error))?;
-        self.refuse_omitted_messages(&mut context, &text)?;
+        let fragments = escaper.find_fragments(conversation.short_texts.iter().map(String::as_str).collect(), &text);
+        let text = self.break_fragments(input, escaper, fragments, text)?;
+        let tool_call_format = self.tool_call_format.filter(|_| has_tools).map(ToolCallFormat::get_reply_format);
+        let needs_types = tool_call_format.is_some_and(ToolCallFormat::has_unquoted_values);
         let options = ChatOutputOptions {
             parses_reasoning: self.source.contains(REASONING_START) || self.source.contains(REASONING_END),
             starts_in_reasoning: text.trim_end().ends_with(REASONING_START),
-            tool_call_format: self.tool_call_format.filter(|_| has_tools).map(ToolCallFormat::get_reply_format),
-            string_parameters: list_parameters(input.tools, &["string"]),
-            nullable_string_parameters: list_parameters(input.tools, &["null", "string"]),
+            tool_call_format,
+            tool_types: if needs_types { ToolTypes::from_tools(input.tools) } else { ToolTypes::default() },
+            ..ChatOutputOptions::default()
         };
         Ok((text, options))
     }
 
-    fn render_context(&self, context: &Map<String, Value>) -> Result<String, Error> {
-        self.environment.get_template(TEMPLATE_NAME)?.render(Serde(context))
-    }
-
-    /// Many templates skip a role that they do not know, or all but one system message. This checks the first and the
-    /// last message of each role, which bounds the number of renderings. Templates may shorten assistant messages.
-    fn refuse_omitted_messages(&self, context: &mut Map<String, Value>, text: &str) -> Result<(), TextError> {
-        for role in ["system", "developer", "user", "tool"] {
-            let messages = context["messages"].as_array().map_or(&[][..], Vec::as_slice);
-            let has_role = |message: &Value| message["role"] == role;
-            for index in [messages.iter().position(has_role), messages.iter().rposition(has_role)].into_iter().flatten()
-            {
-                let content = context["messages"][index]["content"].as_str().unwrap_or_default();
-                if text.contains(content.trim()) {
-                    continue;
-                }
-                // The template may have transformed the content. It is omitted only if changing it has no effect.
-                let changed_content = format!("0{content}0").into();
-                let content = std::mem::replace(&mut context["messages"][index]["content"], changed_content);
-                if self.render_context(context).is_ok_and(|changed_text| changed_text == text) {
-                    let problem = "would be omitted by the model's chat template; move its text into a user message";
-                    return Err(TextError::for_parameter(format!("messages[{index}]"), problem));
-                }
-                context["messages"][index]["content"] = content;
+    /// Renders `text` again with `fragments` broken, since the template may have completed one to a spelling, as
+    /// `'<' ~ key ~ '>'` does with the key `tool_call`.
+    ///
+    /// A fragment that is a word or a string literal of the template, such as `name`, may be one that it looks up. It is
+    /// broken only if the text stays the same. The template bounds the number of these, and thus of renderings.
+    fn break_fragments(
+        &self,
+        input: &ChatInput,
+        escaper: &Escaper,
+        fragments: Vec<&str>,
+        mut text: String,
+    ) -> Result<String, TextError> {
+        let remove_escapes = |escaped: &str| {
+            let mut output = String::new();
+            unescape_text(escaped, &mut output);
+            output
+        };
+        let render_with = |broken_fragments: &HashSet<&str>| {
+            Conversation::new(self, input, escaper, broken_fragments)
+                .map(|broken| broken.render_text(self.call_convention))
+        };
+        let (mut broken_fragments, mut variants_by_fragment) = (HashSet::new(), BTreeMap::<String, Vec<&str>>::new());
+        for fragment in fragments {
+            let lowercase = fragment.to_ascii_lowercase();
+            if self.source_words.contains(&lowercase) || self.has_string_literal(&lowercase) {
+                variants_by_fragment.entry(lowercase).or_default().push(fragment);
+            } else {
+                broken_fragments.insert(fragment);
             }
         }
-        Ok(())
+        if !broken_fragments.is_empty() {
+            text = render_with(&broken_fragments)?.map_err(|error| self.describe_failure(&error))?;
+        }
+        for variants in variants_by_fragment.into_values() {
+            let candidate_fragments = broken_fragments.iter().copied().chain(variants).collect();
+            match render_with(&candidate_fragments)? {
+                Ok(candidate) if remove_escapes(&candidate) == remove_escapes(&text) => {
+                    (broken_fragments, text) = (candidate_fragments, candidate);
+                }
+                _ => {}
+            }
+        }
+        Ok(text)
     }
 
     /// An error's detail may quote client text, so it is reported only if it is a literal of the template.
     fn describe_failure(&self, error: &Error) -> TextError {
+        if is_limit_error(error) {
+            return TextError::TemplateFailed("rendering exceeded the limit on its work or its output".into());
+        }
         TextError::TemplateFailed(match error.detail().filter(|detail| self.source.contains(detail)) {
             Some(literal) => literal.to_owned(),
             None => format!("{} in line {} of the template", error.kind(), error.line().unwrap_or(1)),

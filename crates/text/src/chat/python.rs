@@ -3,10 +3,15 @@
 use minijinja::value::ValueKind;
 use minijinja::{Environment, Value, escape_formatter, filters};
 
+use super::values::ExactNumber;
+
 pub(super) fn add_python_semantics(environment: &mut Environment) {
     environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
     // Templates guard against `tools = None` with this test.
     environment.add_test("iterable", |value: &Value| !value.is_none() && minijinja::tests::is_iterable(value));
+    environment.add_test("number", |value: &Value| {
+        minijinja::tests::is_number(value) || value.downcast_object_ref::<ExactNumber>().is_some()
+    });
     environment.add_test("sequence", |value: &Value| {
         matches!(value.kind(), ValueKind::Undefined | ValueKind::String | ValueKind::Seq | ValueKind::Map)
     });

@@ -4,8 +4,11 @@ use std::path::Path;
 
 use serde_json::Value;
 
-use super::{TextDefinition, read_text_file};
+use super::config_tokens::{TokenConfig, get_spelling};
+use super::{TextDefinition, parse_added_tokens, read_text_file};
 use crate::error::LoadError;
+use crate::sampling::DeclaredSampling;
+use crate::tokenizer::AddedToken;
 
 pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, LoadError> {
     let tokenizer_json = read_json(&directory.join("tokenizer.json"))?;
@@ -13,38 +16,45 @@ pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, LoadErr
         let path = directory.join(name);
         if path.exists() { read_json(&path) } else { Ok(Value::Null) }
     };
-    let tokenizer_config = read_optional_json("tokenizer_config.json")?;
-    let special_tokens = read_optional_json("special_tokens_map.json")?;
+    let config = TokenConfig {
+        tokenizer_config: read_optional_json("tokenizer_config.json")?,
+        special_tokens_map: read_optional_json("special_tokens_map.json")?,
+        added_token_ids: read_optional_json("added_tokens.json")?,
+    };
     let model_configs = [read_optional_json("generation_config.json")?, read_optional_json("config.json")?];
 
-    let find_role_id = |role: &str| {
-        let entries = [&tokenizer_config[role], &special_tokens[role]];
-        let spelling = entries.into_iter().find_map(|entry| entry.as_str().or(entry["content"].as_str()))?;
-        let mut added_tokens = tokenizer_json["added_tokens"].as_array().into_iter().flatten();
-        let added_id = added_tokens.find(|token| token["content"] == spelling).map(|token| &token["id"]);
-        read_id(added_id.unwrap_or(&tokenizer_json["model"]["vocab"][spelling]))
+    let vocabulary = &tokenizer_json["model"]["vocab"];
+    let published_tokens = parse_added_tokens(&tokenizer_json)?;
+    let configured_tokens = config.merge_tokens(published_tokens.clone(), vocabulary)?;
+    let token_spellings = config.list_named_tokens();
+    let find_id = |tokens: &[AddedToken], spelling: &str| {
+        tokens.iter().find(|token| token.content == spelling).map(|token| token.id).or(read_id(&vocabulary[spelling]))
     };
-    let other_stop_ids = (model_configs.iter().map(|config| &config["eos_token_id"]))
+    let eos_spelling =
+        get_spelling(&config.tokenizer_config["eos_token"]).or(get_spelling(&config.special_tokens_map["eos_token"]));
+    let stop_ids = (model_configs.iter().map(|config| &config["eos_token_id"]))
         .flat_map(|ids| ids.as_array().map_or(std::slice::from_ref(ids), Vec::as_slice))
         .filter_map(read_id)
+        .chain(eos_spelling.and_then(|spelling| find_id(&published_tokens, spelling)))
         .collect();
-    let prepended_id = find_prepended_id(&tokenizer_json["post_processor"]);
-    let template_path = directory.join("chat_template.jinja");
-    let chat_template = match template_path.exists() {
-        true => Some(read_text_file(&template_path)?),
-        false => find_template(&tokenizer_config["chat_template"], "default"),
-    };
+    let configured_eos_id = token_spellings.get("eos_token").and_then(|spelling| find_id(&configured_tokens, spelling));
+    let prefix_ids = list_prefix_ids(&tokenizer_json["post_processor"]);
+    let [chat_template, tool_template] = read_templates(directory, &config.tokenizer_config["chat_template"])?;
     Ok(TextDefinition {
-        bos_id: find_role_id("bos_token").or(prepended_id),
-        eos_id: find_role_id("eos_token"),
-        other_stop_ids,
-        adds_bos: tokenizer_config["add_bos_token"].as_bool().unwrap_or(prepended_id.is_some()),
+        configured_tokens: Some(configured_tokens),
+        token_spellings,
+        token_ids: prefix_ids.first().map(|&id| ("bos_token".to_owned(), id)).into_iter().collect(),
+        stop_ids,
+        configured_stop_ids: configured_eos_id.into_iter().collect(),
+        prefix_ids,
+        adds_prefix_to_chat: false,
+        sampling: DeclaredSampling::from_generation_config(&model_configs[0])?,
         // A SentencePiece decoder removes the prefix with one of these stages.
         adds_space_prefix: ["\"Strip\"", "\"Metaspace\""]
             .iter()
             .any(|stage| tokenizer_json["decoder"].to_string().contains(stage)),
         chat_template,
-        tool_template: find_template(&tokenizer_config["chat_template"], "tool_use"),
+        tool_template,
         tokenizer_json,
     })
 }
@@ -54,17 +64,44 @@ fn read_json(path: &Path) -> Result<Value, LoadError> {
         .map_err(|error| LoadError::UnreadableFile { path: path.into(), cause: error.to_string() })
 }
 
-fn read_id(value: &Value) -> Option<u32> {
+pub(super) fn read_id(value: &Value) -> Option<u32> {
     value.as_u64()?.try_into().ok()
 }
 
-/// Returns the token that `post_processor` puts before a single sequence.
-fn find_prepended_id(post_processor: &Value) -> Option<u32> {
+/// Returns the tokens that `post_processor` puts before a single sequence. As in Transformers, `add_bos_token` in
+/// `tokenizer_config.json` has no effect.
+fn list_prefix_ids(post_processor: &Value) -> Vec<u32> {
     if let Some(stages) = post_processor["processors"].as_array() {
-        return stages.iter().find_map(find_prepended_id);
+        return stages.iter().rev().flat_map(list_prefix_ids).collect();
     }
-    let name = post_processor["single"][0]["SpecialToken"]["id"].as_str()?;
-    read_id(&post_processor["special_tokens"][name]["ids"][0])
+    // `RobertaProcessing` and `BertProcessing` have `cls`, which is a spelling and an ID.
+    if let Some(id) = read_id(&post_processor["cls"][1]) {
+        return vec![id];
+    }
+    let pieces = post_processor["single"].as_array().into_iter().flatten();
+    (pieces.map_while(|piece| piece["SpecialToken"]["id"].as_str()))
+        .filter_map(|name| post_processor["special_tokens"][name]["ids"].as_array())
+        .flatten()
+        .filter_map(read_id)
+        .collect()
+}
+
+/// Returns the templates `default` and `tool_use`. As in Transformers, `chat_template.jinja` replaces all of
+/// `config_templates`.
+fn read_templates(directory: &Path, config_templates: &Value) -> Result<[Option<String>; 2], LoadError> {
+    let read_optional_file = |name: &str| {
+        let path = directory.join(name);
+        path.exists().then(|| read_text_file(&path)).transpose()
+    };
+    let default_template =
+        read_optional_file("additional_chat_templates/default.jinja")?.or(read_optional_file("chat_template.jinja")?);
+    let tool_template = read_optional_file("additional_chat_templates/tool_use.jinja")?;
+    Ok(match default_template {
+        Some(_) => [default_template, tool_template],
+        None => {
+            [find_template(config_templates, "default"), tool_template.or(find_template(config_templates, "tool_use"))]
+        }
+    })
 }
 
 /// `templates` is the default template, or a list of named ones.

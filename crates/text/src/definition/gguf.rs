@@ -1,10 +1,23 @@
 //! Reads the `tokenizer.*` keys of a GGUF file.
 
+use std::collections::BTreeMap;
+
 use caldera_checkpoint::Metadata;
 
 use super::TextDefinition;
 use super::vocabulary::{LLAMA3_NAMES, TokenKind, Vocabulary};
 use crate::error::LoadError;
+use crate::sampling::DeclaredSampling;
+
+/// (template variable, ROLE of the key `tokenizer.ggml.ROLE_token_id`). GGUF misspells "separator".
+const TOKEN_ROLES: [(&str, &str); 6] = [
+    ("bos_token", "bos"),
+    ("eos_token", "eos"),
+    ("unk_token", "unknown"),
+    ("sep_token", "seperator"),
+    ("pad_token", "padding"),
+    ("mask_token", "mask"),
+];
 
 pub(crate) fn read_metadata(metadata: &Metadata) -> Result<TextDefinition, LoadError> {
     let report_missing = |key: &str| LoadError::InvalidTokenizer(format!("{key} is missing"));
@@ -44,14 +57,21 @@ pub(crate) fn read_metadata(metadata: &Metadata) -> Result<TextDefinition, LoadE
         Ok(metadata.get_integer(&format!("tokenizer.ggml.{role}_token_id"))?.and_then(|id| id.try_into().ok()))
     };
     let adds_bos_by_default = is_sentencepiece || pre_tokenizer.is_some_and(|name| LLAMA3_NAMES.contains(&name));
+    let adds_bos = metadata.get_bool("tokenizer.ggml.add_bos_token")?.unwrap_or(adds_bos_by_default);
+    let mut token_ids = BTreeMap::new();
+    for (variable, role) in TOKEN_ROLES {
+        token_ids.extend(read_id(role)?.map(|id| (variable.to_owned(), id)));
+    }
     Ok(TextDefinition {
         tokenizer_json: vocabulary.build_tokenizer_json()?,
-        bos_id: read_id("bos")?,
-        eos_id: read_id("eos")?,
-        other_stop_ids: read_id("eot")?.into_iter().chain(read_id("eom")?).collect(),
-        adds_bos: metadata.get_bool("tokenizer.ggml.add_bos_token")?.unwrap_or(adds_bos_by_default),
+        token_ids,
+        stop_ids: [read_id("eos")?, read_id("eot")?, read_id("eom")?].into_iter().flatten().collect(),
+        prefix_ids: read_id("bos")?.filter(|_| adds_bos).into_iter().collect(),
+        adds_prefix_to_chat: true,
+        sampling: DeclaredSampling::from_metadata(metadata)?,
         adds_space_prefix,
         chat_template: metadata.get_string("tokenizer.chat_template")?.map(String::from),
         tool_template: metadata.get_string("tokenizer.chat_template.tool_use")?.map(String::from),
+        ..TextDefinition::default()
     })
 }

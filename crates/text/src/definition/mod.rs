@@ -1,27 +1,56 @@
 //! Brings every source of a tokenizer into one form, which is built around the format of `tokenizer.json`.
 
+mod config_tokens;
 pub(crate) mod directory;
 pub(crate) mod gguf;
 pub(crate) mod plain;
 pub(crate) mod vocabulary;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
+use serde_json::Value;
+
 use crate::error::LoadError;
+use crate::sampling::DeclaredSampling;
+use crate::tokenizer::{AddedToken, describe_failure};
 
 #[derive(Default)]
 pub(crate) struct TextDefinition {
-    pub tokenizer_json: serde_json::Value,
-    pub bos_id: Option<u32>,
-    pub eos_id: Option<u32>,
-    /// Tokens other than `eos_id` that the model declares to end a reply.
-    pub other_stop_ids: Vec<u32>,
-    pub adds_bos: bool,
+    pub tokenizer_json: Value,
+    /// The added tokens with those that the configuration files add or change, if the model has such files.
+    pub configured_tokens: Option<Vec<AddedToken>>,
+    /// Template variables such as `pad_token`, with their spellings.
+    pub token_spellings: BTreeMap<String, String>,
+    /// Template variables such as `bos_token`, with their token IDs. `token_spellings` takes precedence.
+    pub token_ids: BTreeMap<String, u32>,
+    /// The tokens that the model declares to end a reply.
+    pub stop_ids: Vec<u32>,
+    /// Further ones, which `DecodingVersion::V1` does not have.
+    pub configured_stop_ids: Vec<u32>,
+    /// The tokens that start a text prompt, such as BOS.
+    pub prefix_ids: Vec<u32>,
+    /// llama.cpp adds the prefix to a rendered chat, so GGUF templates may omit it. Transformers does not add it.
+    pub adds_prefix_to_chat: bool,
+    pub sampling: DeclaredSampling,
     /// Whether encoding puts a space before the first word, as SentencePiece does by default.
     pub adds_space_prefix: bool,
     pub chat_template: Option<String>,
     /// Replaces `chat_template` for requests with tools.
     pub tool_template: Option<String>,
+}
+
+/// Returns the `added_tokens` of a BPE tokenizer in the format of `tokenizer.json`.
+pub(crate) fn parse_added_tokens(json: &Value) -> Result<Vec<AddedToken>, LoadError> {
+    if !json["model"].is_object() {
+        return Err(describe_failure("it has no model"));
+    }
+    if let Some(name) = json["model"]["type"].as_str().filter(|&name| name != "BPE") {
+        return Err(LoadError::Unsupported { key: "tokenizer model", name: name.into(), supported: "BPE".into() });
+    }
+    let tokens: Option<Vec<AddedToken>> =
+        serde_json::from_value(json["added_tokens"].clone()).map_err(describe_failure)?;
+    Ok(tokens.into_iter().flatten().filter(|token| !token.content.is_empty()).collect())
 }
 
 /// Returns the character by which a byte-level vocabulary spells each byte.

@@ -22,8 +22,8 @@ pub(crate) fn define_plain_vocabulary(chat_template: Option<&str>) -> Result<Tex
     let vocabulary = Vocabulary { model: "gpt2", pre_tokenizer: Some("gpt-2"), tokens, ..Vocabulary::default() };
     Ok(TextDefinition {
         tokenizer_json: vocabulary.build_tokenizer_json()?,
-        bos_id: Some(PLAIN_BOS_ID),
-        eos_id: Some(PLAIN_EOS_ID),
+        token_ids: [("bos_token".into(), PLAIN_BOS_ID), ("eos_token".into(), PLAIN_EOS_ID)].into(),
+        stop_ids: vec![PLAIN_EOS_ID],
         chat_template: chat_template.map(String::from),
         ..TextDefinition::default()
     })

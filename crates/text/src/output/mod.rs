@@ -1,24 +1,46 @@
 //! Turns generated tokens into text, reasoning and tool calls, one token at a time.
 
+mod literal;
 mod reply;
 mod scanner;
+mod schema;
 mod tool_call;
+mod tool_call_v1;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::model::{TextModel, TokenTable};
+use crate::model::TextModel;
+use crate::token_table::TokenTable;
 use reply::ReplyParser;
 use scanner::MarkerScanner;
+pub use schema::ToolTypes;
 pub use tool_call::ToolCallFormat;
 
 pub(crate) const REASONING_START: &str = "<think>";
 pub(crate) const REASONING_END: &str = "</think>";
 
+/// The rules that turn tokens into output. A saved request keeps its version, so that it replays as it was sent.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DecodingVersion {
+    /// Requests saved by version 0.4.0 or earlier.
+    V1,
+    /// Knows the tokens of `tokenizer_config.json`, types arguments by `ToolTypes`, keeps the digits of numbers, and
+    /// finds calls that contain markers or that end the turn inside reasoning.
+    #[default]
+    V2,
+}
+
+fn get_version_of_unversioned_options() -> DecodingVersion {
+    DecodingVersion::V1
+}
+
 /// Saved with a request. The default decodes a plain completion.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputOptions {
+    #[serde(default = "get_version_of_unversioned_options")]
+    pub version: DecodingVersion,
     /// Matched against the text only, not against reasoning or tool calls. Empty strings are ignored.
     pub stop_strings: Vec<String>,
     pub chat: Option<ChatOutputOptions>,
@@ -32,9 +54,13 @@ pub struct ChatOutputOptions {
     pub starts_in_reasoning: bool,
     /// `None` if the request has no tools.
     pub tool_call_format: Option<ToolCallFormat>,
-    /// The (function, parameter) pairs of type string. Tagged formats write those without quotes.
+    /// Empty unless the format writes values without quotes.
+    #[serde(default)]
+    pub tool_types: ToolTypes,
+    /// `DecodingVersion::V1` only: the (function, parameter) pairs of type string.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub string_parameters: Vec<(String, String)>,
-    /// The pairs that are either a string or `null`. Requests saved by version 0.3.0 have none.
+    /// `DecodingVersion::V1` only: the pairs that are either a string or `null`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub nullable_string_parameters: Vec<(String, String)>,
 }
@@ -81,10 +107,10 @@ pub struct OutputDecoder {
 impl OutputDecoder {
     pub fn new(model: &TextModel, options: &OutputOptions) -> Self {
         Self {
-            table: Arc::clone(&model.table),
+            table: Arc::clone(model.get_table(options.version)),
             pending_bytes: Vec::new(),
-            strips_leading_space: options.chat.is_some() && model.table.adds_space_prefix,
-            reply_parser: options.chat.clone().map(ReplyParser::new),
+            strips_leading_space: options.chat.is_some() && model.get_table(options.version).adds_space_prefix,
+            reply_parser: options.chat.clone().map(|chat| ReplyParser::new(chat, options.version)),
             stop_strings: options.stop_strings.iter().filter(|text| !text.is_empty()).cloned().collect(),
             stop_scanner: MarkerScanner::default(),
             is_stopped: false,

@@ -1,14 +1,17 @@
 //! Splits an assistant's reply into reasoning, content and tool calls.
 
+use super::literal::QuoteTracker;
 use super::scanner::{MarkerScanner, WhitespaceTrimmer};
-use super::tool_call::ToolCallFormat;
-use super::{ChatOutputOptions, Ending, OutputDelta, REASONING_END, REASONING_START, ToolCall};
+use super::tool_call::{CallBlock, ParsedCall, ToolCallFormat};
+use super::{ChatOutputOptions, DecodingVersion, Ending, OutputDelta, REASONING_END, REASONING_START, ToolCall};
 
 #[derive(Clone, Copy)]
 enum Section {
     /// Before the text shows whether the reply opens with reasoning or with a bare JSON call.
     Opening,
     Reasoning,
+    /// After a start marker in reasoning. Its calls count only if they end the turn.
+    CallInReasoning(ToolCallFormat),
     Content,
     /// `start_marker` is empty for a bare JSON call.
     ToolCall {
@@ -20,16 +23,18 @@ enum Section {
 #[derive(Clone)]
 pub(super) struct ReplyParser {
     options: ChatOutputOptions,
+    version: DecodingVersion,
     section: Section,
     scanner: MarkerScanner,
     trimmer: WhitespaceTrimmer,
     /// The text of the opening or of the current tool call.
     buffer: String,
+    quotes: QuoteTracker,
     tool_call_count: u32,
 }
 
 impl ReplyParser {
-    pub(super) fn new(options: ChatOutputOptions) -> Self {
+    pub(super) fn new(options: ChatOutputOptions, version: DecodingVersion) -> Self {
         let mut trimmer = WhitespaceTrimmer::default();
         let section = if options.starts_in_reasoning {
             trimmer.trim_here();
@@ -39,7 +44,8 @@ impl ReplyParser {
         } else {
             Section::Content
         };
-        Self { options, section, scanner: MarkerScanner::default(), trimmer, buffer: String::new(), tool_call_count: 0 }
+        let (scanner, buffer, quotes) = Default::default();
+        Self { options, version, section, scanner, trimmer, buffer, quotes, tool_call_count: 0 }
     }
 
     pub(super) fn get_tool_call_count(&self) -> u32 {
@@ -51,14 +57,20 @@ impl ReplyParser {
         let markers = match self.section {
             Section::Opening if self.options.parses_reasoning && bytes == REASONING_START.as_bytes() => return true,
             Section::Opening | Section::Content => self.get_start_markers(),
-            Section::Reasoning => &[REASONING_END],
-            Section::ToolCall { .. } => return true,
+            Section::Reasoning => &self.list_reasoning_markers(),
+            Section::CallInReasoning(_) | Section::ToolCall { .. } => return true,
         };
         markers.iter().any(|marker| marker.as_bytes() == bytes)
     }
 
     fn get_start_markers(&self) -> &'static [&'static str] {
         self.options.tool_call_format.map_or(&[], ToolCallFormat::get_start_markers)
+    }
+
+    /// The first is `REASONING_END`, and the others start a call.
+    fn list_reasoning_markers(&self) -> Vec<&'static str> {
+        let start_markers = if self.version == DecodingVersion::V1 { &[] } else { self.get_start_markers() };
+        [&[REASONING_END], start_markers].concat()
     }
 
     pub(super) fn parse_text(&mut self, text: String, ending: Option<Ending>, delta: &mut OutputDelta) {
@@ -69,6 +81,7 @@ impl ReplyParser {
             remainder = match self.section {
                 Section::Opening => self.parse_opening(&text, is_last, delta),
                 Section::Reasoning => self.parse_reasoning(&text, is_last, delta),
+                Section::CallInReasoning(format) => self.parse_call_in_reasoning(&text, format, ending, delta),
                 Section::Content => self.parse_content(&text, is_last, delta),
                 Section::ToolCall { format, start_marker } => {
                     self.parse_call(&text, format, start_marker, ending, delta)
@@ -99,12 +112,53 @@ impl ReplyParser {
     }
 
     fn parse_reasoning(&mut self, text: &str, is_last: bool, delta: &mut OutputDelta) -> Option<String> {
-        let scan = self.scanner.scan_text(text, &[REASONING_END], is_last);
+        let markers = self.list_reasoning_markers();
+        let scan = self.scanner.scan_text(text, &markers, is_last);
         self.trimmer.write_text(&scan.before, &mut delta.reasoning);
-        if scan.after.is_some() {
-            self.trimmer.trim_here();
-            self.section = Section::Content;
+        match (scan.marker_index?, self.options.tool_call_format) {
+            (index @ 1.., Some(format)) => {
+                self.buffer.push_str(markers[index]);
+                self.section = Section::CallInReasoning(format);
+            }
+            _ => self.end_reasoning(),
         }
+        scan.after
+    }
+
+    fn end_reasoning(&mut self) {
+        self.trimmer.trim_here();
+        self.options.parses_reasoning = false;
+        let allows_bare_call =
+            self.version != DecodingVersion::V1 && self.options.tool_call_format == Some(ToolCallFormat::Llama3);
+        self.section = if allows_bare_call { Section::Opening } else { Section::Content };
+    }
+
+    /// Holds the text until the reasoning or the turn ends, since reasoning may also draft a call and then go on.
+    fn parse_call_in_reasoning(
+        &mut self,
+        text: &str,
+        format: ToolCallFormat,
+        ending: Option<Ending>,
+        delta: &mut OutputDelta,
+    ) -> Option<String> {
+        let scan = self.scanner.scan_text(text, &[REASONING_END], ending.is_some());
+        self.buffer.push_str(&scan.before);
+        if scan.after.is_none() && ending.is_none() {
+            return None;
+        }
+        let held_text = std::mem::take(&mut self.buffer);
+        let mut blocks = match (&scan.after, ending) {
+            (None, Some(Ending::StopToken)) => format.find_calls(&held_text, &self.options.tool_types),
+            _ => Vec::new(),
+        };
+        let (mut reasoning, mut final_blocks) = (held_text.as_str(), Vec::new());
+        while let Some(block) = blocks.pop_if(|block| reasoning[block.range.end..].trim().is_empty()) {
+            reasoning = &reasoning[..block.range.start];
+            final_blocks.push(block);
+        }
+        self.trimmer.write_text(reasoning, &mut delta.reasoning);
+        final_blocks.into_iter().rev().for_each(|block| self.emit_calls(block.calls, delta));
+        self.end_reasoning();
         scan.after
     }
 
@@ -135,25 +189,43 @@ impl ReplyParser {
         if !is_closed && ending.is_none() {
             return None;
         }
-        let body = std::mem::take(&mut self.buffer);
-        let is_cut_short = !is_closed && ending == Some(Ending::Limit);
-        match format.parse_calls(&body, &self.options).filter(|_| !is_cut_short) {
-            Some(calls) => {
-                self.trimmer.trim_here();
-                for (name, arguments) in calls {
-                    delta.tool_calls.push(ToolCall { index: self.tool_call_count, name, arguments });
-                    self.tool_call_count += 1;
-                }
-            }
-            // The finish reason reports the limit, and half a call is of no use to a client.
-            None if is_cut_short && !start_marker.is_empty() => {}
-            // Anything else that is not a valid call is delivered as the model wrote it.
-            None => {
-                let end_marker = end_marker.filter(|_| is_closed).unwrap_or_default();
-                self.trimmer.write_text(&format!("{start_marker}{body}{end_marker}"), &mut delta.text);
-            }
+        let is_v1 = self.version == DecodingVersion::V1;
+        let end_marker = end_marker.filter(|_| is_closed).unwrap_or_default();
+        if is_closed && !is_v1 && format.ends_inside_value(&self.buffer, &mut self.quotes) {
+            self.buffer.push_str(end_marker);
+            return scan.after;
         }
-        self.section = Section::Content;
+        let body = std::mem::take(&mut self.buffer);
+        let block_text = format!("{start_marker}{body}{end_marker}");
+        let is_cut_short = !is_closed && ending == Some(Ending::Limit);
+        let create_block = |calls| CallBlock { range: 0..block_text.len(), calls };
+        let types = &self.options.tool_types;
+        let blocks = match (is_cut_short, is_v1, start_marker) {
+            (true, ..) => Vec::new(),
+            (_, true, _) => format.parse_v1_calls(&body, &self.options).map(create_block).into_iter().collect(),
+            (_, _, "") => format.parse_calls(&body, false, types).map(create_block).into_iter().collect(),
+            _ => format.find_calls(&block_text, types),
+        };
+        // Text that is not a valid call is delivered as the model wrote it.
+        let mut offset = 0;
+        for CallBlock { range, calls } in blocks {
+            self.trimmer.write_text(&block_text[offset..range.start], &mut delta.text);
+            self.emit_calls(calls, delta);
+            offset = range.end;
+        }
+        // The finish reason reports the limit, and half a call is of no use to a client.
+        if !is_cut_short || start_marker.is_empty() {
+            self.trimmer.write_text(&block_text[offset..], &mut delta.text);
+        }
+        (self.section, self.quotes) = (Section::Content, QuoteTracker::default());
         Some(scan.after.unwrap_or_default())
+    }
+
+    fn emit_calls(&mut self, calls: Vec<ParsedCall>, delta: &mut OutputDelta) {
+        self.trimmer.trim_here();
+        for (name, arguments) in calls {
+            delta.tool_calls.push(ToolCall { index: self.tool_call_count, name, arguments });
+            self.tool_call_count += 1;
+        }
     }
 }

@@ -1,9 +1,16 @@
 //! The forms in which models write tool calls.
 
-use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use std::ops::Range;
 
-use super::ChatOutputOptions;
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use super::literal::{QuoteTracker, normalize_literal};
+use super::schema::ToolTypes;
+
+/// Each invalid call can cost one pass over the text, so this keeps `find_calls` linear.
+const MAX_INVALID_CALL_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToolCallFormat {
@@ -21,7 +28,33 @@ pub enum ToolCallFormat {
 }
 
 /// A function name, and its arguments as JSON.
-type ParsedCall = (String, String);
+pub(super) type ParsedCall = (String, String);
+
+/// The calls between one pair of markers.
+pub(super) struct CallBlock {
+    /// Includes the markers.
+    pub range: Range<usize>,
+    pub calls: Vec<ParsedCall>,
+}
+
+/// The delimiters of a format that writes each argument as a tagged key and an unquoted value.
+struct ArgumentTags {
+    key_start: &'static str,
+    key_end: &'static str,
+    value_start: &'static str,
+    value_end: &'static str,
+}
+
+const GLM_TAGS: ArgumentTags = ArgumentTags {
+    key_start: "<arg_key>",
+    key_end: "</arg_key>",
+    value_start: "<arg_value>",
+    value_end: "</arg_value>",
+};
+const QWEN_CODER_TAGS: ArgumentTags =
+    ArgumentTags { key_start: "<parameter=", key_end: ">", value_start: "", value_end: "</parameter>" };
+const FUNCTION_START: &str = "<function=";
+const FUNCTION_END: &str = "</function>";
 
 impl ToolCallFormat {
     /// Recognizes the format by the markup that a chat template teaches the model.
@@ -58,61 +91,115 @@ impl ToolCallFormat {
         matches!(self, Self::Hermes | Self::Glm | Self::QwenCoder).then_some("</tool_call>")
     }
 
-    /// Parses the text between the markers. Returns `None` unless all of it is one or more valid calls.
-    pub(super) fn parse_calls(self, body: &str, options: &ChatOutputOptions) -> Option<Vec<ParsedCall>> {
-        let body = body.trim();
-        let (name, arguments, delimiters) = match self {
-            Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(body),
-            Self::Glm => {
-                let (name, arguments) = body.split_at(body.find('<').unwrap_or(body.len()));
-                (name.trim(), arguments, ["<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>"])
+    pub(crate) fn has_unquoted_values(self) -> bool {
+        matches!(self, Self::Glm | Self::QwenCoder)
+    }
+
+    /// Returns whether `body`, the text after a start marker, ends inside a value, where any marker is text. For one
+    /// growing `body`, pass the same `quotes`.
+    pub(super) fn ends_inside_value(self, body: &str, quotes: &mut QuoteTracker) -> bool {
+        let (arguments, tags) = match self {
+            Self::Glm => (body.trim_end(), GLM_TAGS),
+            Self::QwenCoder => (body.trim_end().strip_suffix(FUNCTION_END).unwrap_or(body).trim_end(), QWEN_CODER_TAGS),
+            _ => return body.trim_start().starts_with(['{', '[']) && quotes.ends_inside_string(body),
+        };
+        let is_closed =
+            arguments.ends_with(tags.value_end) && (self == Self::Glm || arguments.len() < body.trim_end().len());
+        !is_closed && body.contains(tags.key_start)
+    }
+
+    /// Returns the valid calls in `text`. The last one may lack its end marker.
+    pub(super) fn find_calls(self, text: &str, types: &ToolTypes) -> Vec<CallBlock> {
+        let mut markers: Vec<(usize, &str)> =
+            self.get_start_markers().iter().flat_map(|marker| text.match_indices(marker)).collect();
+        markers.sort_unstable();
+        let (mut blocks, mut invalid_count) = (Vec::<CallBlock>::new(), 0);
+        for (start, marker) in markers {
+            if invalid_count == MAX_INVALID_CALL_COUNT || blocks.last().is_some_and(|block| start < block.range.end) {
+                continue;
             }
+            let (rest, mut quotes) = (&text[start + marker.len()..], QuoteTracker::default());
+            let mut end_markers = self.get_end_marker().into_iter().flat_map(|marker| rest.match_indices(marker));
+            let (body_length, end_marker) = end_markers
+                .find(|&(offset, _)| !self.ends_inside_value(&rest[..offset], &mut quotes))
+                .unwrap_or((rest.len(), ""));
+            let range = start..start + marker.len() + body_length + end_marker.len();
+            match self.parse_calls(&rest[..body_length], true, types) {
+                Some(calls) => blocks.push(CallBlock { range, calls }),
+                None => invalid_count += 1,
+            }
+        }
+        blocks
+    }
+
+    /// Parses the text between the markers. Returns `None` unless all of it is one or more valid calls.
+    pub(super) fn parse_calls(self, body: &str, has_marker: bool, types: &ToolTypes) -> Option<Vec<ParsedCall>> {
+        let body = body.trim();
+        let ((name, arguments), tags) = match self {
+            Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(body, has_marker),
+            Self::Glm => (body.split_at(body.find('<').unwrap_or(body.len())), GLM_TAGS),
             Self::QwenCoder => {
-                let (name, arguments) =
-                    body.strip_prefix("<function=")?.strip_suffix("</function>")?.split_once('>')?;
-                (name, arguments, ["<parameter=", ">", "", "</parameter>"])
+                (body.strip_prefix(FUNCTION_START)?.strip_suffix(FUNCTION_END)?.split_once('>')?, QWEN_CODER_TAGS)
             }
         };
+        let name = name.trim();
         if name.is_empty() || name.contains(char::is_whitespace) {
             return None;
         }
-        let [key_start, key_end, value_start, value_end] = delimiters;
-        let (mut fields, mut remainder) = (Map::new(), arguments.trim_start());
+        let (mut fields, mut remainder) = (IndexMap::new(), arguments.trim_start());
         while !remainder.is_empty() {
-            let (key, after_key) = remainder.strip_prefix(key_start)?.split_once(key_end)?;
-            let (mut text, after_value) = after_key.split_once(value_start)?.1.split_once(value_end)?;
+            let (key, after_key) = remainder.strip_prefix(tags.key_start)?.split_once(tags.key_end)?;
+            let value_and_rest = after_key.split_once(tags.value_start)?.1;
+            // A value may contain its end tag, so the tag counts only before the next key or the end of the call.
+            let mut text;
+            (text, remainder) = (value_and_rest.match_indices(tags.value_end))
+                .map(|(offset, tag)| (&value_and_rest[..offset], value_and_rest[offset + tag.len()..].trim_start()))
+                .find(|(_, rest)| {
+                    rest.is_empty() || rest.starts_with(tags.key_start) || self.starts_next_function(rest)
+                })?;
+            // This value lacks its end tag, and has run into the arguments of the next call.
+            if text.split_once(self.get_end_marker()?).is_some_and(|(_, rest)| rest.contains(tags.key_start)) {
+                return None;
+            }
             if self == Self::QwenCoder {
                 text = text.strip_prefix('\n').unwrap_or(text);
                 text = text.strip_suffix('\n').unwrap_or(text);
             }
-            let is_parameter = |(function, parameter): &(String, String)| function == name && parameter == key;
-            let is_string = options.string_parameters.iter().any(is_parameter)
-                || (text.trim() != "null" && options.nullable_string_parameters.iter().any(is_parameter));
-            let parsed = if is_string { None } else { serde_json::from_str(text).ok() };
-            fields.insert(key.to_owned(), parsed.unwrap_or_else(|| text.into()));
-            remainder = after_value.trim_start();
+            fields.insert(key, types.convert_argument(name, key, text, self == Self::QwenCoder));
         }
-        Some(vec![(name.to_owned(), Value::from(fields).to_string())])
+        Some(vec![(name.to_owned(), serde_json::to_string(&fields).ok()?)])
+    }
+
+    /// A block with a second function is invalid, rather than one call whose last value holds that function.
+    fn starts_next_function(self, text: &str) -> bool {
+        self == Self::QwenCoder
+            && text.strip_prefix(FUNCTION_END).is_some_and(|rest| rest.trim_start().starts_with(FUNCTION_START))
     }
 }
 
-/// Accepts one call, an array of calls, or calls separated by whitespace or semicolons.
-fn parse_json_calls(mut body: &str) -> Option<Vec<ParsedCall>> {
-    let mut calls = Vec::new();
-    while !body.is_empty() {
-        let mut values = serde_json::Deserializer::from_str(body).into_iter();
-        match values.next()?.ok()? {
-            Value::Array(items) => calls.extend(items),
-            item => calls.push(item),
-        }
-        body = body[values.byte_offset()..].trim_start_matches(|next: char| next == ';' || next.is_whitespace());
+/// Accepts one call, an array of calls, or calls separated by whitespace or semicolons. Without `has_marker`, an object
+/// that has only a name is ordinary JSON content.
+fn parse_json_calls(body: &str, has_marker: bool) -> Option<Vec<ParsedCall>> {
+    let json = normalize_literal(body, true)?;
+    let (mut remainder, mut calls) = (json.as_str(), Vec::new());
+    while !remainder.is_empty() {
+        let mut values = serde_json::Deserializer::from_str(remainder).into_iter::<&RawValue>();
+        let value = values.next()?.ok()?;
+        calls.extend(serde_json::from_str::<Vec<&RawValue>>(value.get()).unwrap_or_else(|_| vec![value]));
+        remainder = remainder[values.byte_offset()..].trim_start_matches([';', ' ']);
     }
-    let parse_call = |call: &Value| {
-        let arguments = match call.get("arguments").or(call.get("parameters"))? {
-            Value::String(encoded) => serde_json::from_str(encoded).ok()?,
-            value => value.clone(),
+    let parse_call = |call: &&RawValue| {
+        let fields: IndexMap<String, &RawValue> = serde_json::from_str(call.get()).ok()?;
+        let arguments = match fields.get("arguments").or(fields.get("parameters")).map(|value| value.get()) {
+            None if has_marker && fields.len() == 1 => "{}".to_owned(),
+            Some("null" | "\"\"") if has_marker => "{}".to_owned(),
+            json => match serde_json::from_str::<String>(json?) {
+                Ok(encoded) => RawValue::from_string(normalize_literal(&encoded, true)?).ok()?.get().to_owned(),
+                Err(_) => json?.to_owned(),
+            },
         };
-        Some((call["name"].as_str()?.to_owned(), arguments.is_object().then(|| arguments.to_string())?))
+        let name = serde_json::from_str(fields.get("name")?.get()).ok()?;
+        arguments.starts_with('{').then_some((name, arguments))
     };
     calls.iter().map(parse_call).collect::<Option<Vec<_>>>().filter(|calls| !calls.is_empty())
 }

@@ -1,0 +1,78 @@
+//! The parameters by which clients of different servers turn reasoning on or off.
+
+use serde_json::{Map, Value};
+
+use super::fields::Fields;
+use crate::error::ApiError;
+
+/// The template variables that switch reasoning: Qwen's and GLM's, then DeepSeek's, Kimi's and Granite's.
+const SWITCH_VARIABLES: [&str; 2] = ["enable_thinking", "thinking"];
+
+/// Sets the template's switches and `reasoning_effort`, except those that `variables` has. Returns the parameter that
+/// turns reasoning off, if one does.
+///
+/// `chat_template_kwargs` takes precedence over the top-level switches, which take precedence over an effort.
+pub fn apply_thinking_parameters(
+    body: &Fields,
+    variables: &mut Map<String, Value>,
+) -> Result<Option<&'static str>, ApiError> {
+    let mut switches = vec![("enable_thinking", body.get("enable_thinking", "true or false")?)];
+    let mut efforts = vec![("reasoning_effort", body.get_keyword("reasoning_effort")?)];
+    switches.push(("thinking", parse_thinking(body)?));
+    // Ollama's parameter is a switch or an effort.
+    match body.get("think", "") {
+        Ok(is_enabled) => switches.push(("think", is_enabled)),
+        Err(_) => efforts.push(("think", body.get_keyword("think")?)),
+    }
+    if let Some(reasoning) = body.get_object("reasoning")? {
+        if reasoning.get_raw("max_tokens")?.is_some() || reasoning.get_flag("exclude")? {
+            return Err(ApiError::unsupported_parameter("reasoning", "send only `effort` or `enabled`"));
+        }
+        switches.push(("reasoning.enabled", reasoning.get("enabled", "true or false")?));
+        efforts.push(("reasoning.effort", reasoning.get_keyword("effort")?));
+    }
+    let (switch, effort) = (select_common_value(switches)?, select_common_value(efforts)?);
+    let switch = (SWITCH_VARIABLES.iter().find_map(|&name| variables.get(name)?.as_bool()))
+        .map(|is_enabled| ("chat_template_kwargs", is_enabled))
+        .or(switch)
+        .or(effort.as_ref().map(|(parameter, effort)| (*parameter, effort != "none")));
+
+    let switch_values =
+        switch.into_iter().flat_map(|(_, is_enabled)| SWITCH_VARIABLES.map(|name| (name, is_enabled.into())));
+    for (name, value) in switch_values.chain(effort.map(|(_, effort)| ("reasoning_effort", Value::from(effort)))) {
+        if variables.get(name).is_none_or(Value::is_null) {
+            variables.insert(name.into(), value);
+        }
+    }
+    Ok(switch.filter(|(_, is_enabled)| !is_enabled).map(|(parameter, _)| parameter))
+}
+
+/// Accepts a boolean, or the object of Anthropic, DeepSeek, Moonshot and Z.ai.
+fn parse_thinking(body: &Fields) -> Result<Option<bool>, ApiError> {
+    if let Ok(is_enabled) = body.get("thinking", "") {
+        return Ok(is_enabled);
+    }
+    let Some(thinking) = body.get_object("thinking")? else { return Ok(None) };
+    match thinking.get_keyword("type")?.as_deref() {
+        Some("disabled") => Ok(Some(false)),
+        _ if thinking.get_raw("budget_tokens")?.is_some() => {
+            Err(ApiError::unsupported_parameter("thinking.budget_tokens", "omit it"))
+        }
+        Some("enabled" | "adaptive") => Ok(Some(true)),
+        _ => Err(thinking.create_error("type", "`enabled` or `disabled`")),
+    }
+}
+
+/// Takes (parameter, value) for synonyms. Returns the first that is set, or an error if another contradicts it.
+fn select_common_value<T: PartialEq>(
+    synonyms: Vec<(&'static str, Option<T>)>,
+) -> Result<Option<(&'static str, T)>, ApiError> {
+    let mut values = synonyms.into_iter().filter_map(|(parameter, value)| Some((parameter, value?)));
+    let Some((first_parameter, first_value)) = values.next() else { return Ok(None) };
+    match values.find(|(_, value)| *value != first_value) {
+        Some((parameter, _)) => {
+            Err(ApiError::invalid_parameter(parameter, &format!("consistent with `{first_parameter}`")))
+        }
+        None => Ok(Some((first_parameter, first_value))),
+    }
+}

@@ -1,0 +1,140 @@
+//! One conversation as template variables, and its rendering within limits that are linear in its size.
+
+use std::collections::HashSet;
+use std::io;
+
+use minijinja::{Error, ErrorKind, Value as TemplateValue};
+
+use super::messages::{CallConvention, Message, convert_messages, parse_messages};
+use super::values::ValueConverter;
+use super::{ChatInput, ChatTemplate, TEMPLATE_NAME};
+use crate::error::TextError;
+use crate::escape::Escaper;
+
+/// One fuel pays for one instruction of the template, or for 64 bytes that it allocates. The base lets a template
+/// that is quadratic in the message count render about 1,000 messages.
+const BASE_FUEL: usize = 5_000_000;
+const FUEL_PER_VALUE: usize = 500;
+const FUEL_PER_BYTE: usize = 1;
+const BASE_OUTPUT_BYTE_COUNT: usize = 1 << 20;
+const OUTPUT_BYTES_PER_VALUE: usize = 256;
+/// JSON writes a control character as 6 bytes.
+const OUTPUT_BYTES_PER_BYTE: usize = 8;
+
+pub(super) struct Conversation<'a> {
+    template: &'a ChatTemplate,
+    messages: Vec<Message<'a>>,
+    /// All variables except `messages`. Of two with one name, the later counts.
+    variables: Vec<(&'a str, TemplateValue)>,
+    /// The client's short strings and keys.
+    pub short_texts: HashSet<String>,
+    fuel: usize,
+    max_output_byte_count: usize,
+}
+
+/// Fails when its content would exceed `max_byte_count`.
+struct BoundedBuffer {
+    bytes: Vec<u8>,
+    max_byte_count: usize,
+}
+
+impl io::Write for BoundedBuffer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.bytes.len() + bytes.len() > self.max_byte_count {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        self.bytes.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub(super) fn is_limit_error(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::OutOfFuel | ErrorKind::WriteFailure)
+}
+
+impl<'a> Conversation<'a> {
+    /// See `Escaper::escape_text` for `broken_fragments`.
+    pub(super) fn new(
+        template: &'a ChatTemplate,
+        input: &ChatInput<'a>,
+        escaper: &Escaper,
+        broken_fragments: &HashSet<&str>,
+    ) -> Result<Self, TextError> {
+        let converter = ValueConverter::new(escaper, broken_fragments);
+        let mut variables = vec![("documents", ().into()), ("add_generation_prompt", true.into())];
+        variables.extend(template.token_spellings.iter().map(|(name, text)| (name.as_str(), text.as_str().into())));
+        for (name, value) in input.template_arguments.into_iter().flatten().filter(|(_, value)| !value.is_null()) {
+            if ["messages", "tools", "bos_token", "eos_token"].contains(&name.as_str()) {
+                let problem = "must not set messages, tools, bos_token or eos_token";
+                return Err(TextError::for_parameter("chat_template_kwargs", problem));
+            }
+            variables.push((name, converter.convert_value(value)));
+        }
+        let tools: Vec<_> = input.tools.iter().map(|tool| converter.convert_value(tool)).collect();
+        variables.push(("tools", if tools.is_empty() { ().into() } else { tools.into() }));
+        let messages = parse_messages(input.messages, template, &converter)?;
+        let (value_count, byte_count) = (converter.value_count.get(), converter.byte_count.get());
+        Ok(Self {
+            template,
+            messages,
+            variables,
+            short_texts: converter.short_texts.into_inner(),
+            fuel: BASE_FUEL + FUEL_PER_VALUE * value_count + FUEL_PER_BYTE * byte_count,
+            max_output_byte_count: BASE_OUTPUT_BYTE_COUNT
+                + OUTPUT_BYTES_PER_VALUE * value_count
+                + OUTPUT_BYTES_PER_BYTE * byte_count,
+        })
+    }
+
+    pub(super) fn render_text(&self, convention: CallConvention) -> Result<String, Error> {
+        self.render_messages(&self.messages, convention)
+    }
+
+    fn render_messages(&self, messages: &[Message], convention: CallConvention) -> Result<String, Error> {
+        let variables = self.variables.iter().cloned().chain([("messages", convert_messages(messages, convention))]);
+        let mut environment = self.template.environment.clone();
+        environment.set_fuel(Some(self.fuel as u64));
+        let mut buffer = BoundedBuffer { bytes: Vec::new(), max_byte_count: self.max_output_byte_count };
+        environment
+            .get_template(TEMPLATE_NAME)?
+            .render_captured_to(TemplateValue::from_pairs(variables), &mut buffer)?;
+        Ok(String::from_utf8(buffer.bytes).expect("a template writes whole strings"))
+    }
+
+    /// Returns the path of the first message or tool call that the template skips. Many templates skip a role that they
+    /// do not know, or all but one system message.
+    ///
+    /// One more rendering puts a unique marker around each content and after each function name. A template may
+    /// shorten a content, so either of its markers suffices. It may drop all of an assistant's content.
+    pub(super) fn find_omitted_part(&self, convention: CallConvention) -> Result<Option<String>, Error> {
+        // Digits pass through changes of letter case and through JSON.
+        let nonce = format!("7{:019}", rand::random::<u64>() >> 1);
+        let mut paths = Vec::new();
+        let mut create_marker = |path: String| {
+            paths.push(path);
+            format!("{nonce}{:08}", paths.len() - 1)
+        };
+        let mut messages = self.messages.clone();
+        for (index, message) in messages.iter_mut().enumerate() {
+            if message.role != "assistant" && !message.content.trim().is_empty() {
+                let marker = create_marker(format!("messages[{index}]"));
+                message.content = format!("{marker}{}{marker}", message.content);
+            }
+            for (call_index, call) in message.calls.iter_mut().enumerate() {
+                call.name += &create_marker(format!("messages[{index}].tool_calls[{call_index}]"));
+            }
+        }
+        let text = match self.render_messages(&messages, convention) {
+            Ok(text) => text,
+            Err(error) if is_limit_error(&error) => return Err(error),
+            // The template rejects the markers, so it does read the texts.
+            Err(_) => return Ok(None),
+        };
+        let rendered_indexes: HashSet<usize> =
+            text.split(&nonce).skip(1).filter_map(|rest| rest.get(..8)?.parse().ok()).collect();
+        Ok(paths.into_iter().enumerate().find(|(index, _)| !rendered_indexes.contains(index)).map(|(_, path)| path))
+    }
+}

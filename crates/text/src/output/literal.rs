@@ -1,0 +1,82 @@
+//! JSON as models write it: sometimes with Python's literals, or with line feeds inside a string.
+
+use std::fmt::Write;
+use std::str::Chars;
+
+const PUNCTUATION: &str = "{}[],:;";
+
+/// Tracks the quotes of a growing text, and scans each byte once.
+#[derive(Clone, Default)]
+pub(super) struct QuoteTracker {
+    scanned_length: usize,
+    open_quote: Option<u8>,
+    is_escaped: bool,
+}
+
+impl QuoteTracker {
+    /// `text` must start with the text of the previous call.
+    pub(super) fn ends_inside_string(&mut self, text: &str) -> bool {
+        for &byte in &text.as_bytes()[self.scanned_length..] {
+            match (self.open_quote, byte) {
+                _ if std::mem::take(&mut self.is_escaped) => {}
+                (Some(_), b'\\') => self.is_escaped = true,
+                (Some(quote), _) if byte == quote => self.open_quote = None,
+                (None, b'"' | b'\'') => self.open_quote = Some(byte),
+                _ => {}
+            }
+        }
+        self.scanned_length = text.len();
+        self.open_quote.is_some()
+    }
+}
+
+/// Rewrites `text` as compact JSON, and copies each number unchanged. It validates only the strings, so the caller must
+/// parse the result. `allows_python` accepts single quotes, `True`, `False` and `None`.
+pub(super) fn normalize_literal(text: &str, allows_python: bool) -> Option<String> {
+    let (mut json, mut rest) = (String::with_capacity(text.len()), text.trim());
+    while let Some(first) = rest.chars().next() {
+        let mut characters = rest[first.len_utf8()..].chars();
+        if first == '"' || (first == '\'' && allows_python) {
+            json.push_str(&normalize_string(&mut characters, first)?);
+            rest = characters.as_str();
+        } else if PUNCTUATION.contains(first) {
+            json.push(first);
+            rest = characters.as_str();
+        } else {
+            let word_length = rest.find(|next: char| next.is_whitespace() || PUNCTUATION.contains(next));
+            let word;
+            (word, rest) = rest.split_at(word_length.unwrap_or(rest.len()));
+            // Adjacent words must not merge into one number.
+            if json.ends_with(|last| !PUNCTUATION.contains(last)) {
+                return None;
+            }
+            json.push_str(match word {
+                "True" if allows_python => "true",
+                "False" if allows_python => "false",
+                "None" if allows_python => "null",
+                _ => word,
+            });
+        }
+        rest = rest.trim_start();
+    }
+    Some(json)
+}
+
+/// Consumes `characters` up to the closing `quote`, and returns the string as JSON.
+fn normalize_string(characters: &mut Chars, quote: char) -> Option<String> {
+    let mut json = String::from('"');
+    loop {
+        match characters.next()? {
+            character if character == quote => break,
+            '\\' => match characters.next()? {
+                '\'' => json.push('\''),
+                'x' => json.push_str("\\u00"),
+                escaped => json.extend(['\\', escaped]),
+            },
+            character @ ('"' | '\0'..' ') => write!(json, "\\u{:04x}", u32::from(character)).ok()?,
+            character => json.push(character),
+        }
+    }
+    json.push('"');
+    serde_json::to_string(&serde_json::from_str::<String>(&json).ok()?).ok()
+}

@@ -1,0 +1,175 @@
+//! The JSON types that tool schemas allow for each argument, for formats that write values without quotes.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+
+use super::literal::normalize_literal;
+
+/// A set of JSON types. The bits are saved with requests.
+type TypeSet = u8;
+const NULL: TypeSet = 1;
+const BOOLEAN: TypeSet = 2;
+const INTEGER: TypeSet = 4;
+/// A number with a fraction or an exponent.
+const FLOAT: TypeSet = 8;
+const STRING: TypeSet = 16;
+const ARRAY: TypeSet = 32;
+const OBJECT: TypeSet = 64;
+const ANY: TypeSet = 127;
+
+/// Bounds the recursion through a chain of references.
+const MAX_SCHEMA_DEPTH: usize = 128;
+
+/// By function name. Its size is linear in that of the tools.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToolTypes(BTreeMap<String, FunctionTypes>);
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct FunctionTypes {
+    properties: BTreeMap<String, TypeSet>,
+    additional_properties: TypeSet,
+}
+
+impl ToolTypes {
+    /// `tools` has the form of the request parameter.
+    pub fn from_tools(tools: &[Value]) -> Self {
+        let resolve_function = |function: &Value| {
+            let mut resolver = SchemaResolver { root: &function["parameters"], resolved_types: HashMap::new() };
+            Some((function["name"].as_str()?.to_owned(), resolver.resolve_parameters()))
+        };
+        Self(tools.iter().filter_map(|tool| resolve_function(&tool["function"])).collect())
+    }
+
+    /// Converts the unquoted `text` of an argument to JSON. It is a string if the schema allows strings and does not
+    /// allow the type that `text` spells. `writes_python` says that the template prints `True` for `true`.
+    pub(super) fn convert_argument(&self, function: &str, key: &str, text: &str, writes_python: bool) -> Box<RawValue> {
+        let types = self
+            .0
+            .get(function)
+            .map_or(ANY, |types| *types.properties.get(key).unwrap_or(&types.additional_properties));
+        let allows_string = types & STRING != 0;
+        let keyword = ["true", "false", "null"].into_iter().find(|keyword| text.trim().eq_ignore_ascii_case(keyword));
+        let literal = keyword.filter(|_| !allows_string).unwrap_or(text);
+        (normalize_literal(literal, writes_python || !allows_string))
+            .and_then(|json| RawValue::from_string(json).ok())
+            .filter(|value| !allows_string || get_literal_type(value.get()) & types & !STRING != 0)
+            .unwrap_or_else(|| to_raw_value(text).expect("a string is valid JSON"))
+    }
+}
+
+fn get_literal_type(json: &str) -> TypeSet {
+    match json.as_bytes()[0] {
+        b'n' => NULL,
+        b't' | b'f' => BOOLEAN,
+        b'"' => STRING,
+        b'[' => ARRAY,
+        b'{' => OBJECT,
+        _ if json.contains(['.', 'e', 'E']) => FLOAT,
+        _ => INTEGER,
+    }
+}
+
+fn get_value_type(value: &Value) -> TypeSet {
+    match value {
+        Value::Null => NULL,
+        Value::Bool(_) => BOOLEAN,
+        Value::Number(number) if number.is_f64() => INTEGER | FLOAT,
+        Value::Number(_) => INTEGER,
+        Value::String(_) => STRING,
+        Value::Array(_) => ARRAY,
+        Value::Object(_) => OBJECT,
+    }
+}
+
+/// Also accepts Python's names, which handwritten tools often have.
+fn parse_type_name(name: &Value) -> TypeSet {
+    match name.as_str().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
+        "null" => NULL,
+        "boolean" | "bool" => BOOLEAN,
+        "integer" | "int" => INTEGER,
+        "number" | "float" => INTEGER | FLOAT,
+        "string" | "str" => STRING,
+        "array" | "list" => ARRAY,
+        "object" | "dict" => OBJECT,
+        _ => ANY,
+    }
+}
+
+/// Returns the union of the types of `items`, or `ANY` if `items` is not an array.
+fn unite_types<'a>(items: &'a Value, get_types: impl FnMut(&'a Value) -> TypeSet) -> TypeSet {
+    items.as_array().map_or(ANY, |items| items.iter().map(get_types).fold(0, |union, types| union | types))
+}
+
+/// Resolves the schemas of one function, and visits each once.
+struct SchemaResolver<'a> {
+    root: &'a Value,
+    /// By the address of the schema.
+    resolved_types: HashMap<*const Value, TypeSet>,
+}
+
+impl<'a> SchemaResolver<'a> {
+    /// Only a JSON pointer into the function's own `parameters` resolves.
+    fn find_reference(&self, schema: &Value) -> Option<&'a Value> {
+        self.root.pointer(schema["$ref"].as_str()?.strip_prefix('#')?)
+    }
+
+    /// Unites what the root and its subschemas say about each property, since any alternative may apply.
+    fn resolve_parameters(&mut self) -> FunctionTypes {
+        let (mut properties, mut additional_properties) = (BTreeMap::new(), ANY);
+        let (mut pending_schemas, mut visited_schemas) = (vec![self.root], HashSet::new());
+        while let Some(schema) = pending_schemas.pop() {
+            if !visited_schemas.insert(std::ptr::from_ref(schema)) {
+                continue;
+            }
+            for (key, property) in schema["properties"].as_object().into_iter().flatten() {
+                let types = self.resolve_types(property, 0);
+                if types != ANY {
+                    *properties.entry(key.clone()).or_default() |= types;
+                } else {
+                    properties.entry(key.clone()).or_default();
+                }
+            }
+            additional_properties &= self.resolve_types(&schema["additionalProperties"], 0);
+            pending_schemas.extend(self.find_reference(schema));
+            pending_schemas
+                .extend(["allOf", "anyOf", "oneOf"].iter().filter_map(|name| schema[name].as_array()).flatten());
+        }
+        // An empty set means that no schema constrains the value, or that the constraints contradict each other.
+        properties
+            .values_mut()
+            .chain([&mut additional_properties])
+            .filter(|types| **types == 0)
+            .for_each(|types| *types = ANY);
+        FunctionTypes { properties, additional_properties }
+    }
+
+    fn resolve_types(&mut self, schema: &'a Value, depth: usize) -> TypeSet {
+        if !schema.is_object() || depth > MAX_SCHEMA_DEPTH {
+            return ANY;
+        }
+        if let Some(&types) = self.resolved_types.get(&std::ptr::from_ref(schema)) {
+            return types;
+        }
+        // A cycle finds this entry.
+        self.resolved_types.insert(schema, ANY);
+        let type_names = &schema["type"];
+        let mut types =
+            if type_names.is_array() { unite_types(type_names, parse_type_name) } else { parse_type_name(type_names) };
+        types &= unite_types(&schema["enum"], get_value_type) & schema.get("const").map_or(ANY, get_value_type);
+        for name in ["anyOf", "oneOf"] {
+            types &= unite_types(&schema[name], |alternative| self.resolve_types(alternative, depth + 1));
+        }
+        for subschema in schema["allOf"].as_array().into_iter().flatten().chain(self.find_reference(schema)) {
+            types &= self.resolve_types(subschema, depth + 1);
+        }
+        // OpenAPI's form of a union with null.
+        if schema["nullable"] == true {
+            types |= NULL;
+        }
+        self.resolved_types.insert(schema, types);
+        types
+    }
+}

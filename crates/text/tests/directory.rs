@@ -1,0 +1,79 @@
+//! The configuration files of a model directory. `tests/oracle` compares the same cases with Transformers.
+
+use caldera_text::*;
+use serde_json::{Value, json};
+
+/// Has the tokens `a`, `b`, `ab`, `ba` and `<s>`, with IDs from 0.
+fn create_tokenizer(merge: &str) -> Value {
+    json!({
+        "version": "1.0",
+        "added_tokens": [{"id": 4, "content": "<s>", "special": true}],
+        "model": {"type": "BPE", "vocab": {"a": 0, "b": 1, "ab": 2, "ba": 3}, "merges": [merge]},
+    })
+}
+
+fn load_files(files: &[(&str, Value)], sampling_overrides: SamplingDefaults) -> Result<TextModel, LoadError> {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, content) in [("tokenizer.json", create_tokenizer("a b"))].iter().chain(files) {
+        std::fs::write(directory.path().join(name), content.as_str().map_or(content.to_string(), String::from))
+            .unwrap();
+    }
+    TextModel::load_directory(directory.path(), TextOptions { sampling_overrides, ..TextOptions::default() })
+}
+
+fn load_model(files: &[(&str, Value)]) -> TextModel {
+    load_files(files, SamplingDefaults::default()).unwrap()
+}
+
+#[test]
+fn tokens_of_the_configuration_leave_requests_of_version_0_4_0_unchanged() {
+    let decoder = json!({"5": {"content": "<think>"}, "6": {"content": "<|im_end|>", "special": true}});
+    let model = load_model(&[("tokenizer_config.json", json!({"added_tokens_decoder": decoder}))]);
+    assert_eq!(model.encode_prompt("<think>ab<|im_end|>", true).unwrap(), [5, 2, 6]);
+    assert_eq!(model.get_stop_token_ids(), [6]);
+    let saved_options = serde_json::from_str(r#"{"stop_strings":[],"chat":null}"#).unwrap();
+    assert_eq!(OutputDecoder::new(&model, &saved_options).push(5, true).text, "");
+    assert_eq!(OutputDecoder::new(&model, &OutputOptions::default()).push(5, true).text, "<think>");
+    assert_eq!(model.get_v1_fingerprint(), load_model(&[]).get_fingerprint());
+    assert_ne!(model.get_v1_fingerprint(), model.get_fingerprint());
+}
+
+/// The normalized form of `<s>` is `b<s>`, which does not occur after `a`.
+#[test]
+fn normalized_control_token_is_its_id_or_its_spelling() {
+    let mut tokenizer = create_tokenizer("a b");
+    tokenizer["added_tokens"][0]["normalized"] = true.into();
+    tokenizer["normalizer"] = json!({"type": "Prepend", "prepend": "b"});
+    for (piece, id) in [("<s>", 4), ("<", 5), ("s", 6), (">", 7)] {
+        tokenizer["model"]["vocab"][piece] = id.into();
+    }
+    let model = load_model(&[("tokenizer.json", tokenizer)]);
+    assert_eq!(model.encode_prompt("<s>a<s>", true).unwrap(), [4, 0, 5, 6, 7]);
+}
+
+#[test]
+fn merges_and_templates_change_their_own_hash_and_not_the_fingerprint() {
+    let list_hashes = |merge: &str, template: &str| {
+        let model =
+            load_model(&[("tokenizer.json", create_tokenizer(merge)), ("chat_template.jinja", template.into())]);
+        [model.get_fingerprint(), model.get_encoding_hash(), model.get_template_hash()]
+    };
+    let compare_hashes =
+        |hashes: [[u8; 32]; 3]| [0, 1, 2].map(|index| hashes[index] == list_hashes("a b", "a\nb")[index]);
+    assert_eq!(compare_hashes(list_hashes("a b", "\u{FEFF}a\r\nb\r\n")), [true, true, true]);
+    assert_eq!(compare_hashes(list_hashes("b a", "a\nb")), [true, false, true]);
+    assert_eq!(compare_hashes(list_hashes("a b", "b\na")), [true, true, false]);
+}
+
+#[test]
+fn sampling_defaults_come_from_the_generation_config_unless_overridden() {
+    let load_config = |config: Value, overrides| load_files(&[("generation_config.json", config)], overrides);
+    let overrides = SamplingDefaults { top_p: Some(0.5), ..SamplingDefaults::default() };
+    let config = json!({"temperature": 0.6, "top_p": 7, "top_k": 20, "min_p": null, "repetition_penalty": 1.05});
+    let model = load_config(config.clone(), overrides).unwrap();
+    assert_eq!(model.get_sampling_defaults().to_string(), "temperature=0.6 top_p=0.5 top_k=20");
+    assert_eq!(model.get_unsupported_sampling_names(), ["repetition_penalty"]);
+    assert!(load_config(config, SamplingDefaults::default()).err().unwrap().to_string().contains("top_p is 7"));
+    let model = load_config(json!({"do_sample": false, "temperature": 0.6}), SamplingDefaults::default()).unwrap();
+    assert_eq!(model.get_sampling_defaults().temperature, Some(0.0));
+}
