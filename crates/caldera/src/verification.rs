@@ -86,14 +86,11 @@ fn create_job<'a>(text_model: &TextModel, record_index: usize, record: &'a Reque
     let cost = prompt_length * (1.0 + prompt_length / 2.0 / ATTENTION_PARITY_LENGTH)
         + DECODE_COST * output_length * (1.0 + prompt_length / ATTENTION_PARITY_LENGTH / 2.0);
     let generation = Generation {
-        id: 0,
-        request_tag: [0; 16],
-        cache_scope: [0; 32],
         prompt: prompt.into(),
-        generated: Vec::new(),
         sampling: request.sampling,
         max_token_count: Some(max_token_count),
         stop_token_ids: if request.ignores_eos { Vec::new() } else { text_model.get_stop_token_ids().to_vec() },
+        ..Generation::default()
     };
     let output_options = OutputOptions { stop_strings: request.stop_strings, ..OutputOptions::default() };
     Ok(Job { record_index, record, generation, output_options, cost })

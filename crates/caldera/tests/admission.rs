@@ -78,7 +78,7 @@ fn third_request_waits_when_kv_memory_holds_two() {
     let (outputs, max_session_count) = read_streams(&group, streams, kv_byte_count);
     assert_eq!((outputs.iter().map(Vec::len).collect::<Vec<_>>(), max_session_count), (vec![500; 3], 2));
     group.assert_equals_reference(&bodies.into_iter().zip(outputs).collect::<Vec<_>>());
-    assert_eq!(group.send_post(1, "/v1/completions", &create_body(0, 4000, 500)).status(), 400);
+    assert_eq!(group.send_post(1, "/v1/completions", &create_body(0, 4096, 1)).status(), 400);
     wait_until_released(&group);
 }
 
@@ -145,7 +145,7 @@ fn completions_cancellations_and_errors_release_all_pages_and_never_mix() {
             let (rank, body) =
                 (seed as usize % 2, create_body(seed, 5 + seed % 150, if seed % 5 < 2 { 6 } else { 200 }));
             if seed % 5 == 4 {
-                assert_eq!(group.send_post(rank, "/v1/completions", &create_body(seed, 10, 4000)).status(), 400);
+                assert_eq!(group.send_post(rank, "/v1/completions", &create_body(seed, 2048, 1)).status(), 400);
                 continue;
             }
             let (mut stream, mut token_ids) = (group.open_stream(rank, &body), Vec::new());

@@ -1,10 +1,11 @@
 //! The interface between the leader's request coordinator and its scheduler. Both live for one epoch.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
 use caldera_sampling::{SamplingParameters, TokenLogprobs};
 use serde::{Deserialize, Serialize};
+
+use crate::queue::WaitingSet;
 
 /// Chosen by the caller, and unique among the generations that are in the scheduler at one time.
 pub type GenerationId = u64;
@@ -13,26 +14,68 @@ pub type GenerationId = u64;
 /// separates its prefixes by.
 pub type CacheScope = [u8; 32];
 
-/// Names the request of a generation in every epoch. Each cached page has the tag of the last request that used it.
+/// Names the request of a generation in every epoch. A cached page lives while a request contains it.
 pub type RequestTag = [u8; 16];
 
+/// A hash of a client's identity. Owners get fair shares of the queue, the decode slots, prefill time and the cache.
+pub type OwnerId = [u8; 32];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ServiceClass {
+    #[default]
+    Interactive,
+    /// Gets what interactive requests leave, and a minimum share.
+    Batch,
+}
+
+impl ServiceClass {
+    pub(crate) const ALL: [Self; 2] = [Self::Interactive, Self::Batch];
+
+    /// Returns the relative share of prefill time of an owner's requests in this class.
+    pub(crate) fn get_weight(self) -> f64 {
+        match self {
+            Self::Interactive => 1.0,
+            Self::Batch => 1.0 / 16.0,
+        }
+    }
+}
+
+/// The requests that share one fair share.
+pub(crate) type Account = (OwnerId, ServiceClass);
+
+/// When a request may run. It never changes a token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchedulingPolicy {
+    pub class: ServiceClass,
+    /// The request waits while this many of its owner's run.
+    pub max_running_count: Option<u32>,
+    /// The request is refused while this many of its owner's wait in its class.
+    pub max_waiting_count: Option<u32>,
+}
+
 /// One request, as far as the engine is concerned.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Generation {
     pub id: GenerationId,
     pub request_tag: RequestTag,
+    pub owner: OwnerId,
+    pub policy: SchedulingPolicy,
     pub cache_scope: CacheScope,
     pub prompt: Arc<[u32]>,
     /// Tokens of earlier epochs. The first event has the index `generated.len()`.
     pub generated: Vec<u32>,
     pub sampling: SamplingParameters,
-    /// Includes `generated`. `None` runs to a stop token or to the context length.
+    /// A ceiling that includes `generated` and reserves no memory. `None` runs to a stop token or to the context length.
     pub max_token_count: Option<u32>,
     /// A stop token is reported as the last token. Empty for `ignore_eos`.
     pub stop_token_ids: Vec<u32>,
 }
 
 impl Generation {
+    pub(crate) fn get_account(&self) -> Account {
+        (self.owner, self.policy.class)
+    }
+
     /// Returns why the last token of `generated` ends the generation, or `None` if it continues.
     pub fn get_finish_reason(&self, context_length: usize) -> Option<FinishReason> {
         if self.generated.last().is_some_and(|token_id| self.stop_token_ids.contains(token_id)) {
@@ -103,7 +146,7 @@ pub enum GenerationEvent {
     PermitRequest {
         id: GenerationId,
     },
-    /// The first event of an epoch: the distinct tags of the cached pages that have survived. An earlier epoch may have
+    /// The first event of an epoch: the requests that contain a cached page that has survived. An earlier epoch may have
     /// ended during a purge, so the coordinator passes those of deleted requests to `purge_requests`.
     CacheRecovered {
         request_tags: Vec<RequestTag>,
@@ -115,21 +158,18 @@ pub enum GenerationEvent {
 pub struct GroupLimits {
     pub context_length: usize,
     pub vocabulary_size: usize,
-    /// On the tightest rank.
+    /// The minimum over all ranks.
     pub kv_token_capacity: usize,
     pub queue_limit: usize,
 }
 
 impl GroupLimits {
-    /// Returns an error if `generation` can never run in this group.
+    /// Returns an error if `generation` cannot get its next token in this group.
     pub fn validate_generation(&self, generation: &Generation) -> Result<(), Refusal> {
         let Self { context_length, vocabulary_size, kv_token_capacity, .. } = *self;
         let Generation { prompt, generated, sampling, .. } = generation;
         let biased_token_ids = sampling.logit_bias.iter().map(|(token_id, _)| token_id);
-        let token_count = match generation.max_token_count {
-            Some(_) => generation.get_length_limit(context_length),
-            None => prompt.len() + generated.len() + 1,
-        };
+        let token_count = prompt.len() + generated.len() + 1;
         if prompt.is_empty() {
             Err(Refusal::EmptyPrompt)
         } else if prompt.len() >= context_length {
@@ -151,7 +191,6 @@ pub enum SchedulerCommand {
     StartWithPermit(Generation),
     PermitStart(GenerationId),
     Cancel(GenerationId),
-    PurgePrefix { cache_scope: CacheScope, token_ids: Vec<u32> },
     PurgeRequests(Vec<RequestTag>),
 }
 
@@ -159,7 +198,7 @@ pub enum SchedulerCommand {
 #[derive(Clone)]
 pub struct SchedulerHandle {
     commands: mpsc::Sender<SchedulerCommand>,
-    waiting_count: Arc<AtomicUsize>,
+    waiting_set: WaitingSet,
     limits: GroupLimits,
 }
 
@@ -169,7 +208,7 @@ pub struct SchedulerPort {
     /// Called on the rank's thread with the events of one step, so it must not block.
     pub on_events: Box<dyn FnMut(Vec<GenerationEvent>) + Send>,
     /// Generations that were submitted or restored, and have neither started nor been cancelled.
-    pub waiting_count: Arc<AtomicUsize>,
+    pub waiting_set: WaitingSet,
 }
 
 pub fn create_scheduler(
@@ -177,32 +216,29 @@ pub fn create_scheduler(
     on_events: impl FnMut(Vec<GenerationEvent>) + Send + 'static,
 ) -> (SchedulerHandle, SchedulerPort) {
     let (sender, receiver) = mpsc::channel();
-    let waiting_count = Arc::new(AtomicUsize::new(0));
-    let handle = SchedulerHandle { commands: sender, waiting_count: Arc::clone(&waiting_count), limits };
-    (handle, SchedulerPort { commands: receiver, on_events: Box::new(on_events), waiting_count })
+    let waiting_set = WaitingSet::default();
+    let handle = SchedulerHandle { commands: sender, waiting_set: waiting_set.clone(), limits };
+    (handle, SchedulerPort { commands: receiver, on_events: Box::new(on_events), waiting_set })
 }
 
 impl SchedulerHandle {
     /// Admits a request that is not yet acknowledged. It runs as soon as KV memory and step time allow.
     pub fn submit(&self, generation: Generation) -> Result<(), Refusal> {
         self.limits.validate_generation(&generation)?;
-        let queue_limit = self.limits.queue_limit;
-        if self.waiting_count.load(Ordering::Relaxed) >= queue_limit {
-            return Err(Refusal::QueueFull { queue_limit });
-        }
+        self.waiting_set.check_room(&generation, self.limits.queue_limit)?;
         self.restore(generation);
         Ok(())
     }
 
     /// Enqueues an acknowledged request, whatever the queue length. If it is invalid in this group, it gets `Failed`.
     pub fn restore(&self, generation: Generation) {
-        self.waiting_count.fetch_add(1, Ordering::Relaxed);
+        self.waiting_set.insert_generation(&generation);
         self.send_command(SchedulerCommand::Start(generation));
     }
 
     /// Like `restore`, but none of its tokens is computed before a `PermitRequest` event and `permit_start`.
     pub fn restore_with_permit(&self, generation: Generation) {
-        self.waiting_count.fetch_add(1, Ordering::Relaxed);
+        self.waiting_set.insert_generation(&generation);
         self.send_command(SchedulerCommand::StartWithPermit(generation));
     }
 
@@ -215,12 +251,7 @@ impl SchedulerHandle {
         self.send_command(SchedulerCommand::Cancel(id));
     }
 
-    /// Erases the cached KV of `token_ids` (prompt, then output) on every rank, except what a running request uses.
-    pub fn purge_prefix(&self, cache_scope: CacheScope, token_ids: Vec<u32>) {
-        self.send_command(SchedulerCommand::PurgePrefix { cache_scope, token_ids });
-    }
-
-    /// Erases the cached pages with one of `request_tags` on every rank, except those that a running request uses.
+    /// Erases, on every rank, the cached pages that no other request contains. The requests must not be in the scheduler.
     /// The following steps also erase all KV that no request can read, even if `request_tags` is empty.
     pub fn purge_requests(&self, request_tags: Vec<RequestTag>) {
         self.send_command(SchedulerCommand::PurgeRequests(request_tags));

@@ -1,8 +1,10 @@
 //! The scheduler, the prefix cache and the step loop of a rank.
 
 mod api;
+mod block_manager;
 mod monitor;
 mod plan;
+mod queue;
 mod rank;
 mod reference;
 mod scheduler;
@@ -11,10 +13,11 @@ pub use api::*;
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
 pub use monitor::{RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics};
+pub use queue::WaitingSet;
 pub use rank::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 pub use rank::{EpochError, LoadError, Rank, RankOptions};
 pub use reference::Reference;
-pub use scheduler::SchedulerOptions;
+pub use scheduler::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions};
 
 /// Returns a hash of everything besides a request itself that its tokens depend on.
 pub fn compute_fingerprint(content_hash: &[u8; 32], Numerics { precision, kv_type }: Numerics) -> [u8; 32] {

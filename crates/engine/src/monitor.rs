@@ -24,7 +24,7 @@ pub struct SessionStatistics {
 pub struct SchedulerStatistics {
     pub sessions: Vec<SessionStatistics>,
     pub queued_count: usize,
-    /// On the tightest rank.
+    /// The minimum over all ranks.
     pub kv_page_count: usize,
     /// Used by, or promised to, running requests.
     pub reserved_page_count: usize,
@@ -38,6 +38,8 @@ pub struct SchedulerStatistics {
     /// Pages copied from a replica after a rank was replaced.
     pub copied_page_total: u64,
     pub preemption_total: u64,
+    /// How often a prefill chunk stopped between two layers.
+    pub chunk_pause_total: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,16 +1,28 @@
 //! The messages of a step. The leader broadcasts a `StepPlan`, and every rank answers with a `StepReport`.
 
+use std::ops::Range;
+
 use caldera_model::AttentionSplit;
 use caldera_sampling::{SampledToken, SamplingParameters};
+use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::api::RequestTag;
+use crate::api::{OwnerId, RequestTag};
 
 /// Identifies the content of a KV page: its cache scope and every token up to its end.
 pub type PageHash = [u8; 16];
 
-/// Bit `r` stands for rank `r`.
-pub type RankMask = u32;
+/// The index of a page in the KV memory. It is the same on every rank.
+pub type PageId = u32;
+
+/// What a sealed page holds.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageIdentity {
+    pub hash: PageHash,
+    /// Of the page that holds the preceding tokens.
+    pub parent_hash: Option<PageHash>,
+    pub owner: OwnerId,
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum LeaderMessage {
@@ -19,7 +31,7 @@ pub enum LeaderMessage {
     Diverged,
 }
 
-/// Executed in the order of its fields. Page numbers are the same on every rank.
+/// Executed in the order of its fields.
 #[derive(Default, Serialize, Deserialize)]
 pub struct StepPlan {
     /// Increases with every plan of an epoch, from 1.
@@ -27,45 +39,59 @@ pub struct StepPlan {
     pub page_operations: Vec<PageOperation>,
     pub transfers: Vec<PageTransfer>,
     pub segments: Vec<PlannedSegment>,
-    /// Rows from this index form a second lane, which computes while the first is on the wire.
-    pub second_lane_row: Option<usize>,
+    /// `Some` if the only segment is a prefill chunk, which samples nothing and passes only these layers. It begins at
+    /// layer 0 and replaces the previous chunk. Later plans repeat the segment with the next layers.
+    pub chunk_layers: Option<Range<usize>>,
 }
 
+/// `parent` is the page that holds the preceding tokens.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum PageOperation {
     /// A completed step filled `page`.
     Seal {
-        page: u32,
-        hash: PageHash,
+        page: PageId,
+        identity: PageIdentity,
+    },
+    /// The sealed `page` leaves the cache, and its requests retain `parent` instead.
+    Evict {
+        page: PageId,
+        parent: Option<PageId>,
+    },
+    /// The saved request contains the sealed `page`.
+    Retain {
+        request_tag: RequestTag,
+        page: PageId,
+        parent: Option<PageId>,
+    },
+    /// The request is deleted, and retains nothing.
+    Release {
+        request_tag: RequestTag,
     },
     Copy {
-        source: u32,
-        target: u32,
+        source: PageId,
+        target: PageId,
     },
-    /// Overwrites the token slots from `first_token` on, on `ranks`.
+    /// Overwrites the token slots from `first_token` on, on `nodes`.
     Erase {
-        page: u32,
+        page: PageId,
         first_token: usize,
-        ranks: RankMask,
+        nodes: NodeSet,
     },
 }
 
-/// Restores a sealed page on the ranks that lack it from the replicas of their KV heads.
+/// Restores a sealed page on the nodes that lack it from the replicas of their KV heads.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PageTransfer {
-    pub page: u32,
-    pub hash: PageHash,
-    pub request_tag: RequestTag,
-    pub missing_ranks: RankMask,
+    pub page: PageId,
+    pub missing_nodes: NodeSet,
 }
 
 /// Consecutive positions of one request.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PlannedSegment {
-    pub request_tag: RequestTag,
     pub token_ids: Vec<u32>,
     pub first_position: usize,
-    pub pages: Vec<u32>,
+    pub pages: Vec<PageId>,
     /// One for each KV head. Empty if KV heads have no replicas, so that attention is split by heads.
     pub attention_splits: Vec<AttentionSplit>,
     /// One for each of the last rows.
@@ -73,7 +99,7 @@ pub struct PlannedSegment {
 }
 
 /// How the token after one row is sampled.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct RowSampling {
     /// The index of that token in the output, which selects the random number.
     pub token_index: u32,

@@ -5,7 +5,7 @@ use caldera_checkpoint::Checkpoint;
 use caldera_cluster::resources::plan_kv_memory;
 use caldera_cluster::{ByteSize, NodePlan};
 use caldera_collective::Topology;
-use caldera_engine::SchedulerOptions;
+use caldera_engine::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::Numerics;
 use caldera_model::RankWeights;
@@ -159,26 +159,22 @@ impl<'a> Planner<'a> {
 
     /// Returns the time to compute positions `start..end` of one prompt while `session_count` sessions decode.
     fn predict_prefill_s(&self, session_count: usize, start: usize, end: usize) -> f64 {
-        /// The chunk size is chosen at this many positions, which bounds the time of the prediction itself.
-        const INTERVAL_COUNT: usize = 16;
-        let decode = StepLoad { session_count, context_length: self.target.context_length, ..StepLoad::default() };
-        let decode_ms = self.predict_step_ms(StepLoad { prefill_row_count: usize::from(session_count == 0), ..decode });
         let options = SchedulerOptions { min_tokens_per_s: self.target.tokens_per_s, ..SchedulerOptions::default() };
-        let (budget_ns, min_row_count) = options.get_prefill_budget(session_count, 1e6 * decode_ms);
-        let (budget_ms, max_row_count) = (budget_ns / 1e6, options.max_prefill_row_count);
-        let interval_length = (end - start).div_ceil(INTERVAL_COUNT).max(2 * max_row_count);
-        let predict_interval_ms = |first_position: usize| {
-            let token_count = interval_length.min(end - first_position);
-            let get_step_ms = |prefill_row_count: usize| {
-                let prefill_position = first_position + (token_count - prefill_row_count) / 2;
-                self.predict_step_ms(StepLoad { prefill_row_count, prefill_position, ..decode })
-            };
-            let row_count =
-                find_greatest(min_row_count, max_row_count.min(token_count), |count| get_step_ms(count) <= budget_ms);
-            let step_count = token_count.div_ceil(row_count);
-            step_count as f64 * get_step_ms(token_count.div_ceil(step_count))
+        let predict_chunk_ms = |prefill_position: usize| {
+            let prefill_row_count = options.max_prefill_row_count.min(end - prefill_position);
+            self.predict_step_ms(StepLoad { prefill_row_count, prefill_position, ..StepLoad::default() })
         };
-        (start..end).step_by(interval_length).map(predict_interval_ms).sum::<f64>() / 1e3
+        let prefill_ms: f64 = (start..end).step_by(options.max_prefill_row_count).map(predict_chunk_ms).sum();
+        if session_count == 0 {
+            return prefill_ms / 1e3;
+        }
+        let context_length = self.target.context_length;
+        let decode_ms = self.predict_step_ms(StepLoad { session_count, context_length, ..StepLoad::default() });
+        let decode = DecodeLoad { sequence_count: session_count, step_ns: 1e6 * decode_ms, tokens_per_step: 1.0 };
+        // A short prompt may double the steps.
+        let burst_ms = if end - start <= MAX_SHORT_PROMPT_TOKEN_COUNT { decode_ms } else { 0.0 };
+        let step_count = (prefill_ms / burst_ms.max(options.get_prefill_time_ns(&decode, 1.0) / 1e6)).ceil();
+        (prefill_ms + step_count * decode_ms) / 1e3
     }
 
     fn predict_recovery(&self, memory: &[RankMemory], context_prefill_s: f64) -> RecoveryTimes {

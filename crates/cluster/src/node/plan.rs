@@ -13,9 +13,9 @@ use crate::resources::{get_available_memory, get_core_count, get_default_thread_
 use crate::settings::{Settings, WaitMode};
 
 /// The memory besides weights and KV: the program, the tokenizer and link buffers, and the activations of the largest
-/// step. Both are fitted to measured peaks; see journal/node-memory.md.
+/// step and of a prefill chunk. Both are fitted to measured peaks; see journal/node-memory.md.
 const FIXED_BUFFER_BYTE_COUNT: usize = 92 << 20;
-const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 22 << 10;
+const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 2 * (22 << 10);
 
 pub struct NodePlan {
     pub settings: Settings,
@@ -70,7 +70,6 @@ impl NodePlan {
                 queue_limit: settings.queue_limit.unwrap_or(defaults.queue_limit),
                 max_prefill_row_count: settings.max_prefill_tokens.unwrap_or(defaults.max_prefill_row_count),
                 is_speculation_enabled: settings.speculation.unwrap_or(defaults.is_speculation_enabled),
-                ..defaults
             },
         };
         Ok(Self { settings, checkpoint, rank_options, weight_byte_count, buffer_byte_count })

@@ -71,7 +71,7 @@ impl StepShape {
 impl<'a> StepBenchmark<'a> {
     /// Panics unless `rank` is the leader and has just joined the epoch.
     pub fn new(rank: &'a mut Rank, communicator: &'a mut Communicator) -> Self {
-        let group = rank.leader_start.take().expect("join_epoch precedes the benchmark").group;
+        let group = rank.group_shape.take().expect("join_epoch precedes the benchmark");
         Self { rank, communicator, group, step_id: 0, filled_page_count: 0 }
     }
 
@@ -83,7 +83,7 @@ impl<'a> StepBenchmark<'a> {
         let row_count = if let StepShape::Decode { row_count, .. } = shape { row_count * lengths.len() } else { 0 };
         for (resource, actual, limit) in [
             ("context tokens", lengths.iter().copied().max().unwrap_or(0), self.group.limits.context_length),
-            ("KV pages", page_count, self.group.page_count),
+            ("KV pages", page_count, self.group.memory.page_count),
             ("rows in one step", row_count, MAX_STEP_ROW_COUNT),
         ] {
             if actual > limit {
@@ -169,7 +169,6 @@ impl<'a> StepBenchmark<'a> {
             let parameters = SamplingParameters { temperature, top_p, seed, ..SamplingParameters::default() };
             let plan_row = |token_index| RowSampling { token_index, parameters: parameters.clone() };
             PlannedSegment {
-                request_tag: Default::default(),
                 token_ids: token_ids.into_iter().map(|bits| bits % vocabulary_size).collect(),
                 first_position,
                 pages: (first_page as u32..).take((first_position + row_count).div_ceil(PAGE_TOKEN_COUNT)).collect(),

@@ -1,7 +1,6 @@
 //! A rank's life in one epoch: the exchange of page reports, then the step loop of the leader or of a follower.
 
 use std::convert::Infallible;
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
@@ -10,11 +9,11 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::get_monotonic_ns;
 use serde::{Deserialize, Serialize};
 
-use super::page_table::{SealedPage, merge_reports};
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::api::{GroupLimits, SchedulerPort};
-use crate::plan::{LeaderMessage, PageTransfer};
-use crate::scheduler::{CostModel, GroupShape, ReplicaBalancer, Scheduler};
+use crate::block_manager::{GroupMemory, RecoveredPage, ReportedPage, merge_reports};
+use crate::plan::LeaderMessage;
+use crate::scheduler::{CostModels, GroupShape, ReplicaBalancer, Scheduler};
 
 /// How often an idle leader checks whether the epoch has ended.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -28,20 +27,14 @@ struct RankReport {
     work_shares: Vec<usize>,
     page_count: usize,
     unused_start: usize,
-    sealed_pages: Vec<SealedPage>,
+    sealed_pages: Vec<ReportedPage>,
     has_diverged: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 struct EpochStart {
     limits: GroupLimits,
-    has_diverged: bool,
-}
-
-/// What `join_epoch` hands to `run_epoch` on the leader.
-pub(super) struct LeaderStart {
-    pub group: GroupShape,
-    recovered_pages: Vec<PageTransfer>,
+    recovered_pages: Vec<RecoveredPage>,
 }
 
 impl Rank {
@@ -52,16 +45,14 @@ impl Rank {
             work_shares: self.options.work_shares.clone(),
             page_count: self.page_table.get_page_count(),
             unused_start: self.page_table.find_unused_start(),
-            sealed_pages: self.page_table.list_sealed_pages(),
+            sealed_pages: self.page_table.list_sealed_pages(get_monotonic_ns()),
             has_diverged: self.has_diverged,
         };
         communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
         let mut message = if self.options.rank == 0 { encode_message(&self.plan_epoch()?) } else { Vec::new() };
         communicator.broadcast(&self.pool, &mut message)?;
         let start: EpochStart = decode_message(&message, 0)?;
-        if start.has_diverged {
-            self.page_table.clear_hashes();
-        }
+        self.page_table.restore_pages(&start.recovered_pages, get_monotonic_ns());
         self.has_diverged = false;
         Ok(start.limits)
     }
@@ -84,8 +75,10 @@ impl Rank {
             queue_limit: self.options.scheduler.queue_limit,
         };
         let kv_replicas: Vec<_> = (0..config.kv_head_count).map(|head| self.partition.get_kv_replicas(head)).collect();
-        let sealed_pages: Vec<_> = reports.iter().map(|report| &report.sealed_pages[..]).collect();
-        let recovered_pages = if has_diverged { Vec::new() } else { merge_reports(&sealed_pages, &kv_replicas) };
+        let kv_holders: Vec<_> = kv_replicas.iter().map(|ranks| ranks.clone().collect()).collect();
+        let sealed_pages = reports.iter().map(|report| &report.sealed_pages[..]).enumerate();
+        let recovered_pages =
+            if has_diverged { Vec::new() } else { merge_reports(sealed_pages, &kv_holders, page_count) };
 
         let head_page_byte_count = self.shard.get_kv_shape().get_head_page_byte_count();
         // Q and the attention output of one query group, at about half a byte per weight.
@@ -97,17 +90,11 @@ impl Rank {
         let replica_balancers =
             replica_ranks.map(|ranks| ReplicaBalancer::new(ranks, expected, min_kv_token_count)).collect();
         let max_transfer_count = (STEP_TRANSFER_BYTE_COUNT / head_page_byte_count).max(1);
-        let unused_start = reports.iter().map(|report| report.unused_start.min(page_count)).max().unwrap_or(0);
-        let group = GroupShape {
-            limits,
-            rank_count: reports.len(),
-            page_count,
-            unused_start,
-            replica_balancers,
-            max_transfer_count,
-        };
-        self.leader_start = Some(LeaderStart { group, recovered_pages });
-        Ok(EpochStart { limits, has_diverged })
+        let unused_start = reports.iter().map(|report| report.unused_start).max().unwrap_or(0);
+        let memory =
+            GroupMemory { page_count, unused_start, max_transfer_count, recovered_pages: recovered_pages.clone() };
+        self.group_shape = Some(GroupShape { limits, layer_count: config.layer_count, memory, replica_balancers });
+        Ok(EpochStart { limits, recovered_pages })
     }
 
     /// Executes steps until the epoch ends, and returns the cause. `port` is `Some` on rank 0 only.
@@ -116,10 +103,10 @@ impl Rank {
         let Err(error) = match &mut port {
             Some(port) => {
                 let core_count = self.partition.get_rank_count() * self.pool.get_thread_count();
-                let mut cost_model =
-                    self.cost_model.take().unwrap_or_else(|| CostModel::new(&self.shard.config, core_count));
-                let result = self.run_leader(communicator, port, &mut cost_model);
-                self.cost_model = Some(cost_model);
+                let mut cost_models =
+                    self.cost_models.take().unwrap_or_else(|| CostModels::new(&self.shard.config, core_count));
+                let result = self.run_leader(communicator, port, &mut cost_models);
+                self.cost_models = Some(cost_models);
                 result
             }
             None => self.run_follower(communicator),
@@ -153,11 +140,12 @@ impl Rank {
         &mut self,
         communicator: &mut Communicator,
         port: &mut SchedulerPort,
-        cost_model: &mut CostModel,
+        cost_models: &mut CostModels,
     ) -> Result<Infallible, EpochError> {
-        let LeaderStart { group, recovered_pages } = self.leader_start.take().expect("join_epoch precedes run_epoch");
+        let group = self.group_shape.take().expect("join_epoch precedes run_epoch");
         let totals = self.monitor.get_statistics().scheduler.unwrap_or_default();
-        let mut scheduler = Scheduler::new(self.options.scheduler.clone(), group, &recovered_pages, cost_model, totals);
+        let (options, waiting_set) = (self.options.scheduler.clone(), port.waiting_set.clone());
+        let mut scheduler = Scheduler::new(options, group, cost_models, waiting_set, totals, get_monotonic_ns());
         let link_monitor = communicator.get_monitor();
         loop {
             // Planning counts as part of a step, so that a hang in it is detected too.
@@ -176,7 +164,7 @@ impl Rank {
             };
             let message = LeaderMessage::Step(plan);
             communicator.broadcast(&self.pool, &mut encode_message(&message))?;
-            // The events of the previous step leave here, while the plan is on the wire and this rank has time to spare.
+            // Publishes the previous step's events during the latency of the broadcast.
             self.publish_state(&mut scheduler, port);
             let LeaderMessage::Step(plan) = message else { unreachable!("the message was built from a plan") };
             let outcome = self.execute_plan(communicator, &plan)?;
@@ -185,7 +173,6 @@ impl Rank {
     }
 
     fn publish_state(&self, scheduler: &mut Scheduler, port: &mut SchedulerPort) {
-        port.waiting_count.fetch_sub(scheduler.take_dequeued_count(), Ordering::Relaxed);
         self.monitor.lock_statistics().scheduler = Some(scheduler.get_statistics());
         let events = scheduler.take_events();
         if !events.is_empty() {

@@ -3,7 +3,7 @@
 mod benchmark;
 mod commitment;
 mod epoch;
-mod page_table;
+pub(crate) mod page_table;
 mod pages;
 mod sampling;
 mod step;
@@ -24,12 +24,11 @@ use serde::de::DeserializeOwned;
 
 pub use self::benchmark::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 use self::commitment::KvCommitment;
-use self::epoch::LeaderStart;
 use self::page_table::PageTable;
 use self::sampling::SamplingWorker;
 use self::step_bound::StepBound;
 use crate::monitor::RankMonitor;
-use crate::scheduler::{CostModel, SchedulerOptions};
+use crate::scheduler::{CostModels, GroupShape, SchedulerOptions};
 
 #[derive(Clone, Debug)]
 pub struct RankOptions {
@@ -81,6 +80,8 @@ pub struct Rank {
     kv_commitment: KvCommitment,
     page_table: PageTable,
     batch: BatchState,
+    /// The prefill chunk, which stays between steps.
+    chunk: BatchState,
     sampling_workers: Vec<SamplingWorker>,
     /// Message buffers, by rank.
     outgoing: Vec<Vec<u8>>,
@@ -89,8 +90,9 @@ pub struct Rank {
     step_bound: StepBound,
     monitor: Arc<RankMonitor>,
     has_diverged: bool,
-    leader_start: Option<LeaderStart>,
-    cost_model: Option<CostModel>,
+    /// What `join_epoch` hands to `run_epoch` on the leader.
+    group_shape: Option<GroupShape>,
+    cost_models: Option<CostModels>,
 }
 
 /// Loads the slices that `rank` owns in `partition`.
@@ -146,8 +148,9 @@ impl Rank {
             kv_commitment: KvCommitment::new(&kv_cache, &pool),
             pool,
             kv_cache,
-            page_table: PageTable::new(page_count),
+            page_table: PageTable::new(options.rank, page_count),
             batch: BatchState::default(),
+            chunk: BatchState::default(),
             sampling_workers: (0..thread_count).map(create_worker).collect(),
             outgoing: vec![Vec::new(); partition.get_rank_count()],
             incoming: vec![Vec::new(); partition.get_rank_count()],
@@ -155,8 +158,8 @@ impl Rank {
             step_bound: StepBound::default(),
             monitor,
             has_diverged: false,
-            leader_start: None,
-            cost_model: None,
+            group_shape: None,
+            cost_models: None,
             options,
             partition,
             shard,

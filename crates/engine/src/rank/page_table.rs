@@ -1,40 +1,52 @@
-//! What each page of a rank holds, and how the ranks' reports become the prefix cache of a new epoch.
+//! A rank's replica of the block manager's sealed pages. It outlives the epoch, and the next leader recovers from it.
 
-use std::collections::HashMap;
-use std::ops::Range;
+use caldera_kernels::{KvCache, PAGE_TOKEN_COUNT};
+use caldera_system::NodeId;
 
-use serde::{Deserialize, Serialize};
+use crate::block_manager::{RecoveredPage, ReportedPage, RetentionIndex};
+use crate::plan::{PageId, PageIdentity, PageOperation, PlannedSegment};
 
-use crate::api::RequestTag;
-use crate::plan::{PageHash, PageTransfer, PlannedSegment, RankMask};
+/// The memory that a `PageTable` describes.
+pub trait PageMemory {
+    fn copy_page(&mut self, source: PageId, target: PageId);
+    /// Overwrites the token slots from `first_token` on.
+    fn erase_page(&mut self, page: PageId, first_token: usize);
+}
+
+impl PageMemory for KvCache {
+    fn copy_page(&mut self, source: PageId, target: PageId) {
+        KvCache::copy_page(self, source, target);
+    }
+
+    fn erase_page(&mut self, page: PageId, first_token: usize) {
+        match first_token {
+            0 => self.poison_page(page),
+            _ => self.erase_slots(page, first_token),
+        }
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct PageState {
-    /// Cleared before any write to the page, so it is true whenever an epoch ends.
-    hash: Option<PageHash>,
-    last_use_step: u64,
-    /// Of the last request that used the page. Every replica keeps it, so that a new leader can purge the page.
-    request_tag: RequestTag,
+    identity: Option<PageIdentity>,
+    /// The memory holds what `identity` names. Every write clears it first, so it is true whenever an epoch ends.
+    is_present: bool,
+    /// The memory was written at some time.
     is_used: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct SealedPage {
-    page: u32,
-    hash: PageHash,
-    request_tag: RequestTag,
-    idle_step_count: u64,
+    last_use_ns: i64,
 }
 
 pub struct PageTable {
+    node: NodeId,
     pages: Vec<PageState>,
-    step_index: u64,
+    retention: RetentionIndex,
     used_count: usize,
 }
 
 impl PageTable {
-    pub fn new(page_count: usize) -> Self {
-        Self { pages: vec![PageState::default(); page_count], step_index: 0, used_count: 0 }
+    pub fn new(node: NodeId, page_count: usize) -> Self {
+        let pages = vec![PageState::default(); page_count];
+        Self { node, pages, retention: RetentionIndex::default(), used_count: 0 }
     }
 
     pub fn get_page_count(&self) -> usize {
@@ -46,85 +58,91 @@ impl PageTable {
         self.used_count
     }
 
-    pub fn is_used(&self, page: u32) -> bool {
-        self.pages[page as usize].is_used
-    }
-
     /// Returns the first page from which no page was ever written.
     pub fn find_unused_start(&self) -> usize {
         self.pages.iter().rposition(|state| state.is_used).map_or(0, |page| page + 1)
     }
 
-    pub fn set_hash(&mut self, page: u32, hash: Option<PageHash>) {
+    /// Must precede every write to the memory of `page`.
+    pub fn begin_write(&mut self, page: PageId) {
         let state = &mut self.pages[page as usize];
         self.used_count += usize::from(!state.is_used);
-        *state = PageState { hash, last_use_step: self.step_index, is_used: true, ..*state };
+        (state.is_present, state.is_used) = (false, true);
     }
 
-    pub fn record_transfer(&mut self, transfer: &PageTransfer) {
-        self.set_hash(transfer.page, Some(transfer.hash));
-        self.pages[transfer.page as usize].request_tag = transfer.request_tag;
-    }
-
-    pub fn clear_hashes(&mut self) {
-        self.pages.iter_mut().for_each(|state| state.hash = None);
-    }
-
-    pub fn record_step(&mut self, segments: &[PlannedSegment]) {
-        self.step_index += 1;
+    /// Must precede the computation of `segments`.
+    pub fn begin_segments(&mut self, segments: &[PlannedSegment]) {
         for segment in segments {
-            for &page in &segment.pages {
+            segment.pages[segment.first_position / PAGE_TOKEN_COUNT..].iter().for_each(|&page| self.begin_write(page));
+        }
+    }
+
+    /// Records that every local KV head of the sealed `page` has arrived.
+    pub fn record_transfer(&mut self, page: PageId) {
+        self.pages[page as usize].is_present = true;
+    }
+
+    pub fn apply_operation(&mut self, operation: PageOperation, memory: &mut impl PageMemory, now_ns: u64) {
+        match operation {
+            PageOperation::Seal { page, identity } => {
                 let state = &mut self.pages[page as usize];
-                (state.last_use_step, state.request_tag) = (self.step_index, segment.request_tag);
+                (state.identity, state.is_present) = (Some(identity), true);
+            }
+            PageOperation::Evict { page, parent } => {
+                let state = &mut self.pages[page as usize];
+                (state.identity, state.is_present) = (None, false);
+                let last_use_ns = state.last_use_ns;
+                if let Some(parent) = parent.map(|parent| &mut self.pages[parent as usize]) {
+                    parent.last_use_ns = parent.last_use_ns.max(last_use_ns);
+                }
+                self.retention.remove_page(page, parent);
+            }
+            PageOperation::Retain { request_tag, page, parent } => {
+                self.pages[page as usize].last_use_ns = now_ns as i64;
+                self.retention.retain_page(request_tag, page, parent);
+            }
+            PageOperation::Release { request_tag } => drop(self.retention.remove_request(request_tag)),
+            PageOperation::Copy { source, target } => {
+                self.begin_write(target);
+                memory.copy_page(source, target);
+            }
+            PageOperation::Erase { page, first_token, nodes } => {
+                if nodes.contains(self.node) && self.pages.get(page as usize).is_some_and(|state| state.is_used) {
+                    self.begin_write(page);
+                    memory.erase_page(page, first_token);
+                }
             }
         }
     }
 
-    pub fn list_sealed_pages(&self) -> Vec<SealedPage> {
-        let describe_page = |(page, state): (u32, &PageState)| {
-            let idle_step_count = self.step_index - state.last_use_step;
-            state.hash.map(|hash| SealedPage { page, hash, request_tag: state.request_tag, idle_step_count })
+    pub fn list_sealed_pages(&self, now_ns: u64) -> Vec<ReportedPage> {
+        let describe_page = |(page, state): (PageId, &PageState)| {
+            Some(ReportedPage {
+                page,
+                identity: state.identity?,
+                is_present: state.is_present,
+                request_tags: self.retention.list_requests(page).collect(),
+                idle_ns: (now_ns as i64 - state.last_use_ns) as u64,
+            })
         };
         (0..).zip(&self.pages).filter_map(describe_page).collect()
     }
-}
 
-/// Returns the pages of which every KV head has a copy, least recently used first.
-/// `reports` is indexed by rank, and `kv_replicas` gives the ranks of each KV head.
-pub fn merge_reports(reports: &[&[SealedPage]], kv_replicas: &[Range<usize>]) -> Vec<PageTransfer> {
-    let replica_masks: Vec<RankMask> =
-        kv_replicas.iter().map(|ranks| ranks.clone().map(|rank| 1 << rank).sum()).collect();
-    let kv_ranks = replica_masks.iter().fold(0, |ranks, mask| ranks | mask);
-    let mut holders = HashMap::<(u32, PageHash), (RankMask, (u64, RequestTag))>::new();
-    for (rank, report) in reports.iter().enumerate() {
-        for &SealedPage { page, hash, request_tag, idle_step_count } in *report {
-            let (ranks, last_use) = holders.entry((page, hash)).or_insert((0, (idle_step_count, request_tag)));
-            *ranks |= 1 << rank;
-            *last_use = (idle_step_count, request_tag).min(*last_use);
+    /// Replaces the sealed pages by those of a new epoch.
+    pub fn restore_pages(&mut self, recovered_pages: &[RecoveredPage], now_ns: u64) {
+        let clear_page = |state: &PageState| PageState { is_used: state.is_used, ..PageState::default() };
+        let cleared_pages = self.pages.iter().map(clear_page).collect();
+        let previous_pages = std::mem::replace(&mut self.pages, cleared_pages);
+        self.retention = RetentionIndex::default();
+        for &RecoveredPage { page, identity, ref request_tags, idle_ns, .. } in recovered_pages {
+            let previous = previous_pages[page as usize];
+            self.pages[page as usize] = PageState {
+                identity: Some(identity),
+                is_present: previous.is_present && previous.identity == Some(identity),
+                is_used: previous.is_used,
+                last_use_ns: now_ns as i64 - idle_ns as i64,
+            };
+            request_tags.iter().for_each(|&request_tag| self.retention.retain_page(request_tag, page, None));
         }
-    }
-    let mut pages: Vec<_> =
-        holders.into_iter().filter(|(_, (ranks, _))| replica_masks.iter().all(|mask| mask & ranks != 0)).collect();
-    pages.sort_unstable_by_key(|&(identity, (_, (idle_step_count, _)))| std::cmp::Reverse((idle_step_count, identity)));
-    let to_transfer = |((page, hash), (ranks, (_, request_tag))): (_, (RankMask, _))| PageTransfer {
-        page,
-        hash,
-        request_tag,
-        missing_ranks: kv_ranks & !ranks,
-    };
-    pages.into_iter().map(to_transfer).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The epoch can end between the copy and the first step that uses the page.
-    #[test]
-    fn copied_page_has_its_tag_when_its_source_is_lost() {
-        let mut table = PageTable::new(4);
-        table.record_transfer(&PageTransfer { page: 2, hash: [5; 16], request_tag: [7; 16], missing_ranks: 0b10 });
-        let pages = merge_reports(&[&[], &table.list_sealed_pages()], std::slice::from_ref(&(0..2)));
-        assert!(matches!(pages[..], [PageTransfer { page: 2, request_tag: [7, ..], missing_ranks: 0b01, .. }]));
     }
 }

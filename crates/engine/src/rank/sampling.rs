@@ -60,7 +60,7 @@ impl Rank {
     }
 
     /// No token leaves unless every rank reports the leader's hidden state.
-    pub(super) fn collect_outcomes(&self, plan: &StepPlan) -> Result<StepOutcome, EpochError> {
+    pub(super) fn collect_outcomes(&self, plan: &StepPlan, checksum: u64) -> Result<StepOutcome, EpochError> {
         let (mut tokens_by_rank, mut failed_rows) = (Vec::new(), BTreeSet::new());
         let mut outcome = StepOutcome::default();
         for (rank, message) in self.incoming.iter().enumerate() {
@@ -68,7 +68,7 @@ impl Rank {
             if report.step_id != plan.step_id {
                 return Err(EpochError::InvalidMessage { rank });
             }
-            if report.hidden_state_checksum != self.batch.get_checksum() {
+            if report.hidden_state_checksum != checksum {
                 return Err(EpochError::Diverged { rank });
             }
             outcome.attention_durations_ns.push(report.attention_ns);

@@ -59,22 +59,36 @@ impl Rank {
             communicator: Some(communicator),
             on_progress: &|| self.monitor.record_progress(),
         };
-        executor.run_step(&mut self.batch, &segments)?;
+        let layer_count = self.shard.config.layer_count;
+        let layers = plan.chunk_layers.clone().unwrap_or(0..layer_count);
+        if plan.chunk_layers.is_none() {
+            executor.run_step(&mut self.batch, &segments)?;
+        } else {
+            if layers.start == 0 {
+                executor.begin_batch(&mut self.chunk, &segments, executor.choose_layout(&segments));
+            }
+            executor.run_batches(&mut [(&mut self.chunk, layers.clone())])?;
+        }
 
         let tokens = self.sample_own_rows(communicator, plan)?;
-        let failures = self.batch.list_row_failures().enumerate();
-        let failed_rows = failures.filter_map(|(row, has_failed)| has_failed.then_some(row)).collect();
+        let (mut hidden_state_checksum, mut failed_rows) = (0, Vec::new());
+        if layers.end == layer_count {
+            let batch = if plan.chunk_layers.is_some() { &self.chunk } else { &self.batch };
+            hidden_state_checksum = batch.get_checksum();
+            let failures = batch.list_row_failures().enumerate();
+            failed_rows.extend(failures.filter_map(|(row, has_failed)| has_failed.then_some(row)));
+        }
         let attention_ns = self.timer.times.get_attention_stage_ns() - previous_attention_ns;
-        let report = StepReport {
-            step_id: plan.step_id,
-            hidden_state_checksum: self.batch.get_checksum(),
-            attention_ns,
-            failed_rows,
-            tokens,
-        };
+        let report = StepReport { step_id: plan.step_id, hidden_state_checksum, attention_ns, failed_rows, tokens };
         communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
-        self.step_bound.finish_step(get_monotonic_ns());
-        if self.options.rank == 0 { self.collect_outcomes(plan) } else { Ok(StepOutcome::default()) }
+        if layers.len() == layer_count {
+            self.step_bound.finish_step(get_monotonic_ns());
+        }
+        if self.options.rank == 0 {
+            self.collect_outcomes(plan, hidden_state_checksum)
+        } else {
+            Ok(StepOutcome::default())
+        }
     }
 }

@@ -48,14 +48,7 @@ mod tests {
 
     fn create_plan(first_position: usize, row_count: usize) -> StepPlan {
         let (token_ids, pages, attention_splits) = (vec![0; row_count], Vec::new(), Vec::new());
-        let segment = PlannedSegment {
-            request_tag: [0; 16],
-            token_ids,
-            first_position,
-            pages,
-            attention_splits,
-            sampling: Vec::new(),
-        };
+        let segment = PlannedSegment { token_ids, first_position, pages, attention_splits, sampling: Vec::new() };
         StepPlan { segments: vec![segment], ..StepPlan::default() }
     }
 

@@ -18,10 +18,10 @@ struct HeadCopy {
 impl Rank {
     fn list_head_copies(&self, transfers: &[PageTransfer]) -> Vec<HeadCopy> {
         let mut copies = Vec::new();
-        for &PageTransfer { page, missing_ranks, .. } in transfers {
+        for &PageTransfer { page, missing_nodes } in transfers {
             for kv_head in 0..self.shard.config.kv_head_count {
                 let replicas = self.partition.get_kv_replicas(kv_head);
-                let is_missing = |rank: &usize| missing_ranks >> rank & 1 == 1;
+                let is_missing = |rank: &usize| missing_nodes.contains(*rank);
                 let source_rank = replicas.clone().find(|rank| !is_missing(rank)).expect("a recovered page has a copy");
                 let target_ranks = replicas.filter(is_missing);
                 copies.extend(target_ranks.map(|target_rank| HeadCopy { page, kv_head, source_rank, target_rank }));
@@ -62,13 +62,13 @@ impl Rank {
                     .filter(|(head_pages, hash)| blake3::hash(head_pages) == **hash)
                     .ok_or(EpochError::InvalidMessage { rank: source_rank })?;
                 for (copy, head_page) in received_copies.iter().zip(head_pages.chunks(head_page_byte_count)) {
-                    self.page_table.set_hash(copy.page, None);
+                    self.page_table.begin_write(copy.page);
                     self.kv_cache
                         .import_head_page(copy.page, copy.kv_head - first_kv_head, head_page)
                         .map_err(|_| EpochError::InvalidMessage { rank: source_rank })?;
                 }
             }
-            batch.iter().for_each(|transfer| self.page_table.record_transfer(transfer));
+            batch.iter().for_each(|transfer| self.page_table.record_transfer(transfer.page));
             self.monitor.record_progress();
         }
         Ok(())

@@ -1,37 +1,23 @@
-//! Chooses the rows of a step: every decoding sequence, then prefill chunks and drafts while the step time allows.
+//! The step of the sequences that have a slot: a row for each decoding one, then drafts, then rows of short prompts.
 
-use caldera_kernels::PAGE_TOKEN_COUNT;
-use caldera_model::AttentionSplit;
-
+use super::Scheduler;
+use super::assignment::{AttentionWork, assign_replicas, count_kv_reads};
 use super::cost_model::StepLoad;
-use super::replica_assignment::{AttentionWork, assign_replicas, count_kv_reads};
+use super::prefill::find_greatest_count;
 use super::sequence::Sequence;
-use super::{MAX_STEP_ROW_COUNT, Scheduler, SchedulerOptions};
-use crate::plan::{PlannedSegment, RowSampling};
+use super::time_share::{DecodeLoad, IDLE_STEP_NS};
+use crate::api::{GenerationEvent, Refusal};
+use crate::block_manager::BlockManager;
+use crate::plan::{PlannedSegment, RowSampling, SegmentOutcome, StepOutcome};
 
-/// The share of `1 / min_tokens_per_s` that a step may take. The rest absorbs prediction error.
-const STEP_BUDGET_SHARE: f64 = 0.9;
-/// If decode alone exceeds the budget, prefill still gets this share of the decode time, so that it never starves.
-const MIN_PREFILL_TIME_SHARE: f64 = 0.15;
-/// The step budget while nothing decodes. It bounds the delay of a new request or a cancellation.
-const PREFILL_ONLY_BUDGET_NS: f64 = 400e6;
-/// On a slow group, that budget is this multiple of the time of a step without rows.
-const PREFILL_ONLY_BUDGET_FACTOR: f64 = 4.0;
-/// The least prefill in a step whose decode alone misses `min_tokens_per_s`. It also shows the cost model what rows cost.
-const MIN_SLOW_STEP_PREFILL_ROW_COUNT: usize = 16;
+/// While nothing decodes on a slow group, a step may take this multiple of the time of a step without rows.
+const IDLE_STEP_FACTOR: f64 = 4.0;
+/// The least prefill rows in a step whose decode alone misses the floor. They also show the cost model what rows cost.
+const MIN_SLOW_STEP_PREFILL_ROW_COUNT: f64 = 16.0;
 /// Predictions hold only near measured loads, so beside decode, prefill starts at this size and at most doubles per step.
-const FIRST_PREFILL_ROW_COUNT: usize = 48;
-/// The oldest prompt gets this share of the prefill time, and the shortest prompts get the rest.
-const OLDEST_PROMPT_TIME_SHARE: f64 = 0.2;
-/// Once a prompt with at most this many uncached tokens has waited for the timeout, steps grow by the factor until it is
-/// done. On a group that cannot reach `min_tokens_per_s`, this keeps follow-up turns and recovery fast.
-const SHORT_PROMPT_TOKEN_COUNT: usize = 320;
-const SHORT_PROMPT_TIMEOUT_NS: u64 = 700_000_000;
-const OVERDUE_BUDGET_FACTOR: f64 = 1.6;
-const MAX_DRAFT_COUNT: usize = 16;
-/// A draft is verified if its expected gain exceeds its predicted cost by this factor, and is at least this likely.
-const DRAFT_COST_MARGIN: f64 = 1.5;
-const MIN_DRAFT_PROBABILITY: f32 = 0.1;
+const FIRST_PREFILL_ROW_COUNT: usize = 64;
+/// The oldest prompt gets this share of the time and of the rows, so that it never starves.
+const OLDEST_PROMPT_SHARE: f64 = 0.2;
 
 pub(super) struct BatchEntry {
     pub sequence_index: usize,
@@ -48,106 +34,110 @@ pub(super) struct Batch {
     /// Prefill fills the step up to this row count, whatever the predicted time.
     min_row_count: usize,
     pub load: StepLoad,
-    /// Whether the duration of the step is a valid sample for the cost model.
-    pub is_timed: bool,
+    /// The load without prefill.
+    decode_load: StepLoad,
 }
 
-impl Batch {
-    pub fn count_prefill_rows(&self) -> usize {
-        self.entries[self.decode_count..].iter().map(|entry| entry.row_count).sum()
-    }
-}
-
-fn list_attention_work<'a>(running: &'a [Sequence], entries: &[BatchEntry]) -> Vec<AttentionWork<'a>> {
+fn list_attention_work<'a>(
+    sequences: &[Sequence],
+    blocks: &'a BlockManager,
+    entries: &[BatchEntry],
+) -> Vec<AttentionWork<'a>> {
     let describe_entry = |entry: &BatchEntry| {
-        let sequence = &running[entry.sequence_index];
-        let row_count = entry.row_count + entry.drafts.len();
-        AttentionWork { pages: &sequence.pages, context_length: sequence.computed_count, row_count }
+        let sequence = &sequences[entry.sequence_index];
+        let (pages, row_count) = (blocks.get_pages(sequence.generation.id), entry.row_count + entry.drafts.len());
+        AttentionWork { pages, context_length: sequence.computed_count, row_count }
     };
     entries.iter().map(describe_entry).collect()
 }
 
-impl SchedulerOptions {
-    fn get_step_budget_ns(&self) -> f64 {
-        STEP_BUDGET_SHARE * 1e9 / self.min_tokens_per_s
-    }
-
-    /// Returns the time limit of a step with prefill, and the prefill rows that it gets regardless of that limit.
-    /// `decode_ns` is the duration of the step with only its `decode_count` decoding sequences.
-    pub fn get_prefill_budget(&self, decode_count: usize, decode_ns: f64) -> (f64, usize) {
-        let budget_ns = match decode_count {
-            0 => PREFILL_ONLY_BUDGET_NS.max(PREFILL_ONLY_BUDGET_FACTOR * decode_ns),
-            _ => self.get_step_budget_ns().max((1.0 + MIN_PREFILL_TIME_SHARE) * decode_ns),
-        };
-        let is_floor_lost = decode_ns > 1e9 / self.min_tokens_per_s;
-        (budget_ns, if is_floor_lost { MIN_SLOW_STEP_PREFILL_ROW_COUNT } else { 1 })
-    }
-}
-
 impl Scheduler<'_> {
-    pub(super) fn get_step_budget_ns(&self) -> f64 {
-        self.options.get_step_budget_ns()
+    pub(super) fn is_in_batch(&self, sequence: &Sequence) -> bool {
+        sequence.has_slot && self.blocks.is_ready(sequence.generation.id)
     }
 
-    pub(super) fn build_batch(&self, now_ns: u64) -> Batch {
-        let ready_indexes = (0..self.running.len()).filter(|&index| !self.running[index].needs_transfer);
+    pub(super) fn build_batch(&self) -> Batch {
+        let indexes = (0..self.sequences.len()).filter(|&index| self.is_in_batch(&self.sequences[index]));
         let (decode_indexes, prefill_indexes): (Vec<_>, Vec<_>) =
-            ready_indexes.partition(|&index| self.running[index].get_pending_count() == 1);
+            indexes.partition(|&index| self.sequences[index].get_pending_count() == 1);
         let mut batch = Batch { decode_count: decode_indexes.len(), ..Batch::default() };
         for sequence_index in decode_indexes {
-            batch.load = batch.load.add_sampled_row(self.running[sequence_index].computed_count);
+            batch.load = batch.load.add_sampled_row(self.sequences[sequence_index].computed_count);
             batch.entries.push(BatchEntry { sequence_index, row_count: 1, drafts: Vec::new() });
         }
-        batch.load = batch.load.add_kv_read(count_kv_reads(&list_attention_work(&self.running, &batch.entries)));
-        self.add_prefill(&mut batch, &prefill_indexes, now_ns);
+        let kv_read_count = count_kv_reads(&list_attention_work(&self.sequences, &self.blocks, &batch.entries));
+        batch.load = batch.load.add_kv_read(kv_read_count);
         if self.options.is_speculation_enabled {
             self.add_drafts(&mut batch);
         }
+        batch.decode_load = batch.load;
+        self.add_short_prompts(&mut batch, prefill_indexes);
         batch
     }
 
-    /// `indexes` are the sequences that need prefill, oldest first.
-    fn add_prefill(&self, batch: &mut Batch, indexes: &[usize], now_ns: u64) {
-        let Some(&oldest_index) = indexes.first() else { return };
-        let decode_ns = self.cost_model.predict_ns(&StepLoad { has_prefill: true, ..batch.load });
-        let (mut budget_ns, min_row_count) = self.options.get_prefill_budget(batch.decode_count, decode_ns);
-        batch.min_row_count = batch.load.row_count + min_row_count;
-        let is_overdue = |&index: &usize| {
-            let sequence = &self.running[index];
-            sequence.timing.initial_pending_count <= SHORT_PROMPT_TOKEN_COUNT
-                && now_ns - sequence.timing.start_ns > SHORT_PROMPT_TIMEOUT_NS
-        };
-        if batch.decode_count > 0 && indexes.iter().any(is_overdue) {
-            budget_ns *= OVERDUE_BUDGET_FACTOR;
-        }
-        let growth_limit = match batch.decode_count {
-            0 => MAX_STEP_ROW_COUNT,
-            _ => FIRST_PREFILL_ROW_COUNT.max(2 * self.last_prefill_row_count),
-        };
-        let prefill_row_limit = self.options.max_prefill_row_count.min(growth_limit);
-        let row_limit = MAX_STEP_ROW_COUNT.min(batch.load.row_count + prefill_row_limit);
+    /// Returns the decoding sequences of `batch` as the division of time sees them, or `None` if there are none.
+    fn describe_decode(&self, batch: &Batch, step_ns: f64) -> Option<DecodeLoad> {
+        let sequences = batch.entries[..batch.decode_count].iter().map(|entry| &self.sequences[entry.sequence_index]);
+        let tokens_per_step = sequences.map(|sequence| sequence.mean_tokens_per_step).reduce(f64::min)?;
+        Some(DecodeLoad { sequence_count: batch.decode_count, step_ns, tokens_per_step })
+    }
 
-        let mut shortest_first = indexes.to_vec();
-        shortest_first.sort_by_key(|&index| self.running[index].get_pending_count());
-        let oldest_budget_ns = decode_ns + OLDEST_PROMPT_TIME_SHARE * (budget_ns - decode_ns);
-        let oldest_row_limit = row_limit - (row_limit - batch.load.row_count) * 3 / 4;
-        self.add_chunk(batch, oldest_index, oldest_budget_ns, oldest_row_limit);
-        for index in shortest_first {
-            if !self.add_chunk(batch, index, budget_ns, row_limit) {
+    fn get_granted_prefill_ns(&self, decode: &DecodeLoad) -> f64 {
+        let is_prompt = |sequence: &&Sequence| {
+            sequence.is_long_prompt() || sequence.is_running() && sequence.get_pending_count() > 1
+        };
+        let accounts = self.sequences.iter().filter(is_prompt).map(|sequence| sequence.generation.get_account());
+        let weights = std::collections::BTreeSet::from_iter(accounts).into_iter().map(|(_, class)| class.get_weight());
+        self.options.get_prefill_time_ns(decode, weights.sum())
+    }
+
+    fn add_short_prompts(&self, batch: &mut Batch, mut indexes: Vec<usize>) {
+        let oldest_index = indexes.iter().copied().min_by_key(|&index| self.sequences[index].get_start_order());
+        let Some(oldest_index) = oldest_index else { return };
+        let decode_ns = self.cost_models.step.predict_ns(&StepLoad { has_prefill: true, ..batch.load });
+        let (prefill_ns, min_row_count, max_row_count) = match self.describe_decode(batch, decode_ns) {
+            Some(decode) => (
+                self.time_credit.get_short_prompt_time_ns(&decode, self.get_granted_prefill_ns(&decode)),
+                MIN_SLOW_STEP_PREFILL_ROW_COUNT * self.options.get_floor_ratio(&decode).min(1.0),
+                FIRST_PREFILL_ROW_COUNT.max(2 * self.last_prefill_row_count),
+            ),
+            None => {
+                let step_ns = IDLE_STEP_NS.max(IDLE_STEP_FACTOR * decode_ns);
+                (step_ns - decode_ns, MIN_SLOW_STEP_PREFILL_ROW_COUNT, usize::MAX)
+            }
+        };
+        let decode_row_count = batch.load.row_count;
+        let free_row_count = super::MAX_STEP_ROW_COUNT - decode_row_count;
+        let max_row_count = max_row_count.min(self.options.max_prefill_row_count).min(free_row_count);
+        let get_limits = |share: f64| {
+            (decode_ns + share * prefill_ns, decode_row_count + (share * max_row_count as f64).ceil() as usize)
+        };
+        batch.min_row_count = decode_row_count + 1;
+        self.add_prompt_rows(batch, oldest_index, get_limits(OLDEST_PROMPT_SHARE));
+
+        batch.min_row_count = decode_row_count + min_row_count as usize;
+        let allocation = self.compute_allocation();
+        indexes.sort_by_key(|&index| {
+            let sequence = &self.sequences[index];
+            let (is_deferred, slot_count, _) = allocation.get_queue_key(sequence);
+            (is_deferred, slot_count, sequence.get_pending_count())
+        });
+        for index in indexes {
+            if !self.add_prompt_rows(batch, index, get_limits(1.0)) {
                 break;
             }
         }
     }
 
-    /// Adds or extends the chunk of one sequence as far as the limits allow. Returns false if they are exhausted.
-    fn add_chunk(&self, batch: &mut Batch, sequence_index: usize, budget_ns: f64, row_limit: usize) -> bool {
-        let sequence = &self.running[sequence_index];
+    /// Adds rows of one prompt while the step stays within the time and the row count. Returns false if they are reached.
+    fn add_prompt_rows(&self, batch: &mut Batch, sequence_index: usize, (max_ns, row_limit): (f64, usize)) -> bool {
+        let get_next_hash = |index: usize| self.blocks.get_next_page_hash(self.sequences[index].generation.id);
+        let sequence = &self.sequences[sequence_index];
         let prefill_entries = &batch.entries[batch.decode_count..];
         let own_entry = prefill_entries.iter().position(|entry| entry.sequence_index == sequence_index);
-        // A sequence with the same next page as one in this step adopts that page instead of computing it too.
-        let is_duplicate = sequence.get_next_page_hash().is_some_and(|hash| {
-            prefill_entries.iter().any(|entry| self.running[entry.sequence_index].get_next_page_hash() == Some(hash))
-        });
+        // A sequence with the same next page as one in this step shares that page instead of computing it too.
+        let is_duplicate = get_next_hash(sequence_index)
+            .is_some_and(|hash| prefill_entries.iter().any(|entry| get_next_hash(entry.sequence_index) == Some(hash)));
         if own_entry.is_none() && is_duplicate {
             return true;
         }
@@ -158,93 +148,131 @@ impl Scheduler<'_> {
             None => batch.load.add_prefill(context_length, row_count),
         };
         let pending_count = sequence.get_pending_count() - planned_count;
-        let mut high = pending_count.min(row_limit - batch.load.row_count);
-        let mut low = batch.min_row_count.saturating_sub(batch.load.row_count).min(high);
-        while low < high {
-            let middle = (low + high).div_ceil(2);
-            if self.cost_model.predict_ns(&get_load(middle)) <= budget_ns { low = middle } else { high = middle - 1 }
-        }
-        if low > 0 {
-            batch.load = get_load(low);
-            batch.load.sampled_row_count += usize::from(low == pending_count);
+        let high = pending_count.min(row_limit - batch.load.row_count);
+        let low = batch.min_row_count.saturating_sub(batch.load.row_count).min(high);
+        let row_count = find_greatest_count(low, high, |row_count| {
+            self.cost_models.step.predict_ns(&get_load(row_count)) <= max_ns
+        });
+        if row_count > 0 {
+            batch.load = get_load(row_count);
+            batch.load.sampled_row_count += usize::from(row_count == pending_count);
             match own_entry {
-                Some(index) => batch.entries[batch.decode_count + index].row_count += low,
-                None => batch.entries.push(BatchEntry { sequence_index, row_count: low, drafts: Vec::new() }),
+                Some(index) => batch.entries[batch.decode_count + index].row_count += row_count,
+                None => batch.entries.push(BatchEntry { sequence_index, row_count, drafts: Vec::new() }),
             }
         }
-        low == pending_count
+        row_count == pending_count
     }
 
-    /// Adds the most probable drafts while each raises the expected tokens per second of the whole step.
-    fn add_drafts(&self, batch: &mut Batch) {
-        let mut candidates = Vec::new();
-        for (entry_index, entry) in batch.entries[..batch.decode_count].iter().enumerate() {
-            let sequence = &self.running[entry.sequence_index];
-            // Penalties depend on the accepted tokens, which are unknown when the step is planned.
-            if sequence.generation.sampling.has_penalties() {
-                continue;
-            }
-            let length_limit = sequence.generation.get_length_limit(self.group.limits.context_length) - 1;
-            let draft_limit =
-                length_limit.min(sequence.reserved_page_count * PAGE_TOKEN_COUNT) - sequence.token_ids.len();
-            let drafts =
-                sequence.draft_predictor.list_drafts(&sequence.token_ids).take(draft_limit.min(MAX_DRAFT_COUNT));
-            let likely_drafts = drafts.take_while(|&(_, probability)| probability >= MIN_DRAFT_PROBABILITY);
-            candidates
-                .extend(likely_drafts.map(|(token_id, probability)| (f64::from(probability), entry_index, token_id)));
-        }
-        // The sort is stable and probabilities never increase along a draft, so each draft keeps its order.
-        candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
-        // The budget protects the other sequences. A sequence that runs alone only gains from its drafts.
-        let budget_ns = if batch.entries.len() == 1 { f64::INFINITY } else { self.get_step_budget_ns() };
-        let (mut step_ns, mut expected_token_count) =
-            (self.cost_model.predict_ns(&batch.load), batch.decode_count as f64);
-        for (probability, entry_index, token_id) in candidates {
-            let entry = &mut batch.entries[entry_index];
-            let load = batch.load.add_sampled_row(self.running[entry.sequence_index].computed_count);
-            let extended_ns = self.cost_model.predict_ns(&load);
-            let is_profitable = probability / expected_token_count > DRAFT_COST_MARGIN * (extended_ns / step_ns - 1.0);
-            if !is_profitable || extended_ns > budget_ns || load.row_count > MAX_STEP_ROW_COUNT {
-                break;
-            }
-            entry.drafts.push(token_id);
-            (batch.load, step_ns) = (load, extended_ns);
-            expected_token_count += probability;
-        }
-    }
-
-    /// Allocates the pages of the batch, and returns its segments and the first row of its second lane.
-    pub(super) fn plan_segments(&mut self) -> (Vec<PlannedSegment>, Option<usize>) {
-        let splits = assign_replicas(
-            &list_attention_work(&self.running, &self.batch.entries),
-            &mut self.group.replica_balancers,
-        );
-        let plan_segment = |(entry, attention_splits): (&BatchEntry, Vec<AttentionSplit>)| {
-            let sequence = &mut self.running[entry.sequence_index];
-            sequence.allocate_pages(&mut self.pool, entry.row_count + entry.drafts.len());
-            let generation = &sequence.generation;
-            let sampled_count =
-                if entry.row_count == sequence.get_pending_count() { 1 + entry.drafts.len() } else { 0 };
+    /// Allocates the pages of `batch`, and returns its segments.
+    pub(super) fn plan_segments(&mut self, batch: &Batch) -> Vec<PlannedSegment> {
+        let work = list_attention_work(&self.sequences, &self.blocks, &batch.entries);
+        let splits = assign_replicas(&work, &mut self.replica_balancers);
+        let plan_segment = |(entry, attention_splits): (&BatchEntry, _)| {
+            let sequence = &mut self.sequences[entry.sequence_index];
+            let (generation, first_position) = (&sequence.generation, sequence.computed_count);
+            let token_ids = [&sequence.token_ids[first_position..][..entry.row_count], &entry.drafts].concat();
+            let pages = self.blocks.allocate_slots(generation.id, first_position + token_ids.len()).to_vec();
+            let is_sampled = entry.row_count == sequence.get_pending_count();
             let plan_row = |offset| RowSampling {
                 token_index: (generation.generated.len() + offset) as u32,
                 parameters: sequence.token_counts.resolve_penalties(&generation.sampling, &generation.generated),
             };
-            let sampling = (0..sampled_count).map(plan_row).collect();
-            PlannedSegment {
-                request_tag: generation.request_tag,
-                token_ids: [&sequence.token_ids[sequence.computed_count..][..entry.row_count], &entry.drafts].concat(),
-                first_position: sequence.computed_count,
-                pages: sequence.pages.clone(),
-                attention_splits,
-                sampling,
-            }
+            let sampling = (0..if is_sampled { 1 + entry.drafts.len() } else { 0 }).map(plan_row).collect();
+            PlannedSegment { token_ids, first_position, pages, attention_splits, sampling }
         };
-        let segments = self.batch.entries.iter().zip(splits).map(plan_segment).collect();
-        (segments, self.choose_second_lane_row())
+        batch.entries.iter().zip(splits).map(plan_segment).collect()
     }
 
-    fn choose_second_lane_row(&self) -> Option<usize> {
-        let row_count = self.batch.load.row_count;
-        (self.options.lane_count == Some(2) && self.group.rank_count > 1 && row_count > 1).then_some(row_count / 2)
+    /// `duration_ns` is `None` if the step also transferred pages.
+    pub(super) fn complete_batch(
+        &mut self,
+        batch: &Batch,
+        outcome: StepOutcome,
+        duration_ns: Option<f64>,
+        now_ns: u64,
+    ) {
+        self.grant_prefill_time(batch, duration_ns);
+        if let Some(duration_ns) = duration_ns {
+            let is_outlier = self.cost_models.step.is_outlier(&batch.load, duration_ns);
+            let prefill_row_count = batch.load.row_count - batch.decode_load.row_count;
+            self.last_prefill_row_count = if is_outlier { 0 } else { prefill_row_count };
+            self.cost_models.step.record_step(&batch.load, duration_ns);
+            for balancer in &mut self.replica_balancers {
+                balancer.record_durations(&outcome.attention_durations_ns);
+            }
+        }
+        let mut ended_indexes = Vec::new();
+        for (entry, outcome) in batch.entries.iter().zip(outcome.segments) {
+            if self.apply_outcome(entry, outcome, now_ns) {
+                ended_indexes.push(entry.sequence_index);
+            }
+        }
+        ended_indexes.sort_unstable();
+        ended_indexes.into_iter().rev().for_each(|index| self.remove_sequence(index));
+    }
+
+    fn grant_prefill_time(&mut self, batch: &Batch, duration_ns: Option<f64>) {
+        let predict_ns = |load| self.cost_models.step.predict_ns(load);
+        let predicted_ns = predict_ns(&batch.load);
+        // A step with a paused rank must not earn prefill a long pause of its own.
+        let duration_ns = duration_ns.map_or(predicted_ns, |duration_ns| duration_ns.min(2.0 * predicted_ns));
+        let decode_ns =
+            if batch.load.has_prefill { predict_ns(&batch.decode_load).min(duration_ns) } else { duration_ns };
+        self.last_decode = self.describe_decode(batch, decode_ns);
+        match self.last_decode {
+            Some(decode) => {
+                let granted_ns = self.get_granted_prefill_ns(&decode);
+                self.time_credit.record_step(&decode, granted_ns, duration_ns - decode_ns);
+            }
+            None => self.time_credit.record_step(&DecodeLoad::default(), duration_ns, duration_ns),
+        }
+    }
+
+    /// Returns whether the sequence has ended.
+    fn apply_outcome(&mut self, entry: &BatchEntry, outcome: SegmentOutcome, now_ns: u64) -> bool {
+        let sequence = &mut self.sequences[entry.sequence_index];
+        let id = sequence.generation.id;
+        let failure = GenerationEvent::Failed { id, cause: Refusal::NonFiniteValue };
+        if outcome.has_failed {
+            self.events.push(failure);
+            return true;
+        }
+        let previous_length = sequence.token_ids.len();
+        let mut has_ended = false;
+        sequence.computed_count += entry.row_count - usize::from(!outcome.tokens.is_empty());
+        for (draft_index, token) in outcome.tokens.into_iter().enumerate() {
+            let Some(token) = token else {
+                self.events.push(failure);
+                return true;
+            };
+            let index = sequence.generation.generated.len() as u32;
+            sequence.computed_count += 1;
+            sequence.push_token(token.token_id);
+            let finish = sequence.generation.get_finish_reason(self.limits.context_length);
+            let (token_id, logprobs) = (token.token_id, token.logprobs);
+            self.events.push(GenerationEvent::Token { id, index, token_id, logprobs, finish });
+            if self.options.is_speculation_enabled {
+                sequence.draft_predictor.observe_token(&sequence.token_ids);
+            }
+            has_ended = finish.is_some();
+            // The next row is valid only if its input, the draft, is the token that was just sampled.
+            if has_ended || entry.drafts.get(draft_index) != Some(&token_id) {
+                break;
+            }
+        }
+        self.blocks.commit_tokens(id, &sequence.token_ids, sequence.computed_count);
+
+        let token_count = sequence.token_ids.len() - previous_length;
+        if sequence.last_token_ns.is_none() {
+            self.statistics.prefill_token_total += entry.row_count as u64;
+        }
+        if token_count > 0 {
+            sequence.record_token_time(token_count, now_ns);
+        }
+        self.statistics.generated_token_total += token_count as u64;
+        self.statistics.drafted_token_total += entry.drafts.len() as u64;
+        self.statistics.accepted_draft_token_total += token_count.saturating_sub(1) as u64;
+        has_ended
     }
 }

@@ -1,5 +1,14 @@
 //! Draft tokens by prompt lookup: the continuation of the longest earlier occurrence of the sequence's suffix.
 
+use caldera_kernels::PAGE_TOKEN_COUNT;
+
+use super::batch::Batch;
+use super::{MAX_STEP_ROW_COUNT, Scheduler};
+
+const MAX_DRAFT_COUNT: usize = 16;
+/// A draft is verified if its expected gain exceeds its predicted cost by this factor, and is at least this likely.
+const DRAFT_COST_MARGIN: f64 = 1.5;
+const MIN_DRAFT_PROBABILITY: f32 = 0.1;
 const MIN_MATCH_LENGTH: usize = 2;
 /// Longer matches are equally reliable, and share one hit rate.
 const MAX_MATCH_LENGTH: usize = 12;
@@ -7,6 +16,48 @@ const MAX_MATCH_LENGTH: usize = 12;
 const INITIAL_HIT_RATES: [f32; 5] = [0.15, 0.3, 0.45, 0.65, 0.85];
 const HIT_RATE_SMOOTHING: f32 = 0.08;
 const SCAN_BLOCK_LENGTH: usize = 64;
+
+impl Scheduler<'_> {
+    /// Adds the most probable drafts while each raises the expected tokens per second of the whole step. `batch` has
+    /// only its decode rows.
+    pub(super) fn add_drafts(&self, batch: &mut Batch) {
+        let mut candidates = Vec::new();
+        for (entry_index, entry) in batch.entries.iter().enumerate() {
+            let sequence = &self.sequences[entry.sequence_index];
+            // Penalties depend on the accepted tokens, which are unknown when the step is planned.
+            if sequence.generation.sampling.has_penalties() {
+                continue;
+            }
+            let length_limit = sequence.generation.get_length_limit(self.limits.context_length) - 1;
+            let draft_limit = length_limit
+                .min(self.blocks.get_reserved_page_count(sequence.generation.id) * PAGE_TOKEN_COUNT)
+                - sequence.token_ids.len();
+            let drafts =
+                sequence.draft_predictor.list_drafts(&sequence.token_ids).take(draft_limit.min(MAX_DRAFT_COUNT));
+            let likely_drafts = drafts.take_while(|&(_, probability)| probability >= MIN_DRAFT_PROBABILITY);
+            candidates
+                .extend(likely_drafts.map(|(token_id, probability)| (f64::from(probability), entry_index, token_id)));
+        }
+        // The sort is stable and probabilities never increase along a draft, so each draft keeps its order.
+        candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
+        // The budget protects the other sequences. A sequence that runs alone only gains from its drafts.
+        let budget_ns = if batch.entries.len() == 1 { f64::INFINITY } else { self.options.get_step_budget_ns() };
+        let (mut step_ns, mut expected_token_count) =
+            (self.cost_models.step.predict_ns(&batch.load), batch.entries.len() as f64);
+        for (probability, entry_index, token_id) in candidates {
+            let entry = &mut batch.entries[entry_index];
+            let load = batch.load.add_sampled_row(self.sequences[entry.sequence_index].computed_count);
+            let extended_ns = self.cost_models.step.predict_ns(&load);
+            let is_profitable = probability / expected_token_count > DRAFT_COST_MARGIN * (extended_ns / step_ns - 1.0);
+            if !is_profitable || extended_ns > budget_ns || load.row_count > MAX_STEP_ROW_COUNT {
+                break;
+            }
+            entry.drafts.push(token_id);
+            (batch.load, step_ns) = (load, extended_ns);
+            expected_token_count += probability;
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 struct SuffixMatch {

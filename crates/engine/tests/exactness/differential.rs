@@ -88,6 +88,7 @@ impl Traffic {
             (generation.sampling.presence_penalty, generation.sampling.frequency_penalty) = (1.0, 2.0);
         }
         generation.cache_scope = [u8::from(self.rng.random_bool(0.1)); 32];
+        generation.owner = [self.rng.random_range(0..3); 32];
         generation.prompt = prompt.into();
         client.scheduler.submit(generation.clone()).unwrap();
         let (tokens, next_index, is_active, is_deleted) = (Vec::new(), 0, true, false);
@@ -203,8 +204,13 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
     let topology = [TopologyKind::Mesh, TopologyKind::Ring].choose(rng).unwrap().build_topology(rank_count).unwrap();
     // With few rows per step, prompts wait for prefill while they hold pages.
     let max_prefill_row_count = *[4, 4, 16, 1024].choose(rng).unwrap();
+    // On a group that misses its rate floor, chunks pause between layers, and owners take slots from each other.
+    let is_slow = rng.random_bool(0.4);
     Group::load_edited(model, topology, page_count, |group| {
         group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
+        if is_slow {
+            (group.scheduler_options.min_tokens_per_s, group.scheduler_options.peak_session_count) = (1e6, 3);
+        }
     })
 }
 

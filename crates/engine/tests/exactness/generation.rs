@@ -25,7 +25,7 @@ fn create_mixed_generations() -> Vec<Generation> {
 }
 
 #[test]
-fn every_topology_lane_count_and_submission_order_gives_the_reference_output() {
+fn every_topology_thread_count_and_submission_order_gives_the_reference_output() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for model in MODEL_NAMES.map(TestModel::generate) {
         let generations = create_mixed_generations();
@@ -34,9 +34,9 @@ fn every_topology_lane_count_and_submission_order_gives_the_reference_output() {
         for (kind, rank_count) in TopologyKind::ALL.map(|kind| (kind, 8)).into_iter().chain(other_groups) {
             cases.shuffle(&mut rng);
             let (expected_tokens, generations): (Vec<_>, Vec<_>) = cases.iter().cloned().unzip();
-            for lane_count in [1, 2] {
+            for thread_count in [1, 2] {
                 let mut group = Group::load_edited(&model, kind.build_topology(rank_count).unwrap(), 64, |group| {
-                    (group.thread_count, group.lane_count) = (lane_count, Some(lane_count));
+                    group.thread_count = thread_count;
                 });
                 assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
             }
@@ -91,7 +91,7 @@ fn a_preempted_request_continues_with_the_reference_output() {
     for model in MODEL_NAMES.map(TestModel::generate) {
         let mut generations = [1, 2].map(|id| create_generation(id, 10, TOKEN_COUNT as u32));
         let expected_tokens = model.list_expected_tokens(&generations);
-        // Without an output limit each request reserves 5 of the 10 pages, and then needs more. The first one fails
+        // Each request reserves 5 of the 10 pages, and then needs more. The first one fails
         // when it has filled all pages.
         generations.iter_mut().for_each(|generation| generation.max_token_count = None);
         let mut group = Group::load(&model, Topology::mesh(2).unwrap(), 10);
@@ -101,6 +101,19 @@ fn a_preempted_request_continues_with_the_reference_output() {
         for (stream, tokens) in streams.iter().zip(expected_tokens) {
             assert_eq!(stream.tokens[..TOKEN_COUNT], tokens);
         }
+    }
+}
+
+/// With a floor that is out of reach, a chunk gets one layer at a time.
+#[test]
+fn chunks_that_pause_between_layers_give_the_reference_output() {
+    for model in MODEL_NAMES.map(TestModel::generate) {
+        let generations = [create_generation(1, 10, 400), create_generation(2, 700, 9), create_generation(3, 385, 9)];
+        let mut group = Group::load_edited(&model, Topology::mesh(8).unwrap(), 64, |group| {
+            (group.scheduler_options.min_tokens_per_s, group.scheduler_options.max_prefill_row_count) = (1e6, 200);
+        });
+        assert_expected_tokens(&group.run_generations(&generations), &model.list_expected_tokens(&generations));
+        assert!(group.get_statistics().chunk_pause_total > 0);
     }
 }
 
@@ -173,8 +186,7 @@ fn erased_pages_are_not_cached_and_can_be_reused() {
         let streams = group.run_epoch(|client| {
             generations.each_ref().map(|generation| {
                 let stream = client.run_generations(std::slice::from_ref(generation)).remove(0);
-                let token_ids = generation.prompt.iter().copied().chain(stream.tokens.iter().map(|token| token.0));
-                client.scheduler.purge_prefix(generation.cache_scope, token_ids.collect());
+                client.scheduler.purge_requests(vec![generation.request_tag]);
                 stream
             })
         });

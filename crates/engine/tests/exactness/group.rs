@@ -114,7 +114,6 @@ pub struct Group {
     pub work_shares: Vec<usize>,
     pub thread_count: usize,
     pub scheduler_options: SchedulerOptions,
-    pub lane_count: Option<usize>,
     ranks: Vec<Rank>,
     /// Why the last epoch ended, by rank.
     pub epoch_errors: Vec<EpochError>,
@@ -138,8 +137,8 @@ impl Group {
             page_count,
             work_shares,
             thread_count: 1,
-            scheduler_options: SchedulerOptions::default(),
-            lane_count: None,
+            // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.
+            scheduler_options: SchedulerOptions { min_tokens_per_s: 0.001, ..SchedulerOptions::default() },
             ranks,
             epoch_errors,
         };
@@ -165,12 +164,7 @@ impl Group {
             numerics: Numerics::default(),
             kv_memory_byte_count: self.page_count * kv_shape.get_page_byte_count(),
             cache_directory: None,
-            // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.
-            scheduler: SchedulerOptions {
-                min_tokens_per_s: 0.001,
-                lane_count: self.lane_count,
-                ..self.scheduler_options.clone()
-            },
+            scheduler: self.scheduler_options.clone(),
         };
         Rank::load(&model.checkpoint, options, &|_, _| {}).unwrap()
     }

@@ -97,11 +97,9 @@ pub fn create_generation(id: u64, prompt_length: usize, max_token_count: u32) ->
     Generation {
         id,
         request_tag: u128::from(id).to_le_bytes(),
-        cache_scope: [0; 32],
         prompt: create_token_ids(id, prompt_length).into(),
-        generated: Vec::new(),
         sampling: SamplingParameters { temperature, seed: id, top_logprob_count: Some(3), ..Default::default() },
         max_token_count: Some(max_token_count),
-        stop_token_ids: Vec::new(),
+        ..Generation::default()
     }
 }

@@ -103,9 +103,9 @@ fn erasing_stale_slots_keeps_the_kv_of_running_and_cached_requests() {
     }
 }
 
-/// No token of the purged requests is passed, as after the loss of a leader that was purging or had unsaved tokens.
+/// The epoch may have ended while the previous leader was purging.
 #[test]
-fn a_new_leader_purges_pages_by_the_request_that_used_them_last() {
+fn a_new_leader_purges_the_pages_that_no_other_request_contains() {
     let model = TestModel::generate("tiny");
     let [deleted, idle, first_user] = [1, 2, 3].map(|id| create_generation(id, 100, 100));
     let last_user = Generation { id: 4, request_tag: [4; 16], ..first_user.clone() };
@@ -127,7 +127,7 @@ fn a_new_leader_purges_pages_by_the_request_that_used_them_last() {
         client.run_generations(&[create_generation(5, 10, 3)]);
         client.recovered_tags.clone()
     });
-    assert_eq!(recovered_tags, [deleted.request_tag, idle.request_tag, last_user.request_tag]);
+    assert_eq!(recovered_tags, [deleted.request_tag, idle.request_tag, first_user.request_tag, last_user.request_tag]);
     group.replace_rank(&model, 0);
     let streams = group.run_generations(&follow_ups);
     assert_expected_tokens(&streams, &model.list_expected_tokens(&follow_ups));

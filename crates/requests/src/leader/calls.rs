@@ -208,12 +208,8 @@ impl Leader {
     }
 
     fn delete_request(&mut self, id: RequestId) {
-        let entry = self.get_entry(id);
-        let request = Arc::clone(&entry.body.request);
-        let token_ids = request.prompt.iter().copied().chain(entry.tokens.iter().map(|token| token.id)).collect();
         // The write cancels the generation first, since a purge spares the pages of a running one.
         self.write_phase(id, Phase::Deleted);
-        self.scheduler.purge_prefix(request.get_cache_scope(), token_ids);
         self.scheduler.purge_requests(vec![id.0]);
     }
 }

@@ -131,6 +131,8 @@ impl Entry {
         Generation {
             id,
             request_tag: self.id.0,
+            owner: request.owner.0,
+            policy: Default::default(),
             cache_scope: request.get_cache_scope(),
             prompt: request.prompt.as_slice().into(),
             generated: self.tokens.iter().map(|token| token.id).collect(),

@@ -1,7 +1,6 @@
 //! A scripted engine behind the real scheduler interface. A token is a hash of the prompt's first token and its index.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::Ordering;
 
 use caldera_engine::{
     FinishReason, Generation, GenerationEvent, GenerationId, GroupLimits, SamplingParameters, SchedulerCommand,
@@ -82,7 +81,6 @@ pub struct ScriptedEngine {
     pub max_running_count: usize,
     /// The prompt's first token of each started generation.
     pub started_tags: Vec<u32>,
-    pub purged_token_ids: Vec<Vec<u32>>,
     /// The requests that have cached pages. The first step reports them.
     pub cached_ids: BTreeSet<RequestId>,
     has_reported_cache: bool,
@@ -99,7 +97,6 @@ impl ScriptedEngine {
             unpermitted_ids: Vec::new(),
             max_running_count: usize::MAX,
             started_tags: Vec::new(),
-            purged_token_ids: Vec::new(),
             cached_ids: BTreeSet::new(),
             has_reported_cache: false,
             token_offset: 0,
@@ -120,12 +117,10 @@ impl ScriptedEngine {
                 SchedulerCommand::PermitStart(id) => self.unpermitted_ids.retain(|&other| other != id),
                 SchedulerCommand::Cancel(id) => {
                     self.unpermitted_ids.retain(|&other| other != id);
-                    let previous_count = self.queue.len();
                     self.queue.retain(|(generation, ..)| generation.id != id);
-                    self.port.waiting_count.fetch_sub(previous_count - self.queue.len(), Ordering::Relaxed);
+                    self.port.waiting_set.remove_generation(id);
                     self.generations.retain(|(generation, _)| generation.id != id);
                 }
-                SchedulerCommand::PurgePrefix { token_ids, .. } => self.purged_token_ids.push(token_ids),
                 SchedulerCommand::PurgeRequests(tags) => self.cached_ids.retain(|id| !tags.contains(&id.0)),
             }
         }
@@ -137,7 +132,7 @@ impl ScriptedEngine {
                 events.push(GenerationEvent::PermitRequest { id: generation.id });
                 self.unpermitted_ids.push(generation.id);
             }
-            self.port.waiting_count.fetch_sub(1, Ordering::Relaxed);
+            self.port.waiting_set.remove_generation(generation.id);
             self.cached_ids.insert(RequestId(generation.request_tag));
             self.started_tags.push(generation.prompt[0]);
             self.generations.push((generation, 0));

@@ -1,9 +1,8 @@
 //! Scripted behaviour of the simulated group.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use caldera_engine::{FinishReason, Refusal};
+use caldera_engine::{FinishReason, Generation, Refusal};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -92,8 +91,10 @@ fn slow_disk_delays_acknowledgement_and_final_event_but_not_prefill_or_last_toke
 #[test]
 fn full_queue_refuses_before_any_write() {
     let mut group = Group::start(2);
-    let waiting_count = &group.engine.as_ref().unwrap().port.waiting_count;
-    waiting_count.store(LIMITS.queue_limit, Ordering::Relaxed);
+    for id in 0..LIMITS.queue_limit as u64 {
+        let generation = Generation { id: u64::MAX - id, owner: OWNER.0, ..Generation::default() };
+        group.engine.as_ref().unwrap().port.waiting_set.insert_generation(&generation);
+    }
     let expected = RequestError::Refused(Refusal::QueueFull { queue_limit: LIMITS.queue_limit });
     assert_eq!(group.submit_request(1, create_request(1, 5)).err(), Some(expected));
     assert!(group.get_disk(0).rows.is_empty());
@@ -242,9 +243,6 @@ fn deletion_purges_the_cache_and_streams_and_wins_over_an_old_disk() {
     group.call_operation(id, Operation::Delete).unwrap();
     assert!(read_stream(&mut group, call) == (Vec::new(), Some(Err((RequestError::Deleted, -1)))));
     group.run_steps(1);
-    let reference = compute_reference(&create_request(7, 3));
-    let expected: Vec<_> = [7].into_iter().chain(reference.iter().map(|token| token.id)).collect();
-    assert_eq!(group.engine.as_ref().unwrap().purged_token_ids, [expected]);
     assert!(group.engine.as_ref().unwrap().cached_ids.is_empty());
     group.restart_node(1, Some(old_disk));
     group.form_epoch();
@@ -269,7 +267,8 @@ fn expiry_counts_running_time_across_restarts_and_replaced_disks() {
     advance_hours(&mut group, 2);
     assert_eq!(get_status(&mut group, id), Err(RequestError::NotFound));
     assert!(group.get_disk(1).bodies.is_empty());
-    assert_eq!(group.engine.as_ref().unwrap().purged_token_ids.len(), 1);
+    group.run_steps(1);
+    assert!(group.engine.as_ref().unwrap().cached_ids.is_empty());
 }
 
 #[test]

@@ -220,7 +220,7 @@ fn run_script(script: &Mutex<Script>, mut port: SchedulerPort) {
             Ok(SchedulerCommand::Start(generation)) => {
                 script.started.push(generation.clone());
                 if !script.is_saturated {
-                    port.waiting_count.fetch_sub(1, Ordering::Relaxed);
+                    port.waiting_set.remove_generation(generation.id);
                     let events = generate_events(&script, generation);
                     if script.stall_index == Some(0) {
                         progress_events.extend(events.clone());

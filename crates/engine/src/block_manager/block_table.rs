@@ -1,0 +1,172 @@
+//! The pages of one sequence, and the hashes that address them.
+
+use std::ops::Range;
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+
+use super::page_pool::PagePool;
+use crate::api::{CacheScope, Generation, OwnerId, RequestTag};
+use crate::plan::{PageHash, PageId, PageIdentity};
+
+/// Returns the prefix hash of the first page of every sequence in `cache_scope`.
+pub fn compute_root_hash(cache_scope: &CacheScope) -> PageHash {
+    truncate_hash(blake3::hash(cache_scope))
+}
+
+pub fn compute_page_hash(prefix_hash: &PageHash, token_ids: &[u32]) -> PageHash {
+    truncate_hash(blake3::Hasher::new().update(prefix_hash).update(bytemuck::cast_slice(token_ids)).finalize())
+}
+
+fn truncate_hash(hash: blake3::Hash) -> PageHash {
+    *hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes")
+}
+
+fn get_page_positions(page_index: usize) -> Range<usize> {
+    page_index * PAGE_TOKEN_COUNT..(page_index + 1) * PAGE_TOKEN_COUNT
+}
+
+/// The pages that are full of computed tokens are cached and shared. The later ones belong to this sequence alone.
+pub struct BlockTable {
+    request_tag: RequestTag,
+    owner: OwnerId,
+    /// Entry `i` is the prefix hash of page `i`, and entry `i + 1` is its hash.
+    hash_chain: Vec<PageHash>,
+    /// The pages that the cache may supply. The last token is left out, since its row yields the logits.
+    matchable_page_count: usize,
+    pub pages: Vec<PageId>,
+    /// Leading tokens whose KV is in `pages`.
+    pub computed_count: usize,
+    /// Those of them that the cache supplied.
+    matched_count: usize,
+    /// `pages` can grow to this length.
+    pub reserved_page_count: usize,
+    /// Set when a page is shared that some node lacks.
+    pub needs_transfer: bool,
+}
+
+impl BlockTable {
+    pub fn new(generation: &Generation, token_ids: &[u32]) -> Self {
+        let mut table = Self {
+            request_tag: generation.request_tag,
+            owner: generation.owner,
+            hash_chain: vec![compute_root_hash(&generation.cache_scope)],
+            matchable_page_count: 0,
+            pages: Vec::new(),
+            computed_count: 0,
+            matched_count: 0,
+            reserved_page_count: 0,
+            needs_transfer: false,
+        };
+        table.extend_hash_chain(token_ids);
+        table
+    }
+
+    fn extend_hash_chain(&mut self, token_ids: &[u32]) {
+        for page_token_ids in token_ids.chunks_exact(PAGE_TOKEN_COUNT).skip(self.hash_chain.len() - 1) {
+            self.hash_chain.push(compute_page_hash(&self.hash_chain[self.hash_chain.len() - 1], page_token_ids));
+        }
+        self.matchable_page_count = (token_ids.len() - 1) / PAGE_TOKEN_COUNT;
+    }
+
+    pub fn get_sealed_count(&self) -> usize {
+        self.computed_count / PAGE_TOKEN_COUNT
+    }
+
+    /// Returns the hash of the page that prefill fills next, if the known tokens fill it.
+    pub fn get_next_page_hash(&self) -> Option<&PageHash> {
+        self.hash_chain.get(self.get_sealed_count() + 1)
+    }
+
+    /// Returns the number of leading matchable pages that are cached and satisfy `is_counted`, which must hold for the
+    /// ancestors of any page for which it holds.
+    pub fn count_cached_pages(&self, pool: &PagePool, is_counted: impl Fn(PageId) -> bool) -> usize {
+        self.hash_chain[1..=self.matchable_page_count]
+            .partition_point(|hash| pool.find_page(hash).is_some_and(&is_counted))
+    }
+
+    /// Makes the request retain every cached page that it contains.
+    pub fn retain_cached_pages(&self, pool: &mut PagePool) {
+        let cached_count = self.hash_chain[1..].partition_point(|hash| pool.find_page(hash).is_some());
+        if let Some(page) = pool.find_page(&self.hash_chain[cached_count]) {
+            pool.retain_page(self.request_tag, page);
+        }
+    }
+
+    /// Skips the whole pages that are cached.
+    pub fn share_cached_pages(&mut self, pool: &mut PagePool, token_ids: &[u32]) {
+        let sealed_count = self.get_sealed_count();
+        for page_index in sealed_count..self.matchable_page_count {
+            let Some(page) = pool.find_page(&self.hash_chain[page_index + 1]) else { break };
+            self.share_page(pool, page_index, page, token_ids);
+            self.skip_tokens(get_page_positions(page_index).end - self.computed_count);
+        }
+        if self.get_sealed_count() > sealed_count {
+            pool.retain_page(self.request_tag, self.pages[self.get_sealed_count() - 1]);
+        }
+    }
+
+    /// Returns the cached page that best continues the computed tokens, and the length of the match, unless the sequence
+    /// has begun a page of its own.
+    pub fn find_partial_match(&self, pool: &PagePool, token_ids: &[u32]) -> Option<(PageId, usize)> {
+        let pending_token_ids = &token_ids[self.computed_count..token_ids.len() - 1];
+        let is_at_page_start = self.computed_count == self.pages.len() * PAGE_TOKEN_COUNT;
+        is_at_page_start.then(|| pool.find_partial_match(self.hash_chain[self.pages.len()], pending_token_ids))?
+    }
+
+    pub fn skip_tokens(&mut self, token_count: usize) {
+        self.computed_count += token_count;
+        self.matched_count += token_count;
+    }
+
+    /// Makes the cached `page` this sequence's page at `page_index`.
+    fn share_page(&mut self, pool: &mut PagePool, page_index: usize, page: PageId, token_ids: &[u32]) {
+        pool.acquire_page(page);
+        pool.record_content(page, self.hash_chain[page_index], &token_ids[get_page_positions(page_index)]);
+        self.needs_transfer |= !pool.get_missing_nodes(page).is_empty();
+        match self.pages.get_mut(page_index) {
+            Some(own_page) => pool.release_page(std::mem::replace(own_page, page), false),
+            None => self.pages.push(page),
+        }
+    }
+
+    fn cache_own_page(&self, pool: &mut PagePool, page_index: usize, hash: PageHash, token_ids: &[u32]) {
+        let prefix_hash = self.hash_chain[page_index];
+        let identity = PageIdentity { hash, parent_hash: (page_index > 0).then_some(prefix_hash), owner: self.owner };
+        pool.cache_page(self.pages[page_index], identity, prefix_hash, token_ids);
+    }
+
+    /// Records that the first `computed_count` of `token_ids` have KV, and caches the pages that they fill.
+    pub fn commit_tokens(&mut self, pool: &mut PagePool, token_ids: &[u32], computed_count: usize) {
+        self.extend_hash_chain(token_ids);
+        for page_index in self.get_sealed_count()..computed_count / PAGE_TOKEN_COUNT {
+            let hash = self.hash_chain[page_index + 1];
+            match pool.find_page(&hash) {
+                None => self.cache_own_page(pool, page_index, hash, &token_ids[get_page_positions(page_index)]),
+                // Sharing the equal page lets attention read it once for both sequences.
+                Some(page) => self.share_page(pool, page_index, page, token_ids),
+            }
+            pool.retain_page(self.request_tag, self.pages[page_index]);
+        }
+        self.computed_count = computed_count;
+    }
+
+    /// Leaves the computed tokens in the prefix cache, and returns to the state of a waiting sequence.
+    pub fn release_pages(&mut self, pool: &mut PagePool, token_ids: &[u32]) {
+        let page_index = self.get_sealed_count();
+        let tail = &token_ids[page_index * PAGE_TOKEN_COUNT..self.computed_count];
+        if !tail.is_empty() {
+            let hash = compute_page_hash(&self.hash_chain[page_index], tail);
+            match pool.find_page(&hash) {
+                None => self.cache_own_page(pool, page_index, hash, tail),
+                Some(page) => {
+                    pool.acquire_page(page);
+                    pool.release_page(std::mem::replace(&mut self.pages[page_index], page), false);
+                }
+            }
+            pool.retain_page(self.request_tag, self.pages[page_index]);
+        }
+        let is_reused = 2 * self.matched_count > self.computed_count;
+        self.pages.drain(..).for_each(|page| pool.release_page(page, is_reused));
+        (self.computed_count, self.matched_count, self.reserved_page_count, self.needs_transfer) = (0, 0, 0, false);
+    }
+}

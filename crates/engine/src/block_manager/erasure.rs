@@ -1,0 +1,52 @@
+//! Erases the KV of a deleted request: the cached pages that no other saved request contains, and every token slot that
+//! no request can read.
+//!
+//! Such stale slots are in free pages, after the last token of a page that was reused or copied, and in a recovered page
+//! on the nodes that lack it. Their owner is not tracked, so all of them are erased.
+
+use std::collections::{HashMap, HashSet};
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::{MAX_RANK_COUNT, NodeSet};
+
+use super::BlockManager;
+use crate::api::{GenerationId, RequestTag};
+use crate::plan::PageOperation;
+
+impl BlockManager {
+    /// The pages leave the cache at once, and the next steps overwrite them. The requests' sequences must be removed.
+    pub fn erase_requests(&mut self, request_tags: &[RequestTag]) {
+        // A request that waits, or is still in prefill, contains pages that it has not shared yet.
+        self.tables.values().for_each(|table| table.retain_cached_pages(&mut self.pool));
+        request_tags.iter().for_each(|&request_tag| self.pool.release_request(request_tag));
+        self.erasure_queue.extend(std::mem::take(&mut self.pool.dirty_pages));
+    }
+
+    /// The unsealed pages of `chunk_id` stay in the queue, since its rows are valid in some layers and stale in others.
+    pub(super) fn plan_erasures(&mut self, chunk_id: Option<GenerationId>) {
+        if self.erasure_queue.is_empty() {
+            return;
+        }
+        let (mut computed_counts, mut pinned_pages) = (HashMap::new(), HashSet::new());
+        for (&id, table) in &self.tables {
+            for (index, &page) in table.pages.iter().enumerate().skip(table.get_sealed_count()) {
+                computed_counts.insert(page, table.computed_count.saturating_sub(index * PAGE_TOKEN_COUNT));
+                pinned_pages.extend((chunk_id == Some(id)).then_some(page));
+            }
+        }
+        let plan_erasure = |page| {
+            let first_token =
+                computed_counts.get(&page).copied().unwrap_or_else(|| self.pool.count_cached_tokens(page));
+            let missing_nodes = self.pool.get_missing_nodes(page);
+            if missing_nodes.is_empty() {
+                let nodes = NodeSet::from_count(MAX_RANK_COUNT);
+                (first_token < PAGE_TOKEN_COUNT).then_some(PageOperation::Erase { page, first_token, nodes })
+            } else {
+                Some(PageOperation::Erase { page, first_token: 0, nodes: missing_nodes })
+            }
+        };
+        let pages = self.erasure_queue.extract_if(.., |page| !pinned_pages.contains(page));
+        let erasures: Vec<_> = pages.filter_map(plan_erasure).take(self.max_transfer_count).collect();
+        self.pool.operations.extend(erasures);
+    }
+}

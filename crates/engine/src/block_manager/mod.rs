@@ -1,0 +1,221 @@
+//! The only owner of page state. It runs on the leader, without I/O, and the ranks follow its `PageOperation`s.
+//!
+//! Invariant: the pool has a page available for every page that is reserved and not yet allocated.
+
+mod block_table;
+mod erasure;
+mod eviction;
+mod page_pool;
+mod recovery;
+mod retention;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+
+use self::block_table::BlockTable;
+#[cfg(test)]
+pub use self::block_table::{compute_page_hash, compute_root_hash};
+use self::page_pool::PagePool;
+pub use self::recovery::{RecoveredPage, ReportedPage, merge_reports};
+pub use self::retention::RetentionIndex;
+use crate::api::{Generation, GenerationId, RequestTag};
+use crate::plan::{PageHash, PageId, PageOperation, PageTransfer};
+
+/// The KV memory of a group at the start of an epoch.
+#[derive(Clone)]
+pub struct GroupMemory {
+    /// The minimum over all ranks.
+    pub page_count: usize,
+    /// No rank has written this page or a later one.
+    pub unused_start: usize,
+    /// The most pages that one step copies between replicas, and the most stale pages that it erases.
+    pub max_transfer_count: usize,
+    pub recovered_pages: Vec<RecoveredPage>,
+}
+
+pub struct BlockManager {
+    pool: PagePool,
+    /// Of all sequences, running or waiting.
+    tables: BTreeMap<GenerationId, BlockTable>,
+    /// Pages that an erasure still has to check for stale KV.
+    erasure_queue: BTreeSet<PageId>,
+    /// The pages that the step in progress copies to the nodes that lack them.
+    transferred_pages: BTreeSet<PageId>,
+    max_transfer_count: usize,
+}
+
+/// Methods that take `token_ids` expect all known tokens of the sequence: the prompt, then the output.
+impl BlockManager {
+    pub fn new(memory: &GroupMemory, now_ns: u64) -> Self {
+        let mut pool = PagePool::new(memory.page_count, &memory.recovered_pages, now_ns as i64);
+        pool.dirty_pages.extend(0..memory.unused_start as PageId);
+        Self {
+            pool,
+            tables: BTreeMap::new(),
+            erasure_queue: BTreeSet::new(),
+            transferred_pages: BTreeSet::new(),
+            max_transfer_count: memory.max_transfer_count,
+        }
+    }
+
+    /// Sets the clock that orders evictions.
+    pub fn set_time(&mut self, now_ns: u64) {
+        self.pool.now_ns = now_ns as i64;
+    }
+
+    fn get_table_and_pool(&mut self, id: GenerationId) -> (&mut BlockTable, &mut PagePool) {
+        (self.tables.get_mut(&id).expect("the sequence was added"), &mut self.pool)
+    }
+
+    pub fn add_sequence(&mut self, generation: &Generation, token_ids: &[u32]) {
+        self.tables.insert(generation.id, BlockTable::new(generation, token_ids));
+    }
+
+    /// Its request retains the cached pages that it contains.
+    pub fn remove_sequence(&mut self, id: GenerationId, token_ids: &[u32]) {
+        self.release_pages(id, token_ids);
+        self.tables.remove(&id).expect("the sequence was added").retain_cached_pages(&mut self.pool);
+    }
+
+    /// Leaves the computed tokens in the prefix cache, where they are evictable, and ends the reservation.
+    pub fn release_pages(&mut self, id: GenerationId, token_ids: &[u32]) {
+        let (table, pool) = self.get_table_and_pool(id);
+        table.release_pages(pool, token_ids);
+    }
+
+    pub fn get_page_count(&self) -> usize {
+        self.pool.get_page_count()
+    }
+
+    /// Returns the pages that only the prefix cache holds.
+    pub fn get_idle_count(&self) -> usize {
+        self.pool.get_idle_count()
+    }
+
+    pub fn count_unreserved_pages(&self) -> usize {
+        let unallocated_counts = self.tables.values().map(|table| table.reserved_page_count - table.pages.len());
+        self.pool.get_available_count() - unallocated_counts.sum::<usize>()
+    }
+
+    pub fn get_reserved_page_count(&self, id: GenerationId) -> usize {
+        self.tables[&id].reserved_page_count
+    }
+
+    pub fn get_pages(&self, id: GenerationId) -> &[PageId] {
+        &self.tables[&id].pages
+    }
+
+    /// Returns the hash of the page that prefill fills next, if the known tokens fill it.
+    pub fn get_next_page_hash(&self, id: GenerationId) -> Option<&PageHash> {
+        self.tables[&id].get_next_page_hash()
+    }
+
+    /// Returns the tokens of the whole pages that `match_prefix` would share. It takes logarithmic time.
+    pub fn count_cached_tokens(&self, id: GenerationId) -> usize {
+        PAGE_TOKEN_COUNT * self.tables[&id].count_cached_pages(&self.pool, |_| true)
+    }
+
+    /// Returns whether a waiting sequence can reserve `page_count` pages. Pages that it shares with others cost nothing.
+    pub fn can_reserve_pages(&self, id: GenerationId, page_count: usize) -> bool {
+        let shared_count = self.tables[&id].count_cached_pages(&self.pool, |page| self.pool.is_referenced(page));
+        page_count - shared_count <= self.count_unreserved_pages()
+    }
+
+    /// The caller has checked that the pages are unreserved. For a waiting sequence, `match_prefix` must follow at once.
+    pub fn reserve_pages(&mut self, id: GenerationId, additional_page_count: usize) {
+        self.get_table_and_pool(id).0.reserved_page_count += additional_page_count;
+    }
+
+    /// Skips every token whose KV is cached: whole pages are shared, and a partly matching page is copied. Returns the
+    /// number of leading tokens that have KV. No rows of the sequence may be in progress.
+    pub fn match_prefix(&mut self, id: GenerationId, token_ids: &[u32]) -> usize {
+        let (table, pool) = (self.tables.get_mut(&id).expect("the sequence was added"), &mut self.pool);
+        table.share_cached_pages(pool, token_ids);
+        if let Some((source, match_length)) = table.find_partial_match(pool, token_ids) {
+            // If the allocation evicts `source`, the page is reused with its content.
+            let target = pool.allocate_page();
+            pool.operations.extend((source != target).then_some(PageOperation::Copy { source, target }));
+            if self.erasure_queue.contains(&source) {
+                self.erasure_queue.insert(target);
+            }
+            table.pages.push(target);
+            table.skip_tokens(match_length);
+        }
+        table.computed_count
+    }
+
+    /// Returns the pages of the positions before `end_position`, which must be reserved.
+    pub fn allocate_slots(&mut self, id: GenerationId, end_position: usize) -> &[PageId] {
+        let (table, pool) = self.get_table_and_pool(id);
+        let page_count = end_position.div_ceil(PAGE_TOKEN_COUNT);
+        assert!(page_count <= table.reserved_page_count, "{page_count} pages exceed {}", table.reserved_page_count);
+        while table.pages.len() < page_count {
+            table.pages.push(pool.allocate_page());
+        }
+        &table.pages[..page_count]
+    }
+
+    /// Records that the first `computed_count` tokens have KV in every layer, and seals the pages that they fill.
+    pub fn commit_tokens(&mut self, id: GenerationId, token_ids: &[u32], computed_count: usize) {
+        let (table, pool) = self.get_table_and_pool(id);
+        table.commit_tokens(pool, token_ids, computed_count);
+    }
+
+    /// Returns whether every node has the sequence's pages, once the planned transfers are done.
+    pub fn is_ready(&self, id: GenerationId) -> bool {
+        !self.tables[&id].needs_transfer
+    }
+
+    /// Restores the pages of the shortest sequences first, so that most streams resume early.
+    pub fn plan_transfers(&mut self) -> Vec<PageTransfer> {
+        let mut tables: Vec<_> = self.tables.values_mut().filter(|table| table.needs_transfer).collect();
+        tables.sort_by_key(|table| table.pages.len());
+        let mut transfers = Vec::new();
+        for table in tables {
+            table.needs_transfer = false;
+            for &page in &table.pages {
+                let missing_nodes = self.pool.get_missing_nodes(page);
+                if missing_nodes.is_empty() || self.transferred_pages.contains(&page) {
+                    continue;
+                }
+                if transfers.len() == self.max_transfer_count {
+                    table.needs_transfer = true;
+                    break;
+                }
+                self.transferred_pages.insert(page);
+                transfers.push(PageTransfer { page, missing_nodes });
+            }
+        }
+        transfers
+    }
+
+    /// Records that the step with the planned transfers has completed.
+    pub fn commit_transfers(&mut self) {
+        for page in std::mem::take(&mut self.transferred_pages) {
+            self.pool.set_missing_nodes(page, Default::default());
+        }
+    }
+
+    /// Returns the operations for the next plan. It must follow that plan's allocations. `chunk_id` names the sequence
+    /// whose chunk has passed only some layers.
+    pub fn take_operations(&mut self, chunk_id: Option<GenerationId>) -> Vec<PageOperation> {
+        self.plan_erasures(chunk_id);
+        std::mem::take(&mut self.pool.operations)
+    }
+
+    /// Returns the requests that retain a page.
+    pub fn list_request_tags(&self) -> Vec<RequestTag> {
+        self.pool.list_request_tags()
+    }
+
+    #[cfg(test)]
+    pub fn has_pending_erasures(&self) -> bool {
+        !self.erasure_queue.is_empty()
+    }
+
+    #[cfg(test)]
+    pub fn list_sealed_pages(&self) -> Vec<(PageId, PageHash, caldera_system::NodeSet, Vec<RequestTag>)> {
+        self.pool.list_sealed_pages()
+    }
+}

@@ -1,0 +1,296 @@
+//! The page allocator and the prefix cache.
+//!
+//! The cached pages form a forest in which a page's parent holds the preceding tokens. Only leaves are evicted, and a
+//! sequence references a whole path from a root. So the cached pages of any token list are a prefix of it, and so are the
+//! referenced ones. Every cached page is retained by a saved request, has a child, or is referenced.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::NodeSet;
+
+use super::eviction::{EvictionQueue, PageUse};
+use super::recovery::RecoveredPage;
+use super::retention::RetentionIndex;
+use crate::api::RequestTag;
+use crate::plan::{PageHash, PageId, PageIdentity, PageOperation};
+
+/// The hash of the preceding tokens, and the tokens of a page.
+type PageContent = (PageHash, Arc<[u32]>);
+
+/// A page in the prefix cache. It is immutable.
+struct CacheEntry {
+    identity: PageIdentity,
+    parent: Option<PageId>,
+    child_count: u32,
+    /// `None` for a page of an earlier epoch, until it is used.
+    content: Option<PageContent>,
+    /// The nodes that store its KV heads and lack this page.
+    missing_nodes: NodeSet,
+    page_use: PageUse,
+}
+
+impl CacheEntry {
+    fn get_token_count(&self) -> usize {
+        self.content.as_ref().map_or(PAGE_TOKEN_COUNT, |(_, token_ids)| token_ids.len())
+    }
+
+    /// The ranks know only of full pages, so only those survive the epoch.
+    fn is_sealed(&self) -> bool {
+        self.get_token_count() == PAGE_TOKEN_COUNT
+    }
+}
+
+#[derive(Default)]
+struct Page {
+    reference_count: u32,
+    entry: Option<CacheEntry>,
+}
+
+/// A page is free, referenced by running sequences, or idle (cached and unreferenced).
+pub struct PagePool {
+    pages: Vec<Page>,
+    /// Ordered, so that a prompt gets consecutive pages and memory is committed from the start of the cache.
+    free_pages: BTreeSet<PageId>,
+    idle_count: usize,
+    pages_by_hash: HashMap<PageHash, PageId>,
+    /// Ordered, so that the longest partial match is a neighbour of the searched tokens.
+    pages_by_content: BTreeMap<PageContent, PageId>,
+    eviction_queue: EvictionQueue,
+    retention: RetentionIndex,
+    /// Pages that may have gained stale token slots since the last erasure of a request.
+    pub dirty_pages: BTreeSet<PageId>,
+    /// For the next plan.
+    pub operations: Vec<PageOperation>,
+    pub now_ns: i64,
+}
+
+impl PagePool {
+    pub fn new(page_count: usize, recovered_pages: &[RecoveredPage], now_ns: i64) -> Self {
+        let mut pool = Self {
+            pages: (0..page_count).map(|_| Page::default()).collect(),
+            free_pages: (0..page_count as PageId).collect(),
+            idle_count: recovered_pages.len(),
+            pages_by_hash: HashMap::new(),
+            pages_by_content: BTreeMap::new(),
+            eviction_queue: EvictionQueue::default(),
+            retention: RetentionIndex::default(),
+            dirty_pages: BTreeSet::new(),
+            operations: Vec::new(),
+            now_ns,
+        };
+        for RecoveredPage { page, identity, missing_nodes, request_tags, idle_ns } in recovered_pages {
+            pool.free_pages.remove(page);
+            pool.insert_entry(*page, *identity, None);
+            pool.update_page(*page, |_, entry| {
+                entry.missing_nodes = *missing_nodes;
+                entry.page_use.last_use_ns -= *idle_ns as i64;
+            });
+            request_tags.iter().for_each(|&request_tag| pool.retention.retain_page(request_tag, *page, None));
+        }
+        pool
+    }
+
+    pub fn get_page_count(&self) -> usize {
+        self.pages.len()
+    }
+
+    pub fn get_idle_count(&self) -> usize {
+        self.idle_count
+    }
+
+    /// Returns how many times `allocate_page` can succeed.
+    pub fn get_available_count(&self) -> usize {
+        self.free_pages.len() + self.idle_count
+    }
+
+    pub fn find_page(&self, hash: &PageHash) -> Option<PageId> {
+        self.pages_by_hash.get(hash).copied()
+    }
+
+    pub fn is_referenced(&self, page: PageId) -> bool {
+        self.pages[page as usize].reference_count > 0
+    }
+
+    /// `page` may be beyond the pool, since other ranks can have more memory.
+    fn find_entry(&self, page: PageId) -> Option<&CacheEntry> {
+        self.pages.get(page as usize)?.entry.as_ref()
+    }
+
+    fn get_entry(&self, page: PageId) -> &CacheEntry {
+        self.find_entry(page).expect("the page is cached")
+    }
+
+    pub fn get_missing_nodes(&self, page: PageId) -> NodeSet {
+        self.find_entry(page).map_or(NodeSet::EMPTY, |entry| entry.missing_nodes)
+    }
+
+    pub fn set_missing_nodes(&mut self, page: PageId, missing_nodes: NodeSet) {
+        self.update_page(page, |_, entry| entry.missing_nodes = missing_nodes);
+    }
+
+    /// Returns the leading token slots of `page` that the cache serves.
+    pub fn count_cached_tokens(&self, page: PageId) -> usize {
+        self.find_entry(page).map_or(0, CacheEntry::get_token_count)
+    }
+
+    /// Changes the reference count or the entry of a cached page, and keeps the eviction queue in step.
+    fn update_page(&mut self, page: PageId, update: impl FnOnce(&mut u32, &mut CacheEntry)) {
+        let Page { reference_count, entry } = &mut self.pages[page as usize];
+        let entry = entry.as_mut().expect("the page is cached");
+        let was_idle = *reference_count == 0;
+        if was_idle && entry.child_count == 0 {
+            self.eviction_queue.set_evictable(&entry.identity.owner, page, entry.page_use, false);
+        }
+        update(reference_count, entry);
+        let is_idle = *reference_count == 0;
+        if is_idle && entry.child_count == 0 {
+            self.eviction_queue.set_evictable(&entry.identity.owner, page, entry.page_use, true);
+        }
+        self.idle_count = self.idle_count + usize::from(is_idle) - usize::from(was_idle);
+    }
+
+    /// Panics if no page is available, which the reservations prevent.
+    pub fn allocate_page(&mut self) -> PageId {
+        if self.free_pages.is_empty() {
+            self.evict_page(self.eviction_queue.find_victim(self.now_ns).expect("every allocated page is reserved"));
+        }
+        let page = self.free_pages.pop_first().expect("a page is free");
+        self.pages[page as usize].reference_count = 1;
+        self.dirty_pages.insert(page);
+        page
+    }
+
+    pub fn acquire_page(&mut self, page: PageId) {
+        self.update_page(page, |reference_count, _| *reference_count += 1);
+    }
+
+    /// `is_reused` says that the sequence found most of its prompt in the cache.
+    pub fn release_page(&mut self, page: PageId, is_reused: bool) {
+        if self.find_entry(page).is_none() {
+            return self.free_page(page);
+        }
+        let last_use_ns = self.now_ns;
+        self.update_page(page, |reference_count, entry| {
+            *reference_count -= 1;
+            entry.page_use = PageUse { last_use_ns, is_reused: is_reused || entry.page_use.is_reused };
+        });
+    }
+
+    fn free_page(&mut self, page: PageId) {
+        self.pages[page as usize] = Page::default();
+        self.free_pages.insert(page);
+        self.dirty_pages.insert(page);
+    }
+
+    fn insert_entry(&mut self, page: PageId, identity: PageIdentity, content: Option<PageContent>) {
+        let parent = identity.parent_hash.map(|hash| self.pages_by_hash[&hash]);
+        if let Some(parent) = parent {
+            self.update_page(parent, |_, entry| entry.child_count += 1);
+        }
+        self.pages_by_hash.insert(identity.hash, page);
+        self.pages_by_content.extend(content.clone().map(|content| (content, page)));
+        self.eviction_queue.add_cached_page(&identity.owner);
+        let (missing_nodes, page_use) = (NodeSet::EMPTY, PageUse { last_use_ns: self.now_ns, is_reused: false });
+        self.pages[page as usize].entry =
+            Some(CacheEntry { identity, parent, child_count: 0, content, missing_nodes, page_use });
+    }
+
+    /// Records that the referenced `page` holds `token_ids` after `prefix_hash`. No cached page may have its hash.
+    pub fn cache_page(&mut self, page: PageId, identity: PageIdentity, prefix_hash: PageHash, token_ids: &[u32]) {
+        self.insert_entry(page, identity, Some((prefix_hash, token_ids.into())));
+        if self.get_entry(page).is_sealed() {
+            self.operations.push(PageOperation::Seal { page, identity });
+        }
+    }
+
+    /// Makes a page of an earlier epoch available for partial matches.
+    pub fn record_content(&mut self, page: PageId, prefix_hash: PageHash, token_ids: &[u32]) {
+        if self.get_entry(page).content.is_none() {
+            let content: PageContent = (prefix_hash, token_ids.into());
+            self.pages_by_content.insert(content.clone(), page);
+            self.update_page(page, |_, entry| entry.content = Some(content));
+        }
+    }
+
+    /// Returns the page after `prefix_hash` that has the most leading tokens in common with `token_ids`, and their count.
+    pub fn find_partial_match(&self, prefix_hash: PageHash, token_ids: &[u32]) -> Option<(PageId, usize)> {
+        let key: PageContent = (prefix_hash, token_ids[..token_ids.len().min(PAGE_TOKEN_COUNT)].into());
+        let neighbours = [self.pages_by_content.range(..&key).next_back(), self.pages_by_content.range(&key..).next()];
+        let siblings = neighbours.into_iter().flatten().filter(|((hash, _), _)| *hash == prefix_hash);
+        let matches = siblings.map(|((_, cached_token_ids), &page)| {
+            (page, cached_token_ids.iter().zip(token_ids).take_while(|(cached, token_id)| cached == token_id).count())
+        });
+        let is_usable = |&(page, length): &(PageId, usize)| length > 0 && self.get_missing_nodes(page).is_empty();
+        matches.filter(is_usable).max_by_key(|&(_, length)| length)
+    }
+
+    /// Keeps the cached `page` and its ancestors until the request is erased, or until they are evicted.
+    pub fn retain_page(&mut self, request_tag: RequestTag, page: PageId) {
+        let entry = self.get_entry(page);
+        if !entry.is_sealed() {
+            return self.retention.retain_page(request_tag, page, None);
+        }
+        let parent = entry.parent;
+        if !self.retention.contains_entry(request_tag, page) {
+            self.retention.retain_page(request_tag, page, parent);
+            self.operations.push(PageOperation::Retain { request_tag, page, parent });
+        }
+    }
+
+    /// Frees the pages that only this request has kept.
+    pub fn release_request(&mut self, request_tag: RequestTag) {
+        let pages = self.retention.remove_request(request_tag);
+        if !pages.is_empty() {
+            self.operations.push(PageOperation::Release { request_tag });
+        }
+        for page in pages {
+            let mut next_page = Some(page);
+            while let Some(page) = next_page.filter(|&page| self.is_unneeded(page)) {
+                next_page = self.evict_page(page);
+            }
+        }
+    }
+
+    fn is_unneeded(&self, page: PageId) -> bool {
+        self.find_entry(page).is_some_and(|entry| entry.child_count == 0)
+            && !self.is_referenced(page)
+            && self.retention.list_requests(page).next().is_none()
+    }
+
+    pub fn list_request_tags(&self) -> Vec<RequestTag> {
+        self.retention.list_all_requests()
+    }
+
+    /// Frees an idle leaf, and returns its parent.
+    fn evict_page(&mut self, page: PageId) -> Option<PageId> {
+        self.acquire_page(page);
+        let entry = self.pages[page as usize].entry.take().expect("the page is cached");
+        self.free_page(page);
+        self.eviction_queue.remove_cached_page(&entry.identity.owner);
+        self.pages_by_hash.remove(&entry.identity.hash);
+        if let Some(content) = &entry.content {
+            self.pages_by_content.remove(content);
+        }
+        // The requests of a partial page retain its parent already.
+        self.retention.remove_page(page, entry.parent.filter(|_| entry.is_sealed()));
+        if entry.is_sealed() {
+            self.operations.push(PageOperation::Evict { page, parent: entry.parent });
+        }
+        if let Some(parent) = entry.parent {
+            self.update_page(parent, |_, entry| entry.child_count -= 1);
+        }
+        entry.parent
+    }
+
+    /// Returns each sealed page with its hash, the nodes that lack it, and the requests that end in it.
+    #[cfg(test)]
+    pub fn list_sealed_pages(&self) -> Vec<(PageId, PageHash, NodeSet, Vec<RequestTag>)> {
+        let describe_page = |page| {
+            let entry = self.find_entry(page).filter(|entry| entry.is_sealed())?;
+            Some((page, entry.identity.hash, entry.missing_nodes, self.retention.list_requests(page).collect()))
+        };
+        (0..self.pages.len() as PageId).filter_map(describe_page).collect()
+    }
+}

@@ -1,0 +1,83 @@
+//! Counts the requests that have not started, and decides which new ones to refuse.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::api::{Account, Generation, GenerationId, Refusal};
+
+#[derive(Default)]
+struct Counts {
+    accounts: HashMap<GenerationId, Account>,
+    counts_by_account: HashMap<Account, usize>,
+}
+
+/// Shared by the coordinator and the scheduler, so that a refusal needs no step.
+#[derive(Clone, Default)]
+pub struct WaitingSet(Arc<Mutex<Counts>>);
+
+impl WaitingSet {
+    fn lock_counts(&self) -> MutexGuard<'_, Counts> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A full queue still accepts an account that has less than an equal share of `queue_limit`, or nothing. So the queue
+    /// grows with the logarithm of the number of accounts, and then by one request for each.
+    pub(crate) fn check_room(&self, generation: &Generation, queue_limit: usize) -> Result<(), Refusal> {
+        let counts = self.lock_counts();
+        let own_count = counts.counts_by_account.get(&generation.get_account()).copied().unwrap_or(0);
+        if let Some(queue_limit) = generation.policy.max_waiting_count.filter(|&limit| own_count >= limit as usize) {
+            return Err(Refusal::QueueFull { queue_limit: queue_limit as usize });
+        }
+        let is_within_share = own_count == 0 || own_count < queue_limit / counts.counts_by_account.len();
+        if counts.accounts.len() < queue_limit || is_within_share {
+            Ok(())
+        } else {
+            Err(Refusal::QueueFull { queue_limit })
+        }
+    }
+
+    pub fn insert_generation(&self, generation: &Generation) {
+        let mut counts = self.lock_counts();
+        if counts.accounts.insert(generation.id, generation.get_account()).is_none() {
+            *counts.counts_by_account.entry(generation.get_account()).or_default() += 1;
+        }
+    }
+
+    /// An unknown `id` is ignored.
+    pub fn remove_generation(&self, id: GenerationId) {
+        let mut counts = self.lock_counts();
+        let Some(account) = counts.accounts.remove(&id) else { return };
+        let count = counts.counts_by_account.get_mut(&account).expect("every waiting generation is counted");
+        *count -= 1;
+        if *count == 0 {
+            counts.counts_by_account.remove(&account);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{SchedulingPolicy, ServiceClass};
+
+    /// Returns how many of 200 requests are accepted.
+    fn fill_queue(waiting_set: &WaitingSet, owner: u8, policy: SchedulingPolicy) -> usize {
+        let submit_request = |&index: &u64| {
+            let id = 1000 * u64::from(owner) + 200 * policy.class as u64 + index;
+            let generation = Generation { id, owner: [owner; 32], policy, ..Generation::default() };
+            waiting_set.check_room(&generation, 128).map(|()| waiting_set.insert_generation(&generation)).is_ok()
+        };
+        (0..200).filter(submit_request).count()
+    }
+
+    #[test]
+    fn a_full_queue_has_room_for_accounts_below_an_equal_share() {
+        let (waiting_set, interactive) = (WaitingSet::default(), SchedulingPolicy::default());
+        assert_eq!(fill_queue(&waiting_set, 0, SchedulingPolicy { class: ServiceClass::Batch, ..interactive }), 128);
+        assert_eq!([0, 1].map(|owner| fill_queue(&waiting_set, owner, interactive)), [64, 42]);
+        assert_eq!(fill_queue(&waiting_set, 2, SchedulingPolicy { max_waiting_count: Some(5), ..interactive }), 5);
+        assert!((3..=255).all(|owner| fill_queue(&waiting_set, owner, interactive) >= 1));
+        (0..256_000).for_each(|id| waiting_set.remove_generation(id));
+        assert_eq!(fill_queue(&waiting_set, 0, interactive), 128);
+    }
+}

@@ -1,0 +1,82 @@
+//! Orders the long prompts by weighted fair queueing.
+//!
+//! If all accounts shared the prefill time equally, their prompts would finish in some order. They run one at a time in
+//! that order, so none finishes later than under equal sharing, and most finish much earlier.
+
+use std::collections::BTreeMap;
+
+use super::sequence::Sequence;
+use crate::api::Account;
+
+/// Service is counted in prompt tokens, divided by the weight of the class.
+#[derive(Default)]
+pub struct PrefillQueue {
+    /// The service that each account would have under equal sharing.
+    virtual_service: f64,
+    /// Of the accounts that have a long prompt.
+    services: BTreeMap<Account, f64>,
+}
+
+fn get_remaining_service(sequence: &Sequence) -> f64 {
+    sequence.get_pending_count() as f64 / sequence.generation.policy.class.get_weight()
+}
+
+impl PrefillQueue {
+    /// Adds the accounts that have gained a long prompt, and removes those that have none left.
+    pub fn update_accounts(&mut self, sequences: &mut [Sequence]) {
+        let mut services = BTreeMap::new();
+        for sequence in sequences {
+            if sequence.is_long_prompt() {
+                let account = sequence.generation.get_account();
+                let service = self.get_service(&account);
+                services.insert(account, service);
+                sequence.initial_service.get_or_insert(service);
+            } else {
+                sequence.initial_service = None;
+            }
+        }
+        self.services = services;
+    }
+
+    fn get_service(&self, account: &Account) -> f64 {
+        self.services.get(account).copied().unwrap_or(self.virtual_service)
+    }
+
+    /// Returns the indexes of the long prompts that satisfy `is_eligible`, in the order of service.
+    ///
+    /// Within an account, a short prompt passes a long one only until the account has received the long one's service.
+    pub fn list_prompts(&self, sequences: &[Sequence], is_eligible: impl Fn(&Sequence) -> bool) -> Vec<usize> {
+        let is_selected = |&index: &usize| sequences[index].is_long_prompt() && is_eligible(&sequences[index]);
+        let mut indexes: Vec<_> = (0..sequences.len()).filter(is_selected).collect();
+        let get_account_key = |&index: &usize| {
+            let sequence = &sequences[index];
+            sequence.initial_service.unwrap_or(self.virtual_service) + get_remaining_service(sequence)
+        };
+        indexes.sort_by(|left, right| get_account_key(left).total_cmp(&get_account_key(right)));
+        let mut finish_services = BTreeMap::new();
+        let add_finish_service = |index: usize| {
+            let account = sequences[index].generation.get_account();
+            let service = finish_services.entry(account).or_insert_with(|| self.get_service(&account));
+            *service += get_remaining_service(&sequences[index]);
+            (*service, index)
+        };
+        let mut keys: Vec<_> = indexes.into_iter().map(add_finish_service).collect();
+        keys.sort_by(|left, right| left.0.total_cmp(&right.0));
+        keys.into_iter().map(|(_, index)| index).collect()
+    }
+
+    pub fn find_next_prompt(&self, sequences: &[Sequence], is_eligible: impl Fn(&Sequence) -> bool) -> Option<usize> {
+        self.list_prompts(sequences, is_eligible).first().copied()
+    }
+
+    /// Records that `row_count` rows of `sequence` were computed, which its pending count already reflects.
+    pub fn record_service(&mut self, sequence: &Sequence, row_count: usize) {
+        let total_weight: f64 = self.services.keys().map(|(_, class)| class.get_weight()).sum();
+        if let Some(service) = self.services.get_mut(&sequence.generation.get_account()) {
+            self.virtual_service += row_count as f64 / total_weight;
+            *service += row_count as f64 / sequence.generation.policy.class.get_weight();
+            // An account that was held back by memory or by its limit gets one prompt ahead of the others, and no more.
+            *service = service.max(self.virtual_service - get_remaining_service(sequence));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Shares of several owners and classes, on a group that runs at 5 tokens/s.
+
+use super::simulation::*;
+use crate::api::{Generation, SchedulingPolicy, ServiceClass};
+
+const BATCH: SchedulingPolicy =
+    SchedulingPolicy { class: ServiceClass::Batch, max_running_count: None, max_waiting_count: None };
+
+fn create_slow_simulation(page_count: usize) -> Simulation {
+    let mut simulation = Simulation::new(page_count, disable_speculation());
+    (simulation.fixed_step_ns, simulation.row_ns) = (170_000_000, 2_000_000);
+    simulation
+}
+
+fn count_tokens(simulation: &Simulation, ids: std::ops::Range<u64>) -> usize {
+    ids.map(|id| simulation.records[&id].token_ids.len()).sum()
+}
+
+fn assert_all_finish(simulation: &mut Simulation) {
+    simulation.run_until_idle();
+    for (id, record) in &simulation.records {
+        let token_count = record.generation.max_token_count.unwrap() as usize;
+        assert_eq!(record.token_ids, compute_expected_tokens(&record.generation.prompt, token_count), "request {id}");
+    }
+}
+
+#[test]
+fn a_short_request_starts_within_3_s_behind_200_requests_of_another_owner() {
+    // In turn, the slots, the short prompts, the long prompts and the memory are the limit.
+    for (prompt_length, token_count, page_count) in [(20, 200, 4000), (300, 2, 4000), (2000, 20, 4000), (900, 100, 120)]
+    {
+        let mut simulation = create_slow_simulation(page_count);
+        (0..200).for_each(|id| simulation.submit_request(id, 0, &create_prompt(id, prompt_length), token_count));
+        for id in 1000..1005 {
+            simulation.run_for(7 * SECOND_NS);
+            simulation.submit_request(id, 1, &create_prompt(id, 20), 5);
+            let first_token_ns = simulation.run_until_first_token(id);
+            assert!(first_token_ns < 3 * SECOND_NS, "{first_token_ns} ns behind prompts of {prompt_length} tokens");
+        }
+        assert_all_finish(&mut simulation);
+    }
+}
+
+#[test]
+fn a_short_request_starts_within_3_s_behind_16_cold_documents() {
+    for owner_count in [1, 16] {
+        let mut simulation = create_slow_simulation(4000);
+        (0..16).for_each(|id| simulation.submit_request(id, id as u8 % owner_count, &create_prompt(id, 8000), 100));
+        for id in 100..110 {
+            simulation.run_for(9 * SECOND_NS);
+            simulation.submit_request(id, 0, &create_prompt(id, 20), 5);
+            assert!(simulation.run_until_first_token(id) < 3 * SECOND_NS);
+        }
+        assert_all_finish(&mut simulation);
+    }
+}
+
+#[test]
+fn documents_run_one_at_a_time_and_owners_take_turns() {
+    let mut simulation = create_slow_simulation(4000);
+    (0..6).for_each(|id| simulation.submit_request(id, 0, &create_prompt(id, 4000), 1));
+    (6..8).for_each(|id| simulation.submit_request(id, 1, &create_prompt(id, 4001), 1));
+    simulation.run_until_idle();
+    let mut first_tokens: Vec<_> =
+        simulation.records.iter().map(|(&id, record)| (record.token_times_ns[0], id)).collect();
+    first_tokens.sort_unstable();
+    assert_eq!(first_tokens.iter().map(|&(_, id)| id).collect::<Vec<_>>(), [0, 6, 1, 7, 2, 3, 4, 5]);
+    assert!(7 * first_tokens[0].0 < first_tokens[7].0);
+}
+
+#[test]
+fn endless_smaller_requests_do_not_starve_a_large_one() {
+    // The large request needs prefill time, and with 110 pages also nearly all the memory.
+    for (page_count, small_length, is_own_traffic) in
+        [(4000, 500, false), (4000, 500, true), (110, 100, false), (110, 100, true)]
+    {
+        let mut simulation = create_slow_simulation(page_count);
+        let mut id = 1;
+        while simulation.records.get(&0).is_none_or(|record| !record.is_finished) {
+            while simulation.records.values().filter(|record| !record.is_finished).count() < 5 {
+                let owner = if is_own_traffic { 0 } else { 1 + (id % 200) as u8 };
+                simulation.submit_request(id, owner, &create_prompt(id, small_length), 10 + id as u32 % 7);
+                id += 1;
+                if id == 10 {
+                    simulation.submit_request(0, 0, &create_prompt(0, 6500), 5);
+                }
+            }
+            simulation.run_step();
+            assert!(simulation.now_ns < 600 * SECOND_NS, "{page_count} pages, own traffic: {is_own_traffic}");
+        }
+    }
+}
+
+#[test]
+fn two_busy_owners_get_equal_slots() {
+    let mut simulation = create_slow_simulation(4000);
+    (0..100).for_each(|id| simulation.submit_request(id, 0, &create_prompt(id, 10), 1000));
+    simulation.run_for(10 * SECOND_NS);
+    (100..130).for_each(|id| simulation.submit_request(id, 1, &create_prompt(id, 10), 1000));
+    simulation.run_for(5 * SECOND_NS);
+    let previous_counts = [count_tokens(&simulation, 0..100), count_tokens(&simulation, 100..130)];
+    simulation.run_steps(10);
+    assert_eq!(
+        [count_tokens(&simulation, 0..100), count_tokens(&simulation, 100..130)],
+        previous_counts.map(|count| count + 80)
+    );
+}
+
+#[test]
+fn a_batch_uses_an_idle_group_and_keeps_one_slot_beside_interactive_requests() {
+    let mut simulation = create_slow_simulation(4000);
+    for id in 0..40 {
+        simulation
+            .submit_generation(Generation { policy: BATCH, ..create_generation(id, 0, &create_prompt(id, 10), 200) });
+    }
+    let count_batch_tokens_per_step = |simulation: &mut Simulation| {
+        simulation.run_for(5 * SECOND_NS);
+        let previous_count = count_tokens(simulation, 0..40);
+        simulation.run_step();
+        count_tokens(simulation, 0..40) - previous_count
+    };
+    assert_eq!(count_batch_tokens_per_step(&mut simulation), 16);
+    (100..120).for_each(|id| simulation.submit_request(id, id as u8, &create_prompt(id, 10), 100));
+    assert_eq!(count_batch_tokens_per_step(&mut simulation), 1);
+    assert!((100..116).all(|id| simulation.records[&id].get_first_token_ns() < 3 * SECOND_NS));
+    assert_all_finish(&mut simulation);
+}
+
+#[test]
+fn an_interactive_document_passes_those_of_a_batch() {
+    let mut simulation = create_slow_simulation(4000);
+    for id in 0..20 {
+        simulation
+            .submit_generation(Generation { policy: BATCH, ..create_generation(id, 0, &create_prompt(id, 2000), 1) });
+    }
+    simulation.run_for(SECOND_NS);
+    simulation.submit_request(100, 1, &create_prompt(100, 20_000), 1);
+    simulation.run_until_first_token(100);
+    assert!(count_tokens(&simulation, 0..20) <= 1);
+    assert_all_finish(&mut simulation);
+}
+
+#[test]
+fn an_owner_with_a_limit_never_runs_more_requests() {
+    let mut simulation = create_slow_simulation(4000);
+    let policy = SchedulingPolicy { max_running_count: Some(3), ..SchedulingPolicy::default() };
+    for id in 0..20 {
+        let prompt = create_prompt(id, 10 + 100 * id as usize);
+        simulation.submit_generation(Generation { policy, ..create_generation(id, 0, &prompt, 20) });
+    }
+    let mut max_running_count = 0;
+    while simulation.run_step() {
+        max_running_count = max_running_count.max(simulation.scheduler.get_statistics().sessions.len());
+    }
+    assert_eq!(max_running_count, 3);
+    assert_all_finish(&mut simulation);
+}

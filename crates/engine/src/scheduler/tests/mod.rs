@@ -1,0 +1,7 @@
+//! Runs the scheduler against simulated nodes with real page tables, on a virtual clock.
+
+mod fairness;
+mod node;
+mod pages;
+mod simulation;
+mod timing;

@@ -1,0 +1,64 @@
+//! A node whose KV is the token IDs themselves.
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::NodeId;
+
+use crate::block_manager::{compute_page_hash, compute_root_hash};
+use crate::plan::{PageId, PlannedSegment};
+use crate::rank::page_table::{PageMemory, PageTable};
+
+const ERASED_TOKEN_ID: u32 = u32::MAX;
+/// The simulation uses only cache scopes whose bytes are all one value below this.
+pub const SCOPE_COUNT: u8 = 2;
+
+/// For each page, the slots of the first and of the last layer.
+pub struct Memory(pub Vec<[[u32; PAGE_TOKEN_COUNT]; 2]>);
+
+impl PageMemory for Memory {
+    fn copy_page(&mut self, source: PageId, target: PageId) {
+        self.0[target as usize] = self.0[source as usize];
+    }
+
+    fn erase_page(&mut self, page: PageId, first_token: usize) {
+        self.0[page as usize].iter_mut().for_each(|slots| slots[first_token..].fill(ERASED_TOKEN_ID));
+    }
+}
+
+pub struct Node {
+    pub table: PageTable,
+    pub memory: Memory,
+}
+
+impl Node {
+    pub fn new(node: NodeId, page_count: usize) -> Self {
+        let memory = Memory(vec![[[ERASED_TOKEN_ID; PAGE_TOKEN_COUNT]; 2]; page_count]);
+        Self { table: PageTable::new(node, page_count), memory }
+    }
+
+    pub fn write_segment(&mut self, segment: &PlannedSegment, layer: usize) {
+        for (position, &token_id) in (segment.first_position..).zip(&segment.token_ids) {
+            let page = segment.pages[position / PAGE_TOKEN_COUNT];
+            self.memory.0[page as usize][layer][position % PAGE_TOKEN_COUNT] = token_id;
+        }
+    }
+
+    pub fn read_context(&self, segment: &PlannedSegment, layer: usize) -> Vec<u32> {
+        let slots = segment.pages.iter().flat_map(|&page| self.memory.0[page as usize][layer]);
+        slots.take(segment.first_position + segment.token_ids.len()).collect()
+    }
+
+    pub fn contains_token(&self, token_id: u32) -> bool {
+        self.memory.0.as_flattened().as_flattened().contains(&token_id)
+    }
+
+    /// Asserts that every page that this node would offer to a new epoch holds what its hash names.
+    pub fn assert_hashes_match(&self, now_ns: u64) {
+        let root_hashes: Vec<_> = (0..SCOPE_COUNT).map(|scope| compute_root_hash(&[scope; 32])).collect();
+        for reported in self.table.list_sealed_pages(now_ns).iter().filter(|reported| reported.is_present) {
+            let [first_layer, last_layer] = &self.memory.0[reported.page as usize];
+            let prefix_hashes = reported.identity.parent_hash.map_or(root_hashes.clone(), |hash| vec![hash]);
+            let is_match = |prefix_hash| compute_page_hash(prefix_hash, first_layer) == reported.identity.hash;
+            assert!(first_layer == last_layer && prefix_hashes.iter().any(is_match), "page {}", reported.page);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! The prefix cache: its hits, its eviction, erasure, and what survives an epoch.
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::node::SCOPE_COUNT;
+use super::simulation::*;
+use crate::api::{Generation, Refusal, SchedulingPolicy, ServiceClass};
+use crate::monitor::SchedulerStatistics;
+use crate::scheduler::SchedulerOptions;
+
+const SECRET_TOKEN_ID: u32 = 950;
+
+fn restart_random_epoch(simulation: &mut Simulation, generator: &mut ChaCha8Rng, page_count: usize) {
+    simulation.interrupt_step((0..NODE_COUNT).filter(|_| generator.random_bool(0.5)).collect());
+    let replaced_nodes: Vec<_> = (0..NODE_COUNT).filter(|_| generator.random_bool(0.2)).collect();
+    simulation.restart_epoch(&replaced_nodes, page_count + generator.random_range(0..4));
+}
+
+fn run_random_traffic(seed: u64) -> SchedulerStatistics {
+    let mut generator = ChaCha8Rng::seed_from_u64(seed);
+    let (page_count, max_prefill_row_count) =
+        (generator.random_range(14..48), *[8, 100, 1024].choose(&mut generator).unwrap());
+    let peak_session_count = *[2, 16].choose(&mut generator).unwrap();
+    let options = SchedulerOptions { max_prefill_row_count, peak_session_count, ..Default::default() };
+    let mut simulation =
+        Simulation::new(page_count, SchedulerOptions { min_tokens_per_s: 25.0 + (seed % 2 * 35) as f64, ..options });
+    for id in 0..60 {
+        let mut prompt = create_prompt(generator.random_range(0..4), generator.random_range(1..600));
+        prompt.extend(create_prompt(100 + id, generator.random_range(0..70)));
+        if id % 20 == 7 {
+            prompt.insert(generator.random_range(0..prompt.len()), FAILING_TOKEN_ID);
+        }
+        let class = if generator.random_bool(0.2) { ServiceClass::Batch } else { ServiceClass::Interactive };
+        let max_running_count = generator.random_bool(0.1).then_some(1);
+        simulation.submit_generation(Generation {
+            max_token_count: (id % 30 > 2).then(|| generator.random_range(1..150)),
+            cache_scope: [generator.random_range(0..SCOPE_COUNT); 32],
+            policy: SchedulingPolicy { class, max_running_count, max_waiting_count: None },
+            ..create_generation(id, generator.random_range(0..3), &prompt, 0)
+        });
+        simulation.run_steps(generator.random_range(0..40));
+        let target_id = id.saturating_sub(generator.random_range(0..6));
+        match generator.random_range(0..10) {
+            0..2 => simulation.cancel_request(target_id),
+            2..4 => simulation.delete_request(target_id),
+            4..6 => restart_random_epoch(&mut simulation, &mut generator, page_count),
+            _ => {}
+        }
+    }
+    simulation.run_until_idle();
+    for (id, record) in &simulation.records {
+        assert_eq!(
+            record.token_ids,
+            compute_expected_tokens(&record.generation.prompt, record.token_ids.len()),
+            "request {id}"
+        );
+        let has_expected_end = match record.failure {
+            Some(Refusal::NonFiniteValue) => id % 20 == 7,
+            Some(Refusal::KvCapacityExceeded { .. }) => record.generation.max_token_count.is_none(),
+            _ => record.is_finished && id % 20 != 7,
+        };
+        assert!(has_expected_end || record.is_cancelled, "request {id}");
+    }
+    let statistics = simulation.scheduler.get_statistics();
+    assert_eq!((statistics.reserved_page_count, statistics.queued_count), (0, 0));
+    (0..60).for_each(|id| simulation.delete_request(id));
+    simulation.run_until_idle();
+    assert_eq!(simulation.scheduler.get_statistics().cached_page_count, 0);
+    let slots = simulation.nodes.iter().flat_map(|node| node.memory.0.as_flattened().as_flattened());
+    assert_eq!(slots.min(), Some(&u32::MAX), "KV is left after every request was deleted");
+    statistics
+}
+
+#[test]
+fn random_traffic_and_faults_keep_every_hash_and_token_right() {
+    let statistics: Vec<_> = (0..24).inspect(|seed| println!("seed {seed}")).map(run_random_traffic).collect();
+    let sum_totals = |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().map(get_total).sum::<u64>();
+    assert!(sum_totals(|totals| totals.preemption_total) > 0 && sum_totals(|totals| totals.copied_page_total) > 0);
+    assert!(sum_totals(|totals| totals.cached_token_total) > 0);
+    let accepted_count = sum_totals(|totals| totals.accepted_draft_token_total);
+    assert!((1..sum_totals(|totals| totals.drafted_token_total)).contains(&accepted_count));
+}
+
+#[test]
+fn the_cache_serves_up_to_the_first_differing_token_of_one_scope() {
+    let mut simulation = Simulation::new(100, disable_speculation());
+    let prompt = create_prompt(0, 1000);
+    assert_eq!(simulation.run_request(0, 0, &prompt), 0);
+    assert_eq!(simulation.run_request(1, 0, &[&prompt[..777], &[901, 902]].concat()), 777);
+    assert_eq!(simulation.run_request(2, 0, &[&prompt[..790], &[0, 0]].concat()), 790);
+    assert_eq!(simulation.run_request(3, 0, &prompt), 999);
+    simulation.submit_generation(Generation { cache_scope: [1; 32], ..create_generation(4, 0, &prompt, 1) });
+    simulation.run_until_idle();
+    assert_eq!(simulation.records[&4].cached_token_count, 0);
+}
+
+#[test]
+fn a_document_stays_cached_until_the_last_request_that_contains_it_is_deleted() {
+    let document = create_prompt(0, 10 * PAGE_TOKEN_COUNT);
+    let create_turn = |id| [document.clone(), vec![900 + id as u32; 100]].concat();
+    for (deleted_ids, replaced_node) in [([0, 1], None), ([2, 1], None), ([2, 0], Some(0)), ([0, 1], Some(3))] {
+        let mut simulation = Simulation::new(40, disable_speculation());
+        (0..3).for_each(|id| _ = simulation.run_request(id, 0, &create_turn(id)));
+        simulation.delete_request(deleted_ids[0]);
+        if let Some(node) = replaced_node {
+            simulation.restart_epoch(&[node], 40);
+        }
+        simulation.delete_request(deleted_ids[1]);
+        simulation.run_until_idle();
+        assert!(deleted_ids.iter().all(|&id| !simulation.nodes[1].contains_token(900 + id as u32)));
+        assert_eq!(simulation.run_request(3, 0, &create_turn(3)) as usize, document.len());
+        (0..4).for_each(|id| simulation.delete_request(id));
+        assert_eq!(simulation.run_request(4, 0, &create_turn(4)), 0);
+    }
+}
+
+#[test]
+fn a_waiting_request_keeps_the_document_of_a_deleted_one() {
+    let options = SchedulerOptions { peak_session_count: 1, min_tokens_per_s: 1e6, ..disable_speculation() };
+    let mut simulation = Simulation::new(40, options);
+    let document = create_prompt(0, 10 * PAGE_TOKEN_COUNT);
+    simulation.run_request(0, 0, &document);
+    simulation.submit_request(1, 0, &create_prompt(1, 10), 50);
+    simulation.submit_request(2, 0, &[&document[..], &[1, 2]].concat(), 1);
+    simulation.run_steps(10);
+    assert_eq!(simulation.scheduler.get_statistics().queued_count, 1);
+    simulation.delete_request(0);
+    simulation.run_until_idle();
+    assert_eq!(simulation.records[&2].cached_token_count as usize, document.len());
+}
+
+#[test]
+fn concurrent_requests_prefill_a_shared_document_once() {
+    let mut simulation = Simulation::new(1000, disable_speculation());
+    (0..3).for_each(|id| simulation.submit_request(id, 0, &create_prompt(0, 10_000), 1));
+    (3..6).for_each(|id| simulation.submit_request(id, 0, &create_prompt(1, 300), 1));
+    simulation.run_until_idle();
+    assert!(simulation.scheduler.get_statistics().prefill_token_total < 10_500);
+}
+
+/// The deleted request's pages are duplicated, copied in part, reused by others, and left over from an earlier epoch.
+#[test]
+fn a_deletion_leaves_no_slot_with_a_token_of_the_deleted_request() {
+    for seed in 0..200 {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        let mut simulation = Simulation::new(24, disable_speculation());
+        let shared_prefix = create_prompt(seed, generator.random_range(1..200));
+        let secret = [&shared_prefix[..], &vec![SECRET_TOKEN_ID; generator.random_range(1..1000)]].concat();
+        (0..2).for_each(|id| simulation.submit_request(id, 0, &secret, 20));
+        simulation.run_until_idle();
+        if generator.random_bool(0.3) {
+            restart_random_epoch(&mut simulation, &mut generator, 16);
+        }
+        let request_count = generator.random_range(3..9);
+        for id in 2..request_count {
+            let prompt = [&shared_prefix[..], &create_prompt(1000 + id, generator.random_range(1..500))].concat();
+            let cache_scope = [generator.random_range(0..SCOPE_COUNT); 32];
+            simulation.submit_generation(Generation { cache_scope, ..create_generation(id, 0, &prompt, 30) });
+            simulation.run_steps(generator.random_range(0..40));
+        }
+        (0..2).for_each(|id| simulation.delete_request(id));
+        while simulation.scheduler.blocks.has_pending_erasures() {
+            simulation.run_step();
+        }
+        assert!(!simulation.nodes.iter().any(|node| node.contains_token(SECRET_TOKEN_ID)), "seed {seed}");
+        simulation.run_until_idle();
+        for record in (2..request_count).map(|id| &simulation.records[&id]) {
+            assert_eq!(record.token_ids, compute_expected_tokens(&record.generation.prompt, 30), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_scan_evicts_its_own_pages_and_not_the_document_of_another_owner() {
+    let mut simulation = Simulation::new(100, disable_speculation());
+    let (reused_document, new_document) = (create_prompt(0, 2000), create_prompt(1, 1000));
+    (0..10).for_each(|id| _ = simulation.run_request(id, 1, &reused_document));
+    simulation.run_request(10, 2, &new_document);
+    (100..140).for_each(|id| _ = simulation.run_request(id, 3, &create_prompt(id, 2500)));
+    assert_eq!(
+        [simulation.run_request(11, 1, &reused_document), simulation.run_request(12, 2, &new_document)],
+        [1999, 999]
+    );
+
+    simulation.run_for(24 * 3600 * SECOND_NS);
+    let documents = [200, 201].map(|seed| create_prompt(seed, 2800));
+    (0..2).for_each(|index| _ = simulation.run_request(200 + index, 3, &documents[index as usize]));
+    assert_eq!(simulation.run_request(202, 3, &documents[0]), 2799, "idle documents of any owner give way");
+}
+
+#[test]
+fn an_output_limit_reserves_memory_only_as_the_output_grows() {
+    let mut simulation = Simulation::new(40, disable_speculation());
+    (0..4).for_each(|id| simulation.submit_request(id, 0, &create_prompt(id, 20), 60_000));
+    simulation.run_steps(10);
+    assert!(simulation.records.values().all(|record| !record.token_ids.is_empty()));
+    simulation.run_until_idle();
+    for record in simulation.records.values() {
+        assert_eq!(record.token_ids, compute_expected_tokens(&record.generation.prompt, 40 * PAGE_TOKEN_COUNT - 20));
+        assert!(matches!(record.failure, Some(Refusal::KvCapacityExceeded { .. })));
+    }
+}

@@ -1,0 +1,327 @@
+//! Four nodes that hold two KV heads twice each, and the records of what their clients receive.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use caldera_checkpoint::{Checkpoint, GeneratedShape, ModelConfig, OpenOptions, generate_model};
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_sampling::SampledToken;
+use caldera_system::{NodeId, NodeSet};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::node::Node;
+use crate::api::*;
+use crate::block_manager::{GroupMemory, merge_reports};
+use crate::monitor::SchedulerStatistics;
+use crate::plan::{PlannedSegment, SegmentOutcome, StepOutcome, StepPlan};
+use crate::queue::WaitingSet;
+use crate::scheduler::{CostModels, GroupShape, ReplicaBalancer, Scheduler, SchedulerOptions};
+
+pub const NODE_COUNT: usize = 4;
+pub const FAILING_TOKEN_ID: u32 = 999;
+pub const SECOND_NS: u64 = 1_000_000_000;
+const LAYER_COUNT: usize = 96;
+/// Larger groups skip the checks of every page after every step.
+const MAX_CHECKED_PAGE_COUNT: usize = 100;
+
+static MODEL_CONFIG: LazyLock<ModelConfig> = LazyLock::new(|| {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let shape = GeneratedShape { layer_count: LAYER_COUNT, ..GeneratedShape::from_name("tiny").unwrap() };
+    generate_model(&file, &shape, 0).unwrap();
+    Checkpoint::open(&file, OpenOptions::default()).unwrap().get_config().clone()
+});
+
+/// Repeats earlier text most of the time, so that some drafts are accepted and some are not.
+fn compute_next_token(context: &[u32]) -> u32 {
+    let hash = context.iter().fold(0u32, |hash, &token_id| hash.wrapping_mul(31).wrapping_add(token_id)) >> 3;
+    if hash.is_multiple_of(9) { hash % 50 } else { context[context.len().saturating_sub(13)] }
+}
+
+pub fn compute_expected_tokens(prompt: &[u32], count: usize) -> Vec<u32> {
+    let mut context = prompt.to_vec();
+    (0..count).for_each(|_| context.push(compute_next_token(&context)));
+    context.split_off(prompt.len())
+}
+
+pub fn create_prompt(seed: u64, length: usize) -> Vec<u32> {
+    let mut generator = ChaCha8Rng::seed_from_u64(seed);
+    (0..length).map(|_| generator.random_range(0..900)).collect()
+}
+
+fn create_tag(id: GenerationId) -> RequestTag {
+    u128::from(id).to_le_bytes()
+}
+
+pub fn create_generation(id: GenerationId, owner: u8, prompt: &[u32], max_token_count: u32) -> Generation {
+    let (request_tag, max_token_count) = (create_tag(id), Some(max_token_count));
+    Generation { id, request_tag, owner: [owner; 32], prompt: prompt.into(), max_token_count, ..Generation::default() }
+}
+
+pub fn disable_speculation() -> SchedulerOptions {
+    SchedulerOptions { is_speculation_enabled: false, ..Default::default() }
+}
+
+#[derive(Default)]
+pub struct Record {
+    pub generation: Generation,
+    pub submit_ns: u64,
+    pub token_ids: Vec<u32>,
+    pub token_times_ns: Vec<u64>,
+    pub cached_token_count: u32,
+    pub failure: Option<Refusal>,
+    pub is_finished: bool,
+    pub is_cancelled: bool,
+    pub is_deleted: bool,
+    pub permit_request_count: usize,
+}
+
+impl Record {
+    pub fn get_max_gap_ns(&self) -> u64 {
+        self.token_times_ns.windows(2).map(|times| times[1] - times[0]).max().unwrap()
+    }
+
+    pub fn get_first_token_ns(&self) -> u64 {
+        self.token_times_ns[0] - self.submit_ns
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.is_finished || self.is_cancelled || self.failure.is_some()
+    }
+}
+
+pub struct Simulation {
+    pub scheduler: Scheduler<'static>,
+    pub nodes: Vec<Node>,
+    pub now_ns: u64,
+    /// A step takes this time, and `row_ns` for each row, and time in proportion to its contexts.
+    pub fixed_step_ns: u64,
+    pub row_ns: u64,
+    pub records: BTreeMap<GenerationId, Record>,
+    /// The segment and the next layer of the nodes' chunk.
+    chunk: Option<(PlannedSegment, usize)>,
+}
+
+fn list_kv_holders() -> [NodeSet; 2] {
+    [NodeSet::from_iter([0, 1]), NodeSet::from_iter([2, 3])]
+}
+
+fn form_epoch(
+    nodes: &mut [Node],
+    options: SchedulerOptions,
+    totals: SchedulerStatistics,
+    now_ns: u64,
+) -> Scheduler<'static> {
+    let page_count = nodes.iter().map(|node| node.table.get_page_count()).min().unwrap();
+    let reports: Vec<_> = nodes.iter().map(|node| node.table.list_sealed_pages(now_ns)).collect();
+    let recovered_pages = merge_reports(reports.iter().map(Vec::as_slice).enumerate(), &list_kv_holders(), page_count);
+    nodes.iter_mut().for_each(|node| node.table.restore_pages(&recovered_pages, now_ns));
+    let unused_start = nodes.iter().map(|node| node.table.find_unused_start()).max().unwrap();
+    let kv_token_capacity = page_count * PAGE_TOKEN_COUNT;
+    let group = GroupShape {
+        limits: GroupLimits { context_length: 65_536, vocabulary_size: 1000, kv_token_capacity, queue_limit: 128 },
+        layer_count: LAYER_COUNT,
+        memory: GroupMemory { page_count, unused_start, max_transfer_count: 8, recovered_pages },
+        replica_balancers: [0..2, 2..4].map(|ranks| ReplicaBalancer::new(ranks, &[1; NODE_COUNT], 0)).into(),
+    };
+    let cost_models = Box::leak(Box::new(CostModels::new(&MODEL_CONFIG, 32)));
+    Scheduler::new(options, group, cost_models, WaitingSet::default(), totals, now_ns)
+}
+
+impl Simulation {
+    pub fn new(page_count: usize, options: SchedulerOptions) -> Self {
+        let mut nodes: Vec<_> = (0..NODE_COUNT).map(|node| Node::new(node, page_count)).collect();
+        let scheduler = form_epoch(&mut nodes, options, SchedulerStatistics::default(), 0);
+        let (fixed_step_ns, row_ns) = (14_000_000, 300_000);
+        Self { scheduler, nodes, now_ns: 0, fixed_step_ns, row_ns, records: BTreeMap::new(), chunk: None }
+    }
+
+    /// Starts a new epoch, in which each of `replaced_nodes` has an empty memory of `page_count` pages.
+    pub fn restart_epoch(&mut self, replaced_nodes: &[NodeId], page_count: usize) {
+        replaced_nodes.iter().for_each(|&node| self.nodes[node] = Node::new(node, page_count));
+        let (options, totals) = (self.scheduler.options.clone(), self.scheduler.get_statistics());
+        self.scheduler = form_epoch(&mut self.nodes, options, totals, self.now_ns);
+        for record in self.records.values().filter(|record| !record.has_ended()) {
+            let generation = Generation { generated: record.token_ids.clone(), ..record.generation.clone() };
+            self.scheduler.handle_command(SchedulerCommand::Start(generation));
+        }
+        let deleted_records = self.records.values().filter(|record| record.is_deleted);
+        let request_tags = deleted_records.map(|record| record.generation.request_tag).collect();
+        self.scheduler.handle_command(SchedulerCommand::PurgeRequests(request_tags));
+    }
+
+    /// Plans a step of which only `nodes` receive the plan, and fill the first layer. The epoch must end next.
+    pub fn interrupt_step(&mut self, nodes: NodeSet) {
+        let Some(plan) = self.scheduler.plan_step(self.now_ns) else { return };
+        for node in nodes {
+            self.apply_operations(node, &plan);
+            self.nodes[node].table.begin_segments(&plan.segments);
+            plan.segments.iter().for_each(|segment| self.nodes[node].write_segment(segment, 0));
+            self.nodes[node].assert_hashes_match(self.now_ns);
+        }
+    }
+
+    pub fn register_generation(&mut self, generation: &Generation) {
+        let record = Record { generation: generation.clone(), submit_ns: self.now_ns, ..Record::default() };
+        self.records.insert(generation.id, record);
+    }
+
+    pub fn submit_generation(&mut self, generation: Generation) {
+        self.register_generation(&generation);
+        self.scheduler.handle_command(SchedulerCommand::Start(generation));
+    }
+
+    pub fn submit_request(&mut self, id: GenerationId, owner: u8, prompt: &[u32], max_token_count: u32) {
+        self.submit_generation(create_generation(id, owner, prompt, max_token_count));
+    }
+
+    /// Runs a request to its end, and returns its cached token count.
+    pub fn run_request(&mut self, id: GenerationId, owner: u8, prompt: &[u32]) -> u32 {
+        self.submit_request(id, owner, prompt, 3);
+        self.run_until_idle();
+        self.records[&id].cached_token_count
+    }
+
+    pub fn cancel_request(&mut self, id: GenerationId) {
+        self.records.get_mut(&id).unwrap().is_cancelled = true;
+        self.scheduler.handle_command(SchedulerCommand::Cancel(id));
+    }
+
+    pub fn delete_request(&mut self, id: GenerationId) {
+        self.cancel_request(id);
+        self.records.get_mut(&id).unwrap().is_deleted = true;
+        self.scheduler.handle_command(SchedulerCommand::PurgeRequests(vec![create_tag(id)]));
+    }
+
+    /// Returns false if the scheduler is idle.
+    pub fn run_step(&mut self) -> bool {
+        let start_ns = self.now_ns;
+        let plan = self.scheduler.plan_step(start_ns);
+        if let Some(plan) = &plan {
+            let segments = self.execute_plan(plan);
+            self.scheduler.blocks.commit_transfers();
+            if self.is_checked() {
+                self.assert_tables_match();
+            }
+            let outcome = StepOutcome { segments, attention_durations_ns: vec![1; NODE_COUNT] };
+            self.scheduler.complete_step(outcome, start_ns, self.now_ns);
+        }
+        self.scheduler.take_events().into_iter().for_each(|event| self.record_event(event));
+        plan.is_some()
+    }
+
+    pub fn run_steps(&mut self, step_count: usize) {
+        (0..step_count).for_each(|_| _ = self.run_step());
+    }
+
+    pub fn run_until_idle(&mut self) {
+        while self.run_step() {}
+    }
+
+    pub fn run_for(&mut self, duration_ns: u64) {
+        let end_ns = self.now_ns + duration_ns;
+        while self.now_ns < end_ns && self.run_step() {}
+        self.now_ns = self.now_ns.max(end_ns);
+    }
+
+    pub fn run_until_first_token(&mut self, id: GenerationId) -> u64 {
+        while self.records[&id].token_ids.is_empty() {
+            assert!(self.run_step(), "request {id} never starts");
+        }
+        self.records[&id].get_first_token_ns()
+    }
+
+    fn record_event(&mut self, event: GenerationEvent) {
+        match event {
+            GenerationEvent::Progress { id, cached_token_count, .. } => {
+                self.records.get_mut(&id).unwrap().cached_token_count = cached_token_count;
+            }
+            GenerationEvent::Token { id, index, token_id, finish, .. } => {
+                let record = self.records.get_mut(&id).unwrap();
+                assert!(index as usize == record.token_ids.len() && !record.is_finished);
+                record.token_ids.push(token_id);
+                record.token_times_ns.push(self.now_ns);
+                record.is_finished = finish.is_some();
+            }
+            GenerationEvent::Failed { id, cause } => self.records.get_mut(&id).unwrap().failure = Some(cause),
+            GenerationEvent::PermitRequest { id } => self.records.get_mut(&id).unwrap().permit_request_count += 1,
+            GenerationEvent::CacheRecovered { .. } => {}
+        }
+    }
+
+    fn is_checked(&self) -> bool {
+        self.scheduler.blocks.get_page_count() <= MAX_CHECKED_PAGE_COUNT
+    }
+
+    /// Asserts that every hash matches its page, and that every node's table equals the block manager's.
+    fn assert_tables_match(&self) {
+        let sealed_pages = self.scheduler.blocks.list_sealed_pages();
+        for (node_id, node) in self.nodes.iter().enumerate() {
+            node.assert_hashes_match(self.now_ns);
+            let reported_pages = node.table.list_sealed_pages(self.now_ns).into_iter();
+            let actual = reported_pages.map(|page| (page.page, page.identity.hash, page.is_present, page.request_tags));
+            let expected = sealed_pages.iter().map(|(page, hash, missing_nodes, request_tags)| {
+                (*page, *hash, !missing_nodes.contains(node_id), request_tags.clone())
+            });
+            assert!(actual.eq(expected), "the table of node {node_id} differs");
+        }
+    }
+
+    fn apply_operations(&mut self, node: NodeId, plan: &StepPlan) {
+        let Node { table, memory } = &mut self.nodes[node];
+        plan.page_operations.iter().for_each(|&operation| table.apply_operation(operation, memory, self.now_ns));
+    }
+
+    fn execute_plan(&mut self, plan: &StepPlan) -> Vec<SegmentOutcome> {
+        (0..NODE_COUNT).for_each(|node| self.apply_operations(node, plan));
+        for transfer in &plan.transfers {
+            for holders in list_kv_holders() {
+                let source = (holders - transfer.missing_nodes).first().unwrap();
+                let content = self.nodes[source].memory.0[transfer.page as usize];
+                for target in holders & transfer.missing_nodes {
+                    self.nodes[target].table.begin_write(transfer.page);
+                    self.nodes[target].memory.0[transfer.page as usize] = content;
+                    self.nodes[target].table.record_transfer(transfer.page);
+                }
+            }
+        }
+        let layers = plan.chunk_layers.clone().unwrap_or(0..LAYER_COUNT);
+        if plan.chunk_layers.is_some() {
+            let (segment, previous) = (&plan.segments[0], self.chunk.take().filter(|_| layers.start > 0));
+            let continues = |(other, next_layer): (PlannedSegment, _)| {
+                next_layer == layers.start && (&other.token_ids, &other.pages) == (&segment.token_ids, &segment.pages)
+            };
+            assert!(layers.start == 0 || previous.is_some_and(continues));
+            self.chunk = Some((segment.clone(), layers.end));
+        }
+        let mut step_ns = if plan.segments.is_empty() { 0 } else { self.fixed_step_ns };
+        for PlannedSegment { token_ids, first_position, .. } in &plan.segments {
+            let (row_count, context_length) = (token_ids.len() as u64, *first_position as u64);
+            step_ns += row_count * (self.row_ns + 20 * (context_length + row_count / 2)) + 50 * context_length;
+        }
+        self.now_ns += 100_000 + step_ns * layers.len() as u64 / LAYER_COUNT as u64;
+        for node in &mut self.nodes {
+            node.table.begin_segments(&plan.segments);
+            for (layer, _) in [0, LAYER_COUNT - 1].iter().enumerate().filter(|(_, index)| layers.contains(index)) {
+                plan.segments.iter().for_each(|segment| node.write_segment(segment, layer));
+            }
+        }
+        plan.segments.iter().map(|segment| self.compute_outcome(segment, layers.end == LAYER_COUNT)).collect()
+    }
+
+    fn compute_outcome(&self, segment: &PlannedSegment, is_complete: bool) -> SegmentOutcome {
+        let has_failed = is_complete && segment.token_ids.contains(&FAILING_TOKEN_ID);
+        if segment.sampling.is_empty() {
+            return SegmentOutcome { has_failed, tokens: Vec::new() };
+        }
+        let context = self.nodes[0].read_context(segment, 0);
+        for node in self.nodes.iter().filter(|_| self.is_checked()) {
+            assert!((0..2).all(|layer| node.read_context(segment, layer) == context), "the nodes' KV differs");
+        }
+        let sample = |end: usize| Some(SampledToken { token_id: compute_next_token(&context[..=end]), logprobs: None });
+        SegmentOutcome {
+            has_failed,
+            tokens: (context.len() - segment.sampling.len()..context.len()).map(sample).collect(),
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Divides time between decode and prefill. The division is continuous in the load and in `min_tokens_per_s`.
+//!
+//! Prefill gets the time that decode leaves above the rate floor, and at least a minimum. That minimum grows to a fair
+//! share as the floor gets out of reach. See journal/prefill-by-layer.md.
+
+use super::SchedulerOptions;
+
+/// The share of `1 / min_tokens_per_s` that decode and prefill may take together. The rest is for short prompts.
+const RATE_FLOOR_MARGIN: f64 = 0.96;
+/// The least prefill time, relative to the decode time, while decode alone meets the floor.
+const MIN_PREFILL_RATIO: f64 = 0.1;
+/// Without a reachable floor, an owner with prompts counts as one decoding request, but among no more than this many.
+const MAX_COMPETING_DECODE_COUNT: usize = 3;
+const MAX_PREFILL_RATIO: f64 = 2.0;
+/// The longest intended gap between two steps of a stream, unless decode alone takes half of it.
+const MAX_GAP_NS: f64 = 200e6;
+/// The duration of a step while nothing decodes. It bounds the delay of a new request or a cancellation.
+pub const IDLE_STEP_NS: f64 = 400e6;
+/// Short prompts may take this much beyond their share, so that a follow-up turn starts within a few steps.
+const MAX_BURST_NS: f64 = 500e6;
+/// The part of the prefill time that long prompts keep however many short ones arrive.
+const MIN_CHUNK_FRACTION: f64 = 0.3;
+
+/// The decoding requests of one step.
+#[derive(Clone, Copy, Default)]
+pub struct DecodeLoad {
+    pub sequence_count: usize,
+    /// The duration of the step without prefill.
+    pub step_ns: f64,
+    /// Of the slowest request, with its accepted drafts.
+    pub tokens_per_step: f64,
+}
+
+impl DecodeLoad {
+    /// Returns the most prefill time between two steps.
+    pub fn get_max_pause_ns(&self) -> f64 {
+        (MAX_GAP_NS - self.step_ns).max(self.step_ns)
+    }
+}
+
+impl SchedulerOptions {
+    /// Returns the ratio of `min_tokens_per_s` to the rate of decode alone.
+    pub(super) fn get_floor_ratio(&self, decode: &DecodeLoad) -> f64 {
+        self.min_tokens_per_s * decode.step_ns / 1e9 / decode.tokens_per_step
+    }
+
+    /// Returns the mean prefill time for each decode step. `prompt_weight` counts the owners that wait for prefill.
+    pub fn get_prefill_time_ns(&self, decode: &DecodeLoad, prompt_weight: f64) -> f64 {
+        let spare_ns = RATE_FLOOR_MARGIN * 1e9 * decode.tokens_per_step / self.min_tokens_per_s - decode.step_ns;
+        let fair_ratio = prompt_weight / decode.sequence_count.min(MAX_COMPETING_DECODE_COUNT) as f64;
+        let (min_ratio, fair_ratio) = (MIN_PREFILL_RATIO.min(fair_ratio), fair_ratio.min(MAX_PREFILL_RATIO));
+        let ratio = min_ratio + (fair_ratio - min_ratio) * (self.get_floor_ratio(decode) - 1.0).clamp(0.0, 1.0);
+        spare_ns.max(ratio * decode.step_ns).min(decode.get_max_pause_ns())
+    }
+}
+
+/// Prefill time that was granted and not yet used. It follows measured durations, so prediction errors do not add up.
+pub struct TimeCredit {
+    /// For chunks of long prompts.
+    pub chunk_ns: f64,
+    burst_ns: f64,
+}
+
+impl Default for TimeCredit {
+    fn default() -> Self {
+        Self { chunk_ns: 0.0, burst_ns: MAX_BURST_NS }
+    }
+}
+
+impl TimeCredit {
+    /// Returns the time by which short prompts may lengthen a step. A burst at most doubles it.
+    pub fn get_short_prompt_time_ns(&self, decode: &DecodeLoad, granted_ns: f64) -> f64 {
+        granted_ns.max(self.burst_ns.min(decode.step_ns))
+    }
+
+    /// Records a step that granted `granted_ns` to prefill, of which short prompts used `used_ns`.
+    pub fn record_step(&mut self, decode: &DecodeLoad, granted_ns: f64, used_ns: f64) {
+        self.chunk_ns += (granted_ns - used_ns).max(MIN_CHUNK_FRACTION * granted_ns);
+        let refill_ns = granted_ns.max(MIN_PREFILL_RATIO * decode.step_ns);
+        self.burst_ns = (self.burst_ns + refill_ns - used_ns).clamp(0.0, MAX_BURST_NS);
+    }
+
+    /// The debt is bounded, so that a paused rank does not stop prefill for long afterwards.
+    pub fn record_chunk_step(&mut self, duration_ns: f64) {
+        self.chunk_ns = (self.chunk_ns - duration_ns).max(-MAX_GAP_NS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_prefill_share(min_tokens_per_s: f64, step_ms: f64) -> f64 {
+        let decode = DecodeLoad { sequence_count: 16, step_ns: 1e6 * step_ms, tokens_per_step: 1.0 };
+        let options = SchedulerOptions { min_tokens_per_s, ..SchedulerOptions::default() };
+        let prefill_ns = options.get_prefill_time_ns(&decode, 1.0);
+        prefill_ns / (prefill_ns + decode.step_ns)
+    }
+
+    #[test]
+    fn prefill_share_is_continuous_in_the_step_time_and_in_the_floor() {
+        for step_ms in std::iter::successors(Some(2.0), |step_ms| Some(1.01 * step_ms)).take(600) {
+            for min_tokens_per_s in [0.0, 0.1, 5.0, 25.0, 100.0] {
+                let share = compute_prefill_share(min_tokens_per_s, step_ms);
+                assert!(share > 0.09, "{share} at {min_tokens_per_s} tokens/s and {step_ms} ms");
+                assert!((compute_prefill_share(min_tokens_per_s, 1.01 * step_ms) - share).abs() < 0.02);
+                assert!((compute_prefill_share(1.01 * min_tokens_per_s + 0.01, step_ms) - share).abs() < 0.02);
+            }
+        }
+        assert!((compute_prefill_share(25.0, 20.0) - 0.479).abs() < 0.001);
+        assert!((compute_prefill_share(25.0, 100.0) - 0.25).abs() < 0.001);
+    }
+}
