@@ -9,10 +9,13 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
+use crate::formation::GroupRules;
 use crate::settings::{REMOVED_SETTINGS, Settings};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 pub const MAX_NODE_COUNT: usize = caldera_system::MAX_RANK_COUNT;
+/// In a smaller group, all nodes but one are no majority.
+pub const MIN_FAILOVER_NODE_COUNT: usize = 3;
 const MAX_NAME_LENGTH: usize = 63;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,7 +26,7 @@ pub struct ClusterConfig {
     /// Options of the HTTP server, which this crate does not interpret.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub api: toml::Table,
-    /// A node's index is its rank. Rank 0 is the leader.
+    /// A node's index is its ID, which users see as its rank.
     #[serde(default, rename = "node")]
     pub nodes: Vec<NodeConfig>,
     #[serde(default, rename = "cable", skip_serializing_if = "Vec::is_empty")]
@@ -177,6 +180,14 @@ impl ClusterConfig {
         settings
     }
 
+    pub fn get_max_missing_count(&self) -> usize {
+        self.settings.max_missing_nodes.unwrap_or(0)
+    }
+
+    pub fn create_group_rules(&self) -> GroupRules {
+        GroupRules::new(self.nodes.len(), &self.list_cable_ranks(), self.get_max_missing_count())
+    }
+
     pub fn list_work_shares(&self) -> Vec<usize> {
         (0..self.nodes.len()).map(|rank| self.get_settings(rank).work_share.unwrap_or(1)).collect()
     }
@@ -244,7 +255,8 @@ impl ClusterConfig {
         };
         let mut cables: Vec<_> = self.cables.iter().map(describe_cable).collect();
         cables.sort();
-        self.nodes.iter().enumerate().map(describe_node).chain(cables).collect()
+        let max_missing_entry = format!("max_missing_nodes = {}", self.get_max_missing_count());
+        self.nodes.iter().enumerate().map(describe_node).chain(cables).chain([max_missing_entry]).collect()
     }
 
     pub(crate) fn join_names(&self, ranks: impl IntoIterator<Item = usize>) -> String {
@@ -258,20 +270,21 @@ impl ClusterConfig {
             return Err((Section::File, message));
         }
         self.settings.validate_ranges().map_err(|message| (Section::Settings, message))?;
+        if self.get_max_missing_count() > 0 && node_count < MIN_FAILOVER_NODE_COUNT {
+            let message = format!("max_missing_nodes = 1 needs at least {MIN_FAILOVER_NODE_COUNT} nodes; set it to 0");
+            return Err((Section::Settings, message));
+        }
         for rank in 0..node_count {
             self.validate_node(rank).map_err(|message| (Section::Node(rank), message))?;
         }
         for index in 0..self.cables.len() {
             self.validate_cable(index).map_err(|message| (Section::Cable(index), message))?;
         }
-        let cables = self.list_cable_ranks();
-        let mut is_reachable: Vec<_> = (0..node_count).map(|rank| rank == 0).collect();
-        while let Some(&(a, b)) = cables.iter().find(|&&(a, b)| is_reachable[a] != is_reachable[b]) {
-            (is_reachable[a], is_reachable[b]) = (true, true);
-        }
-        let Some(rank) = is_reachable.iter().position(|is_reachable| !is_reachable) else { return Ok(()) };
-        let select_names = |expected| self.join_names((0..node_count).filter(|&rank| is_reachable[rank] == expected));
-        let (isolated, connected) = (select_names(false), select_names(true));
+        let rules = self.create_group_rules();
+        let reachable_nodes = rules.find_reachable_nodes(rules.get_all_nodes());
+        let isolated_nodes = rules.get_all_nodes() - reachable_nodes;
+        let Some(rank) = isolated_nodes.first() else { return Ok(()) };
+        let (isolated, connected) = (self.join_names(isolated_nodes), self.join_names(reachable_nodes));
         let message =
             format!("no path of cables joins ({isolated}) to ({connected}); add a [[cable]] between the two sets");
         Err((Section::Node(rank), message))
@@ -293,6 +306,9 @@ impl ClusterConfig {
         }
         if api.port() == 0 || api == control {
             return Err(format!("the api address of {name} is {api}; give it a nonzero port of its own"));
+        }
+        if settings.max_missing_nodes.is_some() {
+            return Err("max_missing_nodes must be equal on all nodes; move it to [settings]".to_owned());
         }
         settings.validate_ranges()?;
         self.validate_link_emulation(rank)?;

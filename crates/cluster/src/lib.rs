@@ -12,7 +12,10 @@ mod status;
 
 use caldera_system::panic_guard;
 pub use certificates::{Authority, CertificatePaths, CertificateUse, create_private_directory};
-pub use config::{CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig, normalize_name};
+pub use config::{
+    CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, MIN_FAILOVER_NODE_COUNT, NodeConfig,
+    normalize_name,
+};
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
 pub use node::{ModelInfo, Node, NodeOptions, NodePlan};
 pub use settings::{ByteSize, Settings, WaitMode};

@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GroupState {
-    /// There is no full group. New requests get a retryable refusal.
+    /// This node is in no group. New requests get a retryable refusal.
     #[default]
     Forming,
     Serving,
+    /// The group serves without one node.
+    Reduced,
     /// Running requests continue, and new requests get a retryable refusal.
     Draining,
 }
@@ -27,7 +29,9 @@ pub enum NodeState {
     Loading,
     /// Loaded, and waiting for other nodes or for cables.
     Waiting,
-    /// In an epoch: connecting cables, copying KV or merging the request store.
+    /// Loaded, while the other nodes serve without it.
+    Excluded,
+    /// In an epoch: connecting cables or merging the request store.
     Joining,
     Serving,
     /// Its epoch has ended, and its compute thread or its request store has not yet returned.
@@ -39,6 +43,7 @@ impl GroupState {
         match self {
             Self::Forming => "forming",
             Self::Serving => "serving",
+            Self::Reduced => "reduced",
             Self::Draining => "draining",
         }
     }
@@ -51,6 +56,7 @@ impl NodeState {
             Self::Refused => "refused",
             Self::Loading => "loading",
             Self::Waiting => "waiting",
+            Self::Excluded => "excluded",
             Self::Joining => "joining",
             Self::Serving => "serving",
             Self::Stopping => "stopping",
@@ -63,6 +69,8 @@ pub struct ClusterStatus {
     pub state: GroupState,
     /// One sentence that names what prevents a group, or `None` while there is one.
     pub problem: Option<String>,
+    /// One sentence that says why the group is reduced.
+    pub warning: Option<String>,
     /// The name of the node whose view this is.
     pub reporting_node: String,
     pub model: String,
@@ -75,6 +83,13 @@ pub struct ClusterStatus {
     pub last_formation_ms: Option<f64>,
     /// Ranks whose state is `missing` or `refused`.
     pub missing_ranks: Vec<usize>,
+    /// The first member of the current epoch.
+    pub leader_rank: Option<usize>,
+    /// The node that the current epoch lacks.
+    pub excluded_rank: Option<usize>,
+    pub max_missing_nodes: usize,
+    /// The nodes without any one of which the others could form a group now, if need be by `caldera failover`.
+    pub covered_ranks: Vec<usize>,
     /// The rank that has delayed the latest steps for 3 s or more, by computing more slowly than the others.
     pub straggler_rank: Option<usize>,
     /// In rank order.

@@ -28,9 +28,10 @@ pub async fn run(DrainArguments { cluster, cancel, timeout_s }: DrainArguments) 
     let client = cluster.create_client()?;
     let nodes = &client.get_config().nodes;
     let results = join_all((0..nodes.len()).map(|rank| client.set_draining(rank, !cancel))).await;
-    let failures: Vec<_> = results
-        .iter()
-        .zip(nodes)
+    // A node that is down and outside the group takes no requests.
+    let excluded_rank = results.iter().flatten().find_map(|status| status.excluded_rank);
+    let failures: Vec<_> = (results.iter().zip(nodes).enumerate())
+        .filter_map(|(rank, entry)| (Some(rank) != excluded_rank).then_some(entry))
         .filter_map(|(result, node)| Some(format!("{}: {}", node.name, result.as_ref().err()?)))
         .collect();
     let (state, advice) = match cancel {

@@ -30,7 +30,7 @@ pub struct InitArguments {
     /// The directory for the cluster file, the certificate authorities and the bundles. Keep it private
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
-    /// A machine and its address on the office network. Repeat it for each machine; the first is the leader
+    /// A machine and its address on the office network. Repeat it for each machine; the first that runs is the leader
     #[arg(long = "node", value_name = "NAME=IP", value_parser = parse_assignment::<IpAddr>, requires = "model")]
     nodes: Vec<(String, IpAddr)>,
     /// The path of the model on the machines
@@ -58,6 +58,9 @@ pub struct InitArguments {
     /// The data directory on the machines. Each node uses a subdirectory with its name
     #[arg(long, value_name = "DIR", default_value = "/var/lib/caldera", requires = "nodes")]
     data_dir: PathBuf,
+    /// 1 lets the other machines serve while one is down [default: 0]
+    #[arg(long, value_name = "0|1")]
+    max_missing_nodes: Option<usize>,
     /// A further DNS name or IP address for every API certificate, such as that of a load balancer. Later runs keep
     /// the names, unless they give others
     #[arg(long = "api-name", value_name = "HOST", value_parser = parse_host_name)]
@@ -110,7 +113,9 @@ pub fn run(arguments: InitArguments) -> Result<()> {
     let mut config = ClusterConfig::load(&config_path)?;
     ServerOptions::from_config(&config, 0).with_context(|| config_path.display().to_string())?;
     check_nodes_stopped(&config)?;
-    if !remove.is_empty() {
+    let max_missing_nodes = arguments.max_missing_nodes.or(config.settings.max_missing_nodes);
+    if !remove.is_empty() || max_missing_nodes != config.settings.max_missing_nodes {
+        config.settings.max_missing_nodes = max_missing_nodes;
         for name in remove {
             let node = config.nodes.remove(config.get_rank(name)?);
             config.cables.retain(|cable| cable.a.node != node.name && cable.b.node != node.name);
@@ -164,7 +169,11 @@ fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
         |(node, ip): (String, IpAddr)| CableEnd { node, address: SocketAddr::new(ip, *cluster_port), dial: None };
     let create_cable = |[a, b]: [(String, IpAddr); 2]| CableConfig { a: create_end(a), b: create_end(b) };
     Ok(ClusterConfig {
-        settings: Settings { model: model.clone(), ..Settings::default() },
+        settings: Settings {
+            model: model.clone(),
+            max_missing_nodes: arguments.max_missing_nodes,
+            ..Settings::default()
+        },
         nodes: nodes.iter().map(create_node).collect(),
         cables: list_cable_ends(arguments)?.into_iter().map(create_cable).collect(),
         ..ClusterConfig::default()

@@ -4,6 +4,7 @@ mod bench;
 mod demo;
 mod doctor;
 mod drain;
+mod failover;
 mod generate_model;
 mod init;
 mod keys;
@@ -46,7 +47,7 @@ pub enum Command {
     ///
     /// Without --node, it rebuilds the bundles from the cluster file in --output, which you may have edited.
     Init(init::InitArguments),
-    /// Show the group, its nodes, its cables and the straggler. Exits with 1 unless there is a full group
+    /// Show the group, its nodes, its cables and the straggler. Exits with 1 unless a group serves
     Status(status::StatusArguments),
     /// Check every machine and cable: reachability, latency, bandwidth, versions, model hashes, memory and disk
     ///
@@ -57,6 +58,11 @@ pub enum Command {
     ///
     /// A node drains until it restarts, or until `caldera drain --cancel`.
     Drain(drain::DrainArguments),
+    /// Form a group without a node that is down. No process restarts, and the node rejoins by itself
+    ///
+    /// At least two of the other nodes must have the disks with which they last served: the command cannot tell an old
+    /// disk from a current one. It holds until one of them restarts or the full group serves again.
+    Failover(failover::FailoverArguments),
     /// Write a GGUF model with random weights
     GenerateModel(generate_model::GenerateModelArguments),
     /// Write the logits of token sequences, for comparison with other implementations
@@ -80,6 +86,7 @@ impl Command {
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Doctor(arguments) => block_on(doctor::run(arguments)),
             Self::Drain(arguments) => block_on(drain::run(arguments)),
+            Self::Failover(arguments) => block_on(failover::run(arguments)),
             Self::GenerateModel(arguments) => generate_model::run(arguments),
             Self::Logits(arguments) => logits::run(arguments),
             Self::Tokenize(arguments) => tokenize::run(arguments),

@@ -61,7 +61,7 @@ pub async fn run(arguments: StatusArguments) -> Result<()> {
         print_nodes(&status);
         print_cables(&status.links, arguments.cables);
     }
-    ensure!(status.state != GroupState::Forming, "there is no full group");
+    ensure!(status.state != GroupState::Forming, "the node is in no serving group");
     Ok(())
 }
 
@@ -72,7 +72,16 @@ fn format_number(value: Option<f64>, precision: usize) -> String {
 fn print_group(status: &ClusterStatus) {
     let ClusterStatus { state, model, reporting_node, .. } = status;
     let epoch = status.epoch.map(|epoch| format!(", epoch {epoch}")).unwrap_or_default();
-    println!("{}: {model} on {} nodes{epoch} (as seen by {reporting_node})", state.get_name(), status.nodes.len());
+    let node_count = status.nodes.len();
+    let members = status.excluded_rank.map(|_| format!("{} of ", node_count - 1)).unwrap_or_default();
+    println!("{}: {model} on {members}{node_count} nodes{epoch} (as seen by {reporting_node})", state.get_name());
+    if let Some(warning) = &status.warning {
+        println!("warning: {warning}");
+    } else if status.max_missing_nodes > 0 && *state != GroupState::Forming && status.covered_ranks.len() < node_count {
+        let uncovered_nodes = status.nodes.iter().filter(|node| !status.covered_ranks.contains(&node.rank));
+        let names: Vec<_> = uncovered_nodes.map(|node| node.name.as_str()).collect();
+        println!("warning: the group cannot yet continue without {}", names.join(", "));
+    }
     if let Some(problem) = &status.problem {
         println!("problem: {problem}");
     }
@@ -100,7 +109,9 @@ fn print_nodes(status: &ClusterStatus) {
         let statistics = node.statistics.as_ref();
         let straggler_note = (status.straggler_rank == Some(node.rank)).then_some("straggler");
         let disk_note = node.is_disk_nearly_full.then_some("disk full");
-        let notes = [straggler_note, disk_note, node.is_draining.then_some("draining"), node.problem.as_deref()];
+        let leader_note = (status.leader_rank == Some(node.rank)).then_some("leader");
+        let notes =
+            [leader_note, straggler_note, disk_note, node.is_draining.then_some("draining"), node.problem.as_deref()];
         [
             node.rank.to_string(),
             node.name.clone(),

@@ -90,6 +90,9 @@ pub struct GroupArguments {
     /// Disable speculative decoding. The output is the same
     #[arg(long)]
     no_speculation: bool,
+    /// 1 lets the other nodes serve while one is down [default: 0]
+    #[arg(long, value_name = "0|1")]
+    max_missing_nodes: Option<usize>,
     /// Time from the end of a request to its erasure
     #[arg(long, value_name = "SECONDS")]
     request_retention_s: Option<u64>,
@@ -152,6 +155,7 @@ impl GroupArguments {
             queue_limit: self.queue_limit,
             max_prefill_tokens: self.max_prefill_tokens,
             speculation: self.no_speculation.then_some(false),
+            max_missing_nodes: self.max_missing_nodes,
             request_retention_s: self.request_retention_s,
             outage_grace_s: self.outage_grace_s,
             ..Settings::default()

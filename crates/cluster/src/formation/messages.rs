@@ -1,5 +1,6 @@
 //! What the formation state machines tell each other.
 
+use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,7 +29,7 @@ impl ChannelId {
 }
 
 /// A node joins at most one epoch with each nonce.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Nonce {
     /// Drawn at random when the process starts, and never stored.
     pub incarnation: u64,
@@ -36,12 +37,13 @@ pub struct Nonce {
     pub attempt: u64,
 }
 
-/// One agreement of all nodes.
+/// One agreement of its members. The first of them leads.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Epoch {
     /// Above the counter of every epoch that any member remembers.
     pub counter: u64,
-    /// By rank.
+    pub members: NodeSet,
+    /// In the order of `members`.
     pub nonces: Vec<Nonce>,
 }
 
@@ -59,13 +61,21 @@ pub fn hash_bytes(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(prefix)
 }
 
+/// The operator's permission for a group without `absent_node`. It is valid while all other nodes hold it, and a node
+/// drops it when it restarts, loses its store or serves in a full group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Waiver {
+    pub absent_node: NodeId,
+    /// Drawn at random for each command.
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Stage {
+    #[default]
     Loading,
-    /// A channel is down, or a peer has another identity.
+    /// It accepts a proposal that has its nonce and its preferred members.
     Waiting,
-    /// It accepts a proposal that has its nonce.
-    Ready,
     Joining,
     Serving,
     /// The work of the last epoch has not yet returned.
@@ -87,12 +97,31 @@ pub enum EndCause {
     ComputeStalled,
     StoreStalled,
     Shutdown,
-    /// An error of the engine, a data connection or the request store.
+    /// The leader ended a reduced epoch, so that the excluded node can join the next.
+    Readmitting {
+        peer_rank: usize,
+    },
+    /// An error of a data connection, which a peer also causes by leaving.
+    LinkFailed(String),
+    /// An error of the engine or the request store.
     Failed(String),
     /// This process did not run, so its peers have left, and what it observes about them on waking means nothing.
     Paused {
         duration_ms: u64,
     },
+}
+
+impl EndCause {
+    /// Of several observations about one epoch, the one with the highest value is nearest to the fault.
+    pub(super) fn get_specificity(&self) -> u8 {
+        match self {
+            Self::PeerLeft { .. } => 0,
+            Self::LinkFailed(_) => 1,
+            Self::ComputeStalled | Self::FrameMissing { .. } => 2,
+            Self::Closed(_) | Self::Silent(_) | Self::NotEchoed(_) => 3,
+            Self::StoreStalled | Self::Shutdown | Self::Readmitting { .. } | Self::Failed(_) | Self::Paused { .. } => 4,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,7 +133,7 @@ pub struct EndReason {
 }
 
 /// The whole visible state of a node, so that the latest one supersedes all earlier ones.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Announcement {
     pub nonce: Nonce,
     pub stage: Stage,
@@ -113,7 +142,19 @@ pub struct Announcement {
     /// A hash of the model and the numerics, once it is known.
     pub identity: Option<u64>,
     pub last_epoch_counter: u64,
-    /// The leader's nonce as last heard. It proves that the sender has processed every earlier proposal.
+    /// False while the node loads, and while the work of its last epoch is overdue.
+    pub is_available: bool,
+    /// The peers with an equal identity whose control channel and cable, if there is one, work in both directions.
+    pub connected_peers: NodeSet,
+    /// The nodes for whose absence this node has loaded its standby copies.
+    pub covered_absences: NodeSet,
+    /// See `StoreState::is_caught_up`.
+    pub is_caught_up: bool,
+    pub waiver: Option<Waiver>,
+    /// `None` unless the node is waiting, and some valid member list contains it.
+    pub preferred_members: Option<NodeSet>,
+    /// The nonce of the first preferred member, as last heard. It proves that the sender has processed that node's
+    /// earlier proposals.
     pub leader_nonce: Option<Nonce>,
     /// The current epoch. For a receiver that is not yet in it, this is the proposal.
     pub epoch: Option<Epoch>,

@@ -1,26 +1,41 @@
 //! Group formation and failure detection, as a state machine without I/O or clocks.
 //!
-//! Each node announces its state to every other node. When all are ready, rank 0 proposes an epoch made of one nonce
-//! from each. A node that leaves an epoch, for any cause, takes a new nonce, and a member that sees a new nonce leaves
-//! too. Times are readings of the local monotonic clock, and are never compared between nodes.
+//! Each node announces its state and its preferred member list to every other node. When all nodes of a list are ready
+//! and prefer it, the first of them proposes an epoch made of one nonce from each. A node that leaves an epoch, for any
+//! cause, takes a new nonce, and a member that sees a new nonce leaves too. Times are readings of the local monotonic
+//! clock, and are never compared between nodes.
 
+mod channel;
+mod member_choice;
 mod messages;
+mod readmission;
 mod stall;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use caldera_system::{NodeId, NodeSet};
+pub use member_choice::{GroupRules, Obstacle};
 pub use messages::*;
 pub use stall::{Activity, StallDetector};
 
-pub const LEADER_RANK: usize = 0;
+use self::channel::Channel;
+use self::readmission::Readmission;
+
 pub const HEARTBEAT_INTERVAL_NS: u64 = 200_000_000;
 /// A channel that receives nothing for this long is closed.
 pub const SILENCE_TIMEOUT_NS: u64 = 1_000_000_000;
 /// Counted from when the latest echoed heartbeat was sent. An echo can be two intervals old without any fault.
 pub const LEASE_DURATION_NS: u64 = SILENCE_TIMEOUT_NS + 2 * HEARTBEAT_INTERVAL_NS;
 
-/// A longer gap between two ticks can expire a channel, whose latest heartbeat was already up to one interval old.
-const MIN_PAUSE_NS: u64 = SILENCE_TIMEOUT_NS - HEARTBEAT_INTERVAL_NS * 3 / 2;
+/// A tick or a heartbeat is overdue after this long.
+const OVERDUE_NS: u64 = HEARTBEAT_INTERVAL_NS * 3 / 2;
+/// A longer gap between two ticks can make a peer leave, since the latest heartbeat was already up to one interval old.
+const MIN_BLAMED_PAUSE_NS: u64 = SILENCE_TIMEOUT_NS - OVERDUE_NS;
+/// A node whose work has not returned this long after its epoch ended lets the others form a group without it.
+const STOPPING_TIMEOUT_NS: u64 = 800_000_000;
+/// Applies after a readmission, so that a member that is merely slow is not exchanged for the returning node.
+const READMISSION_STOPPING_TIMEOUT_NS: u64 = 5_000_000_000;
 
 /// Work for the caller, to be done in order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -29,62 +44,59 @@ pub enum Action {
     Close(ChannelId),
     /// The caller starts the epoch's work, and calls `handle_prepared` when that work has returned.
     StartEpoch(Epoch),
-    EndEpoch(EndReason),
+    /// The reason is in `Announcement::last_end`, where a more specific one may replace it shortly afterwards.
+    EndEpoch,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Channel {
-    peer_incarnation: u64,
-    /// The arrival of the latest heartbeat, or the time of connection.
-    received_ns: u64,
-    /// `sent_ns` of the latest heartbeat.
-    peer_sent_ns: Option<u64>,
-    /// When this node sent the latest heartbeat that the peer has echoed, or the time of connection.
-    echoed_ns: u64,
-    /// `None` until the first echo.
-    round_trip_ns: Option<u64>,
-    announcement: Option<Announcement>,
+/// The state of a node's request store between two epochs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct StoreState {
+    /// The highest counter on this node's disk.
+    pub epoch_counter: u64,
+    /// This process has synced a whole merge, and has lost no data since.
+    pub is_caught_up: bool,
+    /// How often this process has found its store damaged.
+    pub loss_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Formation {
-    rank: usize,
-    rank_count: usize,
-    /// Every channel that an epoch needs. `None` is disconnected.
+    node: NodeId,
+    rules: GroupRules,
+    /// Every channel that a full group needs. `None` is disconnected.
     channels: BTreeMap<ChannelId, Option<Channel>>,
     own: Announcement,
     last_announced: Option<Announcement>,
     actions: Vec<Action>,
-    last_tick_ns: Option<u64>,
-    /// The gap before the latest tick.
-    last_tick_gap_ns: u64,
+    store_loss_count: u64,
+    readmission: Readmission,
+    /// The members of the epoch that ended last, and the time of its end.
+    last_members: NodeSet,
+    last_end_ns: u64,
+    /// The latest tick, or the end of a later pause.
+    last_run_ns: Option<u64>,
+    /// The latest time in which this process did not run.
+    pause: Range<u64>,
 }
 
 impl Formation {
-    /// `neighbors` are the ranks that have a cable to `rank`. `incarnation` must be new.
-    pub fn new(rank: usize, rank_count: usize, neighbors: &[usize], incarnation: u64) -> Self {
-        let control_ids = (0..rank_count).filter(|&peer_rank| peer_rank != rank).map(ChannelId::for_control);
-        let channel_ids = control_ids.chain(neighbors.iter().copied().map(ChannelId::for_cable));
-        let own = Announcement {
-            nonce: Nonce { incarnation, attempt: 0 },
-            stage: Stage::Loading,
-            is_stalled: false,
-            identity: None,
-            last_epoch_counter: 0,
-            leader_nonce: None,
-            epoch: None,
-            last_end: None,
-        };
-        let channels = channel_ids.map(|id| (id, None)).collect();
+    /// `incarnation` must be new.
+    pub fn new(node: NodeId, rules: GroupRules, incarnation: u64) -> Self {
+        let control_ids = rules.get_all_nodes().without(node).iter().map(ChannelId::for_control);
+        let channel_ids = control_ids.chain(rules.get_neighbors(node).iter().map(ChannelId::for_cable));
         Self {
-            rank,
-            rank_count,
-            channels,
-            own,
+            node,
+            channels: channel_ids.map(|id| (id, None)).collect(),
+            own: Announcement { nonce: Nonce { incarnation, attempt: 0 }, ..Announcement::default() },
             last_announced: None,
             actions: Vec::new(),
-            last_tick_ns: None,
-            last_tick_gap_ns: 0,
+            store_loss_count: 0,
+            readmission: Readmission::new(rules.get_all_nodes().len()),
+            last_members: NodeSet::EMPTY,
+            last_end_ns: 0,
+            last_run_ns: None,
+            pause: 0..0,
+            rules,
         }
     }
 
@@ -97,16 +109,30 @@ impl Formation {
         self.channels.keys().copied()
     }
 
-    /// Returns the latest state of `rank`, or `None` without a control channel to it.
-    pub fn get_announcement(&self, rank: usize) -> Option<&Announcement> {
-        if rank == self.rank {
+    /// Returns the latest state of `node`, or `None` without a control channel to it.
+    pub fn get_announcement(&self, node: NodeId) -> Option<&Announcement> {
+        if node == self.node {
             return Some(&self.own);
         }
-        self.get_channel(ChannelId::for_control(rank))?.announcement.as_ref()
+        self.get_channel(ChannelId::for_control(node))?.announcement.as_ref()
     }
 
     pub fn get_own_announcement(&self) -> &Announcement {
         &self.own
+    }
+
+    /// Returns the empty set outside an epoch.
+    pub fn get_members(&self) -> NodeSet {
+        self.own.epoch.as_ref().map_or(NodeSet::EMPTY, |epoch| epoch.members)
+    }
+
+    /// Returns the node that the current epoch lacks.
+    pub fn get_excluded_node(&self) -> Option<NodeId> {
+        (self.rules.get_all_nodes() - self.own.epoch.as_ref()?.members).first()
+    }
+
+    pub fn get_last_end_ns(&self) -> u64 {
+        self.last_end_ns
     }
 
     /// Returns `None` unless the channel works in both directions.
@@ -114,23 +140,38 @@ impl Formation {
         self.get_channel(id)?.round_trip_ns
     }
 
-    /// Returns whether this node is in an epoch without a stall, and has a recent echo on every channel.
+    /// Returns why all nodes but `absent_node` cannot form an epoch.
+    pub fn check_group_without(&self, absent_node: NodeId) -> Result<(), Obstacle> {
+        self.rules.check_members(self.rules.get_all_nodes().without(absent_node), &self.list_announcements())
+    }
+
+    /// Returns how much longer the excluded node must stay ready until it returns, or `None` if it is not ready.
+    pub fn get_readmission_delay_ns(&self, now_ns: u64) -> Option<u64> {
+        self.readmission.get_remaining_delay_ns(self.get_excluded_node()?, now_ns)
+    }
+
+    /// Returns whether this node is in an epoch without a stall, and has a recent echo on every channel to a member.
     /// It needs no tick, so it is false as soon as a frozen process wakes.
     pub fn has_lease(&self, now_ns: u64) -> bool {
-        let is_echoed = |channel: &Channel| now_ns.saturating_sub(channel.echoed_ns) < LEASE_DURATION_NS;
+        let has_recent_echo =
+            |channel: Option<&Channel>| channel.is_some_and(|channel| channel.has_recent_echo(now_ns));
         self.own.epoch.is_some()
-            && self.find_stalled_rank().is_none()
-            && self.channels.values().all(|channel| channel.as_ref().is_some_and(is_echoed))
+            && self.find_stalled_node().is_none()
+            && self.list_member_channels().all(has_recent_echo)
     }
 
     pub fn is_serving(&self, now_ns: u64) -> bool {
         self.own.stage == Stage::Serving && self.has_lease(now_ns)
     }
 
+    /// Returns whether a member has missed a heartbeat. Its timeout then decides about the epoch.
+    pub fn is_member_overdue(&self, now_ns: u64) -> bool {
+        self.list_member_channels().flatten().any(|channel| now_ns.saturating_sub(channel.received_ns) > OVERDUE_NS)
+    }
+
     /// Returns `None` outside an epoch, although a peer's latest announcement may still report a stall.
-    pub fn find_stalled_rank(&self) -> Option<usize> {
-        self.own.epoch.as_ref()?;
-        (0..self.rank_count).find(|&rank| self.get_announcement(rank).is_some_and(|node| node.is_stalled))
+    pub fn find_stalled_node(&self) -> Option<NodeId> {
+        self.get_members().iter().find(|&node| self.get_announcement(node).is_some_and(|node| node.is_stalled))
     }
 
     /// Returns false if the process `incarnation` of that peer must be refused, because another process holds one of
@@ -146,150 +187,184 @@ impl Formation {
         if !self.is_acceptable(id, peer_incarnation) {
             return false;
         }
-        if self.get_channel(id).is_some() {
-            self.leave_epoch(EndCause::Closed(id), now_ns);
+        if self.channels.insert(id, Some(Channel::new(peer_incarnation, now_ns))).flatten().is_some() {
+            self.record_channel_loss(id, EndCause::Closed(id), now_ns);
         }
-        let channel = Channel {
-            peer_incarnation,
-            received_ns: now_ns,
-            peer_sent_ns: None,
-            echoed_ns: now_ns,
-            round_trip_ns: None,
-            announcement: None,
-        };
-        self.channels.insert(id, Some(channel));
-        self.advance(now_ns, |other_id| other_id == id);
+        self.update_and_announce(now_ns, |other_id| other_id == id);
         true
     }
 
     pub fn handle_closed(&mut self, id: ChannelId, now_ns: u64) {
         self.close_channel(id, EndCause::Closed(id), now_ns);
-        self.advance(now_ns, |_| false);
+        self.update_and_announce(now_ns, |_| false);
     }
 
     pub fn handle_heartbeat(&mut self, id: ChannelId, heartbeat: Heartbeat, now_ns: u64) {
-        // A process that wakes must not renew its lease with heartbeats that were queued while it was frozen.
+        // A process that wakes from a long pause must not act on heartbeats that were queued meanwhile.
         self.close_expired_channels(now_ns);
         let mut needs_first_echo = false;
         if let Some(Some(channel)) = self.channels.get_mut(&id) {
-            needs_first_echo = channel.peer_sent_ns.is_none();
-            (channel.received_ns, channel.peer_sent_ns) = (now_ns, Some(heartbeat.sent_ns));
-            if let Some(echo) = heartbeat.echo {
-                channel.echoed_ns = echo.sent_ns.min(now_ns);
-                channel.round_trip_ns = Some((now_ns - channel.echoed_ns).saturating_sub(echo.hold_ns));
-            }
+            needs_first_echo = channel.record_heartbeat(&heartbeat, now_ns);
             if let Some(announcement) = heartbeat.announcement {
-                channel.announcement = Some(announcement.clone());
                 self.apply_announcement(id.peer_rank, announcement, now_ns);
             }
         }
-        self.advance(now_ns, |other_id| needs_first_echo && other_id == id);
+        self.update_and_announce(now_ns, |other_id| needs_first_echo && other_id == id);
     }
 
     /// Must be called about every `HEARTBEAT_INTERVAL_NS`.
     pub fn handle_tick(&mut self, now_ns: u64) {
-        self.last_tick_gap_ns = self.last_tick_ns.replace(now_ns).map_or(0, |tick_ns| now_ns - tick_ns);
         self.close_expired_channels(now_ns);
-        self.advance(now_ns, |_| true);
+        self.last_run_ns = Some(now_ns);
+        self.update_and_announce(now_ns, |_| true);
     }
 
     pub fn handle_identity(&mut self, identity: u64, now_ns: u64) {
         self.own.identity = Some(identity);
-        self.advance(now_ns, |_| false);
+        self.update_and_announce(now_ns, |_| false);
+    }
+
+    /// Reports the nodes whose part of each step this node is able to help compute.
+    pub fn handle_coverage(&mut self, covered_absences: NodeSet, now_ns: u64) {
+        self.own.covered_absences = covered_absences;
+        self.update_and_announce(now_ns, |_| false);
     }
 
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
-    /// `stored_epoch_counter` is the highest counter on this node's disk.
-    pub fn handle_prepared(&mut self, stored_epoch_counter: u64, now_ns: u64) {
+    pub fn handle_prepared(&mut self, store: StoreState, now_ns: u64) {
         if matches!(self.own.stage, Stage::Loading | Stage::Stopping) {
             self.own.stage = Stage::Waiting;
-            self.own.last_epoch_counter = self.own.last_epoch_counter.max(stored_epoch_counter);
+            self.own.last_epoch_counter = self.own.last_epoch_counter.max(store.epoch_counter);
+            self.own.is_caught_up = store.is_caught_up;
+            if std::mem::replace(&mut self.store_loss_count, store.loss_count) != store.loss_count {
+                self.own.waiver = None;
+            }
         }
-        self.advance(now_ns, |_| false);
+        self.update_and_announce(now_ns, |_| false);
     }
 
     /// Reports that the current epoch has connected its cables and merged the request store.
     pub fn handle_joined(&mut self, now_ns: u64) {
         if self.own.stage == Stage::Joining {
-            self.own.stage = Stage::Serving;
+            (self.own.stage, self.own.is_caught_up) = (Stage::Serving, true);
+            self.readmission.record_serving_epoch(self.get_members(), now_ns);
+            self.own.waiver = self.own.waiver.filter(|_| self.get_excluded_node().is_some());
         }
-        self.advance(now_ns, |_| false);
+        self.update_and_announce(now_ns, |_| false);
+    }
+
+    /// Takes the operator's permission for a group without one node. Returns false, with no effect, in a full group.
+    pub fn handle_waiver(&mut self, waiver: Waiver, now_ns: u64) -> bool {
+        let is_accepted = self.get_members() != self.rules.get_all_nodes();
+        if is_accepted {
+            self.own.waiver = Some(waiver);
+            self.update_and_announce(now_ns, |_| false);
+        }
+        is_accepted
     }
 
     pub fn handle_stall_state(&mut self, is_stalled: bool, now_ns: u64) {
         self.own.is_stalled = is_stalled;
-        self.advance(now_ns, |_| false);
+        self.update_and_announce(now_ns, |_| false);
     }
 
     /// Ends the current epoch, if there is one.
     pub fn handle_failure(&mut self, cause: EndCause, now_ns: u64) {
-        self.leave_epoch(cause, now_ns);
-        self.advance(now_ns, |_| false);
+        let reason = self.create_end_reason(cause, now_ns);
+        self.leave_epoch(reason, now_ns);
+        self.update_and_announce(now_ns, |_| false);
     }
 
     fn get_channel(&self, id: ChannelId) -> Option<&Channel> {
         self.channels.get(&id)?.as_ref()
     }
 
+    fn list_member_channels(&self) -> impl Iterator<Item = Option<&Channel>> {
+        let members = self.get_members();
+        self.channels.iter().filter(move |(id, _)| members.contains(id.peer_rank)).map(|(_, channel)| channel.as_ref())
+    }
+
+    fn list_announcements(&self) -> Vec<Option<&Announcement>> {
+        self.rules.get_all_nodes().iter().map(|node| self.get_announcement(node)).collect()
+    }
+
     fn close_channel(&mut self, id: ChannelId, cause: EndCause, now_ns: u64) {
         if self.channels.get_mut(&id).and_then(Option::take).is_some() {
             self.actions.push(Action::Close(id));
-            self.leave_epoch(cause, now_ns);
+            self.record_channel_loss(id, cause, now_ns);
+        }
+    }
+
+    fn record_channel_loss(&mut self, id: ChannelId, cause: EndCause, now_ns: u64) {
+        let reason = self.create_end_reason(cause, now_ns);
+        if self.get_members().contains(id.peer_rank) {
+            self.leave_epoch(reason, now_ns);
+        } else if self.last_members.contains(id.peer_rank) && now_ns - self.last_end_ns < SILENCE_TIMEOUT_NS {
+            self.refine_end_reason(reason);
+        }
+    }
+
+    fn detect_pause(&mut self, now_ns: u64) {
+        if let Some(last_run_ns) = self.last_run_ns.filter(|last_run_ns| now_ns - last_run_ns > OVERDUE_NS) {
+            (self.pause, self.last_run_ns) = (last_run_ns..now_ns, Some(now_ns));
         }
     }
 
     fn close_expired_channels(&mut self, now_ns: u64) {
-        let find_cause = |(&id, channel): (&ChannelId, &Option<Channel>)| match channel.as_ref()? {
-            channel if now_ns.saturating_sub(channel.received_ns) >= SILENCE_TIMEOUT_NS => {
-                Some((id, EndCause::Silent(id)))
-            }
-            channel if now_ns.saturating_sub(channel.echoed_ns) >= LEASE_DURATION_NS => {
-                Some((id, EndCause::NotEchoed(id)))
-            }
-            _ => None,
+        self.detect_pause(now_ns);
+        let find_cause = |(&id, channel): (&ChannelId, &Option<Channel>)| {
+            Some((id, channel.as_ref()?.find_expiry(id, &self.pause, now_ns)?))
         };
         for (id, cause) in self.channels.iter().filter_map(find_cause).collect::<Vec<_>>() {
             self.close_channel(id, cause, now_ns);
         }
     }
 
-    fn leave_epoch(&mut self, mut cause: EndCause, now_ns: u64) {
-        let gap_ns = self.last_tick_ns.map_or(0, |tick_ns| now_ns - tick_ns).max(self.last_tick_gap_ns);
-        if gap_ns >= MIN_PAUSE_NS && cause != EndCause::Shutdown {
-            cause = EndCause::Paused { duration_ms: gap_ns / 1_000_000 };
+    fn create_end_reason(&mut self, mut cause: EndCause, now_ns: u64) -> EndReason {
+        self.detect_pause(now_ns);
+        let paused_ns = self.pause.end - self.pause.start;
+        if paused_ns >= MIN_BLAMED_PAUSE_NS && now_ns - self.pause.end <= OVERDUE_NS && cause != EndCause::Shutdown {
+            cause = EndCause::Paused { duration_ms: paused_ns / 1_000_000 };
         }
-        self.leave_epoch_with(EndReason { epoch_counter: self.own.last_epoch_counter, rank: self.rank, cause });
+        EndReason { epoch_counter: self.own.last_epoch_counter, rank: self.node, cause }
     }
 
-    fn leave_epoch_with(&mut self, reason: EndReason) {
-        if self.own.epoch.take().is_some() {
+    fn leave_epoch(&mut self, reason: EndReason, now_ns: u64) {
+        if let Some(epoch) = self.own.epoch.take() {
             self.own.nonce.attempt += 1;
             self.own.stage = Stage::Stopping;
-            self.own.last_end = Some(reason.clone());
-            self.actions.push(Action::EndEpoch(reason));
+            self.own.last_end = Some(reason);
+            (self.last_members, self.last_end_ns) = (epoch.members, now_ns);
+            self.actions.push(Action::EndEpoch);
         }
     }
 
-    fn apply_announcement(&mut self, peer_rank: usize, announcement: Announcement, now_ns: u64) {
-        let peer_end = announcement.last_end.filter(|end| end.epoch_counter == self.own.last_epoch_counter);
+    /// A data connection often fails only because a healthy peer has left, before the actual fault is observed.
+    fn refine_end_reason(&mut self, reason: EndReason) {
+        if let Some(known) = &mut self.own.last_end
+            && known.epoch_counter == reason.epoch_counter
+            && known.cause.get_specificity() < reason.cause.get_specificity()
+        {
+            *known = reason;
+        }
+    }
+
+    fn apply_announcement(&mut self, peer: NodeId, announcement: Announcement, now_ns: u64) {
         if self.own.epoch.as_ref().is_some_and(|epoch| self.is_obsolete(epoch)) {
-            match peer_end {
-                Some(reason) => self.leave_epoch_with(reason),
-                None => self.leave_epoch(EndCause::PeerLeft { peer_rank }, now_ns),
-            }
-        } else if let (Some(own_end), Some(peer_end)) = (&mut self.own.last_end, peer_end) {
-            // A data connection often fails only because a peer has left, so prefer that peer's observation.
-            let is_failure = |end: &EndReason| matches!(end.cause, EndCause::Failed(_));
-            if own_end.epoch_counter == peer_end.epoch_counter && is_failure(own_end) && !is_failure(&peer_end) {
-                *own_end = peer_end;
-            }
+            let reason = self.create_end_reason(EndCause::PeerLeft { peer_rank: peer }, now_ns);
+            self.leave_epoch(reason, now_ns);
+        }
+        if let Some(reason) = announcement.last_end.filter(|_| self.last_members.contains(peer)) {
+            self.refine_end_reason(reason);
         }
         // Any member can deliver the proposal, so a node is in the epoch before it gets that member's first message.
-        let Some(proposal) = announcement.epoch else { return };
+        let Some(proposal) = announcement.epoch.filter(|epoch| epoch.members.contains(self.node)) else { return };
         if self.own.epoch.is_some() || self.is_obsolete(&proposal) {
             return;
         }
-        if self.own.stage == Stage::Ready && self.is_fully_connected() {
+        if self.own.preferred_members == Some(proposal.members)
+            && proposal.members.is_subset(self.find_connected_peers().with(self.node))
+        {
             self.join_epoch(proposal);
         } else {
             // The new nonce tells the members not to wait for this node.
@@ -297,49 +372,86 @@ impl Formation {
         }
     }
 
-    /// Returns whether some member is known to have left `epoch`, or to be another process.
+    /// Returns whether some member is known to have left `epoch`, to have joined another, or to be another process.
     fn is_obsolete(&self, epoch: &Epoch) -> bool {
-        let is_superseded = |(rank, nonce): (usize, &Nonce)| {
-            let latest = self.get_announcement(rank).map(|announcement| announcement.nonce);
-            latest.is_some_and(|latest| latest.incarnation != nonce.incarnation || latest.attempt > nonce.attempt)
+        let is_superseded = |(node, nonce): (NodeId, &Nonce)| {
+            self.get_announcement(node).is_some_and(|latest| {
+                let is_elsewhere = latest.nonce == *nonce && latest.epoch.as_ref().is_some_and(|other| other != epoch);
+                latest.nonce.incarnation != nonce.incarnation || latest.nonce.attempt > nonce.attempt || is_elsewhere
+            })
         };
-        epoch.nonces.len() != self.rank_count || epoch.nonces.iter().enumerate().any(is_superseded)
+        epoch.members.iter().zip(&epoch.nonces).any(is_superseded)
     }
 
-    fn is_fully_connected(&self) -> bool {
-        let has_own_identity =
-            |rank| self.get_announcement(rank).is_some_and(|peer| peer.identity == self.own.identity);
-        self.own.identity.is_some()
-            && self.list_channels().all(|id| self.get_round_trip_ns(id).is_some())
-            && (0..self.rank_count).all(has_own_identity)
+    fn find_connected_peers(&self) -> NodeSet {
+        let is_connected = |&peer: &NodeId| {
+            let mut ids = self.list_channels().filter(|id| id.peer_rank == peer);
+            self.get_announcement(peer)
+                .is_some_and(|peer| peer.identity.is_some() && peer.identity == self.own.identity)
+                && ids.all(|id| self.get_round_trip_ns(id).is_some())
+        };
+        self.rules.get_all_nodes().without(self.node).iter().filter(is_connected).collect()
     }
 
     fn join_epoch(&mut self, epoch: Epoch) {
         self.own.stage = Stage::Joining;
         self.own.last_epoch_counter = epoch.counter;
         self.own.epoch = Some(epoch.clone());
+        (self.own.preferred_members, self.own.leader_nonce) = (None, None);
         self.actions.push(Action::StartEpoch(epoch));
     }
 
     fn create_proposal(&self) -> Option<Epoch> {
-        let is_ready = |node: &&Announcement| node.stage == Stage::Ready && node.leader_nonce == Some(self.own.nonce);
+        let members = self.own.preferred_members.filter(|members| members.first() == Some(self.node))?;
+        let is_ready =
+            |node: &&Announcement| node.preferred_members == Some(members) && node.leader_nonce == Some(self.own.nonce);
         let nodes: Vec<_> =
-            (0..self.rank_count).map(|rank| self.get_announcement(rank).filter(is_ready)).collect::<Option<_>>()?;
+            members.iter().map(|node| self.get_announcement(node).filter(is_ready)).collect::<Option<_>>()?;
         let counter = nodes.iter().map(|node| node.last_epoch_counter).max()? + 1;
-        Some(Epoch { counter, nonces: nodes.iter().map(|node| node.nonce).collect() })
+        Some(Epoch { counter, members, nonces: nodes.iter().map(|node| node.nonce).collect() })
+    }
+
+    /// The leader of a healthy reduced epoch ends it only for a full group that is ready to form.
+    fn update_readmission(&mut self, now_ns: u64) {
+        let (excluded_node, all_nodes) = (self.get_excluded_node(), self.rules.get_all_nodes());
+        let candidate = excluded_node.and_then(|node| self.get_announcement(node));
+        let is_ready = candidate.is_some_and(|candidate| candidate.preferred_members == Some(all_nodes))
+            && self.rules.check_members(all_nodes, &self.list_announcements()).is_ok();
+        self.readmission.record_readiness(is_ready, now_ns);
+        if let Some(peer_rank) = excluded_node
+            && self.own.stage == Stage::Serving
+            && self.get_members().first() == Some(self.node)
+            && self.get_readmission_delay_ns(now_ns) == Some(0)
+        {
+            let reason = self.create_end_reason(EndCause::Readmitting { peer_rank }, now_ns);
+            self.leave_epoch(reason, now_ns);
+        }
+    }
+
+    fn update_own_announcement(&mut self, now_ns: u64) {
+        self.own.connected_peers = self.find_connected_peers();
+        self.update_readmission(now_ns);
+        self.own.is_available = match self.own.stage {
+            Stage::Loading => false,
+            Stage::Stopping => match self.own.last_end.as_ref().map(|end| &end.cause) {
+                Some(EndCause::Readmitting { .. }) => now_ns - self.last_end_ns < READMISSION_STOPPING_TIMEOUT_NS,
+                _ => now_ns - self.last_end_ns < STOPPING_TIMEOUT_NS,
+            },
+            Stage::Waiting | Stage::Joining | Stage::Serving => self.own.identity.is_some(),
+        };
+        if self.own.stage == Stage::Waiting {
+            self.own.preferred_members = self.rules.choose_members(self.node, &self.list_announcements());
+            let leader = self.own.preferred_members.and_then(NodeSet::first);
+            self.own.leader_nonce = leader.and_then(|leader| self.get_announcement(leader)).map(|leader| leader.nonce);
+        }
+        if let Some(proposal) = self.create_proposal() {
+            self.join_epoch(proposal);
+        }
     }
 
     /// Updates the derived state. Sends a heartbeat where `is_due`, and on every control channel after a change.
-    fn advance(&mut self, now_ns: u64, is_due: impl Fn(ChannelId) -> bool) {
-        if matches!(self.own.stage, Stage::Waiting | Stage::Ready) {
-            self.own.stage = if self.is_fully_connected() { Stage::Ready } else { Stage::Waiting };
-        }
-        self.own.leader_nonce = self.get_announcement(LEADER_RANK).map(|leader| leader.nonce);
-        if self.rank == LEADER_RANK
-            && let Some(proposal) = self.create_proposal()
-        {
-            self.join_epoch(proposal);
-        }
+    fn update_and_announce(&mut self, now_ns: u64, is_due: impl Fn(ChannelId) -> bool) {
+        self.update_own_announcement(now_ns);
         let has_changed = self.last_announced.as_ref() != Some(&self.own);
         if has_changed {
             self.last_announced = Some(self.own.clone());
@@ -349,9 +461,9 @@ impl Formation {
             let Some(channel) = channel.as_ref().filter(|_| is_due(id) || (has_changed && is_control)) else {
                 continue;
             };
-            let echo = channel.peer_sent_ns.map(|sent_ns| Echo { sent_ns, hold_ns: now_ns - channel.received_ns });
-            let heartbeat = Heartbeat { sent_ns: now_ns, echo, announcement: is_control.then(|| self.own.clone()) };
-            self.actions.push(Action::Send(id, heartbeat));
+            let announcement = is_control.then(|| self.own.clone());
+            self.actions
+                .push(Action::Send(id, Heartbeat { sent_ns: now_ns, echo: channel.create_echo(now_ns), announcement }));
         }
     }
 }

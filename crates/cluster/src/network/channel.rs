@@ -12,7 +12,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::membership::Membership;
 use super::tls::{ConnectError, Route};
 use super::wire::{ChannelMessage, Purpose, read_message};
-use crate::formation::{ChannelId, ChannelKind, LEADER_RANK};
+use crate::formation::{ChannelId, ChannelKind};
 
 /// The retry interval is a twentieth of the outage, within these bounds: a restarted peer is found at once, and a long
 /// outage costs no CPU.
@@ -157,7 +157,7 @@ async fn read_frames(
                 }
                 membership
                     .apply_event(&mut state, |formation, now_ns| formation.handle_heartbeat(id, *heartbeat, now_ns));
-                if is_tick && id == ChannelId::for_control(LEADER_RANK) {
+                if is_tick && id == ChannelId::for_control(state.find_tick_source(membership.rank)) {
                     membership.leader_tick.notify_one();
                 }
             }

@@ -4,6 +4,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use caldera_system::NodeSet;
 use futures_util::future::try_join_all;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -61,8 +62,8 @@ impl LinkInbox {
 }
 
 impl Membership {
-    /// Returns one link for each cable of this node, by ascending peer rank.
-    pub async fn connect_links(&self, epoch_id: u64) -> Result<Vec<DataLink>> {
+    /// Returns one link for each cable of this node to one of `members`, by ascending peer rank.
+    pub async fn connect_links(&self, epoch_id: u64, members: NodeSet) -> Result<Vec<DataLink>> {
         let connect_link = async |peer_rank: usize| {
             let result = timeout(LINK_TIMEOUT, self.open_connection(epoch_id, peer_rank)).await;
             let BareConnection { stream, send_key, receive_key } = result
@@ -70,7 +71,8 @@ impl Membership {
                 .with_context(|| format!("no data connection to {}", self.config.nodes[peer_rank].name))?;
             anyhow::Ok(DataLink { peer_rank, stream, send_key, receive_key })
         };
-        try_join_all(self.config.list_neighbors(self.rank).into_iter().map(connect_link)).await
+        let peers = self.config.list_neighbors(self.rank).into_iter().filter(|&peer| members.contains(peer));
+        try_join_all(peers.map(connect_link)).await
     }
 
     async fn open_connection(&self, epoch_id: u64, peer_rank: usize) -> Result<BareConnection> {

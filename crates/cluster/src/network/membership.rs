@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use caldera_requests::RequestService;
-use caldera_system::get_monotonic_ns;
+use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -17,14 +17,14 @@ use tokio_util::task::TaskTracker;
 use super::acceptor::run_acceptor;
 use super::channel::{ChannelHandle, run_dialer};
 use super::links::LinkInbox;
-use super::status_view::describe_end;
+use super::problem::describe_end;
 use super::straggler::StragglerDetector;
 use super::tls::Credentials;
 use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, Hello, LinkReport, NodeReport, Purpose, encode_frame};
 use crate::config::ClusterConfig;
 use crate::formation::{
-    Action, Activity, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, LEADER_RANK,
-    SILENCE_TIMEOUT_NS, Stage, StallDetector, hash_bytes,
+    Action, Activity, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, SILENCE_TIMEOUT_NS,
+    Stage, StallDetector, StoreState, Waiver, hash_bytes,
 };
 use crate::panic_guard::exit_on_panic;
 
@@ -58,7 +58,9 @@ pub struct LocalProgress {
 pub struct EpochSession {
     pub id: u64,
     pub counter: u64,
-    /// (source rank, message), from the first message of the epoch.
+    /// The first member leads.
+    pub members: NodeSet,
+    /// (index of the source in `members`, message), from the first message of the epoch.
     pub receiver: mpsc::UnboundedReceiver<(usize, Vec<u8>)>,
     pub ended: CancellationToken,
 }
@@ -80,12 +82,13 @@ pub(super) struct State {
     pub refusals: Vec<Option<(String, u64)>>,
     pub dial_errors: BTreeMap<ChannelId, String>,
     pub ended_epoch_count: u64,
-    pub last_end_ns: u64,
     pub last_formation_ns: Option<u64>,
     /// The latest published keys, encoded.
     pub api_key_frame: Option<Vec<u8>>,
     pub straggler_detector: StragglerDetector,
     is_shutting_down: bool,
+    /// The ticks until the end of the last epoch is logged. Its reason can become more specific meanwhile.
+    end_log_tick_count: Option<u32>,
     ticks_without_epoch: u64,
     logged_problem: String,
     compute_detector: StallDetector,
@@ -134,7 +137,7 @@ impl Membership {
             links: neighbors.iter().map(|&peer_rank| LinkReport { peer_rank, ..LinkReport::default() }).collect(),
             ..NodeReport::default()
         });
-        let formation = Formation::new(rank, rank_count, &neighbors, incarnation);
+        let formation = Formation::new(rank, config.create_group_rules(), incarnation);
         let dialed_ids: Vec<_> = formation.list_channels().filter(|id| id.peer_rank < rank).collect();
         let state = State {
             formation,
@@ -144,11 +147,11 @@ impl Membership {
             refusals: vec![None; rank_count],
             dial_errors: BTreeMap::new(),
             ended_epoch_count: 0,
-            last_end_ns: 0,
             last_formation_ns: None,
             api_key_frame: None,
             straggler_detector: StragglerDetector::default(),
             is_shutting_down: false,
+            end_log_tick_count: None,
             ticks_without_epoch: 0,
             logged_problem: String::new(),
             compute_detector: StallDetector::default(),
@@ -191,10 +194,10 @@ impl Membership {
     }
 
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
-    pub fn report_prepared(&self, stored_epoch_counter: u64) {
+    pub fn report_prepared(&self, store: StoreState) {
         let mut state = self.lock_state();
         if !state.is_shutting_down {
-            self.apply_event(&mut state, |formation, now_ns| formation.handle_prepared(stored_epoch_counter, now_ns));
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_prepared(store, now_ns));
         }
     }
 
@@ -204,7 +207,11 @@ impl Membership {
         let Some(epoch) = state.epoch.as_ref().filter(|epoch| epoch.id == epoch_id) else { return };
         let formation_ns = get_monotonic_ns() - epoch.started_ns;
         let epoch_counter = state.formation.get_own_announcement().last_epoch_counter;
-        tracing::info!(epoch = epoch_counter, formation_ms = formation_ns / 1_000_000, "the group is serving");
+        let formation_ms = formation_ns / 1_000_000;
+        match state.formation.get_excluded_node().map(|node| &self.config.nodes[node].name) {
+            Some(name) => tracing::warn!(epoch = epoch_counter, formation_ms, "the group is serving without {name}"),
+            None => tracing::info!(epoch = epoch_counter, formation_ms, "the group is serving"),
+        }
         state.last_formation_ns = Some(formation_ns);
         self.local.update_report(self.get_own_report(&mut state));
         self.apply_event(&mut state, Formation::handle_joined);
@@ -216,6 +223,13 @@ impl Membership {
         if state.is_in_epoch(epoch_id) {
             self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
         }
+    }
+
+    /// Returns false, with no effect, if this node is in a full group.
+    pub(super) fn grant_waiver(&self, waiver: Waiver) -> bool {
+        let Some(node) = self.config.nodes.get(waiver.absent_node) else { return false };
+        tracing::warn!("the operator permits a group without {}", node.name);
+        self.apply_event(&mut self.lock_state(), |formation, now_ns| formation.handle_waiver(waiver, now_ns))
     }
 
     pub fn has_lease(&self, epoch_id: u64) -> bool {
@@ -250,10 +264,12 @@ impl Membership {
         self.lock_state().reports[self.rank].as_ref().is_some_and(|report| report.is_draining)
     }
 
-    /// Returns the name of the first node that reports a nearly full disk.
+    /// Returns the name of the first member that reports a nearly full disk.
     pub fn find_full_node(&self) -> Option<String> {
-        let is_full = |report: &Option<NodeReport>| report.as_ref().is_some_and(|report| report.is_disk_nearly_full);
-        let rank = self.lock_state().reports.iter().position(is_full)?;
+        let state = self.lock_state();
+        let is_full = |&node: &NodeId| state.reports[node].as_ref().is_some_and(|report| report.is_disk_nearly_full);
+        let excluded_node = state.formation.get_excluded_node();
+        let rank = (0..state.reports.len()).filter(|&node| Some(node) != excluded_node).find(is_full)?;
         Some(self.config.nodes[rank].name.clone())
     }
 
@@ -289,6 +305,7 @@ impl Membership {
             let mut state = self.lock_state();
             state.is_shutting_down = true;
             self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(EndCause::Shutdown, now_ns));
+            self.log_epoch_end(&mut state);
         }
         sleep(SHUTDOWN_FLUSH_DELAY).await;
         self.stopped.cancel();
@@ -345,25 +362,30 @@ impl Membership {
                     }
                 }
                 Action::StartEpoch(epoch) => self.start_epoch(state, &epoch),
-                Action::EndEpoch(reason) => {
+                Action::EndEpoch => {
                     state.epoch.take().inspect(|epoch| epoch.ended.cancel());
                     state.ended_epoch_count += 1;
-                    state.last_end_ns = get_monotonic_ns();
-                    tracing::warn!(
-                        epoch = reason.epoch_counter,
-                        "the epoch ended: {}",
-                        describe_end(&self.config, &reason)
-                    );
+                    state.end_log_tick_count = Some(1);
                 }
             }
         }
     }
 
+    fn log_epoch_end(&self, state: &mut State) {
+        if let (Some(_), Some(reason)) =
+            (state.end_log_tick_count.take(), &state.formation.get_own_announcement().last_end)
+        {
+            tracing::warn!(epoch = reason.epoch_counter, "the epoch ended: {}", describe_end(&self.config, reason));
+        }
+    }
+
     fn start_epoch(&self, state: &mut State, epoch: &Epoch) {
+        self.log_epoch_end(state);
         let (id, ended, (inbox, receiver)) = (epoch.compute_id(), CancellationToken::new(), mpsc::unbounded_channel());
         state.epoch = Some(CurrentEpoch { id, started_ns: get_monotonic_ns(), inbox, ended: ended.clone() });
         // The receiver is closed only during shutdown.
-        let _ = self.sessions.send(EpochSession { id, counter: epoch.counter, receiver, ended });
+        let _ =
+            self.sessions.send(EpochSession { id, counter: epoch.counter, members: epoch.members, receiver, ended });
     }
 
     fn get_own_report<'a>(&self, state: &'a mut State) -> &'a mut NodeReport {
@@ -373,14 +395,16 @@ impl Membership {
     /// Followers tick when the leader's heartbeat arrives. Each wake-up can preempt a compute thread, and a step waits
     /// for its slowest rank, so wake-ups that coincide on all nodes cost one delay and not one for each node.
     async fn run_timer(self: Arc<Self>) {
-        let interval =
-            HEARTBEAT_INTERVAL + if self.rank == LEADER_RANK { Duration::ZERO } else { TICK_ALIGNMENT_SLACK };
+        let get_interval = || match self.lock_state().find_tick_source(self.rank) == self.rank {
+            true => HEARTBEAT_INTERVAL,
+            false => HEARTBEAT_INTERVAL + TICK_ALIGNMENT_SLACK,
+        };
         let mut last_tick = Instant::now();
-        let mut deadline = last_tick + interval;
+        let mut deadline = last_tick + get_interval();
         loop {
             let _ = timeout_at(deadline, self.leader_tick.notified()).await;
             let now = Instant::now();
-            deadline = now + interval;
+            deadline = now + get_interval();
             if now - last_tick >= HEARTBEAT_INTERVAL / 2 {
                 last_tick = now;
                 self.handle_tick();
@@ -397,14 +421,20 @@ impl Membership {
             let round_trip_ns = formation.get_round_trip_ns(ChannelId::for_cable(link.peer_rank));
             link.round_trip_us = round_trip_ns.map(|round_trip_ns| round_trip_ns as f64 / 1e3);
         }
+        let covered_absences = report.covered_absences;
         state.formation.handle_tick(get_monotonic_ns());
         self.run_actions(&mut state, true);
+        self.apply_event(&mut state, |formation, now_ns| formation.handle_coverage(covered_absences, now_ns));
         if let Some(cause) = state.detect_stall(self.rank, progress) {
             self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
         }
         let is_stalled = state.store_detector.is_slow() || state.compute_detector.is_slow();
         self.apply_event(&mut state, |formation, now_ns| formation.handle_stall_state(is_stalled, now_ns));
         state.update_straggler();
+        match &mut state.end_log_tick_count {
+            Some(tick_count @ 1..) => *tick_count -= 1,
+            _ => self.log_epoch_end(&mut state),
+        }
         self.log_new_problem(&mut state);
     }
 
@@ -416,7 +446,7 @@ impl Membership {
         }
         let problem = self.describe_problem(state);
         if state.logged_problem != problem {
-            tracing::warn!("there is no full group: {problem}");
+            tracing::warn!("this node is in no group: {problem}");
             state.logged_problem = problem;
         }
     }
@@ -427,10 +457,17 @@ impl State {
         self.epoch.as_ref().is_some_and(|epoch| epoch.id == epoch_id)
     }
 
+    /// Returns the node with whose heartbeats the ticks of `own_node` coincide.
+    pub fn find_tick_source(&self, own_node: NodeId) -> NodeId {
+        self.formation.get_members().first().unwrap_or(own_node)
+    }
+
     pub fn deliver_message(&self, epoch_id: u64, peer_rank: usize, message: Vec<u8>) {
-        if let Some(epoch) = self.epoch.as_ref().filter(|epoch| epoch.id == epoch_id) {
+        if let Some(epoch) = self.epoch.as_ref().filter(|epoch| epoch.id == epoch_id)
+            && let Some(member_index) = self.formation.get_members().find_position(peer_rank)
+        {
             // The receiver is closed only if the epoch is about to end.
-            let _ = epoch.inbox.send((peer_rank, message));
+            let _ = epoch.inbox.send((member_index, message));
         }
     }
 
@@ -439,7 +476,9 @@ impl State {
             let report = report.as_ref().filter(|report| report.epoch_id.is_some_and(|id| self.is_in_epoch(id)))?;
             report.statistics.as_ref().map(Into::into)
         };
-        let totals = self.reports.iter().map(get_totals).collect();
+        let members = self.formation.get_members();
+        let totals = members.iter().map(|node| get_totals(&self.reports[node])).collect::<Option<Vec<_>>>();
+        let totals = totals.filter(|totals| !totals.is_empty());
         self.straggler_detector.record_totals(totals, get_monotonic_ns());
     }
 
@@ -454,10 +493,13 @@ impl State {
                 .any(|peer_link| peer_link.peer_rank == rank && peer_link.sent_byte_count > link.received_byte_count)
         };
         let lost_link = get_links(rank).filter(is_behind).find(|link| !link.has_unread_bytes);
-        let is_any_rank_computing = self.reports.iter().flatten().any(|report| report.is_in_long_computation);
+        let mut member_reports = self.formation.get_members().iter().filter_map(|node| self.reports[node].as_ref());
+        let is_any_rank_computing = member_reports.any(|report| report.is_in_long_computation);
+        // A step that waits for a paused member is no hang, however many pauses follow each other.
+        let is_member_overdue = self.formation.is_member_overdue(get_monotonic_ns());
         let is_waiting = progress.compute.is_busy && !is_any_rank_computing;
         let compute = Activity {
-            is_busy: epoch_id.is_some() && (is_waiting || lost_link.is_some()),
+            is_busy: epoch_id.is_some() && !is_member_overdue && (is_waiting || lost_link.is_some()),
             progress_count: progress.compute.progress_count
                 + get_links(rank).map(|link| link.received_byte_count).sum::<u64>(),
         };

@@ -5,6 +5,7 @@ mod channel;
 mod links;
 mod membership;
 pub mod operator;
+mod problem;
 mod saved_requests;
 mod status_view;
 mod straggler;

@@ -19,7 +19,7 @@ use super::tls::{Credentials, Route, leave_client_tls};
 use super::wire::{Hello, NodeReport, Purpose, read_message};
 use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
-use crate::formation::ChannelId;
+use crate::formation::{ChannelId, Waiver};
 use crate::resources::{get_available_disk, get_available_memory, get_core_count};
 use crate::status::ClusterStatus;
 
@@ -101,6 +101,11 @@ impl OperatorClient {
 
     pub async fn set_draining(&self, rank: usize, is_draining: bool) -> Result<ClusterStatus> {
         self.send_request(rank, Purpose::SetDraining(is_draining), STATUS_TIMEOUT).await
+    }
+
+    pub async fn grant_waiver(&self, rank: usize, waiver: Waiver) -> Result<()> {
+        let is_accepted: bool = self.send_request(rank, Purpose::GrantWaiver(waiver), STATUS_TIMEOUT).await?;
+        is_accepted.then_some(()).with_context(|| format!("{} is in a full group", self.config.nodes[rank].name))
     }
 
     /// Saturates each cable that the node dials for about 50 ms, one after the other.

@@ -1,11 +1,12 @@
-//! Turns a node's membership state into `ClusterStatus` and into sentences for the operator.
+//! Turns a node's membership state into `ClusterStatus`.
 
 use caldera_system::get_monotonic_ns;
 
 use super::membership::{Membership, State};
+use super::problem::describe_end;
 use super::wire::{LinkReport, NodeReport};
-use crate::config::{CableConfig, ClusterConfig};
-use crate::formation::{ChannelId, ChannelKind, EndCause, EndReason, LEADER_RANK, Stage};
+use crate::config::CableConfig;
+use crate::formation::{ChannelId, Obstacle, Stage};
 use crate::status::{ClusterStatus, EpochEnd, GroupState, LinkState, LinkStatus, NodeState, NodeStatus};
 
 /// A refused peer retries several times a second, so an older refusal is of a process that has stopped.
@@ -15,17 +16,22 @@ impl Membership {
     pub fn get_status(&self) -> ClusterStatus {
         let (state, now_ns) = (self.lock_state(), get_monotonic_ns());
         let own = state.formation.get_own_announcement();
-        let nodes: Vec<_> = (0..self.config.nodes.len()).map(|rank| self.get_node_status(&state, rank)).collect();
+        let nodes = self.list_node_statuses(&state);
+        let (leader_rank, excluded_rank) = (state.formation.get_members().first(), state.formation.get_excluded_node());
         let group_state = match state.formation.is_serving(now_ns) {
             false => GroupState::Forming,
             true if nodes[self.rank].is_draining => GroupState::Draining,
+            true if excluded_rank.is_some() => GroupState::Reduced,
             true => GroupState::Serving,
         };
         let is_absent = |node: &&NodeStatus| matches!(node.state, NodeState::Missing | NodeState::Refused);
-        let leader_statistics = state.reports[LEADER_RANK].as_ref().and_then(|report| report.statistics.as_ref());
+        let leader_statistics = leader_rank.and_then(|rank| state.reports[rank].as_ref()?.statistics.as_ref());
+        let can_be_lost =
+            |&rank: &usize| matches!(state.formation.check_group_without(rank), Ok(()) | Err(Obstacle::NotPermitted));
         ClusterStatus {
             state: group_state,
             problem: (group_state == GroupState::Forming).then(|| self.describe_problem(&state)),
+            warning: excluded_rank.map(|rank| self.describe_exclusion(&state, rank)),
             reporting_node: self.credentials.name.clone(),
             model: self.model_name.clone(),
             epoch: own.epoch.as_ref().map(|epoch| epoch.counter),
@@ -33,50 +39,24 @@ impl Membership {
             last_epoch_end: own.last_end.as_ref().map(|reason| EpochEnd {
                 epoch: reason.epoch_counter,
                 reason: describe_end(&self.config, reason),
-                age_s: (now_ns - state.last_end_ns) as f64 / 1e9,
+                age_s: (now_ns - state.formation.get_last_end_ns()) as f64 / 1e9,
             }),
             last_formation_ms: state.last_formation_ns.map(|formation_ns| formation_ns as f64 / 1e6),
             missing_ranks: nodes.iter().filter(is_absent).map(|node| node.rank).collect(),
-            straggler_rank: state.straggler_detector.get_straggler_rank(),
+            leader_rank,
+            excluded_rank,
+            max_missing_nodes: self.config.get_max_missing_count(),
+            covered_ranks: (0..nodes.len()).filter(can_be_lost).collect(),
+            straggler_rank: (state.straggler_detector.get_straggler_rank())
+                .and_then(|index| state.formation.get_members().iter().nth(index)),
             links: self.list_link_statuses(&state),
             scheduler: leader_statistics.and_then(|statistics| statistics.scheduler.clone()),
             nodes,
         }
     }
 
-    /// Returns what prevents a group, most fundamental cause first.
-    pub(super) fn describe_problem(&self, state: &State) -> String {
-        if let Some(rank) = state.formation.find_stalled_rank() {
-            return format!("no progress in a write or a step: {} (rank {rank})", self.config.nodes[rank].name);
-        }
-        let nodes: Vec<_> = (0..self.config.nodes.len()).map(|rank| self.get_node_status(state, rank)).collect();
-        let describe_nodes = |node_state: NodeState| {
-            let matching = nodes.iter().filter(|node| node.state == node_state);
-            let names: Vec<_> = matching.map(|node| format!("{} (rank {})", node.name, node.rank)).collect();
-            (!names.is_empty()).then(|| format!("{}: {}", node_state.get_name(), names.join(", ")))
-        };
-        let describe_cables = || {
-            let down_links = self.list_link_statuses(state).into_iter().filter(|link| link.state != LinkState::Up);
-            let describe_link = |LinkStatus { nodes, addresses, .. }| {
-                format!("{} ({}) to {} ({})", nodes[0], addresses[0], nodes[1], addresses[1])
-            };
-            let names: Vec<_> = down_links.map(describe_link).collect();
-            (!names.is_empty()).then(|| format!("cable down: {}", names.join(", ")))
-        };
-        let describe_waiting_peers = || {
-            let is_waiting =
-                |rank: &usize| state.formation.get_announcement(*rank).is_some_and(|node| node.stage == Stage::Waiting);
-            let names = self.config.join_names((0..nodes.len()).filter(is_waiting));
-            (!names.is_empty()).then(|| format!("not connected to every node: {names}"))
-        };
-        let refusal = nodes.iter().find(|node| node.state == NodeState::Refused).and_then(|node| node.problem.clone());
-        refusal
-            .or_else(|| {
-                [NodeState::Missing, NodeState::Loading, NodeState::Stopping].into_iter().find_map(describe_nodes)
-            })
-            .or_else(describe_cables)
-            .or_else(describe_waiting_peers)
-            .unwrap_or_else(|| "the nodes are joining an epoch".to_owned())
+    pub(super) fn list_node_statuses(&self, state: &State) -> Vec<NodeStatus> {
+        (0..self.config.nodes.len()).map(|rank| self.get_node_status(state, rank)).collect()
     }
 
     fn get_node_status(&self, state: &State, rank: usize) -> NodeStatus {
@@ -86,12 +66,15 @@ impl Membership {
         let mismatch = report.zip(state.reports[self.rank].as_ref()).and_then(|(report, own_report)| {
             describe_identity_mismatch((&node.name, report), (&self.credentials.name, own_report))
         });
+        let is_excluded =
+            if rank == self.rank { self.is_excluded(state) } else { state.formation.get_excluded_node() == Some(rank) };
         let node_state = match state.formation.get_announcement(rank).map(|announcement| announcement.stage) {
             None if refusal.is_some() => NodeState::Refused,
             None => NodeState::Missing,
             Some(_) if mismatch.is_some() => NodeState::Refused,
             Some(Stage::Loading) => NodeState::Loading,
-            Some(Stage::Waiting | Stage::Ready) => NodeState::Waiting,
+            Some(Stage::Waiting) if is_excluded => NodeState::Excluded,
+            Some(Stage::Waiting) => NodeState::Waiting,
             Some(Stage::Joining) => NodeState::Joining,
             Some(Stage::Serving) => NodeState::Serving,
             Some(Stage::Stopping) => NodeState::Stopping,
@@ -122,7 +105,7 @@ impl Membership {
         }
     }
 
-    fn list_link_statuses(&self, state: &State) -> Vec<LinkStatus> {
+    pub(super) fn list_link_statuses(&self, state: &State) -> Vec<LinkStatus> {
         let get_link_status = |(cable, (a, b)): (&CableConfig, (usize, usize))| {
             let find_report = |(rank, peer_rank): (usize, usize)| {
                 state.reports[rank].as_ref()?.links.iter().find(|link| link.peer_rank == peer_rank)
@@ -161,28 +144,4 @@ pub fn describe_identity_mismatch(
     };
     let differences: Vec<_> = pairs.map(describe_pair).collect();
     (!differences.is_empty()).then(|| differences.join("; "))
-}
-
-pub fn describe_end(config: &ClusterConfig, reason: &EndReason) -> String {
-    let describe_node =
-        |rank: usize| format!("{} (rank {rank})", config.nodes.get(rank).map_or("?", |node| &node.name));
-    let describe_channel = |id: &ChannelId| match id.kind {
-        ChannelKind::Control => format!("the control connection to {}", describe_node(id.peer_rank)),
-        ChannelKind::Cable => format!("the cable to {}", describe_node(id.peer_rank)),
-    };
-    let observation = match &reason.cause {
-        EndCause::Closed(id) => format!("lost {}", describe_channel(id)),
-        EndCause::Silent(id) => format!("received nothing for 1 s on {}", describe_channel(id)),
-        EndCause::NotEchoed(id) => format!("got no echo of its heartbeats on {}", describe_channel(id)),
-        EndCause::PeerLeft { peer_rank } => format!("saw {} leave the epoch", describe_node(*peer_rank)),
-        EndCause::FrameMissing { peer_rank } => {
-            format!("did not receive a frame that {} sent", describe_node(*peer_rank))
-        }
-        EndCause::ComputeStalled => "saw no progress in a step".to_owned(),
-        EndCause::StoreStalled => "saw no progress in a write to its request store".to_owned(),
-        EndCause::Paused { duration_ms } => format!("did not run for {duration_ms} ms"),
-        EndCause::Shutdown => "shut down".to_owned(),
-        EndCause::Failed(message) => format!("failed: {message}"),
-    };
-    format!("{} {observation}", describe_node(reason.rank))
 }

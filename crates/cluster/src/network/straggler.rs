@@ -42,7 +42,7 @@ pub struct StragglerDetector {
 }
 
 impl StragglerDetector {
-    /// `totals` is in rank order. It is `None` unless all ranks report from the current epoch.
+    /// `totals` is in the order of the members. It is `None` unless all of them report from the current epoch.
     pub fn record_totals(&mut self, totals: Option<Vec<RankTotals>>, now_ns: u64) {
         let Some(totals) = totals else {
             *self = Self::default();

@@ -3,11 +3,12 @@
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use caldera_engine::RankStatistics;
+use caldera_system::NodeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::formation::{ChannelKind, Heartbeat};
+use crate::formation::{ChannelKind, Heartbeat, Waiver};
 
 /// Covers everything that nodes exchange: these messages, request messages, step plans and collective frames.
 /// It is sent before any postcard message, because postcard cannot skip unknown fields.
@@ -44,6 +45,8 @@ pub enum Purpose {
     Diagnose,
     /// Continues as `saved_requests` defines.
     SavedRequests,
+    /// Answered with whether the node accepts it.
+    GrantWaiver(Waiver),
 }
 
 /// The acceptor's incarnation, or the reason for its refusal.
@@ -78,6 +81,8 @@ pub struct NodeReport {
     pub is_draining: bool,
     pub is_disk_nearly_full: bool,
     pub load_progress: f64,
+    /// The nodes for whose absence this node has loaded its standby copies.
+    pub covered_absences: NodeSet,
     /// The rank is busy in one long unit of work, so neither it nor the ranks that wait for it are stalled.
     pub is_in_long_computation: bool,
     pub compute_ms_per_step: Option<f64>,

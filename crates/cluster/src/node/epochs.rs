@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, LinkKeys, Topology};
-use caldera_requests::{Epoch, LeaderScheduler, RequestService};
+use caldera_engine::EpochError;
+use caldera_requests::{Epoch, EpochEnd, LeaderScheduler, RequestService};
+use caldera_system::NodeSet;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -13,7 +15,7 @@ use super::observer::Observer;
 use super::plan::NodePlan;
 use super::rank_thread::RankThread;
 use crate::config::ClusterConfig;
-use crate::formation::EndCause;
+use crate::formation::{EndCause, StoreState};
 use crate::network::{DataLink, EpochSession, Membership};
 
 /// A compute thread that has not returned this long after its epoch ended is hung, and only a restart frees it.
@@ -44,7 +46,8 @@ impl EpochRunner {
         stopped.run_until_cancelled(rank_thread.wait_until_loaded()).await.transpose()?;
         let mut retry_delay = Duration::ZERO;
         loop {
-            self.membership.report_prepared(self.requests.get_last_epoch_counter());
+            let epoch_counter = self.requests.get_last_epoch_counter();
+            self.membership.report_prepared(StoreState { epoch_counter, ..StoreState::default() });
             let Some(Some(session)) = stopped.run_until_cancelled(sessions.recv()).await else { return Ok(()) };
             let start = Instant::now();
             self.run_epoch(&rank_thread, session).await?;
@@ -59,28 +62,32 @@ impl EpochRunner {
 
     /// Returns when the epoch has ended and the rank and the request service have both left it.
     async fn run_epoch(&self, rank_thread: &RankThread, session: EpochSession) -> Result<()> {
-        let (epoch_id, ended) = (session.id, session.ended.clone());
-        let end_epoch = |message: String| self.membership.end_epoch(epoch_id, EndCause::Failed(message));
-        let communicator = match ended.run_until_cancelled(self.create_communicator(epoch_id)).await {
+        let (epoch_id, members, ended) = (session.id, session.members, session.ended.clone());
+        let end_epoch = |cause: EndCause| self.membership.end_epoch(epoch_id, cause);
+        let communicator = match ended.run_until_cancelled(self.create_communicator(epoch_id, members)).await {
             Some(Ok(communicator)) => communicator,
             Some(Err(error)) => {
-                end_epoch(format!("{error:#}"));
+                end_epoch(EndCause::LinkFailed(format!("{error:#}")));
                 return Ok(());
             }
             None => return Ok(()),
         };
         let link_monitor = communicator.get_monitor();
-        let (joined, rank_ended) = rank_thread.start_epoch(communicator);
+        let (joined, rank_ended) =
+            rank_thread.start_epoch(communicator, members.first() == Some(self.plan.rank_options.rank));
         let run_requests = async {
             if let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await {
                 self.observer.set_rank_joined();
-                end_epoch(self.run_requests(session, scheduler).await);
+                end_epoch(EndCause::Failed(self.run_requests(session, scheduler).await.to_string()));
             }
         };
         let supervise_rank = async {
             let mut rank_ended = std::pin::pin!(rank_ended);
             if let Some(error) = ended.run_until_cancelled(&mut rank_ended).await {
-                end_epoch(error?.to_string());
+                end_epoch(match error? {
+                    error @ (EpochError::Collective(_) | EpochError::Ended) => EndCause::LinkFailed(error.to_string()),
+                    error => EndCause::Failed(error.to_string()),
+                });
                 return Ok(());
             }
             link_monitor.abort();
@@ -94,8 +101,8 @@ impl EpochRunner {
         rank_result
     }
 
-    async fn create_communicator(&self, epoch_id: u64) -> Result<Communicator> {
-        let data_links = self.membership.connect_links(epoch_id).await?;
+    async fn create_communicator(&self, epoch_id: u64, members: NodeSet) -> Result<Communicator> {
+        let data_links = self.membership.connect_links(epoch_id, members).await?;
         let sockets =
             data_links.iter().map(|link| Ok((link.peer_rank, link.stream.try_clone()?))).collect::<Result<_>>()?;
         let create_link = |DataLink { peer_rank, stream, send_key, receive_key }| Link {
@@ -117,14 +124,16 @@ impl EpochRunner {
     }
 
     /// Returns why the request service left the epoch.
-    async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> String {
-        let EpochSession { id, counter, receiver, ended } = session;
+    async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> EpochEnd {
+        let EpochSession { id, counter, members, receiver, ended } = session;
         let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
+        // The request service numbers the members from 0.
+        let nodes: Vec<_> = members.iter().collect();
         let epoch = Epoch {
             counter,
-            rank: self.plan.rank_options.rank,
-            node_names: self.config.nodes.iter().map(|node| node.name.clone()).collect(),
-            send: Box::new(move |peer_rank, message| send_membership.send_message(id, peer_rank, message)),
+            rank: members.find_position(self.plan.rank_options.rank).expect("a node is a member of its epoch"),
+            node_names: nodes.iter().map(|&node| self.config.nodes[node].name.clone()).collect(),
+            send: Box::new(move |peer_rank, message| send_membership.send_message(id, nodes[peer_rank], message)),
             receiver,
             lease: Box::new(move || lease_membership.has_lease(id)),
             ended,
@@ -137,7 +146,7 @@ impl EpochRunner {
             std::future::pending().await
         };
         tokio::select! {
-            end = self.requests.run_epoch(epoch, scheduler) => end.to_string(),
+            end = self.requests.run_epoch(epoch, scheduler) => end,
             never = report_joined => never,
         }
     }

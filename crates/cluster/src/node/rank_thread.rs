@@ -10,11 +10,11 @@ use tokio::sync::oneshot;
 
 use super::observer::Observer;
 use super::plan::NodePlan;
-use crate::formation::LEADER_RANK;
 use crate::panic_guard::PanicGuard;
 
 struct EpochJob {
     communicator: Communicator,
+    is_leader: bool,
     joined: oneshot::Sender<Option<LeaderScheduler>>,
     ended: oneshot::Sender<EpochError>,
 }
@@ -40,9 +40,8 @@ impl RankThread {
                     }
                     observer.set_rank_monitor(rank.get_monitor());
                     let _ = loaded_sender.send(Ok(()));
-                    let is_leader = plan.rank_options.rank == LEADER_RANK;
                     job_receiver.into_iter().for_each(|job| {
-                        run_job(&mut rank, job, is_leader);
+                        run_job(&mut rank, job);
                         // Each epoch's link buffers take other addresses, so the heap's resident size would creep upwards.
                         caldera_system::release_free_memory();
                     });
@@ -63,16 +62,17 @@ impl RankThread {
     pub fn start_epoch(
         &self,
         communicator: Communicator,
+        is_leader: bool,
     ) -> (oneshot::Receiver<Option<LeaderScheduler>>, oneshot::Receiver<EpochError>) {
         let ((joined, joined_receiver), (ended, ended_receiver)) = (oneshot::channel(), oneshot::channel());
         // The thread outlives `self.jobs`.
-        let _ = self.jobs.send(EpochJob { communicator, joined, ended });
+        let _ = self.jobs.send(EpochJob { communicator, is_leader, joined, ended });
         (joined_receiver, ended_receiver)
     }
 }
 
 /// The receivers are closed only during shutdown, which also aborts `communicator`.
-fn run_job(rank: &mut Rank, EpochJob { mut communicator, joined, ended }: EpochJob, is_leader: bool) {
+fn run_job(rank: &mut Rank, EpochJob { mut communicator, is_leader, joined, ended }: EpochJob) {
     let error = match rank.join_epoch(&mut communicator) {
         Ok(limits) => {
             let (scheduler, port) = is_leader.then(|| LeaderScheduler::create(limits)).unzip();

@@ -1,5 +1,6 @@
 //! Checks the formation state machine without sockets: exhaustively for small groups, and by simulation with time.
 
+mod histories;
 mod model;
 mod simulation;
 mod stalls;

@@ -83,15 +83,15 @@ fn form_group(mut world: World) -> World {
 
 #[test]
 fn two_nodes_and_a_cable_start_and_survive_two_faults() {
-    check_model(World::new(2, &[(0, 1)]), 2);
+    check_model(World::new(2, &[(0, 1)], 0), 2);
 }
 
 #[test]
 fn two_nodes_start_and_survive_three_faults() {
-    check_model(World::new(2, &[]), 3);
+    check_model(World::new(2, &[], 0), 3);
 }
 
 #[test]
 fn three_serving_nodes_survive_one_fault() {
-    check_model(form_group(World::new(3, &[])), 1);
+    check_model(form_group(World::new(3, &[], 0)), 1);
 }

@@ -2,11 +2,12 @@
 
 use caldera_cluster::formation::EndCause;
 use caldera_cluster::formation::HEARTBEAT_INTERVAL_NS;
+use caldera_system::NodeSet;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::world::{Event, IDENTITY, World};
+use crate::world::{CaughtUpRule, Event, IDENTITY, LOST_WRITE, Process, World};
 
 const STEP_MS: u64 = 10;
 const HALT_LIMIT_MS: u64 = 2000;
@@ -30,6 +31,10 @@ enum FaultKind {
     Cut {
         connection: usize,
         side: usize,
+    },
+    /// Nothing passes between `side` and the other nodes.
+    Partition {
+        side: NodeSet,
     },
     Instant(Event),
 }
@@ -57,7 +62,24 @@ impl Simulation {
         let rank_count = random.random_range(2..=8);
         let pairs = (0..rank_count).flat_map(|high| (0..high).map(move |low| (low, high)));
         let cables: Vec<_> = pairs.filter(|&(low, high)| low + 1 == high || random.random_bool(0.3)).collect();
-        let world = World::new(rank_count, &cables);
+        Self::with_world(seed, World::new(rank_count, &cables, 0), random)
+    }
+
+    /// Returns a serving group of 3 to 8 nodes with `max_missing_nodes = 1`, whose cables include a ring.
+    fn start_tolerant_group(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let rank_count = random.random_range(3..=8);
+        let pairs = (0..rank_count).flat_map(|high| (0..high).map(move |low| (low, high)));
+        let is_in_ring = |low: usize, high: usize| [1, rank_count - 1].contains(&(high - low));
+        let cables: Vec<_> = pairs.filter(|&(low, high)| is_in_ring(low, high) || random.random_bool(0.3)).collect();
+        let mut simulation = Self::with_world(seed, World::new(rank_count, &cables, 1), random);
+        simulation.run_until(1000);
+        assert!(simulation.world.is_group_serving(), "seed {seed}");
+        simulation
+    }
+
+    fn with_world(seed: u64, world: World, mut random: ChaCha8Rng) -> Self {
+        let rank_count = world.processes.len();
         let next_tick_ms = (0..rank_count).map(|_| random.random_range(0..200)).collect();
         Self { seed, events: world.list_progress_events(), world, random, faults: Vec::new(), now_ms: 0, next_tick_ms }
     }
@@ -66,13 +88,16 @@ impl Simulation {
         let random = &mut self.random;
         let rank = random.random_range(0..self.world.processes.len());
         let (connection, side) = (random.random_range(0..self.world.connections.len()), random.random_range(0..2));
-        let kind = match random.random_range(0..7) {
+        let kind = match random.random_range(0..7 + 3 * self.world.max_missing_count) {
             0 => FaultKind::Pause { rank },
             1 => FaultKind::Crash { rank, is_power_loss: random.random() },
             2 => FaultKind::Mismatch { rank },
             3 | 4 => FaultKind::Cut { connection, side },
             5 => FaultKind::Instant(Event::Reset { connection, side }),
-            _ => FaultKind::Instant(Event::Fail { rank }),
+            6 => FaultKind::Instant(Event::Fail { rank }),
+            7 => FaultKind::Instant(Event::LoseStore { rank }),
+            8 => FaultKind::Partition { side: NodeSet::from_node(rank) },
+            _ => FaultKind::Partition { side: NodeSet::from_count(self.world.processes.len() / 2) },
         };
         // Half of the faults start during the recovery from the previous one.
         let previous_end_ms = self.faults.last().map_or(0, |fault| fault.end_ms);
@@ -94,6 +119,10 @@ impl Simulation {
     fn can_receive(&self, connection: usize, side: usize) -> bool {
         self.is_running(self.world.connections[connection].ranks[side])
             && !self.is_active(|kind| kind == FaultKind::Cut { connection, side })
+            && !self.is_active(|kind| {
+                let [a, b] = self.world.connections[connection].ranks;
+                matches!(kind, FaultKind::Partition { side } if side.contains(a) != side.contains(b))
+            })
     }
 
     fn is_possible(&self, event: Event) -> bool {
@@ -156,18 +185,49 @@ impl Simulation {
         }
     }
 
+    /// Returns whether a group of `members` needs the node or the connection that `kind` has made fail.
+    fn is_affected(&self, members: NodeSet, kind: FaultKind) -> bool {
+        match kind {
+            FaultKind::Pause { rank } | FaultKind::Crash { rank, .. } | FaultKind::Mismatch { rank } => {
+                members.contains(rank)
+            }
+            FaultKind::Cut { connection, .. } => {
+                self.world.connections[connection].ranks.iter().all(|&rank| members.contains(rank))
+            }
+            FaultKind::Partition { side } => !members.is_subset(side) && !(members & side).is_empty(),
+            FaultKind::Instant(_) => false,
+        }
+    }
+
     fn check_invariants(&self) {
         let Self { seed, world, faults, now_ms, .. } = self;
-        assert_eq!(world.violation, None, "seed {seed} at {now_ms} ms: {faults:?}");
+        if world.caught_up_rule == CaughtUpRule::AtSync {
+            assert_eq!(world.violation, None, "seed {seed} at {now_ms} ms: {faults:?}");
+        }
         let is_overdue = |fault: &&Fault| (fault.start_ms + HALT_LIMIT_MS..fault.end_ms).contains(now_ms);
-        if let Some(fault) = faults.iter().filter(is_overdue).find(|fault| !matches!(fault.kind, FaultKind::Instant(_)))
-        {
-            for (rank, process) in world.processes.iter().enumerate() {
+        for fault in faults.iter().filter(is_overdue) {
+            for (rank, Process { formation, .. }) in world.processes.iter().enumerate() {
                 // Paused nodes are included: they must have no lease at the instant at which they wake.
-                let has_lease = process.formation.has_lease(world.get_clock_ns(rank));
-                assert!(!has_lease, "seed {seed}: rank {rank} has a lease at {now_ms} ms, despite {fault:?}");
+                let is_late = formation.has_lease(world.get_clock_ns(rank))
+                    && self.is_affected(formation.get_members(), fault.kind);
+                assert!(!is_late, "seed {seed}: rank {rank} has a lease at {now_ms} ms, despite {fault:?}");
             }
         }
+    }
+
+    /// Runs `fault_count` random faults, and returns the time at which the last one ends.
+    fn run_random_faults(&mut self, fault_count: u64) -> u64 {
+        for _ in 0..fault_count {
+            let fault = self.draw_fault();
+            self.faults.push(fault);
+        }
+        let offset_ms = self.now_ms;
+        for fault in &mut self.faults {
+            (fault.start_ms, fault.end_ms) = (fault.start_ms + offset_ms, fault.end_ms + offset_ms);
+        }
+        let healed_ms = self.faults.iter().map(|fault| fault.end_ms).max().unwrap();
+        self.run_until(healed_ms);
+        healed_ms
     }
 }
 
@@ -185,11 +245,7 @@ fn run_seeds(seed_count: u64, run_seed: impl Fn(u64) + Sync) {
 fn faults_halt_the_group_in_time_and_it_forms_again() {
     run_seeds(4000, |seed| {
         let mut simulation = Simulation::new(seed);
-        for _ in 0..=seed % 5 {
-            let fault = simulation.draw_fault();
-            simulation.faults.push(fault);
-        }
-        let healed_ms = simulation.faults.iter().map(|fault| fault.end_ms).max().unwrap();
+        let healed_ms = simulation.run_random_faults(1 + seed % 5);
         simulation.run_until(healed_ms + RECOVERY_LIMIT_MS);
         let epoch = simulation.world.get_epoch(0).cloned();
         assert!(simulation.world.is_group_serving(), "seed {seed}: {:?}", simulation.faults);
@@ -232,4 +288,88 @@ fn node_that_wakes_from_a_pause_blames_no_peer() {
             assert!(matches!(end.cause, EndCause::Paused { .. }), "seed {seed}: {end:?}");
         }
     });
+}
+
+#[test]
+fn overlapping_pauses_of_600_ms_end_no_epoch() {
+    run_seeds(500, |seed| {
+        let mut simulation = Simulation::start_tolerant_group(seed);
+        let epoch = simulation.world.get_epoch(0).cloned();
+        let (first_rank, first_ms) = (seed as usize % 3, 1000 + simulation.random.random_range(0..20) * STEP_MS);
+        let second_ms = first_ms + simulation.random.random_range(0..60) * STEP_MS;
+        for (rank, start_ms) in [(first_rank, first_ms), ((first_rank + 1) % 3, second_ms)] {
+            simulation.faults.push(Fault { kind: FaultKind::Pause { rank }, start_ms, end_ms: start_ms + 600 });
+        }
+        simulation.run_until(4500);
+        assert_eq!(simulation.world.get_epoch(0), epoch.as_ref(), "seed {seed}: {:?}", simulation.faults);
+    });
+}
+
+#[test]
+fn others_serve_without_any_one_node_and_readmit_it() {
+    const FAILOVER_LIMIT_MS: u64 = 1700;
+    run_seeds(600, |seed| {
+        let mut simulation = Simulation::start_tolerant_group(seed);
+        let (all_nodes, mut start_ms) = (simulation.world.get_all_nodes(), 1000);
+        // A different node is missing in each of three consecutive reduced epochs.
+        for (index, rank) in all_nodes.iter().cycle().skip(seed as usize % 8).take(3).enumerate() {
+            let kind = match (seed as usize / 8 + index) % 4 {
+                0 => FaultKind::Pause { rank },
+                1 => FaultKind::Partition { side: NodeSet::from_node(rank) },
+                variant => FaultKind::Crash { rank, is_power_loss: variant == 2 },
+            };
+            simulation.faults.push(Fault { kind, start_ms, end_ms: start_ms + 2500 });
+            simulation.run_until(start_ms + FAILOVER_LIMIT_MS);
+            assert_eq!(simulation.world.find_serving_members(), Some(all_nodes.without(rank)), "seed {seed}: {kind:?}");
+            let member = all_nodes.without(rank).first().unwrap();
+            let epoch = simulation.world.get_epoch(member).cloned();
+            simulation.run_until(start_ms + 2500);
+            assert_eq!(simulation.world.get_epoch(member), epoch.as_ref(), "seed {seed}: {kind:?}");
+            start_ms += 3500;
+            simulation.run_until(start_ms);
+            assert!(simulation.world.is_group_serving(), "seed {seed}: {kind:?}");
+        }
+    });
+}
+
+#[test]
+fn flapping_node_is_readmitted_ever_later() {
+    let mut simulation = Simulation::start_tolerant_group(1);
+    let mut delays_s = Vec::new();
+    for _ in 0..4 {
+        let (kind, start_ms) = (FaultKind::Crash { rank: 1, is_power_loss: false }, simulation.now_ms);
+        simulation.faults.push(Fault { kind, start_ms, end_ms: start_ms + 500 });
+        simulation.run_until(start_ms + 500);
+        while !simulation.world.is_group_serving() {
+            simulation.run_until(simulation.now_ms + STEP_MS);
+        }
+        delays_s.push((simulation.now_ms - start_ms - 500) / 1000);
+    }
+    assert_eq!(delays_s, [0, 2, 4, 8]);
+}
+
+#[test]
+fn reduced_groups_lose_no_write_and_end_as_a_full_group() {
+    const MAX_READMISSION_MS: u64 = 70_000;
+    run_seeds(1500, |seed| {
+        let mut simulation = Simulation::start_tolerant_group(seed);
+        let healed_ms = simulation.run_random_faults(2 + seed % 6);
+        simulation.run_until(healed_ms + RECOVERY_LIMIT_MS);
+        assert!(simulation.world.find_serving_members().is_some(), "seed {seed}: {:?}", simulation.faults);
+        while !simulation.world.is_group_serving() {
+            assert!(simulation.now_ms < healed_ms + MAX_READMISSION_MS, "seed {seed}: {:?}", simulation.faults);
+            simulation.run_until(simulation.now_ms + 100);
+        }
+    });
+}
+
+#[test]
+fn simulation_finds_a_lost_write_without_the_caught_up_rule() {
+    let loses_write = |seed: u64| {
+        let mut simulation = Simulation::start_tolerant_group(seed);
+        simulation.world.caught_up_rule = CaughtUpRule::Always;
+        simulation.run_random_faults(2 + seed % 6);
+        simulation.world.violation == Some(LOST_WRITE)
+    };
+    println!("first seed: {}", (0..1500).find(|&seed| loses_write(seed)).expect("no seed loses a write"));
 }

@@ -2,15 +2,33 @@
 
 use std::collections::VecDeque;
 
-use caldera_cluster::formation::{Action, ChannelId, ChannelKind, EndCause, Epoch, Formation, Heartbeat, Stage};
+use caldera_cluster::formation::{
+    Action, ChannelId, ChannelKind, EndCause, Epoch, Formation, GroupRules, Heartbeat, Stage, StoreState, Waiver,
+};
+use caldera_system::NodeSet;
 
 pub const IDENTITY: u64 = 7;
+pub const LOST_WRITE: &str = "a group that serves has the latest confirmed write";
+
+/// When a process reports that it is caught up. Only `AtSync` is right; the others show that the checks can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CaughtUpRule {
+    AtSync,
+    AtServing,
+    Always,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Process {
     pub formation: Formation,
-    /// The highest epoch counter on its disk.
+    /// The highest epoch counter on its disk. Each epoch that serves confirms one write, for which this also stands.
     pub stored_counter: u64,
+    /// It has synced a merge since it started or lost its store.
+    pub has_synced: bool,
+    has_served: bool,
+    /// Its disk was emptied after its last merge.
+    is_disk_replaced: bool,
+    loss_count: u64,
     /// The attempt number with which this process joined its latest epoch.
     last_joined_attempt: Option<u64>,
 }
@@ -56,6 +74,14 @@ pub enum Event {
         has_empty_disk: bool,
         identity: u64,
     },
+    /// The store of a running process is damaged.
+    LoseStore {
+        rank: usize,
+    },
+    /// The operator runs `caldera failover`, and has checked that two of the other disks are intact.
+    Failover {
+        absent_node: usize,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -63,6 +89,10 @@ pub struct World {
     pub processes: Vec<Process>,
     pub connections: Vec<Connection>,
     pub now_ns: u64,
+    rules: GroupRules,
+    pub max_missing_count: usize,
+    pub caught_up_rule: CaughtUpRule,
+    /// The source of incarnations and waiver IDs.
     next_incarnation: u64,
     /// The latest epoch in which any node served.
     served_epoch: Option<Epoch>,
@@ -71,7 +101,8 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(rank_count: usize, cables: &[(usize, usize)]) -> Self {
+    pub fn new(rank_count: usize, cables: &[(usize, usize)], max_missing_count: usize) -> Self {
+        let rules = GroupRules::new(rank_count, cables, max_missing_count);
         let controls = (0..rank_count).flat_map(|high| (0..high).map(move |low| ([low, high], ChannelKind::Control)));
         let cables = cables.iter().map(|&(a, b)| ([a.min(b), a.max(b)], ChannelKind::Cable));
         let create_connection =
@@ -81,22 +112,33 @@ impl World {
             processes: Vec::new(),
             connections,
             now_ns: 0,
+            rules,
+            max_missing_count,
+            caught_up_rule: CaughtUpRule::AtSync,
             next_incarnation: 0,
             served_epoch: None,
             violation: None,
         };
-        world.processes = (0..rank_count).map(|rank| world.create_process(rank, rank_count, 0, IDENTITY)).collect();
+        world.processes = (0..rank_count).map(|rank| world.create_process(rank, 0, IDENTITY)).collect();
         world
     }
 
-    fn create_process(&mut self, rank: usize, rank_count: usize, stored_counter: u64, identity: u64) -> Process {
-        let cables =
-            self.connections.iter().filter(|cable| cable.kind == ChannelKind::Cable && cable.ranks.contains(&rank));
-        let neighbors: Vec<_> = cables.map(|cable| cable.ranks[0] + cable.ranks[1] - rank).collect();
+    pub fn with_mesh_cables(rank_count: usize, max_missing_count: usize) -> Self {
+        let cables: Vec<_> = (0..rank_count).flat_map(|high| (0..high).map(move |low| (low, high))).collect();
+        Self::new(rank_count, &cables, max_missing_count)
+    }
+
+    fn create_process(&mut self, rank: usize, stored_counter: u64, identity: u64) -> Process {
         self.next_incarnation += 1;
-        let mut formation = Formation::new(rank, rank_count, &neighbors, self.next_incarnation);
+        let mut formation = Formation::new(rank, self.rules.clone(), self.next_incarnation);
         formation.handle_identity(identity, self.get_clock_ns(rank));
-        Process { formation, stored_counter, last_joined_attempt: None }
+        formation.handle_coverage(self.get_all_nodes(), self.get_clock_ns(rank));
+        let (has_synced, has_served, is_disk_replaced, loss_count, last_joined_attempt) = Default::default();
+        Process { formation, stored_counter, has_synced, has_served, is_disk_replaced, loss_count, last_joined_attempt }
+    }
+
+    pub fn get_all_nodes(&self) -> NodeSet {
+        self.rules.get_all_nodes()
     }
 
     /// The clocks of the nodes differ by hours.
@@ -112,9 +154,19 @@ impl World {
         self.processes[rank].formation.get_own_announcement().epoch.as_ref()
     }
 
+    fn has_all_members(&self, epoch: &Epoch) -> bool {
+        epoch.members.iter().all(|rank| self.get_epoch(rank) == Some(epoch))
+    }
+
+    /// Returns the members of the epoch in which all members serve.
+    pub fn find_serving_members(&self) -> Option<NodeSet> {
+        let epochs = self.get_all_nodes().iter().filter_map(|rank| self.get_epoch(rank));
+        let mut lists = epochs.filter(|epoch| self.has_all_members(epoch)).map(|epoch| epoch.members);
+        lists.find(|members| members.iter().all(|rank| self.get_stage(rank) == Stage::Serving))
+    }
+
     pub fn is_group_serving(&self) -> bool {
-        (0..self.processes.len())
-            .all(|rank| self.get_stage(rank) == Stage::Serving && self.get_epoch(rank) == self.get_epoch(0))
+        self.find_serving_members() == Some(self.get_all_nodes())
     }
 
     fn get_channel_id(&self, connection: usize, side: usize) -> ChannelId {
@@ -142,13 +194,18 @@ impl World {
                 is_open[side] && (!inboxes[side].is_empty() || !is_open[1 - side])
             }
             Event::Prepare { rank } => matches!(self.get_stage(rank), Stage::Loading | Stage::Stopping),
-            // The merge of the request store completes only if every node takes part.
+            // The merge of the request store completes only if every member takes part.
             Event::Join { rank } => {
                 self.get_stage(rank) == Stage::Joining
-                    && (0..self.processes.len()).all(|other| self.get_epoch(other) == self.get_epoch(rank))
+                    && self.get_epoch(rank).is_some_and(|epoch| self.has_all_members(epoch))
             }
             Event::Reset { connection, side } => self.connections[connection].is_open[side],
-            Event::Fail { rank } => self.get_epoch(rank).is_some(),
+            Event::Fail { rank } | Event::LoseStore { rank } => self.get_epoch(rank).is_some(),
+            Event::Failover { absent_node } => {
+                let members = self.get_all_nodes().without(absent_node);
+                !self.is_group_serving()
+                    && members.iter().filter(|&rank| !self.processes[rank].is_disk_replaced).count() > 1
+            }
             Event::Tick { .. } | Event::Restart { .. } => true,
         }
     }
@@ -164,6 +221,14 @@ impl World {
         });
         let rank_events = (0..self.processes.len()).flat_map(|rank| [Event::Prepare { rank }, Event::Join { rank }]);
         connection_events.chain(rank_events).collect()
+    }
+
+    pub fn apply_if_enabled(&mut self, event: Event) -> bool {
+        let is_enabled = self.is_enabled(event);
+        if is_enabled {
+            self.apply_event(event);
+        }
+        is_enabled
     }
 
     pub fn apply_event(&mut self, event: Event) {
@@ -192,8 +257,14 @@ impl World {
                 self.run_handler(rank, |formation, now_ns| formation.handle_closed(id, now_ns));
             }
             Event::Prepare { rank } => {
-                let stored_counter = self.processes[rank].stored_counter;
-                self.run_handler(rank, |formation, now_ns| formation.handle_prepared(stored_counter, now_ns));
+                let Process { stored_counter, has_synced, has_served, loss_count, .. } = self.processes[rank];
+                let is_caught_up = match self.caught_up_rule {
+                    CaughtUpRule::AtSync => has_synced,
+                    CaughtUpRule::AtServing => has_served,
+                    CaughtUpRule::Always => true,
+                };
+                let store = StoreState { epoch_counter: stored_counter, is_caught_up, loss_count };
+                self.run_handler(rank, |formation, now_ns| formation.handle_prepared(store, now_ns));
             }
             Event::Join { rank } => {
                 self.record_served_epoch(rank);
@@ -203,6 +274,19 @@ impl World {
             Event::Fail { rank } => {
                 self.run_handler(rank, |formation, now_ns| formation.handle_failure(EndCause::StoreStalled, now_ns))
             }
+            Event::LoseStore { rank } => {
+                let process = &mut self.processes[rank];
+                (process.stored_counter, process.has_synced, process.has_served) = (0, false, false);
+                (process.is_disk_replaced, process.loss_count) = (true, process.loss_count + 1);
+                self.apply_event(Event::Fail { rank });
+            }
+            Event::Failover { absent_node } => {
+                self.next_incarnation += 1;
+                let waiver = Waiver { absent_node, id: self.next_incarnation };
+                for rank in self.get_all_nodes().without(absent_node) {
+                    self.run_handler(rank, |formation, now_ns| _ = formation.handle_waiver(waiver, now_ns));
+                }
+            }
             Event::Restart { rank, has_empty_disk, identity } => {
                 for connection in &mut self.connections {
                     if let Some(side) = connection.ranks.iter().position(|&end| end == rank) {
@@ -211,10 +295,9 @@ impl World {
                     }
                 }
                 let stored_counter = if has_empty_disk { 0 } else { self.processes[rank].stored_counter };
-                self.processes[rank] = self.create_process(rank, self.processes.len(), stored_counter, identity);
-                if self.processes.iter().all(|process| process.stored_counter == 0) {
-                    self.served_epoch = None;
-                }
+                let is_disk_replaced = has_empty_disk || self.processes[rank].is_disk_replaced;
+                self.processes[rank] =
+                    Process { is_disk_replaced, ..self.create_process(rank, stored_counter, identity) };
             }
         }
     }
@@ -225,19 +308,28 @@ impl World {
 
     fn record_served_epoch(&mut self, rank: usize) {
         let epoch = self.get_epoch(rank).cloned().expect("a joining node has an epoch");
-        let is_ordered =
-            self.served_epoch.as_ref().is_none_or(|served| *served == epoch || served.counter < epoch.counter);
-        self.check_property(is_ordered, "served epochs have increasing counters while one disk survives");
-        let has_one_identity = self.processes.iter().all(|process| {
-            process.formation.get_own_announcement().identity
-                == self.processes[0].formation.get_own_announcement().identity
-        });
+        let members = epoch.members;
+        self.processes[rank].has_served = true;
+        if self.served_epoch.as_ref() == Some(&epoch) {
+            return;
+        }
+        if let Some(served_counter) = self.served_epoch.as_ref().map(|served| served.counter) {
+            // A full group forms even if no disk has the write any more.
+            let has_write = members.iter().any(|member| self.processes[member].stored_counter == served_counter);
+            self.check_property(has_write || members == self.get_all_nodes(), LOST_WRITE);
+            self.check_property(!has_write || served_counter < epoch.counter, "served epochs have increasing counters");
+        }
+        let get_identity = |member: usize| self.processes[member].formation.get_own_announcement().identity;
+        let has_one_identity = members.iter().all(|member| get_identity(member) == get_identity(rank));
         self.check_property(has_one_identity, "the members of a served epoch have one identity");
-        self.processes.iter_mut().for_each(|process| process.stored_counter = epoch.counter);
+        for member in members {
+            let process = &mut self.processes[member];
+            (process.stored_counter, process.has_synced, process.is_disk_replaced) = (epoch.counter, true, false);
+        }
         self.served_epoch = Some(epoch);
     }
 
-    fn run_handler(&mut self, rank: usize, handler: impl FnOnce(&mut Formation, u64)) {
+    pub fn run_handler(&mut self, rank: usize, handler: impl FnOnce(&mut Formation, u64)) {
         let (now_ns, previous_stage) = (self.get_clock_ns(rank), self.get_stage(rank));
         handler(&mut self.processes[rank].formation, now_ns);
         for action in self.processes[rank].formation.take_actions() {
@@ -254,17 +346,17 @@ impl World {
                     connection.inboxes[side].clear();
                 }
                 Action::StartEpoch(epoch) => {
-                    let nonce = epoch.nonces[rank];
+                    let nonce = epoch.nonces[epoch.members.find_position(rank).expect("a node is in its epoch")];
                     let previous_attempt = self.processes[rank].last_joined_attempt.replace(nonce.attempt);
                     self.check_property(
                         nonce.incarnation == self.get_incarnation(rank),
                         "a process joins only with its own nonce",
                     );
                     self.check_property(previous_attempt < Some(nonce.attempt), "a nonce is used for one epoch");
-                    let is_prepared = matches!(previous_stage, Stage::Waiting | Stage::Ready) || rank == 0;
+                    let is_prepared = previous_stage == Stage::Waiting || epoch.members.first() == Some(rank);
                     self.check_property(is_prepared, "a follower joins only after its earlier work has returned");
                 }
-                Action::EndEpoch(_) => {
+                Action::EndEpoch => {
                     self.check_property(self.get_stage(rank) == Stage::Stopping, "a node stops before it rejoins")
                 }
             }

@@ -4,9 +4,10 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use caldera_cluster::formation::EndCause;
+use caldera_cluster::formation::{EndCause, StoreState};
 use caldera_cluster::network::{Credentials, DataLink, EpochSession, LocalNode, LocalProgress, Membership, NodeReport};
 use caldera_cluster::{ClusterConfig, ClusterStatus, GroupState, LocalClusterOptions, Settings, write_local_cluster};
+use caldera_system::{MAX_RANK_COUNT, NodeSet};
 use tempfile::TempDir;
 use tokio::sync::mpsc;
 
@@ -74,6 +75,7 @@ impl LocalNode for SharedRank {
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
         let rank = self.0.lock().unwrap();
         report.epoch_id = rank.epoch_id;
+        report.covered_absences = NodeSet::from_count(MAX_RANK_COUNT);
         report.links.iter_mut().for_each(|link| link.sent_byte_count = rank.sent_byte_count);
         rank.progress
     }
@@ -95,7 +97,7 @@ impl TestNode {
 
     pub fn finish_loading(self, model_hash: &str) -> Self {
         self.membership.report_identity(vec![("model hash".to_owned(), model_hash.to_owned())]);
-        self.membership.report_prepared(0);
+        self.membership.report_prepared(StoreState::default());
         self
     }
 
@@ -121,22 +123,22 @@ async fn run_epochs(
     rank: Arc<SharedRank>,
     mut sessions: mpsc::UnboundedReceiver<EpochSession>,
 ) {
-    while let Some(EpochSession { id, counter, mut receiver, ended }) = sessions.recv().await {
+    while let Some(EpochSession { id, counter, members, mut receiver, ended }) = sessions.recv().await {
         let work = async {
-            match membership.connect_links(id).await {
+            match membership.connect_links(id, members).await {
                 Ok(links) => {
                     let links = tokio::task::spawn_blocking(move || exchange_keys(links)).await.unwrap();
                     *rank.0.lock().unwrap() = ScriptedRank { epoch_id: Some(id), links, ..ScriptedRank::default() };
                     membership.report_joined(id);
                 }
-                Err(error) => membership.end_epoch(id, EndCause::Failed(format!("{error:#}"))),
+                Err(error) => membership.end_epoch(id, EndCause::LinkFailed(format!("{error:#}"))),
             }
             while let Some(message) = receiver.recv().await {
                 rank.0.lock().unwrap().messages.push(message);
             }
         };
         ended.run_until_cancelled(work).await;
-        membership.report_prepared(counter);
+        membership.report_prepared(StoreState { epoch_counter: counter, is_caught_up: true, loss_count: 0 });
     }
 }
 

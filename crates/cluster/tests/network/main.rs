@@ -1,5 +1,6 @@
 //! Groups of `Membership`s in one process, on real sockets, with a scripted rank.
 
+mod failover;
 mod faults;
 mod forming;
 mod group;

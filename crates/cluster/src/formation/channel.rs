@@ -1,0 +1,67 @@
+//! The timeouts of one connection.
+
+use std::ops::Range;
+
+use super::messages::{Announcement, ChannelId, Echo, EndCause, Heartbeat};
+use super::{LEASE_DURATION_NS, SILENCE_TIMEOUT_NS};
+
+/// The most that a pause of this process extends a timeout, so that a channel still expires within 2 s.
+const MAX_PAUSE_CREDIT_NS: u64 = 800_000_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Channel {
+    pub peer_incarnation: u64,
+    /// The arrival of the latest heartbeat, or the time of connection.
+    pub received_ns: u64,
+    /// `sent_ns` of the latest heartbeat.
+    peer_sent_ns: Option<u64>,
+    /// When this node sent the latest heartbeat that the peer has echoed, or the time of connection.
+    echoed_ns: u64,
+    /// `None` until the first echo.
+    pub round_trip_ns: Option<u64>,
+    pub announcement: Option<Announcement>,
+}
+
+impl Channel {
+    pub fn new(peer_incarnation: u64, now_ns: u64) -> Self {
+        Self {
+            peer_incarnation,
+            received_ns: now_ns,
+            peer_sent_ns: None,
+            echoed_ns: now_ns,
+            round_trip_ns: None,
+            announcement: None,
+        }
+    }
+
+    /// Returns whether this is the first heartbeat.
+    pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, now_ns: u64) -> bool {
+        self.received_ns = now_ns;
+        if let Some(echo) = heartbeat.echo {
+            self.echoed_ns = echo.sent_ns.min(now_ns);
+            self.round_trip_ns = Some((now_ns - self.echoed_ns).saturating_sub(echo.hold_ns));
+        }
+        self.announcement.clone_from(&heartbeat.announcement);
+        self.peer_sent_ns.replace(heartbeat.sent_ns).is_none()
+    }
+
+    pub fn create_echo(&self, now_ns: u64) -> Option<Echo> {
+        self.peer_sent_ns.map(|sent_ns| Echo { sent_ns, hold_ns: now_ns - self.received_ns })
+    }
+
+    pub fn has_recent_echo(&self, now_ns: u64) -> bool {
+        now_ns.saturating_sub(self.echoed_ns) < LEASE_DURATION_NS
+    }
+
+    /// `pause` is the latest time in which this process did not run, and so could neither read nor send a heartbeat.
+    pub fn find_expiry(&self, id: ChannelId, pause: &Range<u64>, now_ns: u64) -> Option<EndCause> {
+        let get_running_ns = |since_ns: u64| {
+            let paused_ns = pause.end.saturating_sub(pause.start.max(since_ns));
+            now_ns.saturating_sub(since_ns + paused_ns.min(MAX_PAUSE_CREDIT_NS))
+        };
+        if get_running_ns(self.received_ns) >= SILENCE_TIMEOUT_NS {
+            return Some(EndCause::Silent(id));
+        }
+        (get_running_ns(self.echoed_ns) >= LEASE_DURATION_NS).then_some(EndCause::NotEchoed(id))
+    }
+}

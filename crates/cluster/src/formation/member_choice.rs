@@ -1,0 +1,120 @@
+//! Which member lists may form an epoch, and which of them a node prefers.
+//!
+//! A list is judged only by the announcements of its own members, which each of them receives. So all members of the
+//! best valid list prefer it, whatever else they can reach.
+
+use caldera_system::{NodeId, NodeSet};
+
+use super::messages::Announcement;
+
+/// What the cluster file says about groups. Equal on all nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct GroupRules {
+    /// By node, the nodes to which it has a cable.
+    neighbors: Vec<NodeSet>,
+    /// 0 or 1.
+    max_missing_count: usize,
+}
+
+/// Why a member list cannot form an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// The node is not connected to the observer, is loading, or cannot leave its last epoch.
+    Unavailable(NodeId),
+    /// The control connection or the cable between the two does not work, or their identities differ.
+    Disconnected(NodeId, NodeId),
+    NoMajority,
+    /// The members' cables do not form a connected graph.
+    NoCablePath,
+    /// The node has not loaded the standby copies of the absent node's weights.
+    NotCovering(NodeId),
+    /// `max_missing_nodes` is 0, and the members do not hold one waiver.
+    NotPermitted,
+    /// Too few members are caught up, and the members do not hold one waiver.
+    NotCaughtUp,
+}
+
+impl GroupRules {
+    pub fn new(node_count: usize, cables: &[(NodeId, NodeId)], max_missing_count: usize) -> Self {
+        let mut neighbors = vec![NodeSet::EMPTY; node_count];
+        for &(a, b) in cables {
+            neighbors[a].insert(b);
+            neighbors[b].insert(a);
+        }
+        Self { neighbors, max_missing_count }
+    }
+
+    pub fn get_all_nodes(&self) -> NodeSet {
+        NodeSet::from_count(self.neighbors.len())
+    }
+
+    pub fn get_neighbors(&self, node: NodeId) -> NodeSet {
+        self.neighbors[node]
+    }
+
+    /// Returns the members that the first member reaches through cables between members.
+    pub fn find_reachable_nodes(&self, members: NodeSet) -> NodeSet {
+        let mut reached: NodeSet = members.first().into_iter().collect();
+        for _ in members {
+            reached = reached.iter().fold(reached, |reached, node| reached | (self.neighbors[node] & members));
+        }
+        reached
+    }
+
+    /// `members` lacks at most one node. `announcements` is by node.
+    pub fn check_members(&self, members: NodeSet, announcements: &[Option<&Announcement>]) -> Result<(), Obstacle> {
+        let get_available = |node: NodeId| {
+            let announcement = announcements[node].filter(|announcement| announcement.is_available);
+            announcement.map(|announcement| (node, announcement)).ok_or(Obstacle::Unavailable(node))
+        };
+        let nodes: Vec<_> = members.iter().map(get_available).collect::<Result<_, _>>()?;
+        for &(node, announcement) in &nodes {
+            if let Some(peer) = (members.without(node) - announcement.connected_peers).first() {
+                return Err(Obstacle::Disconnected(node, peer));
+            }
+        }
+        let Some(absent_node) = (self.get_all_nodes() - members).first() else { return Ok(()) };
+        // Two lists share a member, which is in one epoch at a time.
+        if 2 * members.len() <= self.neighbors.len() {
+            return Err(Obstacle::NoMajority);
+        }
+        if self.find_reachable_nodes(members) != members {
+            return Err(Obstacle::NoCablePath);
+        }
+        if let Some(&(node, _)) = nodes.iter().find(|(_, node)| !node.covered_absences.contains(absent_node)) {
+            return Err(Obstacle::NotCovering(node));
+        }
+        let waiver = nodes[0].1.waiver.filter(|waiver| waiver.absent_node == absent_node);
+        if waiver.is_some() && nodes.iter().all(|(_, node)| node.waiver == waiver) {
+            return Ok(());
+        }
+        if self.max_missing_count == 0 {
+            return Err(Obstacle::NotPermitted);
+        }
+        // The latest epoch that confirmed a write lacked at most `max_missing_count` nodes, so one of these has the write.
+        match count_caught_up(members, announcements) > self.max_missing_count {
+            true => Ok(()),
+            false => Err(Obstacle::NotCaughtUp),
+        }
+    }
+
+    /// Returns the largest valid list that contains `node`. Among equal sizes, it takes the most members that are
+    /// caught up, and then omits the highest ID.
+    pub fn choose_members(&self, node: NodeId, announcements: &[Option<&Announcement>]) -> Option<NodeSet> {
+        let all_nodes = self.get_all_nodes();
+        if self.check_members(all_nodes, announcements).is_ok() {
+            return Some(all_nodes);
+        }
+        let may_omit = |absent_node: &NodeId| {
+            let waiver = announcements[node].and_then(|own| own.waiver);
+            self.max_missing_count > 0 || waiver.is_some_and(|waiver| waiver.absent_node == *absent_node)
+        };
+        let lists = all_nodes.without(node).iter().filter(may_omit).map(|absent_node| all_nodes.without(absent_node));
+        let valid_lists = lists.filter(|&members| self.check_members(members, announcements).is_ok());
+        valid_lists.max_by_key(|&members| count_caught_up(members, announcements))
+    }
+}
+
+fn count_caught_up(members: NodeSet, announcements: &[Option<&Announcement>]) -> usize {
+    members.iter().filter(|&node| announcements[node].is_some_and(|node| node.is_caught_up)).count()
+}

@@ -1,0 +1,77 @@
+//! Delays the return of a node that keeps failing, because each failure and each return interrupts all streams.
+
+use caldera_system::{NodeId, NodeSet};
+
+const FIRST_DELAY_NS: u64 = 2_000_000_000;
+const MAX_DELAY_NS: u64 = 300_000_000_000;
+/// A node that was a member for this long before its failure returns without a delay.
+const STABLE_MEMBERSHIP_NS: u64 = 600_000_000_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct History {
+    /// Exclusions since the node's last stable membership.
+    exclusion_count: u32,
+    admitted_ns: u64,
+}
+
+/// Kept by the node's peers, since a restart would erase its own count.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Readmission {
+    /// By node.
+    histories: Vec<History>,
+    /// Of the latest epoch in which this node served.
+    members: NodeSet,
+    /// Since when the excluded node has been ready to return, without interruption.
+    ready_since_ns: Option<u64>,
+}
+
+impl Readmission {
+    pub fn new(node_count: usize) -> Self {
+        let histories = vec![History::default(); node_count];
+        Self { histories, members: NodeSet::from_count(node_count), ready_since_ns: None }
+    }
+
+    pub fn record_serving_epoch(&mut self, members: NodeSet, now_ns: u64) {
+        for node in self.members - members {
+            let history = &mut self.histories[node];
+            let was_stable = now_ns - history.admitted_ns >= STABLE_MEMBERSHIP_NS;
+            history.exclusion_count = if was_stable { 1 } else { history.exclusion_count.saturating_add(1) };
+        }
+        (members - self.members).iter().for_each(|node| self.histories[node].admitted_ns = now_ns);
+        self.members = members;
+    }
+
+    pub fn record_readiness(&mut self, is_ready: bool, now_ns: u64) {
+        self.ready_since_ns = is_ready.then(|| self.ready_since_ns.unwrap_or(now_ns));
+    }
+
+    /// Returns how much longer the excluded `node` must stay ready, or `None` if it is not ready.
+    pub fn get_remaining_delay_ns(&self, node: NodeId, now_ns: u64) -> Option<u64> {
+        let delay_ns = match self.histories[node].exclusion_count.checked_sub(2) {
+            Some(exponent) => (FIRST_DELAY_NS << exponent.min(16)).min(MAX_DELAY_NS),
+            None => 0,
+        };
+        Some(delay_ns.saturating_sub(now_ns - self.ready_since_ns?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_doubles_with_each_exclusion_until_the_node_is_stable() {
+        let (mut readmission, all_nodes) = (Readmission::new(3), NodeSet::from_count(3));
+        let mut exclude_node = |now_ns: u64| {
+            readmission.record_serving_epoch(all_nodes.without(1), now_ns);
+            readmission.record_readiness(false, now_ns);
+            assert_eq!(readmission.get_remaining_delay_ns(1, now_ns), None);
+            readmission.record_readiness(true, now_ns);
+            let delay_ns = readmission.get_remaining_delay_ns(1, now_ns).unwrap();
+            readmission.record_serving_epoch(all_nodes, now_ns);
+            delay_ns / 1_000_000_000
+        };
+        assert_eq!([0; 11].map(&mut exclude_node), [0, 2, 4, 8, 16, 32, 64, 128, 256, 300, 300]);
+        assert_eq!(exclude_node(STABLE_MEMBERSHIP_NS), 0);
+    }
+}

@@ -1,0 +1,144 @@
+//! Sentences for the operator: what prevents a group, why it is reduced, and why an epoch ended.
+
+use caldera_system::{NodeId, get_monotonic_ns};
+
+use super::membership::{Membership, State};
+use crate::config::ClusterConfig;
+use crate::formation::{ChannelId, ChannelKind, EndCause, EndReason, Obstacle};
+use crate::status::{LinkState, LinkStatus, NodeState, NodeStatus};
+
+impl Membership {
+    /// Returns what keeps this node from serving, most fundamental cause first.
+    pub(super) fn describe_problem(&self, state: &State) -> String {
+        if let Some(node) = state.formation.find_stalled_node() {
+            return format!("no progress in a write or a step: {}", describe_node(&self.config, node));
+        }
+        let joining = || "the nodes are joining an epoch".to_owned();
+        if state.epoch.is_some() {
+            return joining();
+        }
+        let nodes = self.list_node_statuses(state);
+        let cause = self.describe_fault(state, &nodes);
+        if self.is_excluded(state) {
+            let cause = cause.unwrap_or_else(|| "it is about to be readmitted".to_owned());
+            return format!("the other nodes serve without {}: {cause}", self.credentials.name);
+        }
+        let Some(cause) = cause else { return joining() };
+        match self.describe_failover_obstacle(state, &nodes) {
+            Some(obstacle) => format!("{cause}; {obstacle}"),
+            None => cause,
+        }
+    }
+
+    /// Returns why the current epoch lacks `node`.
+    pub(super) fn describe_exclusion(&self, state: &State, node: NodeId) -> String {
+        let cause = match state.formation.get_readmission_delay_ns(get_monotonic_ns()) {
+            Some(delay_ns) => {
+                format!("it has failed repeatedly, and rejoins in {} s", delay_ns.div_ceil(1_000_000_000))
+            }
+            None => (self.describe_fault(state, &self.list_node_statuses(state)))
+                .unwrap_or_else(|| "it is connecting".to_owned()),
+        };
+        format!("serving without {}: {cause}", self.config.nodes[node].name)
+    }
+
+    /// Returns whether a peer is in an epoch without this node.
+    pub(super) fn is_excluded(&self, state: &State) -> bool {
+        let announcements = (0..self.config.nodes.len()).filter_map(|node| state.formation.get_announcement(node));
+        let mut epochs = announcements.filter_map(|announcement| announcement.epoch.as_ref());
+        state.epoch.is_none() && epochs.any(|epoch| !epoch.members.contains(self.rank))
+    }
+
+    /// Returns what prevents a full group.
+    fn describe_fault(&self, state: &State, nodes: &[NodeStatus]) -> Option<String> {
+        let join_names =
+            |label: &str, names: Vec<String>| (!names.is_empty()).then(|| format!("{label}: {}", names.join(", ")));
+        let describe_nodes = |node_state: NodeState| {
+            // Every member stops briefly after an epoch, which is no fault.
+            let is_faulty = |node: &&NodeStatus| {
+                node.state == node_state
+                    && state.formation.get_announcement(node.rank).is_none_or(|node| !node.is_available)
+            };
+            let names = nodes.iter().filter(is_faulty).map(|node| describe_node(&self.config, node.rank));
+            join_names(node_state.get_name(), names.collect())
+        };
+        let describe_cables = || {
+            let down_links = self.list_link_statuses(state).into_iter().filter(|link| link.state != LinkState::Up);
+            let describe_link = |LinkStatus { nodes, addresses, .. }| {
+                format!("{} ({}) to {} ({})", nodes[0], addresses[0], nodes[1], addresses[1])
+            };
+            join_names("cable down", down_links.map(describe_link).collect())
+        };
+        let describe_disconnected_pairs = || {
+            let lacks_peer = |node: NodeId, peer: NodeId| {
+                state.formation.get_announcement(node).is_some_and(|node| !node.connected_peers.contains(peer))
+            };
+            let pairs = (0..nodes.len()).flat_map(|high| (0..high).map(move |low| (low, high)));
+            let pairs = pairs.filter(|&(low, high)| lacks_peer(low, high) || lacks_peer(high, low));
+            let names = pairs.map(|(low, high)| format!("{} to {}", nodes[low].name, nodes[high].name));
+            join_names("not connected", names.collect())
+        };
+        let refusal = nodes.iter().find(|node| node.state == NodeState::Refused).and_then(|node| node.problem.clone());
+        refusal
+            .or_else(|| {
+                [NodeState::Missing, NodeState::Loading, NodeState::Stopping].into_iter().find_map(describe_nodes)
+            })
+            .or_else(describe_cables)
+            .or_else(describe_disconnected_pairs)
+    }
+
+    /// Returns why no reduced group forms, if one node is down and the settings or the operator permit such a group.
+    fn describe_failover_obstacle(&self, state: &State, nodes: &[NodeStatus]) -> Option<String> {
+        let is_down =
+            |node: &&NodeStatus| matches!(node.state, NodeState::Missing | NodeState::Refused | NodeState::Loading);
+        let [absent] = nodes.iter().filter(is_down).collect::<Vec<_>>()[..] else { return None };
+        if self.config.get_max_missing_count() == 0 && state.formation.get_own_announcement().waiver.is_none() {
+            return None;
+        }
+        let (name, get_name) = (&absent.name, |node: NodeId| &nodes[node].name);
+        let command = format!("run `caldera failover --without {name}`");
+        let cause = match state.formation.check_group_without(absent.rank).err()? {
+            Obstacle::Unavailable(node) => format!("{} is not ready", get_name(node)),
+            Obstacle::Disconnected(node, peer) => format!("{} is not connected to {}", get_name(node), get_name(peer)),
+            Obstacle::NoMajority => "the other nodes are no majority".to_owned(),
+            Obstacle::NoCablePath => "no path of cables joins the other nodes".to_owned(),
+            Obstacle::NotCovering(node) => {
+                format!("{} has not loaded its standby copies, or has too little memory for them", get_name(node))
+            }
+            Obstacle::NotPermitted => format!("a node has restarted since the failover; {command} again"),
+            Obstacle::NotCaughtUp => format!(
+                "fewer than 2 nodes have run since the last group, so {name} may hold newer requests; if at least 2 of \
+                 the other disks are intact, {command}"
+            ),
+        };
+        Some(format!("no group forms without {name}, because {cause}"))
+    }
+}
+
+fn describe_node(config: &ClusterConfig, rank: usize) -> String {
+    format!("{} (rank {rank})", config.nodes.get(rank).map_or("?", |node| &node.name))
+}
+
+pub fn describe_end(config: &ClusterConfig, reason: &EndReason) -> String {
+    let describe_node = |rank: usize| describe_node(config, rank);
+    let describe_channel = |id: &ChannelId| match id.kind {
+        ChannelKind::Control => format!("the control connection to {}", describe_node(id.peer_rank)),
+        ChannelKind::Cable => format!("the cable to {}", describe_node(id.peer_rank)),
+    };
+    let observation = match &reason.cause {
+        EndCause::Closed(id) => format!("lost {}", describe_channel(id)),
+        EndCause::Silent(id) => format!("received nothing for 1 s on {}", describe_channel(id)),
+        EndCause::NotEchoed(id) => format!("got no echo of its heartbeats on {}", describe_channel(id)),
+        EndCause::PeerLeft { peer_rank } => format!("saw {} leave the epoch", describe_node(*peer_rank)),
+        EndCause::FrameMissing { peer_rank } => {
+            format!("did not receive a frame that {} sent", describe_node(*peer_rank))
+        }
+        EndCause::ComputeStalled => "saw no progress in a step".to_owned(),
+        EndCause::StoreStalled => "saw no progress in a write to its request store".to_owned(),
+        EndCause::Paused { duration_ms } => format!("did not run for {duration_ms} ms"),
+        EndCause::Shutdown => "shut down".to_owned(),
+        EndCause::Readmitting { peer_rank } => format!("readmitted {}", describe_node(*peer_rank)),
+        EndCause::LinkFailed(message) | EndCause::Failed(message) => format!("failed: {message}"),
+    };
+    format!("{} {observation}", describe_node(reason.rank))
+}

@@ -1,0 +1,90 @@
+use caldera_cluster::formation::{EndCause, Waiver};
+use caldera_cluster::network::operator::OperatorClient;
+use caldera_cluster::{CableConfig, ClusterConfig, GroupState, NodeState};
+
+use crate::group::*;
+use crate::proxy::Proxy;
+
+fn close_ring(config: &mut ClusterConfig) {
+    config.cables.push(CableConfig { a: config.cables[0].a.clone(), b: config.cables.last().unwrap().b.clone() });
+}
+
+async fn wait_until_reduced(nodes: &[TestNode], excluded_rank: usize) {
+    let is_reduced = |node: &TestNode| {
+        let status = node.get_status();
+        (status.state, status.excluded_rank) == (GroupState::Reduced, Some(excluded_rank))
+    };
+    wait_until(TIMEOUT, "the other nodes serve", || nodes.iter().all(is_reduced)).await;
+}
+
+#[tokio::test]
+async fn second_node_leads_until_the_first_returns() {
+    let (mut config, _directory) = create_config(3);
+    close_ring(&mut config);
+    config.settings.max_missing_nodes = Some(1);
+    let mut nodes = start_group(&config).await;
+    wait_until(TIMEOUT, "any node can be lost", || nodes[2].get_status().covered_ranks == [0, 1, 2]).await;
+    nodes[0].membership.shutdown().await;
+    wait_until_reduced(&nodes[1..], 0).await;
+    let status = nodes[2].get_status();
+    assert_eq!((status.leader_rank, status.problem), (Some(1), None));
+    assert_eq!(status.warning.unwrap(), "serving without node-0: missing: node-0 (rank 0)");
+    nodes[2].membership.send_message(nodes[2].get_epoch_id(), 1, vec![7]);
+    wait_until(TIMEOUT, "the message arrives", || nodes[1].rank.0.lock().unwrap().messages == [(1, vec![7])]).await;
+
+    let returning = TestNode::start_loading(&config, 0, load_credentials(&config, 0)).await;
+    wait_until(TIMEOUT, "the node is loading", || nodes[2].get_status().nodes[0].state == NodeState::Loading).await;
+    assert_eq!(nodes[2].get_status().epoch, status.epoch);
+    nodes[0] = returning.finish_loading("aaaa");
+    wait_until_serving(&nodes).await;
+    assert_eq!(nodes[2].get_status().last_epoch_end.unwrap().reason, "node-1 (rank 1) readmitted node-0 (rank 0)");
+}
+
+#[tokio::test]
+async fn cut_cable_excludes_one_of_its_ends_and_both_sides_say_why() {
+    let (mut config, _directory) = create_config(3);
+    close_ring(&mut config);
+    config.settings.max_missing_nodes = Some(1);
+    let proxy = Proxy::start(config.cables[1].a.address).await;
+    config.cables[1].a.dial = Some(proxy.address);
+    let nodes = start_group(&config).await;
+    proxy.set_blocked([true; 2]);
+    wait_until_reduced(&nodes[..2], 2).await;
+    wait_until(TIMEOUT, "both sides name the cable", || {
+        nodes[2].get_problem().starts_with("the other nodes serve without node-2: cable down: node-1")
+            && nodes[0].get_status().warning.unwrap().starts_with("serving without node-2: cable down: node-1")
+            && nodes[0].get_status().nodes[2].state == NodeState::Excluded
+    })
+    .await;
+    proxy.set_blocked([false; 2]);
+    wait_until_serving(&nodes).await;
+}
+
+#[tokio::test]
+async fn restarted_nodes_need_the_operator_to_form_a_group_without_another() {
+    let (mut config, _directory) = create_config(3);
+    config.settings.max_missing_nodes = Some(1);
+    let nodes = [TestNode::start(&config, 0).await, TestNode::start(&config, 1).await];
+    wait_until(TIMEOUT, "the problem names the command", || {
+        nodes[0].get_problem().ends_with("run `caldera failover --without node-2`")
+    })
+    .await;
+    let client = OperatorClient::new(config).unwrap();
+    for rank in 0..2 {
+        client.grant_waiver(rank, Waiver { absent_node: 2, id: 1 }).await.unwrap();
+    }
+    wait_until_reduced(&nodes, 2).await;
+}
+
+#[tokio::test]
+async fn failed_data_connection_yields_to_the_fault_that_caused_it() {
+    let (config, _directory) = create_config(3);
+    let nodes = start_group(&config).await;
+    nodes[0].membership.end_epoch(nodes[0].get_epoch_id(), EndCause::LinkFailed("node-1 closed".to_owned()));
+    nodes[1].membership.end_epoch(nodes[1].get_epoch_id(), EndCause::Failed("the store failed".to_owned()));
+    wait_until(TIMEOUT, "all nodes give the cause, and not its effect", || {
+        let get_reason = |node: &TestNode| node.get_status().last_epoch_end.map(|end| end.reason);
+        nodes.iter().all(|node| get_reason(node).as_deref() == Some("node-1 (rank 1) failed: the store failed"))
+    })
+    .await;
+}
