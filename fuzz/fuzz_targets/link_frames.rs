@@ -7,7 +7,7 @@ use caldera_collective::packing::{BLOCK_VALUE_COUNT, Packer};
 use caldera_collective::segment::{SegmentHeader, read_segment};
 
 fn check_segment(frame: &Frame) {
-    let block_count = usize::from(frame.get_id().step % 8);
+    let block_count = (frame.get_id().step_id % 8) as usize;
     let header = SegmentHeader { value_count: 0, blocks: 0..block_count, coverage: 0 };
     if header.validate_segment(frame.get_payload()).is_err() {
         return;

@@ -12,7 +12,7 @@ use crate::error::TextError;
 use crate::escape::Escaper;
 
 /// One fuel pays for one instruction of the template, or for 64 bytes that it allocates. The base lets a template
-/// that is quadratic in the message count render about 1,000 messages.
+/// that is quadratic in the message count render 500 messages.
 const BASE_FUEL: usize = 5_000_000;
 const FUEL_PER_VALUE: usize = 500;
 const FUEL_PER_BYTE: usize = 1;
