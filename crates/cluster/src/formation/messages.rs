@@ -74,7 +74,7 @@ pub struct Waiver {
 pub enum Stage {
     #[default]
     Loading,
-    /// It accepts a proposal that has its nonce and its preferred members.
+    /// It accepts a proposal that has its nonce, if it is connected to the members.
     Waiting,
     Joining,
     Serving,

@@ -362,9 +362,8 @@ impl Formation {
         if self.own.epoch.is_some() || self.is_obsolete(&proposal) {
             return;
         }
-        if self.own.preferred_members == Some(proposal.members)
-            && proposal.members.is_subset(self.find_connected_peers().with(self.node))
-        {
+        // This node has preferred these members under this nonce. It may not now, because of an outdated announcement.
+        if self.own.stage == Stage::Waiting && proposal.members.is_subset(self.find_connected_peers().with(self.node)) {
             self.join_epoch(proposal);
         } else {
             // The new nonce tells the members not to wait for this node.
