@@ -11,7 +11,7 @@ mod salvage;
 pub(crate) mod sqlite;
 mod stored;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod verification;
 mod wal;
 pub(crate) mod worker;

@@ -1,5 +1,6 @@
 //! Tests of the logic in a simulated group, a model check of it, and tests of the service on SQLite.
 
+mod bit_flips;
 mod engine;
 mod group;
 mod load;

@@ -37,7 +37,7 @@ pub(super) fn create_directories(count: usize) -> Vec<TempDir> {
 }
 
 pub(super) struct RunningEpoch {
-    pub ended: CancellationToken,
+    ended: CancellationToken,
     tasks: JoinSet<EpochEnd>,
     has_lease: Arc<AtomicBool>,
     /// By rank.
@@ -46,12 +46,18 @@ pub(super) struct RunningEpoch {
 
 impl RunningEpoch {
     pub async fn start(services: &[RequestService]) -> Self {
-        let (epoch, started_at) = (Self::spawn_tasks(services, usize::MAX), Instant::now());
-        while !services.iter().all(RequestService::is_serving) {
-            assert!(started_at.elapsed() < TIMEOUT && !epoch.ended.is_cancelled(), "the epoch did not form");
+        let epoch = Self::spawn_tasks(services, usize::MAX);
+        epoch.wait_until_serving_or_ended(services).await;
+        assert!(!epoch.ended.is_cancelled(), "the epoch ended before it served");
+        epoch
+    }
+
+    pub async fn wait_until_serving_or_ended(&self, services: &[RequestService]) {
+        let started_at = Instant::now();
+        while !services.iter().all(RequestService::is_serving) && !self.ended.is_cancelled() {
+            assert!(started_at.elapsed() < TIMEOUT, "the epoch did not form");
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        epoch
     }
 
     /// The epoch ends when a rank has sent more than `max_byte_count`.

@@ -1,6 +1,6 @@
 //! Tests of the store on SQLite files.
 
-mod damage;
+pub(crate) mod damage;
 mod formats;
 mod images;
 
