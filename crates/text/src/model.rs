@@ -187,6 +187,11 @@ impl TextModel {
         self.table.entries.get(token_id as usize).map_or(&[], |entry| &entry.bytes)
     }
 
+    /// Returns whether the token is left out of the output text.
+    pub fn is_special_token(&self, token_id: u32) -> bool {
+        self.table.entries.get(token_id as usize).is_some_and(|entry| entry.is_special)
+    }
+
     pub fn get_token_count(&self) -> usize {
         self.table.entries.len()
     }

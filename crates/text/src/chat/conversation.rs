@@ -21,6 +21,9 @@ const OUTPUT_BYTES_PER_VALUE: usize = 256;
 /// JSON writes a control character as 6 bytes.
 const OUTPUT_BYTES_PER_BYTE: usize = 8;
 
+/// Follows the content of a message that is continued, which also keeps a template from trimming its end.
+const CONTINUATION_MARKER: &str = "73914860255107394826";
+
 pub(super) struct Conversation<'a> {
     template: &'a ChatTemplate,
     messages: Vec<Message<'a>>,
@@ -55,6 +58,15 @@ pub(super) fn is_limit_error(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::OutOfFuel | ErrorKind::WriteFailure)
 }
 
+/// Removes what the template wrote after the content of the final message.
+pub(super) fn cut_at_continuation(mut text: String) -> Result<String, TextError> {
+    let problem = "is not supported by the model's chat template";
+    text.truncate(
+        text.rfind(CONTINUATION_MARKER).ok_or_else(|| TextError::for_parameter("continue_final_message", problem))?,
+    );
+    Ok(text)
+}
+
 impl<'a> Conversation<'a> {
     /// See `Escaper::escape_text` for `broken_fragments`.
     pub(super) fn new(
@@ -64,7 +76,8 @@ impl<'a> Conversation<'a> {
         broken_fragments: &HashSet<&str>,
     ) -> Result<Self, TextError> {
         let converter = ValueConverter::new(escaper, broken_fragments);
-        let mut variables = vec![("documents", ().into()), ("add_generation_prompt", true.into())];
+        let mut variables =
+            vec![("documents", ().into()), ("add_generation_prompt", (!input.continues_final_message).into())];
         variables.extend(template.token_spellings.iter().map(|(name, text)| (name.as_str(), text.as_str().into())));
         for (name, value) in input.template_arguments.into_iter().flatten().filter(|(_, value)| !value.is_null()) {
             if ["messages", "tools", "bos_token", "eos_token"].contains(&name.as_str()) {
@@ -75,7 +88,13 @@ impl<'a> Conversation<'a> {
         }
         let tools: Vec<_> = input.tools.iter().map(|tool| converter.convert_value(tool)).collect();
         variables.push(("tools", if tools.is_empty() { ().into() } else { tools.into() }));
-        let messages = parse_messages(input.messages, template, &converter)?;
+        let mut messages = parse_messages(input.messages, template, &converter)?;
+        if input.continues_final_message {
+            let problem = "needs a last message from the assistant, without tool calls";
+            let message = messages.last_mut().filter(|message| message.role == "assistant" && message.calls.is_empty());
+            message.ok_or_else(|| TextError::for_parameter("continue_final_message", problem))?.content +=
+                CONTINUATION_MARKER;
+        }
         let (value_count, byte_count) = (converter.value_count.get(), converter.byte_count.get());
         Ok(Self {
             template,

@@ -15,7 +15,7 @@ use serde_json::{Map, Value, json};
 use crate::error::TextError;
 use crate::escape::{Escaper, is_word_character, unescape_text};
 use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_START, ToolCallFormat, ToolTypes};
-use conversation::{Conversation, is_limit_error};
+use conversation::{Conversation, cut_at_continuation, is_limit_error};
 use messages::{CallConvention, validate_tools};
 
 const TEMPLATE_NAME: &str = "chat";
@@ -29,6 +29,8 @@ pub struct ChatInput<'a> {
     pub template_arguments: Option<&'a Map<String, Value>>,
     /// Whether the prompt must start with the model's prefix, such as BOS. `None` selects the model's default.
     pub adds_special_tokens: Option<bool>,
+    /// The prompt ends inside the last message, which must be an assistant's, so that the reply continues its text.
+    pub continues_final_message: bool,
 }
 
 pub struct ChatPrompt {
@@ -123,10 +125,12 @@ impl ChatTemplate {
         }
         let fragments = escaper.find_fragments(conversation.short_texts.iter().map(String::as_str).collect(), &text);
         let text = self.break_fragments(input, escaper, fragments, text)?;
+        let text = if input.continues_final_message { cut_at_continuation(text)? } else { text };
         let tool_call_format = self.tool_call_format.filter(|_| has_tools).map(ToolCallFormat::get_reply_format);
         let needs_types = tool_call_format.is_some_and(ToolCallFormat::has_unquoted_values);
         let options = ChatOutputOptions {
-            parses_reasoning: self.source.contains(REASONING_START) || self.source.contains(REASONING_END),
+            parses_reasoning: !input.continues_final_message
+                && (self.source.contains(REASONING_START) || self.source.contains(REASONING_END)),
             starts_in_reasoning: text.trim_end().ends_with(REASONING_START),
             tool_call_format,
             tool_types: if needs_types { ToolTypes::from_tools(input.tools) } else { ToolTypes::default() },

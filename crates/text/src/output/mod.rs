@@ -18,8 +18,8 @@ use scanner::MarkerScanner;
 pub use schema::ToolTypes;
 pub use tool_call::ToolCallFormat;
 
-pub(crate) const REASONING_START: &str = "<think>";
-pub(crate) const REASONING_END: &str = "</think>";
+pub const REASONING_START: &str = "<think>";
+pub const REASONING_END: &str = "</think>";
 
 /// The rules that turn tokens into output. A saved request keeps its version, so that it replays as it was sent.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,7 +101,8 @@ pub struct OutputDecoder {
     reply_parser: Option<ReplyParser>,
     stop_strings: Vec<String>,
     stop_scanner: MarkerScanner,
-    is_stopped: bool,
+    /// The index of the stop string that is complete.
+    stop_string_index: Option<usize>,
 }
 
 impl OutputDecoder {
@@ -113,14 +114,14 @@ impl OutputDecoder {
             reply_parser: options.chat.clone().map(|chat| ReplyParser::new(chat, options.version)),
             stop_strings: options.stop_strings.iter().filter(|text| !text.is_empty()).cloned().collect(),
             stop_scanner: MarkerScanner::default(),
-            is_stopped: false,
+            stop_string_index: None,
         }
     }
 
     /// Decodes the next token. With `is_last`, all held text is released, except an incomplete character.
     pub fn push(&mut self, token_id: u32, is_last: bool) -> OutputDelta {
         let mut delta = OutputDelta::default();
-        if !self.is_stopped {
+        if self.stop_string_index.is_none() {
             let is_stop_token = self.table.stop_token_ids.contains(&token_id);
             let mut text = if is_stop_token { String::new() } else { self.decode_token(token_id) };
             if let Some(parser) = &mut self.reply_parser {
@@ -130,10 +131,15 @@ impl OutputDecoder {
             }
             let scan = self.stop_scanner.scan_text(&text, &self.stop_strings, is_last);
             delta.text = scan.before;
-            self.is_stopped = scan.after.is_some();
+            self.stop_string_index = scan.marker_index;
         }
-        delta.is_stopped = self.is_stopped;
+        delta.is_stopped = self.stop_string_index.is_some();
         delta
+    }
+
+    /// Returns the stop string that ended the text.
+    pub fn get_matched_stop_string(&self) -> Option<&str> {
+        self.stop_string_index.map(|index| self.stop_strings[index].as_str())
     }
 
     /// Returns the number of complete tool calls so far.

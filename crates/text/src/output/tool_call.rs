@@ -78,7 +78,7 @@ impl ToolCallFormat {
     }
 
     /// The first marker is the one that the template teaches.
-    pub(crate) fn get_start_markers(self) -> &'static [&'static str] {
+    pub fn get_start_markers(self) -> &'static [&'static str] {
         match self {
             Self::Hermes => &["<tool_call>", "<|tool_call|>"],
             Self::Glm | Self::QwenCoder => &["<tool_call>"],
@@ -87,7 +87,7 @@ impl ToolCallFormat {
         }
     }
 
-    pub(super) fn get_end_marker(self) -> Option<&'static str> {
+    pub fn get_end_marker(self) -> Option<&'static str> {
         matches!(self, Self::Hermes | Self::Glm | Self::QwenCoder).then_some("</tool_call>")
     }
 
