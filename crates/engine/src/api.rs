@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, mpsc};
 
-use caldera_sampling::{SamplingParameters, TokenLogprobs};
+use caldera_sampling::{Constraint, SamplingContext, SamplingParameters, TokenLogprobs};
 use serde::{Deserialize, Serialize};
 
 use crate::queue::WaitingSet;
@@ -69,6 +69,8 @@ pub struct Generation {
     pub max_token_count: Option<u32>,
     /// A stop token is reported as the last token. Empty for `ignore_eos`.
     pub stop_token_ids: Vec<u32>,
+    /// Restricts the tokens that may be sampled.
+    pub constraint: Option<Constraint>,
 }
 
 impl Generation {
@@ -78,11 +80,21 @@ impl Generation {
 
     /// Returns why the last token of `generated` ends the generation, or `None` if it continues.
     pub fn get_finish_reason(&self, context_length: usize) -> Option<FinishReason> {
-        if self.generated.last().is_some_and(|token_id| self.stop_token_ids.contains(token_id)) {
+        let is_sampled = self.generated.len() > self.sampling.forced_token_ids.len();
+        if is_sampled && self.generated.last().is_some_and(|token_id| self.stop_token_ids.contains(token_id)) {
             return Some(FinishReason::Stop);
         }
         (self.prompt.len() + self.generated.len() >= self.get_length_limit(context_length))
             .then_some(FinishReason::Length)
+    }
+
+    pub fn get_sampling_context(&self) -> SamplingContext<'_> {
+        let Self { prompt, generated, sampling, stop_token_ids, constraint, .. } = self;
+        SamplingContext { parameters: sampling, prompt, generated, stop_token_ids, constraint: constraint.as_ref() }
+    }
+
+    pub(crate) fn list_pending_forced_tokens(&self) -> &[u32] {
+        self.sampling.forced_token_ids.get(self.generated.len()..).unwrap_or_default()
     }
 
     /// Returns the largest possible number of prompt and generated tokens.
@@ -119,6 +131,8 @@ pub enum Refusal {
     AlreadyFinished,
     #[error("the model produced a non-finite or out-of-range value for this request")]
     NonFiniteValue,
+    #[error("the schema is too complex to enforce after this output, or another version of Caldera compiled it")]
+    ConstraintFailed,
 }
 
 /// No event follows `Failed` or a `Token` with a finish reason. Events may still follow `SchedulerHandle::cancel`.
@@ -169,12 +183,15 @@ impl GroupLimits {
         let Self { context_length, vocabulary_size, kv_token_capacity, .. } = *self;
         let Generation { prompt, generated, sampling, .. } = generation;
         let biased_token_ids = sampling.logit_bias.iter().map(|(token_id, _)| token_id);
+        // `min_token_count` turns the stop tokens into a bias.
+        let suppressed_token_ids = generation.stop_token_ids.iter().filter(|_| sampling.min_token_count > 0);
+        let sampling_token_ids = biased_token_ids.chain(suppressed_token_ids).chain(&sampling.forced_token_ids);
         let token_count = prompt.len() + generated.len() + 1;
         if prompt.is_empty() {
             Err(Refusal::EmptyPrompt)
         } else if prompt.len() >= context_length {
             Err(Refusal::ContextLengthExceeded { prompt_token_count: prompt.len(), context_length })
-        } else if prompt.iter().chain(generated).chain(biased_token_ids).any(|&id| id as usize >= vocabulary_size) {
+        } else if prompt.iter().chain(generated).chain(sampling_token_ids).any(|&id| id as usize >= vocabulary_size) {
             Err(Refusal::InvalidTokenId { vocabulary_size })
         } else if generation.get_finish_reason(context_length).is_some() {
             Err(Refusal::AlreadyFinished)

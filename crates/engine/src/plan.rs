@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use caldera_model::AttentionSplit;
-use caldera_sampling::{SampledToken, SamplingParameters};
+pub use caldera_sampling::RowSampling;
+use caldera_sampling::{MaskError, SampledToken};
 use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
@@ -98,14 +99,6 @@ pub struct PlannedSegment {
     pub sampling: Vec<RowSampling>,
 }
 
-/// How the token after one row is sampled.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct RowSampling {
-    /// The index of that token in the output, which selects the random number.
-    pub token_index: u32,
-    pub parameters: SamplingParameters,
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct StepReport {
     pub step_id: u64,
@@ -132,4 +125,6 @@ pub struct SegmentOutcome {
     pub has_failed: bool,
     /// One for each sampled row. `None` if that row failed.
     pub tokens: Vec<Option<SampledToken>>,
+    /// (index in `tokens`, cause) of the first row that was sampled without its mask, so that its token is invalid.
+    pub mask_error: Option<(usize, MaskError)>,
 }

@@ -5,7 +5,7 @@ use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
     AttentionSplit, BatchState, Executor, LoadOptions, ModelShard, Numerics, Partition, Segment, StepTimer,
 };
-use caldera_sampling::{Sampler, TokenCounts};
+use caldera_sampling::{LogitsProcessor, Sampler};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
 use crate::api::{Generation, GroupLimits, Refusal};
@@ -85,13 +85,14 @@ impl Reference {
         let limits = GroupLimits { context_length, vocabulary_size, kv_token_capacity: context_length, queue_limit: 0 };
         limits.validate_generation(generation)?;
         let mut session = Session::new(&self.shard, generation.get_length_limit(context_length), thread_count)?;
-        let (mut sampler, mut token_counts) = (Sampler::new(self.shard.kernels), TokenCounts::default());
+        let (mut sampler, mut processor) = (Sampler::new(self.shard.kernels), LogitsProcessor::default());
         let mut current = generation.clone();
         let mut input = [&generation.prompt[..], &generation.generated].concat();
         while current.get_finish_reason(context_length).is_none() {
+            let row = processor.plan_row(current.get_sampling_context(), &[]);
             let logits = session.append_tokens(&input, 1)?;
-            let parameters = token_counts.resolve_penalties(&current.sampling, &current.generated);
-            let token = sampler.sample_token(&logits, &parameters, current.generated.len() as u32);
+            let sets = row.wait_for_token_sets(None).map_err(|_| Refusal::ConstraintFailed)?;
+            let token = sampler.sample_token(&logits, &row, &sets);
             input = vec![token.ok_or(Refusal::NonFiniteValue)?.token_id];
             current.generated.extend(&input);
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use caldera_engine::{FinishReason, Refusal, SamplingParameters, TokenLogprobs};
@@ -89,6 +90,10 @@ pub struct NewRequest {
     /// Saved for the server and returned in `RequestInfo`: creation time, endpoint, stream options.
     pub presentation: Vec<u8>,
     pub metadata: RequestMetadata,
+    /// From `caldera_grammar::GrammarCompiler::define_constraint`.
+    pub constraint_json: Option<String>,
+    /// Shortens `RequestOptions::retention` for this request.
+    pub max_retention_s: Option<u32>,
     /// A hash of `cache_salt` and `user`. Requests share cached KV only if this and their owner are equal.
     pub cache_partition: Option<[u8; 32]>,
 }
@@ -245,6 +250,7 @@ impl RequestError {
             Self::Refused(Refusal::ContextLengthExceeded { .. }) => "context_length_exceeded",
             Self::Refused(Refusal::KvCapacityExceeded { .. }) => "kv_capacity_exceeded",
             Self::Refused(Refusal::NonFiniteValue) => "non_finite_value",
+            Self::Refused(Refusal::ConstraintFailed) => "constraint_failed",
             Self::Refused(_) => "invalid_request",
             Self::DiskFull { .. } => "disk_full",
             Self::IdempotencyConflict => "idempotency_conflict",
@@ -286,6 +292,9 @@ pub trait RequestBackend: Send + Sync {
     /// Returns the state after the cancellation. A request that has already ended keeps its state.
     /// The state is `Cancelling` if tokens that a crash lost are still missing after 2 s.
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
+
+    /// Returns for how long this node has been outside a serving group, since it started.
+    fn get_outage_duration(&self) -> Duration;
 
     /// Returns the matching requests, the newest first.
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError>;

@@ -139,6 +139,8 @@ pub(crate) struct Clients {
     window_token_count: u32,
     /// `None` while this node serves.
     outage_started_at: Option<Duration>,
+    /// The sum of the outages that have ended.
+    past_outage_duration: Duration,
     is_shut_down: bool,
     /// To the leader.
     pub outbox: Vec<Call>,
@@ -152,6 +154,7 @@ impl Clients {
             grace_period,
             window_token_count,
             outage_started_at: Some(Duration::ZERO),
+            past_outage_duration: Duration::ZERO,
             is_shut_down: false,
             outbox: Vec::new(),
         }
@@ -164,6 +167,10 @@ impl Clients {
     #[cfg(test)]
     pub fn get_stream_count(&self) -> usize {
         self.clients.values().filter(|client| client.stream.is_some()).count()
+    }
+
+    pub fn get_outage_duration(&self, now: Duration) -> Duration {
+        self.past_outage_duration + now.saturating_sub(self.outage_started_at.unwrap_or(now))
     }
 
     /// Returns when open streams end, unless an epoch starts first.
@@ -270,7 +277,8 @@ impl Clients {
         self.clients.remove(&call_id);
     }
 
-    pub fn start_serving(&mut self) {
+    pub fn start_serving(&mut self, now: Duration) {
+        self.past_outage_duration = self.get_outage_duration(now);
         self.outage_started_at = None;
         for (&call_id, client) in &mut self.clients {
             if let Some(stream) = client.stream.as_ref().filter(|stream| stream.end.is_none()) {

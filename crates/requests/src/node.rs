@@ -165,7 +165,7 @@ impl Node {
                 self.queue_store_command(ticket, command);
             }
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
-            Message::Serve => self.clients.start_serving(),
+            Message::Serve => self.clients.start_serving(self.now),
             Message::Reply { call_id, reply } => self.clients.handle_reply(call_id, reply),
             Message::Listing { call_id, page } => self.clients.handle_listing(call_id, page),
             Message::Events(events) => {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use caldera_sampling::Constraint;
+
 use crate::record::Fingerprint;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +42,8 @@ pub(crate) struct Settings {
     /// What version 0.4.0 saved as `Fingerprint::tokenizer` for the same model files.
     pub v1_tokenizer_fingerprint: [u8; 32],
     pub create_stop_detector: StopDetectorFactory,
+    /// Takes `NewRequest::constraint_json`.
+    pub start_constraint: Box<dyn Fn(&str) -> Constraint + Send + Sync>,
     /// How far the leader may send ahead of a reader. At least 2.
     pub window_token_count: u32,
 }

@@ -10,6 +10,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use caldera_grammar::GrammarCompiler;
 use caldera_system::panic_guard::PanicGuard;
 use caldera_text::{OutputDecoder, OutputOptions, TextModel};
 use futures_util::Stream;
@@ -146,6 +147,7 @@ impl RequestService {
     ) -> Result<Self, StoreError> {
         let fingerprint = Fingerprint { engine: engine_fingerprint, tokenizer: text.get_fingerprint() };
         let v1_tokenizer_fingerprint = text.get_v1_fingerprint();
+        let grammars = GrammarCompiler::new(Arc::clone(&text));
         let create_stop_detector = Box::new(move |options_json: &str| {
             let options: OutputOptions = serde_json::from_str(options_json).ok()?;
             (!options.stop_strings.is_empty()).then(|| {
@@ -160,6 +162,7 @@ impl RequestService {
                 fingerprint,
                 v1_tokenizer_fingerprint,
                 create_stop_detector,
+                start_constraint: Box::new(move |json| grammars.start_constraint(json)),
                 window_token_count: WINDOW_TOKEN_COUNT,
             },
         )
@@ -335,6 +338,10 @@ impl RequestBackend for RequestService {
 
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
         self.call_for_snapshot(id, owner, Operation::Cancel).await
+    }
+
+    fn get_outage_duration(&self) -> Duration {
+        self.shared.lock_node().node.clients.get_outage_duration(self.shared.started_at.elapsed())
     }
 
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError> {

@@ -1,9 +1,13 @@
-//! Deterministic sampling: a token is a function of the logits, the parameters and the token index.
+//! Deterministic sampling: a token is a function of the logits, the request and its earlier tokens.
 
+mod constraint;
+mod logits_processor;
 mod parameters;
-mod penalties;
 mod sampler;
+mod token_set;
 
+pub use constraint::{Constraint, MaskError, TokenConstraint};
+pub use logits_processor::{LogitsProcessor, RowSampling, SamplingContext, TokenSets};
 pub use parameters::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
-pub use penalties::TokenCounts;
 pub use sampler::{SampledToken, Sampler};
+pub use token_set::TokenSet;

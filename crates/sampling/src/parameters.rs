@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 pub const MAX_TOP_LOGPROB_COUNT: u8 = 20;
 
-/// Applied in this order: `logit_bias`, penalties, `temperature`, `top_k`, `top_p`, `min_p`.
+/// Applied in this order: `repetition_penalty`, `logit_bias`, the other penalties, a constraint's mask,
+/// `temperature`, `top_k`, `top_p`, `min_p`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SamplingParameters {
     /// 0 selects the highest logit.
@@ -24,6 +25,12 @@ pub struct SamplingParameters {
     pub logit_bias: Vec<(u32, f32)>,
     /// `Some(n)` reports the log-probability of the sampled token and of the `n` most likely tokens.
     pub top_logprob_count: Option<u8>,
+    /// Divides the positive logit, and multiplies the negative logit, of each token in the prompt or the output. 1 disables it.
+    pub repetition_penalty: f32,
+    /// No stop token is sampled before this many other tokens.
+    pub min_token_count: u32,
+    /// The output starts with these tokens, which yields their log-probabilities. Sampling treats them as part of the prompt.
+    pub forced_token_ids: Vec<u32>,
 }
 
 /// Greedy sampling.
@@ -39,11 +46,14 @@ impl Default for SamplingParameters {
             frequency_penalty: 0.0,
             logit_bias: Vec::new(),
             top_logprob_count: None,
+            repetition_penalty: 1.0,
+            min_token_count: 0,
+            forced_token_ids: Vec::new(),
         }
     }
 }
 
-/// Omits `logit_bias`, whose token IDs are client data.
+/// Omits the token IDs, which are client data.
 impl std::fmt::Debug for SamplingParameters {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_struct("SamplingParameters").field("temperature", &self.temperature).finish_non_exhaustive()

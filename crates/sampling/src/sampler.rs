@@ -5,6 +5,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use crate::logits_processor::{RowSampling, TokenSets};
 use crate::parameters::{SamplingParameters, TokenLogprobs};
 
 /// Weights are summed in f32 within a block of this many token IDs, and in f64 across blocks.
@@ -57,29 +58,37 @@ impl Sampler {
         Self { kernels, weights: Vec::new(), candidates: Vec::new() }
     }
 
-    /// Returns token `token_index` of a request, or `None` if a logit is not finite.
-    /// Penalties must already be resolved with `TokenCounts::resolve_penalties`.
-    pub fn sample_token(
-        &mut self,
-        logits: &[f32],
-        parameters: &SamplingParameters,
-        token_index: u32,
-    ) -> Option<SampledToken> {
+    /// Returns `None` if a logit is not finite. `sets` is from `row.wait_for_token_sets`.
+    pub fn sample_token(&mut self, logits: &[f32], row: &RowSampling, sets: &TokenSets) -> Option<SampledToken> {
+        let (parameters, penalty) = (&row.parameters, row.parameters.repetition_penalty);
         self.weights.clear();
         self.weights.extend_from_slice(logits);
+        if let Some(repeated) = &sets.repeated {
+            repeated.update_values(&mut self.weights, true, |logit| {
+                if logit > 0.0 { logit / penalty } else { logit * penalty }
+            });
+        }
         for &(token_id, bias) in &parameters.logit_bias {
             self.weights[token_id as usize] += bias;
         }
         if !self.weights.iter().fold(true, |is_finite, logit| is_finite & logit.is_finite()) {
             return None;
         }
+        if let Some(allowed) = &sets.allowed {
+            allowed.update_values(&mut self.weights, false, |_| f32::NEG_INFINITY);
+        }
         let max_logit = self.kernels.find_max(&self.weights);
-        let token_id = if parameters.temperature < MIN_TEMPERATURE {
+        if !max_logit.is_finite() {
+            return None;
+        }
+        let token_id = if let Some(&token_id) = parameters.forced_token_ids.first() {
+            token_id
+        } else if parameters.temperature < MIN_TEMPERATURE {
             collect_candidates(&self.weights, max_logit, &mut self.candidates);
             self.candidates[0].get_token_id()
         } else {
             self.convert_to_weights(max_logit, 1.0 / parameters.temperature);
-            self.draw_token(parameters, draw_uniform(parameters.seed, token_index))
+            self.draw_token(parameters, draw_uniform(parameters.seed, row.token_index))
         };
         let logprobs = parameters.top_logprob_count.map(|count| self.compute_logprobs(logits, token_id, count.into()));
         Some(SampledToken { token_id, logprobs })

@@ -1,5 +1,8 @@
 use caldera_kernels::Kernels;
-use caldera_sampling::{Sampler, SamplingParameters, TokenCounts};
+use caldera_sampling::{
+    Constraint, LogitsProcessor, MaskError, RowSampling, SampledToken, Sampler, SamplingContext, SamplingParameters,
+    TokenConstraint, TokenSet, TokenSets,
+};
 
 fn create_logits(count: u32) -> Vec<f32> {
     (0..count).map(|index| (index.wrapping_mul(2_654_435_761) >> 20) as f32 / 400.0 - 5.0).collect()
@@ -7,7 +10,14 @@ fn create_logits(count: u32) -> Vec<f32> {
 
 fn sample_tokens(kernels: Kernels, logits: &[f32], parameters: &SamplingParameters, count: u32) -> Vec<u32> {
     let mut sampler = Sampler::new(kernels);
-    (0..count).map(|index| sampler.sample_token(logits, parameters, index).expect("finite logits").token_id).collect()
+    (0..count)
+        .map(|index| {
+            sampler
+                .sample_token(logits, &RowSampling::new(index, parameters.clone()), &TokenSets::default())
+                .expect("finite logits")
+                .token_id
+        })
+        .collect()
 }
 
 /// The definition of the truncated distribution, by a full sort in f64.
@@ -70,7 +80,9 @@ fn ties_go_to_the_lowest_token_id() {
 fn a_non_finite_logit_yields_no_token() {
     for value in [f32::NAN, f32::INFINITY] {
         assert!(
-            Sampler::new(Kernels::detect()).sample_token(&[0.0, value], &SamplingParameters::default(), 0).is_none()
+            Sampler::new(Kernels::detect())
+                .sample_token(&[0.0, value], &RowSampling::default(), &TokenSets::default())
+                .is_none()
         );
     }
 }
@@ -85,14 +97,96 @@ fn penalties_and_bias_change_the_token_but_not_the_logprobs() {
         ..Default::default()
     };
     let logits = [libm::logf(0.5), libm::logf(0.3), libm::logf(0.2)];
-    let (mut sampler, mut counts) = (Sampler::new(Kernels::detect()), TokenCounts::default());
-    let mut sample = |generated: &[u32]| {
-        sampler.sample_token(&logits, &counts.resolve_penalties(&parameters, generated), 0).unwrap()
-    };
+    let sample = |generated| sample_row(&logits, SamplingContext { generated, ..create_context(&parameters) }, &[]);
     assert_eq!(sample(&[0]).token_id, 0);
     let token = sample(&[0, 0]);
     let logprobs = token.logprobs.unwrap();
     assert_eq!(token.token_id, 2);
     assert!((logprobs.logprob - logits[2]).abs() < 1e-6);
     assert_eq!(logprobs.top_logprobs.iter().map(|entry| entry.0).collect::<Vec<_>>(), [0, 1]);
+}
+
+fn create_context(parameters: &SamplingParameters) -> SamplingContext<'_> {
+    SamplingContext { parameters, prompt: &[], generated: &[], stop_token_ids: &[], constraint: None }
+}
+
+fn sample_row(logits: &[f32], context: SamplingContext, drafts: &[u32]) -> SampledToken {
+    let row = LogitsProcessor::default().plan_row(context, drafts);
+    Sampler::new(Kernels::detect()).sample_token(logits, &row, &row.wait_for_token_sets(None).unwrap()).unwrap()
+}
+
+struct FunctionConstraint<F>(F);
+
+impl<F: FnMut(&[u32]) -> TokenSet + Send> TokenConstraint for FunctionConstraint<F> {
+    fn compute_mask(&mut self, generated: &[u32]) -> Result<Option<TokenSet>, MaskError> {
+        Ok(Some(self.0(generated)))
+    }
+}
+
+#[test]
+fn repetition_penalty_covers_the_prompt_and_keeps_the_sign_of_a_logit() {
+    let parameters = SamplingParameters { repetition_penalty: 2.0, ..Default::default() };
+    let context = SamplingContext { prompt: &[0], generated: &[1], ..create_context(&parameters) };
+    assert_eq!(sample_row(&[4.0, 3.0, 2.1], context, &[]).token_id, 2);
+    assert_eq!(sample_row(&[4.0, 3.0, 1.9], context, &[]).token_id, 0);
+    assert_eq!(sample_row(&[-1.0, -1.5, -1.9], context, &[]).token_id, 2);
+}
+
+#[test]
+fn stop_token_is_suppressed_before_min_tokens_unless_the_mask_allows_no_other() {
+    let parameters = SamplingParameters { min_token_count: 2, temperature: 1e-5, ..Default::default() };
+    let context = SamplingContext { generated: &[1], stop_token_ids: &[0], ..create_context(&parameters) };
+    assert_eq!(sample_row(&[9.0, 1.0], context, &[]).token_id, 1);
+    assert_eq!(sample_row(&[9.0, 1.0], context, &[1]).token_id, 0);
+    let constraint = Constraint::start(Box::new(FunctionConstraint(|_: &[u32]| TokenSet::from_iter([0]))));
+    assert_eq!(sample_row(&[9.0, 1.0], SamplingContext { constraint: Some(&constraint), ..context }, &[]).token_id, 0);
+}
+
+#[test]
+fn draft_rows_and_forced_tokens_equal_a_plain_continuation() {
+    let (logits, tokens) = (create_logits(1003), [7, 500, 7, 900, 3]);
+    let constraint = Constraint::start(Box::new(FunctionConstraint(|generated: &[u32]| {
+        (0..1003).filter(|token_id| token_id % 5 == generated.len() as u32).collect()
+    })));
+    for (seed, (top_k, top_p)) in (0..60).zip([(0, 1.0), (900, 1.0), (0, 0.99)].into_iter().cycle()) {
+        let parameters = SamplingParameters {
+            temperature: 2.0,
+            top_k,
+            top_p,
+            seed,
+            frequency_penalty: -2.0,
+            repetition_penalty: 0.5,
+            ..Default::default()
+        };
+        let plain = SamplingContext {
+            prompt: &tokens[..2],
+            generated: &tokens[2..],
+            constraint: Some(&constraint),
+            ..create_context(&parameters)
+        };
+        let expected_id = sample_row(&logits, plain, &[]).token_id;
+        assert_eq!(expected_id % 5, 3);
+        assert_eq!(
+            sample_row(&logits, SamplingContext { generated: &tokens[2..3], ..plain }, &tokens[3..]).token_id,
+            expected_id
+        );
+        let forcing = SamplingParameters { forced_token_ids: vec![500], ..parameters.clone() };
+        let forced = SamplingContext { parameters: &forcing, prompt: &tokens[..1], generated: &[], ..plain };
+        assert_eq!(sample_row(&logits, forced, &[]).token_id, 500);
+        assert_eq!(sample_row(&logits, forced, &tokens[1..]).token_id, expected_id);
+    }
+}
+
+#[test]
+fn late_mask_is_computed_once_and_found_by_the_next_step() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let constraint = Constraint::start(Box::new(FunctionConstraint(move |_: &[u32]| receiver.recv().unwrap())));
+    let (parameters, mut processor) = (SamplingParameters::default(), LogitsProcessor::default());
+    let context = SamplingContext { constraint: Some(&constraint), ..create_context(&parameters) };
+    let deadline = Some(std::time::Instant::now());
+    assert_eq!(processor.plan_row(context, &[]).wait_for_token_sets(deadline).err(), Some(MaskError::NotReady));
+    sender.send(TokenSet::from_iter([4])).unwrap();
+    assert!(
+        processor.plan_row(context, &[]).wait_for_token_sets(None).unwrap().allowed == Some(TokenSet::from_iter([4]))
+    );
 }

@@ -101,6 +101,7 @@ impl From<RequestError> for ApiError {
             Refused(Refusal::KvCapacityExceeded { .. } | Refusal::AlreadyFinished) => {
                 (StatusCode::BAD_REQUEST, Some("max_tokens"))
             }
+            Refused(Refusal::ConstraintFailed) => (StatusCode::BAD_REQUEST, None),
             Refused(_) => (StatusCode::BAD_REQUEST, Some("prompt")),
             IdempotencyConflict => (StatusCode::CONFLICT, Some("Idempotency-Key")),
             Cancelled | ModelChanged => (StatusCode::CONFLICT, None),

@@ -65,6 +65,8 @@ pub fn prepare_request(services: &Services, submission: Submission, body: &[u8])
         cache_partition: parsed.cache_partition,
         presentation: serde_json::to_vec(&presentation).expect("the presentation is valid JSON"),
         metadata: RequestMetadata { key_name, created_unix_s: presentation.created_unix_s, labels: parsed.labels },
+        constraint_json: None,
+        max_retention_s: None,
     };
     Ok(PreparedRequest { request, is_streamed: parsed.is_streamed })
 }
@@ -82,6 +84,7 @@ pub fn encode_prompt(text_model: &TextModel, prompt: Prompt) -> Result<(Vec<u32>
                 tools: &tools,
                 template_arguments: Some(&template_variables),
                 adds_special_tokens,
+                continues_final_message: false,
             };
             let ChatPrompt { token_ids, output_options } = text_model.encode_chat(&input)?;
             let starts_in_reasoning = output_options.chat.as_ref().is_some_and(|chat| chat.starts_in_reasoning);

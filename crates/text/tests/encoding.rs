@@ -45,6 +45,7 @@ fn encode_request(model: &TextModel, request: &Value) -> Result<ChatPrompt, Text
     let get_array = |name: &str| request[name].as_array().map_or(&[][..], Vec::as_slice);
     let template_arguments = request["arguments"].as_object();
     model.encode_chat(&ChatInput {
+        continues_final_message: request["continue"] == true,
         messages: get_array("messages"),
         tools: get_array("tools"),
         template_arguments,
@@ -335,4 +336,16 @@ proptest! {
         let expected: Vec<u32> = texts.concat().bytes().map(u32::from).chain([PLAIN_EOS_ID]).collect();
         prop_assert_eq!(encode_request(&model, &json!({"messages": messages})).unwrap().token_ids, expected);
     }
+}
+
+#[test]
+fn final_assistant_message_is_continued_with_its_trailing_space() {
+    let template = "{% for m in messages %}{{ m.role }}: {{ m.content | trim }};{% endfor %}{{ '<think>' if add_generation_prompt }}";
+    let model = TextModel::from_plain_vocabulary(&[], Some(template));
+    let encode =
+        |role| encode_request(&model, &json!({"continue": true, "messages": [{"role": role, "content": "A bell "}]}));
+    let prompt = encode("assistant").unwrap();
+    assert_eq!(join_tokens(&model, &prompt.token_ids), "assistant: A bell ");
+    assert!(prompt.output_options.chat.is_some_and(|chat| !chat.parses_reasoning && !chat.starts_in_reasoning));
+    assert_eq!(encode("user").err().unwrap().get_parameter(), "continue_final_message");
 }

@@ -167,7 +167,7 @@ impl<'a> StepBenchmark<'a> {
             hasher.finalize_xof().fill(bytemuck::cast_slice_mut(&mut token_ids));
             let (temperature, top_p) = if session_index % 2 == 1 { (0.7, 0.95) } else { (0.0, 1.0) };
             let parameters = SamplingParameters { temperature, top_p, seed, ..SamplingParameters::default() };
-            let plan_row = |token_index| RowSampling { token_index, parameters: parameters.clone() };
+            let plan_row = |token_index| RowSampling::new(token_index, parameters.clone());
             PlannedSegment {
                 token_ids: token_ids.into_iter().map(|bits| bits % vocabulary_size).collect(),
                 first_position,

@@ -83,6 +83,8 @@ pub struct Rank {
     /// The prefill chunk, which stays between steps.
     chunk: BatchState,
     sampling_workers: Vec<SamplingWorker>,
+    /// On the leader, for each output row of the current step.
+    mask_errors: Vec<Option<caldera_sampling::MaskError>>,
     /// Message buffers, by rank.
     outgoing: Vec<Vec<u8>>,
     incoming: Vec<Vec<u8>>,
@@ -151,6 +153,7 @@ impl Rank {
             page_table: PageTable::new(options.rank, page_count),
             batch: BatchState::default(),
             chunk: BatchState::default(),
+            mask_errors: Vec::new(),
             sampling_workers: (0..thread_count).map(create_worker).collect(),
             outgoing: vec![Vec::new(); partition.get_rank_count()],
             incoming: vec![Vec::new(); partition.get_rank_count()],

@@ -1,13 +1,18 @@
 //! Samples the output rows of a step, and turns the ranks' reports into the step's outcome.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use caldera_collective::Communicator;
-use caldera_sampling::{SampledToken, Sampler};
+use caldera_sampling::{MaskError, SampledToken, Sampler, TokenSets};
 use caldera_system::split_evenly;
 
-use super::{EpochError, Rank, decode_message};
-use crate::plan::{RowSampling, SegmentOutcome, StepOutcome, StepPlan, StepReport};
+use super::{EpochError, Rank, decode_message, encode_message};
+use crate::plan::{SegmentOutcome, StepOutcome, StepPlan, StepReport};
+
+/// Masks are computed during the forward pass. The step waits this much longer for them, so that no grammar delays the
+/// other requests. A row whose mask is late is computed again in the next step.
+const MASK_TIMEOUT: Duration = Duration::from_millis(1);
 
 /// One thread's sampler and its buffer for a whole row of logits.
 pub(super) struct SamplingWorker {
@@ -16,7 +21,8 @@ pub(super) struct SamplingWorker {
 }
 
 impl Rank {
-    /// Output row `i` is sampled by rank `i % rank_count`, which receives every rank's share of its logits.
+    /// Output row `i` is sampled by rank `i % rank_count`, which receives every rank's share of its logits, and the
+    /// row's token sets from the leader.
     pub(super) fn sample_own_rows(
         &mut self,
         communicator: &mut Communicator,
@@ -31,14 +37,32 @@ impl Rank {
         for (row, logits) in self.batch.list_logits().enumerate() {
             self.outgoing[row % rank_count].extend_from_slice(bytemuck::cast_slice(logits));
         }
+        let leader_rank = communicator.get_topology().get_leader();
+        if own_rank == leader_rank {
+            let (deadline, mut sets_by_rank) = (Instant::now() + MASK_TIMEOUT, vec![Vec::new(); rank_count]);
+            self.mask_errors.clear();
+            for (row, sampling) in samplings.clone().enumerate() {
+                let result = sampling.wait_for_token_sets(Some(deadline));
+                self.mask_errors.push(result.as_ref().err().copied());
+                sets_by_rank[row % rank_count].push(result.unwrap_or_default());
+            }
+            for (message, sets) in self.outgoing.iter_mut().zip(&sets_by_rank) {
+                message.extend(encode_message(sets));
+            }
+        }
         self.timer.record_part(|times| &mut times.sampling_ns);
         communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
 
         let own_rows: Vec<_> = samplings.skip(own_rank).step_by(rank_count).collect();
         let shares: Vec<_> = (0..rank_count).map(|rank| self.partition.get_share(rank).vocabulary.clone()).collect();
-        let is_incomplete =
-            |&rank: &usize| self.incoming[rank].len() != own_rows.len() * shares[rank].len() * size_of::<f32>();
+        let get_logits_byte_count = |rank: usize| own_rows.len() * shares[rank].len() * size_of::<f32>();
+        let encoded_sets = self.incoming[leader_rank].get(get_logits_byte_count(leader_rank)..).unwrap_or_default();
+        let own_sets: Vec<TokenSets> = decode_message(encoded_sets, leader_rank)?;
+        let is_incomplete = |&rank: &usize| match rank == leader_rank {
+            true => own_sets.len() != own_rows.len(),
+            false => self.incoming[rank].len() != get_logits_byte_count(rank),
+        };
         if let Some(rank) = (0..rank_count).find(is_incomplete) {
             return Err(EpochError::InvalidMessage { rank });
         }
@@ -51,8 +75,7 @@ impl Rank {
                     let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut logits[share.clone()]);
                     bytes.copy_from_slice(&message[row * bytes.len()..][..bytes.len()]);
                 }
-                let RowSampling { token_index, parameters } = own_rows[row];
-                tokens.push(sampler.sample_token(logits, parameters, *token_index));
+                tokens.push(sampler.sample_token(logits, own_rows[row], &own_sets[row]));
             }
         });
         self.timer.record_part(|times| &mut times.sampling_ns);
@@ -77,6 +100,7 @@ impl Rank {
         }
         let mut row_failures = (0..).map(|row| failed_rows.contains(&row));
         let mut sampling_ranks = (0..self.partition.get_rank_count()).cycle();
+        let mut mask_errors = self.mask_errors.iter();
         for segment in &plan.segments {
             let output_row_count = segment.sampling.len();
             let failure_count = row_failures
@@ -89,7 +113,11 @@ impl Rank {
                 let token = tokens_by_rank[rank].next().ok_or(EpochError::InvalidMessage { rank })?;
                 tokens.push(token.filter(|_| !has_failed));
             }
-            outcome.segments.push(SegmentOutcome { has_failed: failure_count > 0, tokens });
+            let errors = mask_errors.by_ref().take(output_row_count).enumerate();
+            let mask_errors: Vec<(usize, MaskError)> =
+                errors.filter_map(|(index, error)| Some((index, (*error)?))).collect();
+            let mask_error = mask_errors.first().copied();
+            outcome.segments.push(SegmentOutcome { has_failed: failure_count > 0, tokens, mask_error });
         }
         Ok(outcome)
     }

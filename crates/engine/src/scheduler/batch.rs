@@ -1,5 +1,7 @@
 //! The step of the sequences that have a slot: a row for each decoding one, then drafts, then rows of short prompts.
 
+use caldera_sampling::MaskError;
+
 use super::Scheduler;
 use super::assignment::{AttentionWork, assign_replicas, count_kv_reads};
 use super::cost_model::StepLoad;
@@ -8,7 +10,7 @@ use super::sequence::Sequence;
 use super::time_share::{DecodeLoad, IDLE_STEP_NS};
 use crate::api::{GenerationEvent, Refusal};
 use crate::block_manager::BlockManager;
-use crate::plan::{PlannedSegment, RowSampling, SegmentOutcome, StepOutcome};
+use crate::plan::{PlannedSegment, SegmentOutcome, StepOutcome};
 
 /// While nothing decodes on a slow group, a step may take this multiple of the time of a step without rows.
 const IDLE_STEP_FACTOR: f64 = 4.0;
@@ -67,6 +69,7 @@ impl Scheduler<'_> {
         }
         let kv_read_count = count_kv_reads(&list_attention_work(&self.sequences, &self.blocks, &batch.entries));
         batch.load = batch.load.add_kv_read(kv_read_count);
+        self.add_forced_tokens(&mut batch);
         if self.options.is_speculation_enabled {
             self.add_drafts(&mut batch);
         }
@@ -174,9 +177,8 @@ impl Scheduler<'_> {
             let token_ids = [&sequence.token_ids[first_position..][..entry.row_count], &entry.drafts].concat();
             let pages = self.blocks.allocate_slots(generation.id, first_position + token_ids.len()).to_vec();
             let is_sampled = entry.row_count == sequence.get_pending_count();
-            let plan_row = |offset| RowSampling {
-                token_index: (generation.generated.len() + offset) as u32,
-                parameters: sequence.token_counts.resolve_penalties(&generation.sampling, &generation.generated),
+            let plan_row = |draft_count| {
+                sequence.logits_processor.plan_row(generation.get_sampling_context(), &entry.drafts[..draft_count])
             };
             let sampling = (0..if is_sampled { 1 + entry.drafts.len() } else { 0 }).map(plan_row).collect();
             PlannedSegment { token_ids, first_position, pages, attention_splits, sampling }
@@ -239,9 +241,18 @@ impl Scheduler<'_> {
             return true;
         }
         let previous_length = sequence.token_ids.len();
-        let mut has_ended = false;
+        let (mut has_ended, has_forced_tokens) = (false, !sequence.generation.list_pending_forced_tokens().is_empty());
         sequence.computed_count += entry.row_count - usize::from(!outcome.tokens.is_empty());
         for (draft_index, token) in outcome.tokens.into_iter().enumerate() {
+            match outcome.mask_error.filter(|&(row_index, _)| row_index == draft_index) {
+                Some((0, MaskError::Failed)) => {
+                    self.events.push(GenerationEvent::Failed { id, cause: Refusal::ConstraintFailed });
+                    return true;
+                }
+                // The next step computes this row again, as its first.
+                Some(_) => break,
+                None => {}
+            }
             let Some(token) = token else {
                 self.events.push(failure);
                 return true;
@@ -271,8 +282,10 @@ impl Scheduler<'_> {
             sequence.record_token_time(token_count, now_ns);
         }
         self.statistics.generated_token_total += token_count as u64;
-        self.statistics.drafted_token_total += entry.drafts.len() as u64;
-        self.statistics.accepted_draft_token_total += token_count.saturating_sub(1) as u64;
+        if !has_forced_tokens {
+            self.statistics.drafted_token_total += entry.drafts.len() as u64;
+            self.statistics.accepted_draft_token_total += token_count.saturating_sub(1) as u64;
+        }
         has_ended
     }
 }

@@ -7,6 +7,7 @@ mod admission;
 mod assignment;
 mod batch;
 mod cost_model;
+mod forced_tokens;
 mod prefill;
 mod prefill_queue;
 mod sequence;

@@ -1,6 +1,6 @@
 //! One generation in the scheduler. Its pages are in the block manager.
 
-use caldera_sampling::TokenCounts;
+use caldera_sampling::LogitsProcessor;
 
 use super::speculation::DraftPredictor;
 use crate::api::{Generation, GenerationEvent, ServiceClass};
@@ -35,7 +35,7 @@ pub struct Sequence {
     has_started: bool,
     /// No step is planned while such a sequence is running.
     pub needs_permit: bool,
-    pub token_counts: TokenCounts,
+    pub logits_processor: LogitsProcessor,
     pub draft_predictor: DraftPredictor,
     /// When the last `Progress` event was sent, and its cached token count.
     last_progress: Option<(u64, usize)>,
@@ -66,7 +66,7 @@ impl Sequence {
             cached_token_count: 0,
             has_started: false,
             needs_permit,
-            token_counts: TokenCounts::default(),
+            logits_processor: LogitsProcessor::default(),
             draft_predictor: DraftPredictor::default(),
             last_progress: None,
             last_token_ns: None,

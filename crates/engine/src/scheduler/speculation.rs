@@ -24,8 +24,7 @@ impl Scheduler<'_> {
         let mut candidates = Vec::new();
         for (entry_index, entry) in batch.entries.iter().enumerate() {
             let sequence = &self.sequences[entry.sequence_index];
-            // Penalties depend on the accepted tokens, which are unknown when the step is planned.
-            if sequence.generation.sampling.has_penalties() {
+            if !sequence.generation.list_pending_forced_tokens().is_empty() {
                 continue;
             }
             let length_limit = sequence.generation.get_length_limit(self.limits.context_length) - 1;

@@ -13,6 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::constraints::{add_constraint, follow_cycle};
 use crate::group::{Client, Group};
 use crate::model::{MODEL_NAMES, TestModel, Token, create_generation, create_token_ids};
 
@@ -86,6 +87,13 @@ impl Traffic {
         }
         if self.rng.random_bool(0.2) {
             (generation.sampling.presence_penalty, generation.sampling.frequency_penalty) = (1.0, 2.0);
+        }
+        if self.rng.random_bool(0.15) {
+            generation.sampling.repetition_penalty = 1.3;
+            generation = add_constraint(generation, follow_cycle);
+        }
+        if self.rng.random_bool(0.1) {
+            generation.sampling.forced_token_ids = create_token_ids(self.rng.random(), 6);
         }
         generation.cache_scope = [u8::from(self.rng.random_bool(0.1)); 32];
         generation.owner = [self.rng.random_range(0..3); 32];

@@ -1,5 +1,6 @@
 //! A request's logits and tokens depend only on the model and the request.
 
+mod constraints;
 mod differential;
 mod float_control;
 mod generation;

@@ -6,7 +6,7 @@ use caldera_checkpoint::gguf::parse_header;
 use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
 use caldera_engine::{Generation, Numerics, Reference, SamplingParameters, TokenLogprobs};
 use caldera_kernels::Kernels;
-use caldera_sampling::{Sampler, TokenCounts};
+use caldera_sampling::{LogitsProcessor, Sampler, SamplingContext};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::NamedTempFile;
@@ -64,10 +64,11 @@ impl TestModel {
         let token_ids = self.reference.generate(generation, 1).unwrap();
         let context = [&generation.prompt[..], &token_ids[..token_ids.len() - 1]].concat();
         let logits = self.reference.compute_logits(&context, generation.prompt.len() - 1, 1).unwrap();
-        let (mut sampler, mut token_counts) = (Sampler::new(Kernels::detect()), TokenCounts::default());
+        let (mut sampler, mut processor) = (Sampler::new(Kernels::detect()), LogitsProcessor::default());
         let add_logprobs = |(index, logits)| {
-            let parameters = token_counts.resolve_penalties(&generation.sampling, &token_ids[..index]);
-            let token = sampler.sample_token(logits, &parameters, index as u32).unwrap();
+            let context = SamplingContext { generated: &token_ids[..index], ..generation.get_sampling_context() };
+            let row = processor.plan_row(context, &[]);
+            let token = sampler.sample_token(logits, &row, &row.wait_for_token_sets(None).unwrap()).unwrap();
             assert_eq!(token.token_id, token_ids[index], "the reference's prefill and decode disagree");
             (token.token_id, token.logprobs)
         };

@@ -98,6 +98,13 @@ impl Entry {
         self.take_backup_update()
     }
 
+    /// Returns the age with which the request ends, so that it expires after its own, shorter retention.
+    pub fn get_initial_age_ms(&self, retention: Duration) -> u64 {
+        let own_retention =
+            self.body.request.max_retention_s.map_or(retention, |seconds| Duration::from_secs(seconds.into()));
+        u64::try_from(retention.saturating_sub(own_retention).as_millis()).unwrap_or(u64::MAX)
+    }
+
     /// Returns the state and the tokens that the other nodes do not have.
     pub fn take_backup_update(&mut self) -> Update {
         self.backup_version = self.state.version;
@@ -139,6 +146,7 @@ impl Entry {
             sampling: request.sampling.clone(),
             max_token_count: request.max_token_count,
             stop_token_ids: request.stop_token_ids.clone(),
+            constraint: None,
         }
     }
 }

@@ -25,13 +25,15 @@ impl Leader {
             (self.settings.create_stop_detector)(&self.entries[&id].body.request.output_options_json);
         let entry = self.get_entry(id);
         if let Some(stop_detector) = &mut stop_detector {
-            for token in &entry.tokens {
+            for token in entry.tokens.iter().skip(entry.body.request.sampling.forced_token_ids.len()) {
                 stop_detector(token.id, false);
             }
         }
         entry.stop_detector = stop_detector;
         entry.generation_id = Some(generation_id);
-        entry.create_generation(generation_id)
+        let generation = entry.create_generation(generation_id);
+        let constraint_json = self.entries[&id].body.request.constraint_json.as_deref();
+        Generation { constraint: constraint_json.map(&self.settings.start_constraint), ..generation }
     }
 
     pub(super) fn admit_generation(&mut self, id: RequestId) -> Result<(), Refusal> {
@@ -130,7 +132,10 @@ impl Leader {
             let index = entry.tokens.len() as u32;
             return self.write_phase(id, Phase::Failed(RequestError::Diverged { index }));
         }
-        if entry.stop_detector.as_mut().is_some_and(|is_stopped| is_stopped(token.id, token.finish.is_some())) {
+        let is_sampled = index as usize >= entry.body.request.sampling.forced_token_ids.len();
+        if is_sampled
+            && entry.stop_detector.as_mut().is_some_and(|is_stopped| is_stopped(token.id, token.finish.is_some()))
+        {
             token.finish = Some(FinishReason::Stop);
         }
         let (finish, is_suspect) = (token.finish, entry.is_suspect());

@@ -318,7 +318,7 @@ impl Leader {
 
     /// Writes the new phases with all unsaved tokens, and stops the requests that no longer run.
     fn write_phases(&mut self, phases: Vec<(RequestId, Phase)>) {
-        let (counter, mut updates) = (self.counter, Vec::new());
+        let (counter, retention, mut updates) = (self.counter, self.settings.options.retention, Vec::new());
         for (id, phase) in phases {
             let entry = self.get_entry(id);
             if phase == Phase::Deleted {
@@ -329,7 +329,7 @@ impl Leader {
                 entry.state.release_limit = entry.compute_release_limit();
                 entry.state.increment_version(counter);
             }
-            updates.push(entry.take_unsaved_update());
+            updates.push(Update { age_ms: entry.get_initial_age_ms(retention), ..entry.take_unsaved_update() });
             if !entry.state.is_running() {
                 self.stop_generation(id);
                 self.release_suspect(id);

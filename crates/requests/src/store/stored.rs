@@ -72,6 +72,10 @@ struct StoredRequest {
     cache_partition: Option<[u8; 32]>,
     #[serde(with = "StoredRequestMetadata", default, skip_serializing_if = "is_default")]
     metadata: RequestMetadata,
+    #[serde(default, skip_serializing_if = "is_default")]
+    constraint_json: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    max_retention_s: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +104,16 @@ struct StoredSampling {
     logit_bias: Vec<(u32, f32)>,
     #[serde(default, skip_serializing_if = "is_default")]
     top_logprob_count: Option<u8>,
+    #[serde(default = "get_neutral_penalty")]
+    repetition_penalty: f32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    min_token_count: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    forced_token_ids: Vec<u32>,
+}
+
+fn get_neutral_penalty() -> f32 {
+    1.0
 }
 
 #[derive(Serialize, Deserialize)]
@@ -199,6 +213,7 @@ enum StoredRefusal {
     InvalidTokenId { vocabulary_size: usize },
     AlreadyFinished,
     NonFiniteValue,
+    ConstraintFailed,
 }
 
 #[derive(Serialize, Deserialize)]

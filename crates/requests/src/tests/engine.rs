@@ -31,6 +31,8 @@ pub fn create_request(tag: u32, max_token_count: u32) -> NewRequest {
         cache_partition: None,
         presentation: Vec::new(),
         metadata: RequestMetadata::default(),
+        constraint_json: None,
+        max_retention_s: None,
     }
 }
 
@@ -67,6 +69,7 @@ pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> Set
         fingerprint,
         v1_tokenizer_fingerprint: V1_TOKENIZER_FINGERPRINT,
         create_stop_detector,
+        start_constraint: Box::new(|_| unreachable!("no scripted request has a constraint")),
         window_token_count: WINDOW_TOKEN_COUNT,
     }
 }

@@ -536,3 +536,18 @@ fn stalled_disk_holds_tokens_at_the_release_limit() {
     group.deliver_all();
     assert!(read_stream(&mut group, call) == (reference[256..].to_vec(), Some(Ok(FinishReason::Length))));
 }
+
+#[test]
+fn request_with_its_own_retention_expires_after_that_time_also_across_a_restart() {
+    let mut group = Group::start(2);
+    let (short_id, _) =
+        group.submit_request(1, NewRequest { max_retention_s: Some(900), ..create_request(1, 2) }).unwrap();
+    let (long_id, _) = group.submit_request(1, create_request(2, 2)).unwrap();
+    group.run_steps(10);
+    restart_all_nodes(&mut group);
+    for (elapsed_s, expected) in [(890, Ok(COMPLETED)), (80, Err(RequestError::NotFound))] {
+        group.advance_clock(Duration::from_secs(elapsed_s));
+        group.deliver_all();
+        assert_eq!((get_status(&mut group, short_id), get_status(&mut group, long_id)), (expected, Ok(COMPLETED)));
+    }
+}

@@ -105,6 +105,7 @@ pub fn parse_request(
             frequency_penalty: get_number("frequency_penalty", -2.0..=2.0, defaults.frequency_penalty, 0.0)?,
             logit_bias: parse_logit_bias(&body)?,
             top_logprob_count: parse_top_logprob_count(endpoint, &body)?,
+            ..SamplingParameters::default()
         },
         has_seed: seed.is_some(),
         max_token_count: max_token_count.map(|count| count as u32),

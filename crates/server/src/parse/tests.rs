@@ -32,7 +32,7 @@ fn null_and_neutral_values_equal_omitted_ones() {
     let names = list_documented_parameters().into_iter().filter(|name| name != "messages");
     let nulls: Value = names.map(|name| (name, Value::Null)).collect();
     let neutral_values = json!({
-        "user": "", "seed": -1, "max_tokens": -1, "max_completion_tokens": -1, "store": true, "metadata": {"a": "b"}, "n": 1.0, "tools": [], "logit_bias": {}, "stop": "", "top_k": -1,
+        "user": "", "seed": -1, "max_tokens": -1, "max_completion_tokens": -1, "store": true, "metadata": {"a": {}}, "n": 1.0, "tools": [], "logit_bias": {}, "stop": "", "top_k": -1,
         "response_format": {"type": "text"}, "tool_choice": "auto", "parallel_tool_calls": false, "top_logprobs": 0,
     });
     assert!(parse_chat_with(nulls).unwrap() == expected);
@@ -164,9 +164,8 @@ fn every_spelling_of_the_reasoning_switch_sets_the_template_variables() {
 
 #[test]
 fn nesting_limit_counts_only_brackets_outside_strings() {
-    let create_body = |depth| {
-        format!(r#"{{"prompt":"\"{}","metadata":{}{}}}"#, "[".repeat(200), "[".repeat(depth), "]".repeat(depth))
-    };
+    let create_body =
+        |depth| format!(r#"{{"prompt":"\"{}","padding":{}{}}}"#, "[".repeat(200), "[".repeat(depth), "]".repeat(depth));
     assert!(parse_completion(&create_body(MAX_NESTING_DEPTH - 1)).is_ok());
     assert_eq!(parse_completion(&create_body(MAX_NESTING_DEPTH)).err().unwrap().code, "nesting_too_deep");
 }

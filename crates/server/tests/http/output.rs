@@ -197,6 +197,7 @@ async fn sampling_parameters_reach_the_scheduler() {
     let expected = json!({
         "temperature": 0.5, "top_p": 0.25, "top_k": 3, "min_p": 0.125, "seed": 0, "presence_penalty": 1.5,
         "frequency_penalty": -1.0, "logit_bias": [[9, -100.0], [10, 1.0]], "top_logprob_count": null,
+        "repetition_penalty": 1.0, "min_token_count": 0, "forced_token_ids": [],
     });
     assert_eq!((&generation.prompt[..], json!(generation.sampling)), (&[256, 7][..], expected));
     let mut seeds = Vec::new();

@@ -312,7 +312,7 @@ impl Simulation {
     fn compute_outcome(&self, segment: &PlannedSegment, is_complete: bool) -> SegmentOutcome {
         let has_failed = is_complete && segment.token_ids.contains(&FAILING_TOKEN_ID);
         if segment.sampling.is_empty() {
-            return SegmentOutcome { has_failed, tokens: Vec::new() };
+            return SegmentOutcome { has_failed, tokens: Vec::new(), mask_error: None };
         }
         let context = self.nodes[0].read_context(segment, 0);
         for node in self.nodes.iter().filter(|_| self.is_checked()) {
@@ -320,6 +320,7 @@ impl Simulation {
         }
         let sample = |end: usize| Some(SampledToken { token_id: compute_next_token(&context[..=end]), logprobs: None });
         SegmentOutcome {
+            mask_error: None,
             has_failed,
             tokens: (context.len() - segment.sampling.len()..context.len()).map(sample).collect(),
         }

@@ -1,0 +1,36 @@
+//! Computes forced tokens many at a time. They are drafts that are certain to be accepted.
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+
+use super::batch::Batch;
+use super::{MAX_STEP_ROW_COUNT, Scheduler};
+
+/// Each row sends a whole vocabulary of logits.
+const MAX_ROW_COUNT: usize = 256;
+/// A step gets this many rows even if that slows other requests below `min_tokens_per_s`.
+const MIN_ROW_COUNT: usize = 4;
+
+impl Scheduler<'_> {
+    /// `batch` has only its decode rows.
+    pub(super) fn add_forced_tokens(&self, batch: &mut Batch) {
+        let list_forced_tokens = |index: usize| self.sequences[index].generation.list_pending_forced_tokens();
+        let has_other_request = batch.entries.iter().any(|entry| list_forced_tokens(entry.sequence_index).is_empty());
+        let budget_ns = if has_other_request { self.options.get_step_budget_ns() } else { f64::INFINITY };
+        let mut added_count = 0;
+        for entry in &mut batch.entries {
+            let sequence = &self.sequences[entry.sequence_index];
+            let length_limit = (sequence.generation.get_length_limit(self.limits.context_length) - 1)
+                .min(self.blocks.get_reserved_page_count(sequence.generation.id) * PAGE_TOKEN_COUNT);
+            let token_ids = list_forced_tokens(entry.sequence_index).iter();
+            for &token_id in token_ids.take(length_limit.saturating_sub(sequence.token_ids.len())) {
+                let load = batch.load.add_sampled_row(sequence.computed_count);
+                let is_too_slow = added_count >= MIN_ROW_COUNT && self.cost_models.step.predict_ns(&load) > budget_ns;
+                if is_too_slow || added_count == MAX_ROW_COUNT || load.row_count > MAX_STEP_ROW_COUNT {
+                    return;
+                }
+                entry.drafts.push(token_id);
+                (batch.load, added_count) = (load, added_count + 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The masks of one request: those of its grammar, and the tokens that close its reasoning at the budget.
+
+use std::sync::Arc;
+
+use caldera_sampling::{MaskError, TokenConstraint, TokenSet};
+use caldera_text::{REASONING_END, REASONING_START, TextModel};
+use llguidance::Matcher;
+
+use crate::{Definition, GrammarCompiler, MASK_VERSION, ReasoningBudget};
+
+/// The end tag waits at most this many tokens for a character to be completed.
+const MAX_CLOSING_TOKEN_COUNT: usize = 32;
+
+pub struct GrammarConstraint {
+    compiler: Arc<GrammarCompiler>,
+    /// Parsed on the constraint's own thread.
+    definition_json: String,
+    definition: Option<Definition>,
+    /// The matcher, and the tokens that it has consumed. `None` at first, and after an error, which is final for it.
+    state: Option<(Matcher, Vec<u32>)>,
+}
+
+impl GrammarConstraint {
+    pub fn new(compiler: Arc<GrammarCompiler>, definition_json: String) -> Self {
+        Self { compiler, definition_json, definition: None, state: None }
+    }
+}
+
+impl TokenConstraint for GrammarConstraint {
+    fn compute_mask(&mut self, generated: &[u32]) -> Result<Option<TokenSet>, MaskError> {
+        if self.definition.is_none() {
+            self.definition = serde_json::from_str(&std::mem::take(&mut self.definition_json)).ok();
+        }
+        let definition = self
+            .definition
+            .as_ref()
+            .filter(|definition| definition.version == MASK_VERSION)
+            .ok_or(MaskError::Failed)?;
+        let text_model = &self.compiler.text_model;
+        // With `ignore_eos`, the output continues after the end of the turn.
+        if generated.iter().any(|token_id| text_model.get_stop_token_ids().contains(token_id)) {
+            return Ok(None);
+        }
+        let mask = match &definition.grammar {
+            Some(grammar) => {
+                self.state.take_if(|(matcher, _)| matcher.is_error());
+                if self.state.is_none() {
+                    self.state = self.compiler.create_matcher(grammar).ok().map(|matcher| (matcher, Vec::new()));
+                }
+                let (matcher, consumed) = self.state.as_mut().ok_or(MaskError::Failed)?;
+                Some(compute_grammar_mask(matcher, consumed, generated).ok_or(MaskError::Failed)?)
+            }
+            None => None,
+        };
+        let end_token_id =
+            definition.reasoning_budget.as_ref().and_then(|budget| budget.find_end_token(text_model, generated));
+        Ok(match end_token_id.filter(|&token_id| mask.as_ref().is_none_or(|mask| mask.contains_token(token_id))) {
+            Some(token_id) => Some(TokenSet::from_iter([token_id])),
+            None => mask,
+        })
+    }
+}
+
+/// Returns `None` if a limit is exceeded, or if `generated` has a draft that the grammar does not allow.
+fn compute_grammar_mask(matcher: &mut Matcher, consumed: &mut Vec<u32>, generated: &[u32]) -> Option<TokenSet> {
+    let common_length = consumed.iter().zip(generated).take_while(|(left, right)| left == right).count();
+    matcher.rollback(consumed.len() - common_length).ok()?;
+    consumed.truncate(common_length);
+    let accepted_count = matcher.try_consume_tokens(&generated[common_length..]).ok()?;
+    consumed.extend(&generated[common_length..][..accepted_count]);
+    if consumed.len() < generated.len() {
+        return None;
+    }
+    // A cached mask is keyed by the parser's position, which a rollback may have reused for other text.
+    matcher.invalidate_bias_cache();
+    Some(TokenSet::from_words(matcher.compute_mask_or_eos().ok()?.as_slice()))
+}
+
+impl ReasoningBudget {
+    /// Returns the next token of the end tag, if the budget is spent and the reasoning is still open.
+    fn find_end_token(&self, text_model: &TextModel, generated: &[u32]) -> Option<u32> {
+        let excess =
+            generated.get(self.token_count as usize..).filter(|excess| excess.len() < MAX_CLOSING_TOKEN_COUNT)?;
+        let bytes: Vec<u8> =
+            generated.iter().flat_map(|&token_id| text_model.get_token_bytes(token_id)).copied().collect();
+        let text = String::from_utf8_lossy(&bytes);
+        let has_started = self.starts_in_reasoning || text.trim_start().starts_with(REASONING_START);
+        let written_count =
+            (0..self.end_token_ids.len()).rfind(|&count| excess.ends_with(&self.end_token_ids[..count]))?;
+        (has_started && !text.contains(REASONING_END)).then_some(self.end_token_ids[written_count])
+    }
+}

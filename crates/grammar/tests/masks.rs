@@ -1,0 +1,297 @@
+//! Samples random outputs within the masks, and checks them with the output decoder.
+
+use std::sync::Arc;
+
+use caldera_grammar::{GrammarCompiler, GrammarError, OutputRules, ToolChoice};
+use caldera_sampling::{Constraint, LogitsProcessor, MaskError, SamplingContext, SamplingParameters, TokenSet};
+use caldera_text::{
+    ChatOutputOptions, OutputDecoder, OutputOptions, PLAIN_END_OF_TURN_ID, PLAIN_FIRST_PIECE_ID, TextModel,
+    ToolCallFormat, ToolTypes,
+};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+/// Tokens that span the boundaries between the parts of a reply.
+const PIECES: &[&str] = &[
+    "<think>",
+    "</think>",
+    "</think>x",
+    "</think>\n{",
+    "<tool_call>",
+    "</tool_call>",
+    "<tool_call>x",
+    "<|python_tag|>",
+    "</arg_value>",
+    "</parameter>",
+    "\n</parameter>\n",
+    "\"",
+    "\"}",
+    "\"}}",
+    "\",",
+    "}",
+    "]",
+    "{\"",
+    "null",
+    "1,",
+];
+const FORMATS: [ToolCallFormat; 4] =
+    [ToolCallFormat::Hermes, ToolCallFormat::Llama3, ToolCallFormat::Glm, ToolCallFormat::QwenCoder];
+
+struct Fixture {
+    text_model: Arc<TextModel>,
+    compiler: Arc<GrammarCompiler>,
+}
+
+#[derive(Default)]
+struct Reply {
+    token_ids: Vec<u32>,
+    reasoning: String,
+    text: String,
+    /// (name, arguments).
+    calls: Vec<(String, Value)>,
+}
+
+fn compute_mask(constraint: &Constraint, generated: &[u32]) -> Result<Option<TokenSet>, MaskError> {
+    let parameters = SamplingParameters::default();
+    let context = SamplingContext {
+        parameters: &parameters,
+        prompt: &[],
+        generated,
+        stop_token_ids: &[],
+        constraint: Some(constraint),
+    };
+    Ok(LogitsProcessor::default().plan_row(context, &[]).wait_for_token_sets(None)?.allowed)
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let pieces: Vec<_> = PIECES.iter().map(|piece| piece.as_bytes()).collect();
+        let text_model = Arc::new(TextModel::from_plain_vocabulary(&pieces, None));
+        Self { compiler: GrammarCompiler::new(Arc::clone(&text_model)), text_model }
+    }
+
+    /// Favours the pieces and the end of the turn, so that replies are short. Between steps it verifies random drafts.
+    fn sample_reply(&self, definition: &str, chat: &ChatOutputOptions, seed: u64) -> Reply {
+        let (constraint, mut random) = (self.compiler.start_constraint(definition), ChaCha8Rng::seed_from_u64(seed));
+        let options = OutputOptions { chat: Some(chat.clone()), ..OutputOptions::default() };
+        let (mut decoder, mut reply) = (OutputDecoder::new(&self.text_model, &options), Reply::default());
+        let list_allowed = |generated: &[u32]| {
+            let mask = compute_mask(&constraint, generated)?;
+            let token_ids = 0..self.text_model.get_token_count() as u32;
+            Ok::<Vec<_>, MaskError>(
+                token_ids.filter(|&id| mask.as_ref().is_none_or(|mask| mask.contains_token(id))).collect(),
+            )
+        };
+        let get_weight = |&token_id: &u32| match token_id {
+            PLAIN_END_OF_TURN_ID => 40,
+            PLAIN_FIRST_PIECE_ID.. => 20,
+            0..256 if b" \t\r\n".contains(&(token_id as u8)) => 1,
+            _ => 2,
+        };
+        let is_stop_token = |token_id: &u32| self.text_model.get_stop_token_ids().contains(token_id);
+        while !reply.token_ids.last().is_some_and(is_stop_token) {
+            let describe_output = || self.spell_tokens(&reply.token_ids);
+            let allowed =
+                list_allowed(&reply.token_ids).unwrap_or_else(|_| panic!("no mask after {:?}", describe_output()));
+            let mut drafted = reply.token_ids.clone();
+            drafted.extend([*allowed.choose(&mut random).unwrap(), random.random_range(0..128)]);
+            let _ = list_allowed(&drafted[..drafted.len() - random.random_range(0..2)]);
+            if random.random_ratio(1, 16) {
+                let replayed = compute_mask(&self.compiler.start_constraint(definition), &reply.token_ids);
+                assert!(replayed == compute_mask(&constraint, &reply.token_ids), "after {:?}", describe_output());
+            }
+            assert!(reply.token_ids.len() < 5000, "{:?}", describe_output());
+            let token_id = *allowed.choose_weighted(&mut random, get_weight).unwrap();
+            reply.token_ids.push(token_id);
+            let delta = decoder.push(token_id, is_stop_token(&token_id));
+            reply.text += &delta.text;
+            reply.reasoning += &delta.reasoning;
+            reply.calls.extend(delta.tool_calls.into_iter().map(|call| (call.name, call.arguments.parse().unwrap())));
+        }
+        reply
+    }
+
+    fn spell_tokens(&self, token_ids: &[u32]) -> String {
+        String::from_utf8_lossy(
+            &token_ids.iter().map(|&id| self.text_model.get_token_bytes(id)).collect::<Vec<_>>().concat(),
+        )
+        .into()
+    }
+}
+
+fn create_schema() -> Value {
+    json!({
+        "type": "object", "additionalProperties": false, "required": ["claim", "count", "status", "pages"],
+        "properties": {
+            "claim": {"type": "string"},
+            "count": {"type": "integer", "minimum": 1, "maximum": 20},
+            "status": {"$ref": "#/$defs/Status"},
+            "pages": {"type": "array", "items": {"$ref": "#/$defs/Status"}, "maxItems": 2},
+            "note": {"anyOf": [{"type": "string"}, {"type": "null"}]},
+        },
+        "$defs": {"Status": {"enum": ["1.10", "absent"], "type": "string"}},
+    })
+}
+
+fn matches_schema(value: &Value) -> bool {
+    let is_status = |value: &Value| value == "1.10" || value == "absent";
+    value["claim"].is_string()
+        && value["count"].as_u64().is_some_and(|count| (1..=20).contains(&count))
+        && is_status(&value["status"])
+        && value["pages"].as_array().is_some_and(|pages| pages.len() <= 2 && pages.iter().all(is_status))
+        && (value["note"].is_string() || value["note"].is_null())
+        && value.as_object().unwrap().len() == 4 + usize::from(value.get("note").is_some())
+}
+
+fn create_tools() -> Vec<Value> {
+    vec![
+        json!({"type": "function", "function": {"name": "chart", "strict": true, "parameters": create_schema()}}),
+        json!({"type": "function", "function": {"name": "chart_all"}}),
+    ]
+}
+
+/// The seed selects no reasoning, optional reasoning, or a prompt that opens it.
+fn create_chat_options(tool_call_format: Option<ToolCallFormat>, seed: u64) -> ChatOutputOptions {
+    ChatOutputOptions {
+        parses_reasoning: !seed.is_multiple_of(3),
+        starts_in_reasoning: seed % 3 == 2,
+        tool_call_format,
+        tool_types: ToolTypes::from_tools(&create_tools()),
+        ..ChatOutputOptions::default()
+    }
+}
+
+#[test]
+fn content_after_reasoning_is_valid_by_the_schema() {
+    let (fixture, rules) =
+        (Fixture::new(), OutputRules { json_schema: Some(create_schema()), ..OutputRules::default() });
+    let mut reasoning_count = 0;
+    for seed in 0..45 {
+        let chat = create_chat_options(None, seed);
+        let definition = fixture.compiler.define_constraint(&rules, &[], Some(&chat)).unwrap().unwrap();
+        let reply = fixture.sample_reply(&definition, &chat, seed);
+        assert!(
+            reply.text.parse().is_ok_and(|value| matches_schema(&value)),
+            "{}",
+            fixture.spell_tokens(&reply.token_ids)
+        );
+        reasoning_count += usize::from(!reply.reasoning.is_empty());
+    }
+    assert!(reasoning_count > 20);
+}
+
+#[test]
+fn calls_follow_the_tool_choice_and_their_schemas_in_every_format() {
+    let (fixture, tools) = (Fixture::new(), create_tools());
+    let choices = [
+        (ToolChoice::Required, false, 1..=usize::MAX),
+        (ToolChoice::Required, true, 1..=1),
+        (ToolChoice::Named("chart".into()), false, 1..=1),
+        (ToolChoice::Auto, false, 0..=usize::MAX),
+        (ToolChoice::Auto, true, 0..=1),
+        (ToolChoice::None, false, 0..=0),
+    ];
+    for (format, (tool_choice, forbids_parallel_calls, call_counts)) in
+        FORMATS.iter().flat_map(|&format| choices.clone().map(|choice| (format, choice)))
+    {
+        let mut total_call_count = 0;
+        for seed in 0..8 {
+            let json_schema = (seed % 4 == 3).then(create_schema);
+            let rules = OutputRules {
+                json_schema,
+                tool_choice: tool_choice.clone(),
+                forbids_parallel_calls,
+                reasoning_budget: None,
+            };
+            let chat = create_chat_options(Some(format), seed);
+            let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat)).unwrap().unwrap();
+            let reply = fixture.sample_reply(&definition, &chat, seed);
+            let output = format!("{format:?}, seed {seed}: {:?}", fixture.spell_tokens(&reply.token_ids));
+            assert!(call_counts.contains(&reply.calls.len()), "{output}");
+            if rules.json_schema.is_some() && reply.calls.is_empty() {
+                assert!(reply.text.parse().is_ok_and(|value| matches_schema(&value)), "{output}");
+            } else {
+                assert!(!reply.text.contains(format.get_start_markers()[0]), "{output}");
+            }
+            for (name, arguments) in &reply.calls {
+                let is_other_allowed = !matches!(tool_choice, ToolChoice::Named(_));
+                let is_valid = if name == "chart" {
+                    matches_schema(arguments)
+                } else {
+                    is_other_allowed && name == "chart_all" && *arguments == json!({})
+                };
+                assert!(is_valid, "{output}");
+            }
+            total_call_count += reply.calls.len();
+        }
+        assert_eq!(total_call_count > 0, tool_choice != ToolChoice::None, "{format:?}");
+    }
+}
+
+#[test]
+fn reasoning_is_closed_at_its_budget() {
+    let fixture = Fixture::new();
+    let chat = create_chat_options(None, 2);
+    for json_schema in [None, Some(create_schema())] {
+        let rules = OutputRules { json_schema, reasoning_budget: Some(3), ..OutputRules::default() };
+        let definition = fixture.compiler.define_constraint(&rules, &[], Some(&chat)).unwrap().unwrap();
+        let (constraint, mut generated) = (fixture.compiler.start_constraint(&definition), vec![u32::from(b'a'); 2]);
+        assert!(compute_mask(&constraint, &generated).unwrap().is_none_or(|mask| mask.contains_token(b'a'.into())));
+        generated.push(b'a'.into());
+        for byte in *b"</think>" {
+            assert!(compute_mask(&constraint, &generated).unwrap() == Some(TokenSet::from_iter([byte.into()])));
+            generated.push(byte.into());
+        }
+        assert!(compute_mask(&constraint, &generated).unwrap().is_none_or(|mask| mask.contains_token(b'{'.into())));
+    }
+}
+
+#[test]
+fn unsupported_and_explosive_schemas_are_refused_without_quoting_them() {
+    let fixture = Fixture::new();
+    let doubling: serde_json::Map<_, _> = (0..40)
+        .map(|index| {
+            let next = json!({"$ref": format!("#/$defs/{}", index + 1)});
+            (index.to_string(), json!({"allOf": [{"anyOf": [next, next]}, {"anyOf": [next, next]}]}))
+        })
+        .chain([("40".to_owned(), json!({"type": "object", "properties": {"canary": {"type": "string"}}}))])
+        .collect();
+    for (schema, expected_cause) in [
+        (json!({"title": "canary", "type": "array", "uniqueItems": true}), "`uniqueItems`"),
+        (
+            json!({"title": "canary", "type": "array", "uniqueItems": true, "x-guidance": {"lenient": true}}),
+            "`uniqueItems`",
+        ),
+        (json!({"type": "string", "format": "canary"}), "`format`"),
+        (json!({"type": "string", "pattern": "(?=canary)"}), "`pattern`"),
+        (json!({"oneOf": [{"type": "integer"}, {"type": "number"}]}), "`oneOf`"),
+        (json!({"$ref": "#/canary"}), "`$ref`"),
+        (json!({"$ref": "urn:canary"}), "`$ref`"),
+        (json!(false), "allows no value"),
+        (json!({"$ref": "#/$defs/0", "$defs": doubling}), "too complex"),
+    ] {
+        let rules = OutputRules { json_schema: Some(schema.clone()), ..OutputRules::default() };
+        let Err(GrammarError::Schema(cause)) = fixture.compiler.define_constraint(&rules, &[], None) else {
+            panic!("{schema}")
+        };
+        assert!(cause.contains(expected_cause) && !cause.contains("canary"), "{schema}: {cause}");
+    }
+}
+
+#[test]
+fn only_a_strict_tool_is_refused_for_its_schema() {
+    let (fixture, rules) =
+        (Fixture::new(), OutputRules { tool_choice: ToolChoice::Required, ..OutputRules::default() });
+    for format in FORMATS {
+        let parameters = json!({"properties": {"pages": {"type": "array", "uniqueItems": true}}});
+        let define = |is_strict: bool| {
+            let tools = [json!({"function": {"name": "chart", "strict": is_strict, "parameters": parameters}})];
+            fixture.compiler.define_constraint(&rules, &tools, Some(&create_chat_options(Some(format), 0)))
+        };
+        assert_eq!(define(true), Err(GrammarError::ToolSchema("has the unsupported keyword `uniqueItems`".into())));
+        let reply = fixture.sample_reply(&define(false).unwrap().unwrap(), &create_chat_options(Some(format), 0), 1);
+        assert_eq!(reply.calls[0].0, "chart", "{}", fixture.spell_tokens(&reply.token_ids));
+    }
+}
