@@ -5,11 +5,12 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use caldera_checkpoint::Checkpoint;
+use caldera_cluster::ClusterConfig;
 use caldera_cluster::resources::get_core_count;
 use caldera_engine::{Generation, Reference};
-use caldera_server::{Endpoint, encode_prompt, parse_request};
+use caldera_server::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, Endpoint, ServerOptions, encode_prompt, parse_request};
 use caldera_system::MAX_THREAD_COUNT;
-use caldera_text::{OutputDecoder, OutputOptions, SamplingDefaults, TextModel, TextOptions};
+use caldera_text::{OutputDecoder, OutputOptions, TextModel, TextOptions};
 use indicatif::ProgressBar;
 
 use crate::model_source::KernelArguments;
@@ -33,16 +34,21 @@ struct Job<'a> {
 pub fn verify_records(
     checkpoint: &Checkpoint,
     kernels: &KernelArguments,
-    sampling_overrides: SamplingDefaults,
+    config: Option<&ClusterConfig>,
     records: &[RequestRecord],
     thread_count: Option<usize>,
 ) -> Result<()> {
     let started_at = Instant::now();
     let token_count: usize = records.iter().map(|record| record.token_ids.len()).sum();
     ensure!(token_count > 0, "the records have no token_ids to compare");
+    let sampling_overrides = config.and_then(|config| config.get_settings(0).sampling).unwrap_or_default();
+    let server_options = config.map(|config| ServerOptions::from_config(config, 0)).transpose()?;
+    let output_limit = server_options.map_or(DEFAULT_MAX_OUTPUT_TOKEN_COUNT, |options| options.max_output_token_count);
     let text_model = TextModel::load(checkpoint, TextOptions { sampling_overrides, ..TextOptions::default() })?;
     let mut jobs = (records.iter().enumerate())
-        .map(|(index, record)| create_job(&text_model, index, record).with_context(|| format!("record {index}")))
+        .map(|(index, record)| {
+            create_job(&text_model, output_limit, index, record).with_context(|| format!("record {index}"))
+        })
         .collect::<Result<Vec<_>>>()?;
     jobs.sort_by(|left, right| right.cost.total_cmp(&left.cost));
     let core_count = thread_count.unwrap_or_else(get_core_count);
@@ -74,14 +80,20 @@ pub fn verify_records(
     Ok(())
 }
 
-fn create_job<'a>(text_model: &TextModel, record_index: usize, record: &'a RequestRecord) -> Result<Job<'a>> {
+fn create_job<'a>(
+    text_model: &TextModel,
+    output_limit: u32,
+    record_index: usize,
+    record: &'a RequestRecord,
+) -> Result<Job<'a>> {
     let body = serde_json::to_vec(&record.body)?;
     let request = parse_request(Endpoint::Completions, &body, text_model.get_sampling_defaults())
         .map_err(|error| anyhow!(error.message))?;
     ensure!(request.has_seed || request.sampling.temperature == 0.0, "a sampled request needs a seed");
     let (prompt, _) = encode_prompt(text_model, request.prompt)?;
     // One token more than the record has is enough to show that the record ends too early.
-    let max_token_count = request.max_token_count.unwrap_or(u32::MAX).min(record.token_ids.len() as u32 + 1);
+    let max_token_count =
+        request.max_token_count.unwrap_or(u32::MAX).min(output_limit).min(record.token_ids.len() as u32 + 1);
     let (prompt_length, output_length) = (prompt.len() as f64, f64::from(max_token_count));
     let cost = prompt_length * (1.0 + prompt_length / 2.0 / ATTENTION_PARITY_LENGTH)
         + DECODE_COST * output_length * (1.0 + prompt_length / ATTENTION_PARITY_LENGTH / 2.0);

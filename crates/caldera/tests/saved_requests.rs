@@ -234,7 +234,7 @@ fn closed_connection_stops_compute_and_a_retry_with_its_key_continues_the_same_r
 
 #[test]
 fn cancellation_stops_queued_prefilling_and_decoding_requests_permanently() {
-    let options = [&SLOW_LINKS[..], &["--peak-sessions", "2", "--min-tokens-per-s", "100000"]].concat();
+    let options = [&SLOW_LINKS[..], &["--peak-sessions", "1", "--min-tokens-per-s", "100000"]].concat();
     let mut group = TestGroup::start(2, &options);
     let mut decoding = group.open_stream(0, &create_body(1, 10, LONG_TOKEN_COUNT));
     decoding.read_tokens(&mut Vec::new(), 2);

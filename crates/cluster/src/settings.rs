@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 pub use bytesize::ByteSize;
-use caldera_text::SamplingDefaults;
+use caldera_text::{SamplingDefaults, TemplateClock};
 use serde::{Deserialize, Serialize};
 
 const MAX_WORK_SHARE: usize = 1000;
@@ -58,6 +58,10 @@ define_settings! {
     quantize: String,
     /// A file that replaces the model's chat template.
     chat_template: PathBuf,
+    /// The IANA time zone of the date that a chat template prints. Equal on all nodes. Default: UTC.
+    time_zone: String,
+    /// A fixed date for chat templates, such as `2027-01-31`. Equal on all nodes. Default: the current one.
+    template_date: String,
     /// Values for the sampling parameters that a request omits. Each replaces the model's. Equal on all nodes.
     sampling: SamplingDefaults,
     /// Holds the request store and the lock. Default: the node's name.
@@ -112,9 +116,14 @@ define_settings! {
 }
 
 impl Settings {
+    pub fn get_template_clock(&self) -> Result<TemplateClock, String> {
+        TemplateClock::new(self.time_zone.as_deref(), self.template_date.as_deref())
+    }
+
     /// Returns a message that names the first value that is out of range.
     pub(crate) fn validate_ranges(&self) -> Result<(), String> {
         self.sampling.unwrap_or_default().validate_ranges().map_err(|message| format!("sampling.{message}"))?;
+        self.get_template_clock()?;
         let max_thread_count = caldera_system::MAX_THREAD_COUNT;
         if let Some(threads) = self.threads.filter(|threads| !(1..=max_thread_count).contains(threads)) {
             return Err(format!("threads is {threads}; set it to a value from 1 to {max_thread_count}"));

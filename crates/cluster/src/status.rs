@@ -100,6 +100,18 @@ pub struct ClusterStatus {
     pub scheduler: Option<SchedulerStatistics>,
 }
 
+impl ClusterStatus {
+    /// Returns the tokens that the smallest known KV memory holds.
+    pub fn find_kv_token_capacity(&self) -> Option<usize> {
+        let rank_counts = self.nodes.iter().filter_map(|node| Some(node.statistics.as_ref()?.kv_page_count));
+        let page_counts = rank_counts.chain(self.scheduler.as_ref().map(|scheduler| scheduler.kv_page_count));
+        page_counts
+            .filter(|&page_count| page_count > 0)
+            .min()
+            .map(|page_count| page_count * caldera_kernels::PAGE_TOKEN_COUNT)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EpochEnd {
     pub epoch: u64,

@@ -135,6 +135,15 @@ pub enum Refusal {
     ConstraintFailed,
 }
 
+/// Long prompts wait for prefill, and other requests for a decode slot. Later requests of other owners may pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueuePosition {
+    /// 1 for the next request.
+    pub position: u32,
+    /// Until its next token.
+    pub estimated_wait_ms: u64,
+}
+
 /// No event follows `Failed` or a `Token` with a finish reason. Events may still follow `SchedulerHandle::cancel`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum GenerationEvent {
@@ -144,6 +153,11 @@ pub enum GenerationEvent {
         id: GenerationId,
         cached_token_count: u32,
         processed_token_count: u32,
+    },
+    /// Sent about once a second while the generation waits for others.
+    Queued {
+        id: GenerationId,
+        position: QueuePosition,
     },
     Token {
         id: GenerationId,
@@ -180,13 +194,12 @@ pub struct GroupLimits {
 impl GroupLimits {
     /// Returns an error if `generation` cannot get its next token in this group.
     pub fn validate_generation(&self, generation: &Generation) -> Result<(), Refusal> {
-        let Self { context_length, vocabulary_size, kv_token_capacity, .. } = *self;
+        let Self { context_length, vocabulary_size, .. } = *self;
         let Generation { prompt, generated, sampling, .. } = generation;
         let biased_token_ids = sampling.logit_bias.iter().map(|(token_id, _)| token_id);
         // `min_token_count` turns the stop tokens into a bias.
         let suppressed_token_ids = generation.stop_token_ids.iter().filter(|_| sampling.min_token_count > 0);
         let sampling_token_ids = biased_token_ids.chain(suppressed_token_ids).chain(&sampling.forced_token_ids);
-        let token_count = prompt.len() + generated.len() + 1;
         if prompt.is_empty() {
             Err(Refusal::EmptyPrompt)
         } else if prompt.len() >= context_length {
@@ -195,7 +208,15 @@ impl GroupLimits {
             Err(Refusal::InvalidTokenId { vocabulary_size })
         } else if generation.get_finish_reason(context_length).is_some() {
             Err(Refusal::AlreadyFinished)
-        } else if token_count > kv_token_capacity {
+        } else {
+            self.check_kv_capacity(prompt.len() + generated.len())
+        }
+    }
+
+    /// Returns an error unless the KV memory holds another token after `length` tokens.
+    pub fn check_kv_capacity(&self, length: usize) -> Result<(), Refusal> {
+        let (token_count, kv_token_capacity) = (length + 1, self.kv_token_capacity);
+        if token_count > kv_token_capacity {
             Err(Refusal::KvCapacityExceeded { token_count, kv_token_capacity })
         } else {
             Ok(())
@@ -207,6 +228,7 @@ pub enum SchedulerCommand {
     Start(Generation),
     StartWithPermit(Generation),
     PermitStart(GenerationId),
+    Prefill(Generation),
     Cancel(GenerationId),
     PurgeRequests(Vec<RequestTag>),
 }
@@ -239,6 +261,10 @@ pub fn create_scheduler(
 }
 
 impl SchedulerHandle {
+    pub fn get_limits(&self) -> &GroupLimits {
+        &self.limits
+    }
+
     /// Admits a request that is not yet acknowledged. It runs as soon as KV memory and step time allow.
     pub fn submit(&self, generation: Generation) -> Result<(), Refusal> {
         self.limits.validate_generation(&generation)?;
@@ -261,6 +287,12 @@ impl SchedulerHandle {
 
     pub fn permit_start(&self, id: GenerationId) {
         self.send_command(SchedulerCommand::PermitStart(id));
+    }
+
+    /// Caches the KV of the prompt in spare time, without an event. It is dropped if others need its memory, and when
+    /// its request is purged.
+    pub fn prefill_prompt(&self, generation: Generation) {
+        self.send_command(SchedulerCommand::Prefill(generation));
     }
 
     /// Stops the generation without an event, and keeps its KV in the prefix cache. An unknown `id` is ignored.

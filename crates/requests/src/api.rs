@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use caldera_engine::{FinishReason, Refusal, SamplingParameters, TokenLogprobs};
+use caldera_engine::{FinishReason, QueuePosition, Refusal, SamplingParameters, SchedulingPolicy, TokenLogprobs};
 use futures_util::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +96,7 @@ pub struct NewRequest {
     pub max_retention_s: Option<u32>,
     /// A hash of `cache_salt` and `user`. Requests share cached KV only if this and their owner are equal.
     pub cache_partition: Option<[u8; 32]>,
+    pub policy: SchedulingPolicy,
 }
 
 impl NewRequest {
@@ -141,6 +142,8 @@ pub enum StreamEvent {
         cached_token_count: u32,
         processed_token_count: u32,
     },
+    /// The request waits for others. It replaces an unread `Progress`.
+    Queued(QueuePosition),
     /// The final state is synced on every node.
     Finished {
         reason: FinishReason,
@@ -166,7 +169,7 @@ pub struct RequestStream {
 pub enum RequestStatus {
     /// Queued or generating.
     Running,
-    /// The client closed its connection. `open_stream` continues the request.
+    /// The client closed its connection, or the KV memory was too small. `open_stream` continues the request.
     Interrupted {
         last_delivered_index: i64,
     },
@@ -298,6 +301,9 @@ pub trait RequestBackend: Send + Sync {
 
     /// Returns the matching requests, the newest first.
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError>;
+
+    /// Has the group cache `token_ids` in spare time, in the scope of the request and until that is deleted.
+    async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError>;
 
     /// Returns when no file on any node holds the request's content.
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError>;

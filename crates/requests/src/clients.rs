@@ -356,6 +356,7 @@ impl Clients {
             Event::Progress { cached_token_count, processed_token_count } => {
                 stream.unread_progress = Some(StreamEvent::Progress { cached_token_count, processed_token_count });
             }
+            Event::Queued(position) => stream.unread_progress = Some(StreamEvent::Queued(position)),
             Event::Ended { status, cached_token_count } => {
                 stream.apply_status(status, cached_token_count);
                 client.subscription = Subscription::None;

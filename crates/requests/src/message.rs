@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use caldera_engine::QueuePosition;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token};
@@ -36,6 +37,8 @@ pub(crate) enum Operation {
         filter: Arc<RequestFilter>,
         after: Option<RequestId>,
     },
+    /// Caches these tokens in spare time, as part of the request.
+    Prefill(Vec<u32>),
     Get,
     Cancel,
     Delete,
@@ -56,13 +59,14 @@ pub(crate) struct Call {
     pub admission: Admission,
 }
 
-/// `Delete` returns `None`. The tokens of a snapshot follow as `Event`s, and for a stream so does the final state.
+/// `Delete` and `Prefill` return `None`. The tokens of a snapshot follow as `Event`s, and for a stream so does the final state.
 pub(crate) type Reply = Result<Option<RequestSnapshot>, RequestError>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Event {
     Token { index: u32, token: Token },
     Progress { cached_token_count: u32, processed_token_count: u32 },
+    Queued(QueuePosition),
     Ended { status: RequestStatus, cached_token_count: u32 },
 }
 

@@ -362,6 +362,10 @@ impl RequestBackend for RequestService {
         }
     }
 
+    async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError> {
+        self.call_leader(id, owner, Operation::Prefill(token_ids), None, Admission::Open).await.map(drop)
+    }
+
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
         self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await.map(drop)
     }

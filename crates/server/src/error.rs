@@ -98,9 +98,7 @@ impl From<RequestError> for ApiError {
             Refused(Refusal::NonFiniteValue) | CrashedGroup { .. } | Diverged { .. } => {
                 (StatusCode::INTERNAL_SERVER_ERROR, None)
             }
-            Refused(Refusal::KvCapacityExceeded { .. } | Refusal::AlreadyFinished) => {
-                (StatusCode::BAD_REQUEST, Some("max_tokens"))
-            }
+            Refused(Refusal::AlreadyFinished) => (StatusCode::BAD_REQUEST, Some("max_tokens")),
             Refused(Refusal::ConstraintFailed) => (StatusCode::BAD_REQUEST, None),
             Refused(_) => (StatusCode::BAD_REQUEST, Some("prompt")),
             IdempotencyConflict => (StatusCode::CONFLICT, Some("Idempotency-Key")),

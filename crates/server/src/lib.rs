@@ -11,6 +11,7 @@ mod limits;
 mod listener;
 mod listing;
 mod metrics;
+mod next_turn;
 mod node;
 mod options;
 mod overflow;
@@ -35,12 +36,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::access::key_ring::KeyRing;
-pub use crate::access::keys::{KeyError, KeyFile, KeyList, KeyRecord};
+pub use crate::access::keys::{KeyError, KeyFile, KeyLimits, KeyList, KeyRecord};
 pub use crate::access::node_origins::NodeOrigin;
 use crate::access::revocation::enforce_revocations;
 pub use crate::error::ApiError;
 pub use crate::listener::TlsFiles;
-pub use crate::options::ServerOptions;
+pub use crate::options::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, ServerOptions};
 pub use crate::parse::{CompletionRequest, Endpoint, Prompt, extract_prompt, parse_request};
 pub use crate::prepare::encode_prompt;
 

@@ -1,6 +1,7 @@
 //! The configuration of the server, and the `[api]` table of the cluster file.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,6 +12,9 @@ use crate::listener::{TlsFiles, compute_connection_limit};
 use crate::{NodeOrigin, ServeError};
 
 const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Above a whole patent application with its reasoning.
+pub const DEFAULT_MAX_OUTPUT_TOKEN_COUNT: u32 = 32_768;
 
 #[derive(Clone, Debug)]
 pub struct ServerOptions {
@@ -27,6 +31,8 @@ pub struct ServerOptions {
     pub keep_alive_interval: Duration,
     /// At this count, a new connection replaces the one that has been idle longest, or waits for one.
     pub connection_limit: usize,
+    /// It lowers the output limit of every request.
+    pub max_output_token_count: u32,
 }
 
 #[derive(Deserialize)]
@@ -37,6 +43,7 @@ struct ApiSettings {
     #[serde(default)]
     allowed_hosts: Vec<String>,
     keep_alive_s: Option<f64>,
+    max_output_tokens: Option<NonZeroU32>,
 }
 
 impl ServerOptions {
@@ -49,6 +56,7 @@ impl ServerOptions {
             peers: Vec::new(),
             keep_alive_interval: DEFAULT_KEEP_ALIVE_INTERVAL,
             connection_limit: compute_connection_limit(),
+            max_output_token_count: DEFAULT_MAX_OUTPUT_TOKEN_COUNT,
         }
     }
 
@@ -85,6 +93,7 @@ impl ServerOptions {
             tls: uses_tls(node).then_some(TlsFiles { certificate_chain: paths.certificate, private_key: paths.key }),
             allowed_hosts,
             keep_alive_interval: Duration::from_secs_f64(keep_alive_s),
+            max_output_token_count: settings.max_output_tokens.map_or(DEFAULT_MAX_OUTPUT_TOKEN_COUNT, u32::from),
             ..Self::new(node.api, config.get_data_directory(rank))
         })
     }

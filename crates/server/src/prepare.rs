@@ -2,30 +2,35 @@
 
 use std::time::SystemTime;
 
-use caldera_engine::Refusal;
+use caldera_engine::{Refusal, SchedulingPolicy, ServiceClass};
 use caldera_requests::{Idempotency, NewRequest, Owner, RequestError, RequestMetadata};
 use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
 
-use crate::Services;
 use crate::error::ApiError;
+use crate::next_turn::Conversation;
 use crate::overflow::refuse_certain_overflow;
 use crate::parse::{Endpoint, Prompt, parse_request};
 use crate::render::Presentation;
+use crate::{KeyLimits, Services};
 
 pub struct Submission {
     pub endpoint: Endpoint,
     pub owner: Owner,
     pub key_name: String,
     pub idempotency_key: Option<String>,
+    pub limits: KeyLimits,
+    pub max_output_token_count: u32,
 }
 
 pub struct PreparedRequest {
     pub request: NewRequest,
     pub is_streamed: bool,
+    /// `Some` for an interactive chat.
+    pub conversation: Option<Conversation>,
 }
 
 pub fn prepare_request(services: &Services, submission: Submission, body: &[u8]) -> Result<PreparedRequest, ApiError> {
-    let Submission { endpoint, owner, key_name, idempotency_key } = submission;
+    let Submission { endpoint, owner, key_name, idempotency_key, limits, max_output_token_count } = submission;
     let mut parsed = parse_request(endpoint, body, services.text.get_sampling_defaults())?;
     let vocabulary_size = services.vocabulary_size;
     if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
@@ -36,6 +41,9 @@ pub fn prepare_request(services: &Services, submission: Submission, body: &[u8])
     }
     refuse_certain_overflow(&services.text, &parsed.prompt, services.context_length)
         .map_err(|error| error.with_parameter(endpoint.get_prompt_parameter()))?;
+    let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
+    let has_next_turn = class == ServiceClass::Interactive && matches!(parsed.prompt, Prompt::Chat { .. });
+    let chat_prompt = has_next_turn.then(|| parsed.prompt.clone());
     let (prompt, mut output_options) = encode_prompt(&services.text, parsed.prompt)?;
     output_options.stop_strings = parsed.stop_strings;
     // The leader checks this too, but a prompt of millions of tokens should not be sent to it.
@@ -58,7 +66,12 @@ pub fn prepare_request(services: &Services, submission: Submission, body: &[u8])
         idempotency: idempotency_key.map(|key| Idempotency::new(owner, key.as_bytes(), &hash_body())),
         prompt,
         sampling: parsed.sampling,
-        max_token_count: parsed.max_token_count,
+        max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
+        policy: SchedulingPolicy {
+            class,
+            max_running_count: limits.max_running_count,
+            max_waiting_count: limits.max_waiting_count,
+        },
         stop_token_ids: if parsed.ignores_eos { Vec::new() } else { services.text.get_stop_token_ids().to_vec() },
         output_options_json: serde_json::to_string(&output_options).expect("the options are valid JSON"),
         is_background: parsed.is_background,
@@ -68,7 +81,9 @@ pub fn prepare_request(services: &Services, submission: Submission, body: &[u8])
         constraint_json: None,
         max_retention_s: None,
     };
-    Ok(PreparedRequest { request, is_streamed: parsed.is_streamed })
+    let conversation =
+        chat_prompt.map(|prompt| Conversation { owner, prompt, prompt_token_ids: request.prompt.clone() });
+    Ok(PreparedRequest { request, is_streamed: parsed.is_streamed, conversation })
 }
 
 /// Returns the token IDs, and how to decode the reply apart from its stop strings.

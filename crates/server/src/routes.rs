@@ -25,6 +25,7 @@ use crate::error::{ApiError, REQUEST_ID_HEADER, format_request_id};
 use crate::limits::MAX_BUFFERED_BYTE_COUNT;
 use crate::listing::{delete_requests, list_requests};
 use crate::metrics::{self, HttpMetrics};
+use crate::next_turn::prefill_after_reply;
 use crate::parse::Endpoint;
 use crate::prepare::{PreparedRequest, Submission, prepare_request};
 use crate::render::render_snapshot;
@@ -48,6 +49,7 @@ pub struct ServerState {
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
     start_unix_s: u64,
+    max_output_token_count: u32,
 }
 
 pub type SharedState = State<Arc<ServerState>>;
@@ -68,6 +70,7 @@ impl ServerState {
             body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTE_COUNT)),
             small_job_workers: WorkerPool::new("api-small-jobs", 1, Priority::Normal)?,
             large_job_workers: WorkerPool::new("api-large-jobs", LOW_PRIORITY_THREAD_COUNT, Priority::Low)?,
+            max_output_token_count: options.max_output_token_count,
             start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
         })
     }
@@ -76,7 +79,7 @@ impl ServerState {
         Ok(self.services.get().ok_or(RequestError::Unavailable)?)
     }
 
-    fn get_workers(&self, is_small_job: bool) -> &WorkerPool {
+    pub fn get_workers(&self, is_small_job: bool) -> &WorkerPool {
         if is_small_job { &self.small_job_workers } else { &self.large_job_workers }
     }
 
@@ -111,8 +114,9 @@ impl ServerState {
 
     fn describe_model(&self) -> Result<Value, ApiError> {
         let Services { model_name, context_length, .. } = self.get_services()?;
+        let max_length = self.group.get_status().find_kv_token_capacity().unwrap_or(usize::MAX).min(*context_length);
         Ok(
-            json!({"id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": context_length}),
+            json!({"id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": max_length}),
         )
     }
 }
@@ -214,18 +218,23 @@ async fn create_completion(
         owner: caller.get_owner(&headers)?,
         key_name: caller.get_key_name(),
         idempotency_key: get_identifier(&headers, "Idempotency-Key")?,
+        limits: caller.get_limits(),
+        max_output_token_count: state.max_output_token_count,
     };
     state.check_readiness(submission.idempotency_key.is_some())?;
     let worker_state = Arc::clone(&state);
     let workers = state.get_workers(body.is_small());
-    let PreparedRequest { mut request, is_streamed } =
+    let PreparedRequest { mut request, is_streamed, conversation } =
         workers.run(move || prepare_request(worker_state.get_services()?, submission, body.get_bytes())).await?;
     let responds_early = !is_streamed && prefers_async_response(&headers);
     request.is_background |= responds_early;
     let owner = request.owner;
-    let stream = state.get_services()?.backend.submit(request, state.get_admission()).await?;
+    let mut stream = state.get_services()?.backend.submit(request, state.get_admission()).await?;
     if responds_early {
         return accept_background_request(&state, owner, stream).await;
+    }
+    if let Some(conversation) = conversation {
+        stream = prefill_after_reply(&state, conversation, stream);
     }
     let source = EventSource::new(state, &caller, stream, None);
     if is_streamed { respond_with_events(source) } else { respond_with_completion(source).await }

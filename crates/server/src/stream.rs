@@ -10,6 +10,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use caldera_engine::QueuePosition;
 use caldera_requests::{RequestError, RequestInfo, RequestStream, StreamEvent};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
@@ -145,6 +146,12 @@ impl EventEncoder {
                 });
                 format!(": progress {progress}\n\n")
             }
+            StreamEvent::Queued(QueuePosition { position, estimated_wait_ms }) => {
+                format!(
+                    ": queued {}\n\n",
+                    json!({"position": position, "estimated_wait_s": estimated_wait_ms.div_ceil(1000)})
+                )
+            }
             StreamEvent::Finished { reason, token_count, cached_token_count } => {
                 let mut text = self.encode_chunk(self.renderer.render_final_choice(reason));
                 if self.renderer.presentation.includes_usage {
@@ -190,7 +197,7 @@ pub async fn respond_with_completion(mut source: EventSource) -> Result<Response
     let (reason, cached_token_count) = loop {
         match source.receive_event().await.map_err(|error| error.with_position(info.id, -1))? {
             StreamEvent::Prefix { token, .. } | StreamEvent::Token { token, .. } => tokens.push(token),
-            StreamEvent::Progress { .. } | StreamEvent::Error { .. } => {}
+            StreamEvent::Progress { .. } | StreamEvent::Queued(_) | StreamEvent::Error { .. } => {}
             StreamEvent::Finished { reason, cached_token_count, .. } => break (reason, cached_token_count),
         }
     };

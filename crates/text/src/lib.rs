@@ -14,7 +14,7 @@ mod sampling;
 mod token_table;
 mod tokenizer;
 
-pub use chat::{ChatInput, ChatPrompt};
+pub use chat::{ChatInput, ChatPrompt, TemplateClock};
 pub use definition::plain::{
     CHATML_TEMPLATE, PLAIN_BOS_ID, PLAIN_END_OF_TURN_ID, PLAIN_EOS_ID, PLAIN_FIRST_PIECE_ID, PLAIN_START_OF_TURN_ID,
 };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use caldera_checkpoint::{Checkpoint, Metadata, TokenizerSource};
 
-use crate::chat::{ChatInput, ChatPrompt, ChatTemplate};
+use crate::chat::{ChatInput, ChatPrompt, ChatTemplate, TemplateClock};
 use crate::definition::directory::read_directory;
 use crate::definition::gguf::read_metadata;
 use crate::definition::plain::define_plain_vocabulary;
@@ -22,6 +22,7 @@ pub struct TextOptions {
     pub chat_template_override: Option<PathBuf>,
     /// Each value replaces the model's default.
     pub sampling_overrides: SamplingDefaults,
+    pub clock: TemplateClock,
 }
 
 pub struct TextModel {
@@ -109,8 +110,10 @@ impl TextModel {
             [chat_template, tool_template].map(|source| source.map(|source| source.replace("\r\n", "\n")));
         let hashed_sources = [&chat_template, &tool_template]
             .map(|source| source.as_deref().map(|source| source.strip_suffix('\n').unwrap_or(source)));
-        let template_hash = hash_json(&(hashed_sources, &token_spellings));
-        let compile = |source: String| ChatTemplate::compile(&source, &token_spellings, tokenizer.get_escaper());
+        let template_hash = hash_json(&(hashed_sources, &token_spellings, &options.clock));
+        let compile = |source: String| {
+            ChatTemplate::compile(&source, &token_spellings, tokenizer.get_escaper(), options.clock.clone())
+        };
         let chat_template = chat_template.map(compile);
         if let (Some(path), Some(Err(cause))) = (options.chat_template_override, &chat_template) {
             return Err(LoadError::InvalidTemplate { path, cause: cause.clone() });
@@ -212,7 +215,7 @@ impl TextModel {
         self.encoding_hash
     }
 
-    /// Returns a hash of the chat templates and their special-token variables.
+    /// Returns a hash of the chat templates, their special-token variables and their clock.
     pub fn get_template_hash(&self) -> [u8; 32] {
         self.template_hash
     }

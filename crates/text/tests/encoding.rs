@@ -349,3 +349,24 @@ fn final_assistant_message_is_continued_with_its_trailing_space() {
     assert!(prompt.output_options.chat.is_some_and(|chat| !chat.parses_reasoning && !chat.starts_in_reasoning));
     assert_eq!(encode("user").err().unwrap().get_parameter(), "continue_final_message");
 }
+
+#[test]
+fn templates_print_the_date_of_the_configured_clock() {
+    let metadata = create_metadata("{{ strftime_now('%F %H:%M %z') }} {{ messages[0].content }}");
+    let load_with_clock = |time_zone, date| {
+        let clock = caldera_text::TemplateClock::new(time_zone, date).unwrap();
+        TextModel::from_metadata(&metadata, TextOptions { clock, ..TextOptions::default() }).unwrap()
+    };
+    let render_prompt = |model: &TextModel| {
+        let messages = [json!({"role": "user", "content": "Hello"})];
+        let token_ids =
+            model.encode_chat(&ChatInput { messages: &messages, ..ChatInput::default() }).unwrap().token_ids;
+        String::from_utf8(token_ids.iter().flat_map(|&id| model.get_token_bytes(id)).copied().collect()).unwrap()
+    };
+    let (current, fixed) = (load_with_clock(None, None), load_with_clock(Some("Asia/Tokyo "), Some("2031-02-03")));
+    assert!(render_prompt(&current).ends_with("+0000 Hello"));
+    assert!(render_prompt(&fixed).ends_with("2031-02-03 00:00 +0900 Hello"));
+    assert_ne!(current.get_template_hash(), fixed.get_template_hash());
+    assert!(caldera_text::TemplateClock::new(Some("Mars/Olympus"), None).unwrap_err().starts_with("time_zone"));
+    assert!(caldera_text::TemplateClock::new(None, Some("3.2.2031")).unwrap_err().starts_with("template_date"));
+}

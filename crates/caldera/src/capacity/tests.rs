@@ -108,7 +108,7 @@ fn the_longest_context_holds_the_rate_and_one_more_page_does_not() {
 
 #[test]
 fn kv_memory_and_the_model_also_limit_the_context() {
-    let hardware = Hardware { memory_byte_count: 110 << 20, ..create_hardware() };
+    let hardware = Hardware { memory_byte_count: 116 << 20, ..create_hardware() };
     let prediction = Case { hardware, ..Case::new(16, 64) }.predict(&create_checkpoint("tiny"));
     let (alone, batched) = (&prediction.capacity[0], &prediction.capacity[15]);
     assert_eq!((alone.limit, alone.max_context_length), (Limit::ModelContext, 65_536));

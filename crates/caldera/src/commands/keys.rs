@@ -1,9 +1,10 @@
 //! `caldera keys`: edits one node's key list, which the node then sends to its peers.
 
 use std::io::Write;
+use std::num::NonZeroU32;
 
 use anyhow::{Result, bail};
-use caldera_server::{KeyFile, KeyList};
+use caldera_server::{KeyFile, KeyLimits, KeyList};
 use clap::{Args, Subcommand};
 
 use super::status::ClusterArguments;
@@ -29,6 +30,15 @@ enum KeysCommand {
         /// Trust this key's holder, a gateway, to name its user in this header
         #[arg(long, value_name = "HEADER")]
         identity_header: Option<String>,
+        /// Serve this key's requests with what interactive ones leave
+        #[arg(long)]
+        batch: bool,
+        /// Requests of the owner that may run at once. Further ones wait
+        #[arg(long, value_name = "N")]
+        max_running: Option<NonZeroU32>,
+        /// Requests of the owner that may wait. Further ones get 429
+        #[arg(long, value_name = "N")]
+        max_waiting: Option<NonZeroU32>,
     },
     /// List all keys, without their secrets
     List,
@@ -49,8 +59,10 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
     let file = KeyFile::new(&config.get_data_directory(rank));
     let scope = format!("on {} now, and on each other node once the two are connected", config.nodes[rank].name);
     match arguments.command {
-        KeysCommand::Create { owner, identity_header } => {
-            let key = file.update(|keys| keys.create_key(&owner, identity_header.as_deref()))?;
+        KeysCommand::Create { owner, identity_header, batch, max_running, max_waiting } => {
+            let [max_running_count, max_waiting_count] = [max_running, max_waiting].map(|count| count.map(u32::from));
+            let limits = KeyLimits { is_batch: batch, max_running_count, max_waiting_count };
+            let key = file.update(|keys| keys.create_limited_key(&owner, identity_header.as_deref(), limits))?;
             writeln!(std::io::stdout(), "{key}")?;
             eprintln!("The key is valid {scope}. Every request now needs a key.");
         }
@@ -71,7 +83,12 @@ fn format_keys(keys: &KeyList) -> Result<String> {
         let state = if record.is_revoked { "revoked" } else { "active" };
         let created = jiff::Timestamp::from_second(record.created_unix_s.try_into()?)?.to_string();
         let header = record.identity_header.as_deref().unwrap_or("-");
-        rows.push([id, &record.name, state, &created, header].map(str::to_owned));
+        let KeyLimits { is_batch, max_running_count, max_waiting_count } = record.limits;
+        let class = if is_batch { "batch" } else { "interactive" };
+        let [running, waiting] =
+            [max_running_count, max_waiting_count].map(|count| count.map_or("-".into(), |count| count.to_string()));
+        rows.push([id, &record.name, state, &created, header, class, &running, &waiting].map(str::to_owned));
     }
-    Ok(format_table(["ID", "OWNER", "STATE", "CREATED", "IDENTITY HEADER"], rows.into_iter()))
+    let titles = ["ID", "OWNER", "STATE", "CREATED", "IDENTITY HEADER", "CLASS", "MAX RUNNING", "MAX WAITING"];
+    Ok(format_table(titles, rows.into_iter()))
 }

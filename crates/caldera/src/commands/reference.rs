@@ -18,7 +18,7 @@ pub struct ReferenceArguments {
     /// JSON Lines, each with a /v1/completions request in `body` and its output in `token_ids`
     #[arg(long, value_name = "FILE")]
     records: PathBuf,
-    /// The group's cluster file, if its [settings.sampling] replaces sampling defaults of the model
+    /// The group's cluster file, if it sets [settings.sampling] or max_output_tokens
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -31,11 +31,10 @@ pub struct ReferenceArguments {
 pub fn run(arguments: ReferenceArguments) -> Result<()> {
     let records = read_records(&arguments.records)?;
     let config = arguments.config.as_deref().map(ClusterConfig::load).transpose()?;
-    let sampling_overrides = config.and_then(|config| config.get_settings(0).sampling).unwrap_or_default();
     verify_records(
         &arguments.model.open()?,
         &arguments.kernels,
-        sampling_overrides,
+        config.as_ref(),
         &records,
         arguments.threads.map(usize::from),
     )

@@ -1,7 +1,7 @@
 //! The options of a local group, and everything that can be checked before a process starts.
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -81,6 +81,15 @@ pub struct GroupArguments {
     /// Requests that may wait for admission before new ones get 429
     #[arg(long, value_name = "N")]
     queue_limit: Option<usize>,
+    /// The most tokens of one reply, whatever its max_tokens [default: 32768]
+    #[arg(long, value_name = "N")]
+    max_output_tokens: Option<NonZeroU32>,
+    /// The time zone of the date that a chat template prints [default: UTC]
+    #[arg(long, value_name = "IANA_NAME")]
+    time_zone: Option<String>,
+    /// A fixed date for chat templates, so that cached prompts outlive midnight
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    template_date: Option<String>,
     /// The largest prefill chunk
     #[arg(long, value_name = "N")]
     max_prefill_tokens: Option<usize>,
@@ -143,6 +152,8 @@ impl GroupArguments {
             model: Some(model_path),
             quantize: self.quantize.map(|weight_type| weight_type.to_string()),
             chat_template: self.chat_template.clone(),
+            time_zone: self.time_zone.clone(),
+            template_date: self.template_date.clone(),
             wait: Some(wait_mode),
             kernels: self.kernels.kernels.clone(),
             precision: self.kernels.precision.map(|precision| precision.to_string()),
@@ -166,7 +177,11 @@ impl GroupArguments {
             first_api_port,
             cables: topology.get_cables(),
             settings,
-            api: Default::default(),
+            api: self
+                .max_output_tokens
+                .map(|count| ("max_output_tokens".to_owned(), count.get().into()))
+                .into_iter()
+                .collect(),
         })?;
         let pins_threads = wait_mode == WaitMode::Spin && exclusive_cores.is_some() && !self.no_pin;
         let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;

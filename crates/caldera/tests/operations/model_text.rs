@@ -12,7 +12,7 @@ fn nodes_with_different_templates_or_sampling_defaults_form_no_group() {
     std::fs::write(&path, "{{ messages[0].content }}").unwrap();
     site.edit_config(1, |config| config.settings.chat_template = Some(path.clone()));
     (0..2).for_each(|index| site.start_node(index));
-    site.wait_for_problem(0, TIMEOUT, "the chat template hash differs");
+    site.wait_for_problem(0, TIMEOUT, "template_date differs");
     site.stop_node(1, Signal::TERM);
     site.edit_config(1, |config| {
         config.settings.chat_template = None;

@@ -164,12 +164,14 @@ async fn open_services(
         }
         Ok(hash_plan.checkpoint.get_content_hash(cache_directory)?)
     });
+    let clock = plan.settings.get_template_clock().map_err(anyhow::Error::msg)?;
     let text_task = spawn_blocking(move || {
         TextModel::load(
             &text_plan.checkpoint,
             TextOptions {
                 chat_template_override: text_plan.settings.chat_template.clone(),
                 sampling_overrides: text_plan.settings.sampling.unwrap_or_default(),
+                clock,
             },
         )
     });
@@ -185,7 +187,7 @@ async fn open_services(
         ("model hash", format_hash(content_hash)),
         ("tokenizer hash", format_hash(text_model.get_fingerprint())),
         ("hash of the merges and tokenizer rules", format_hash(text_model.get_encoding_hash())),
-        ("chat template hash", format_hash(text_model.get_template_hash())),
+        ("hash of the chat template, time_zone and template_date", format_hash(text_model.get_template_hash())),
         ("default sampling", text_model.get_sampling_defaults().to_string()),
     ];
     membership.report_identity(identity.map(|(name, value)| (name.to_owned(), value)).into());

@@ -15,7 +15,7 @@ use crate::settings::{Settings, WaitMode};
 /// The memory besides weights and KV: the program, the tokenizer and link buffers, and the activations of the largest
 /// step and of a prefill chunk. Both are fitted to measured peaks; see journal/node-memory.md.
 const FIXED_BUFFER_BYTE_COUNT: usize = 92 << 20;
-const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 2 * (22 << 10);
+const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 33 << 10;
 
 pub struct NodePlan {
     pub settings: Settings,

@@ -8,7 +8,7 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use super::cost_model::StepLoad;
 use super::sequence::{Sequence, Start};
 use super::{MAX_STEP_ROW_COUNT, Scheduler};
-use crate::api::{Account, GenerationEvent, Refusal, ServiceClass};
+use crate::api::{Account, GenerationEvent, ServiceClass};
 
 /// A sequence reserves this many tokens beyond its current length, or up to its output limit.
 const RESERVATION_INCREMENT_TOKEN_COUNT: usize = 256;
@@ -68,11 +68,12 @@ enum Slot {
 impl Scheduler<'_> {
     pub(super) fn compute_allocation(&self) -> Allocation {
         let mut allocation = Allocation::default();
-        for (index, sequence) in self.sequences.iter().enumerate().filter(|(_, sequence)| sequence.is_running()) {
+        let requests = self.sequences.iter().enumerate().filter(|(_, sequence)| !sequence.is_prefill_only);
+        for (index, sequence) in requests.filter(|(_, sequence)| sequence.is_running()) {
             let holdings = allocation.accounts.entry(sequence.generation.get_account()).or_default();
             holdings.running_count += 1;
             holdings.slot_count += usize::from(sequence.has_slot);
-            holdings.paused_count += usize::from(!sequence.has_slot && !sequence.is_long_prompt());
+            holdings.paused_count += usize::from(sequence.needs_slot());
             holdings.page_count += self.blocks.get_reserved_page_count(sequence.generation.id);
             allocation.slot_holders.extend(sequence.has_slot.then_some(index));
             allocation.running_batch_count += usize::from(sequence.is_batch());
@@ -89,7 +90,7 @@ impl Scheduler<'_> {
     fn list_candidates(&self, allocation: &Allocation) -> Vec<usize> {
         let mut indexes_by_account = BTreeMap::new();
         for (index, sequence) in self.sequences.iter().enumerate() {
-            if !sequence.has_slot && !sequence.is_long_prompt() && !allocation.is_at_owner_limit(sequence) {
+            if sequence.needs_slot() && !allocation.is_at_owner_limit(sequence) {
                 let first_index = indexes_by_account.entry(sequence.generation.get_account()).or_insert(index);
                 if sequence.is_running() && !self.sequences[*first_index].is_running() {
                     *first_index = index;
@@ -99,8 +100,9 @@ impl Scheduler<'_> {
         // A long prompt needs no slot, and takes memory only when its turn has come. An account that already waits for a
         // slot would only fill the memory with further prompts.
         let may_run = |sequence: &Sequence| {
-            sequence.is_running()
-                || !allocation.is_at_owner_limit(sequence) && allocation.get_holdings(sequence).paused_count == 0
+            let may_start =
+                !allocation.is_at_owner_limit(sequence) && allocation.get_holdings(sequence).paused_count == 0;
+            !sequence.is_prefill_only && (sequence.is_running() || may_start)
         };
         let long_index = self.prefill_queue.find_next_prompt(&self.sequences, may_run);
         let mut indexes: Vec<_> = indexes_by_account.into_values().collect();
@@ -183,7 +185,7 @@ impl Scheduler<'_> {
     }
 
     /// Returns the pages that the sequence should have reserved.
-    fn count_needed_pages(&self, index: usize) -> usize {
+    pub(super) fn count_needed_pages(&self, index: usize) -> usize {
         let sequence = &self.sequences[index];
         let length_limit = sequence.generation.get_length_limit(self.limits.context_length);
         let token_count = length_limit.min(sequence.token_ids.len() + RESERVATION_INCREMENT_TOKEN_COUNT);
@@ -203,6 +205,9 @@ impl Scheduler<'_> {
     fn free_memory_for(&mut self, index: usize, now_ns: u64) -> bool {
         let (id, page_count) = (self.sequences[index].generation.id, self.count_needed_pages(index));
         while !self.blocks.can_reserve_pages(id, page_count) {
+            if self.preempt_spare_prefill() {
+                continue;
+            }
             let (allocation, sequence) = (self.compute_allocation(), &self.sequences[index]);
             let own_page_count = allocation.get_holdings(sequence).page_count + page_count;
             let may_preempt = |victim: &Sequence| {
@@ -229,13 +234,13 @@ impl Scheduler<'_> {
         victims.max_by_key(|(_, victim)| get_key(victim)).map(|(index, _)| index)
     }
 
-    fn start_sequence(&mut self, index: usize, now_ns: u64) {
+    pub(super) fn start_sequence(&mut self, index: usize, now_ns: u64) {
         let (page_count, order) = (self.count_needed_pages(index), self.allocate_order());
         let sequence = &mut self.sequences[index];
         let (id, account) = (sequence.generation.id, sequence.generation.get_account());
         self.blocks.reserve_pages(id, page_count);
         let matched_count = self.blocks.match_prefix(id, &sequence.token_ids);
-        self.statistics.cached_token_total += matched_count as u64;
+        self.statistics.cached_token_total += if sequence.is_prefill_only { 0 } else { matched_count as u64 };
         if sequence.record_start(Start { order, time_ns: now_ns }, matched_count) {
             self.waiting_set.remove_generation(id);
         }
@@ -250,13 +255,17 @@ impl Scheduler<'_> {
         }
     }
 
-    /// The sequence waits again, with its pages evictable, and later continues with the same text.
     fn preempt_sequence(&mut self, index: usize) {
+        self.release_memory(index);
+        self.statistics.preemption_total += 1;
+    }
+
+    /// The sequence waits again, with its pages evictable, and later continues with the same text.
+    pub(super) fn release_memory(&mut self, index: usize) {
         let sequence = &mut self.sequences[index];
         self.chunk.take_if(|chunk| chunk.id == sequence.generation.id);
         self.blocks.release_pages(sequence.generation.id, &sequence.token_ids);
         sequence.record_preemption();
-        self.statistics.preemption_total += 1;
     }
 
     /// Gives more pages to each sequence that has filled its reservation, and preempts others if none is left.
@@ -264,9 +273,7 @@ impl Scheduler<'_> {
         let mut index = 0;
         while let Some(sequence) = self.sequences.get(index) {
             let (id, token_count) = (sequence.generation.id, sequence.token_ids.len());
-            let kv_token_capacity = self.limits.kv_token_capacity;
-            if token_count >= kv_token_capacity {
-                let cause = Refusal::KvCapacityExceeded { token_count: token_count + 1, kv_token_capacity };
+            if let Err(cause) = self.limits.check_kv_capacity(token_count) {
                 self.events.push(GenerationEvent::Failed { id, cause });
                 self.remove_sequence(index);
             } else if !sequence.is_running()
@@ -276,7 +283,7 @@ impl Scheduler<'_> {
             } else if let unreserved_count @ 1.. = self.blocks.count_unreserved_pages() {
                 let missing_count = self.count_needed_pages(index) - self.blocks.get_reserved_page_count(id);
                 self.blocks.reserve_pages(id, missing_count.min(unreserved_count));
-            } else {
+            } else if !self.preempt_spare_prefill() {
                 let victim_index = self.find_memory_victim(&self.compute_allocation(), |_| true);
                 self.preempt_sequence(victim_index.expect("a sequence is running"));
             }

@@ -18,6 +18,8 @@ const IDLE_STEP_FACTOR: f64 = 4.0;
 const MIN_SLOW_STEP_PREFILL_ROW_COUNT: f64 = 16.0;
 /// Predictions hold only near measured loads, so beside decode, prefill starts at this size and at most doubles per step.
 const FIRST_PREFILL_ROW_COUNT: usize = 64;
+/// The most rows of a step with short prompts. It bounds the buffers that a rank needs beside those of a chunk.
+const MAX_PROMPT_STEP_ROW_COUNT: usize = super::MAX_STEP_ROW_COUNT / 2;
 /// The oldest prompt gets this share of the time and of the rows, so that it never starves.
 const OLDEST_PROMPT_SHARE: f64 = 0.2;
 
@@ -85,9 +87,13 @@ impl Scheduler<'_> {
         Some(DecodeLoad { sequence_count: batch.decode_count, step_ns, tokens_per_step })
     }
 
-    fn get_granted_prefill_ns(&self, decode: &DecodeLoad) -> f64 {
+    pub(super) fn get_granted_prefill_ns(&self, decode: &DecodeLoad) -> f64 {
         let is_prompt = |sequence: &&Sequence| {
-            sequence.is_long_prompt() || sequence.is_running() && sequence.get_pending_count() > 1
+            if sequence.is_running() {
+                sequence.get_pending_count() > 1
+            } else {
+                sequence.is_long_prompt() && !sequence.is_prefill_only
+            }
         };
         let accounts = self.sequences.iter().filter(is_prompt).map(|sequence| sequence.generation.get_account());
         let weights = std::collections::BTreeSet::from_iter(accounts).into_iter().map(|(_, class)| class.get_weight());
@@ -110,7 +116,7 @@ impl Scheduler<'_> {
             }
         };
         let decode_row_count = batch.load.row_count;
-        let free_row_count = super::MAX_STEP_ROW_COUNT - decode_row_count;
+        let free_row_count = MAX_PROMPT_STEP_ROW_COUNT.saturating_sub(decode_row_count).max(1);
         let max_row_count = max_row_count.min(self.options.max_prefill_row_count).min(free_row_count);
         let get_limits = |share: f64| {
             (decode_ns + share * prefill_ns, decode_row_count + (share * max_row_count as f64).ceil() as usize)
@@ -267,6 +273,9 @@ impl Scheduler<'_> {
                 sequence.draft_predictor.observe_token(&sequence.token_ids);
             }
             has_ended = finish.is_some();
+            if has_ended {
+                self.wait_estimator.record_output(sequence.generation.generated.len());
+            }
             // The next row is valid only if its input, the draft, is the token that was just sampled.
             if has_ended || entry.drafts.get(draft_index) != Some(&token_id) {
                 break;

@@ -11,10 +11,12 @@ mod forced_tokens;
 mod prefill;
 mod prefill_queue;
 mod sequence;
+mod spare_prefill;
 mod speculation;
 #[cfg(test)]
 mod tests;
 mod time_share;
+mod wait_estimate;
 
 use std::ops::Range;
 
@@ -29,6 +31,7 @@ pub use self::sequence::MAX_SHORT_PROMPT_TOKEN_COUNT;
 use self::sequence::Sequence;
 pub use self::time_share::DecodeLoad;
 use self::time_share::TimeCredit;
+use self::wait_estimate::WaitEstimator;
 use crate::api::{Generation, GenerationEvent, GenerationId, GroupLimits, SchedulerCommand};
 use crate::block_manager::{BlockManager, GroupMemory};
 use crate::monitor::SchedulerStatistics;
@@ -114,6 +117,7 @@ pub struct Scheduler<'a> {
     /// The most rows of a chunk beside decode.
     chunk_row_limit: usize,
     time_credit: TimeCredit,
+    wait_estimator: WaitEstimator,
     /// The work of the step in progress, and whether its duration is a valid sample for the cost model.
     step: Option<(StepWork, bool)>,
     was_chunk_step: bool,
@@ -152,6 +156,7 @@ impl<'a> Scheduler<'a> {
             chunk: None,
             chunk_row_limit: FIRST_CHUNK_ROW_COUNT,
             time_credit: TimeCredit::default(),
+            wait_estimator: WaitEstimator::default(),
             step: None,
             was_chunk_step: false,
             last_decode: None,
@@ -176,7 +181,11 @@ impl<'a> Scheduler<'a> {
                     self.sequences[index].needs_permit = false;
                 }
             }
-            SchedulerCommand::PurgeRequests(request_tags) => self.blocks.erase_requests(&request_tags),
+            SchedulerCommand::Prefill(generation) => self.add_spare_prefill(generation),
+            SchedulerCommand::PurgeRequests(request_tags) => {
+                self.remove_spare_prefills(|sequence| request_tags.contains(&sequence.generation.request_tag));
+                self.blocks.erase_requests(&request_tags);
+            }
         }
     }
 
@@ -195,6 +204,7 @@ impl<'a> Scheduler<'a> {
             return self.events.push(GenerationEvent::Failed { id: generation.id, cause });
         }
         let sequence = Sequence::new(generation, self.allocate_order(), needs_permit);
+        self.remove_spare_prefills(|spare| spare.is_superseded_by(&sequence));
         self.blocks.add_sequence(&sequence.generation, &sequence.token_ids);
         self.sequences.push(sequence);
     }
@@ -212,12 +222,16 @@ impl<'a> Scheduler<'a> {
         self.blocks.set_time(now_ns);
         self.extend_reservations();
         self.match_prefixes();
+        self.remove_spare_prefills(|sequence| !sequence.is_long_prompt());
         self.prefill_queue.update_accounts(&mut self.sequences);
         self.admit_sequences(now_ns);
+        self.start_spare_prefill(now_ns);
         if self.sequences.iter().any(|sequence| sequence.is_running() && sequence.needs_permit) {
             return None;
         }
-        let prompts = self.sequences.iter_mut().filter(|other| other.is_running() && other.last_token_ns.is_none());
+        let is_reported =
+            |other: &&mut Sequence| other.is_running() && !other.is_prefill_only && other.last_token_ns.is_none();
+        let prompts = self.sequences.iter_mut().filter(is_reported);
         self.events.extend(prompts.filter_map(|sequence| sequence.report_progress(now_ns)));
 
         let transfers = self.blocks.plan_transfers();
@@ -229,6 +243,7 @@ impl<'a> Scheduler<'a> {
                 (StepWork::Batch(batch), segments, None)
             }
         };
+        self.report_queue_positions(now_ns);
         let paused_chunk = self.chunk.as_ref().filter(|chunk| chunk.next_layer_index > 0);
         let page_operations = self.blocks.take_operations(paused_chunk.map(|chunk| chunk.id));
         if page_operations.is_empty() && transfers.is_empty() && segments.is_empty() {
@@ -273,9 +288,10 @@ impl<'a> Scheduler<'a> {
     }
 
     pub fn get_statistics(&self) -> SchedulerStatistics {
-        let running = self.sequences.iter().filter(|sequence| sequence.is_running());
+        let requests = self.sequences.iter().filter(|sequence| !sequence.is_prefill_only);
+        let running = requests.clone().filter(|sequence| sequence.is_running());
         SchedulerStatistics {
-            queued_count: self.sequences.len() - running.clone().count(),
+            queued_count: requests.count() - running.clone().count(),
             sessions: running.map(Sequence::get_statistics).collect(),
             kv_page_count: self.blocks.get_page_count(),
             reserved_page_count: self.blocks.get_page_count() - self.blocks.count_unreserved_pages(),

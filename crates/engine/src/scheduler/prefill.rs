@@ -14,6 +14,8 @@ use crate::plan::{PlannedSegment, StepOutcome};
 pub const FIRST_CHUNK_ROW_COUNT: usize = 128;
 /// A chunk has this many rows whatever their predicted time. They also show the cost model what rows cost.
 const MIN_CHUNK_ROW_COUNT: usize = 16;
+/// The duration of a step of a spare prefill while nothing decodes. A new request waits for its end.
+const SPARE_STEP_NS: f64 = 50e6;
 /// The last layer only stores KV, so it costs about this fraction of another.
 const LAST_LAYER_COST: f64 = 0.25;
 
@@ -66,7 +68,9 @@ impl Scheduler<'_> {
             return None;
         };
         let (first_layer_index, credit_ns) = (chunk.next_layer_index, &mut self.time_credit.chunk_ns);
-        *credit_ns = if is_idle { IDLE_STEP_NS } else { credit_ns.min(max_pause_ns.max(chunk.layer_ns)) };
+        let is_spare = self.sequences.iter().any(|other| other.generation.id == chunk.id && other.is_prefill_only);
+        let idle_step_ns = if is_spare { SPARE_STEP_NS } else { IDLE_STEP_NS };
+        *credit_ns = if is_idle { idle_step_ns } else { credit_ns.min(max_pause_ns.max(chunk.layer_ns)) };
         let credit_ns = *credit_ns;
         let fits = |end| self.get_layer_cost(&(first_layer_index..end)) * chunk.layer_ns <= credit_ns;
         if !is_idle && (self.was_chunk_step || !fits(first_layer_index + 1)) {

@@ -26,7 +26,7 @@ impl PrefillQueue {
     pub fn update_accounts(&mut self, sequences: &mut [Sequence]) {
         let mut services = BTreeMap::new();
         for sequence in sequences {
-            if sequence.is_long_prompt() {
+            if sequence.is_long_prompt() && !sequence.is_prefill_only {
                 let account = sequence.generation.get_account();
                 let service = self.get_service(&account);
                 services.insert(account, service);

@@ -22,6 +22,8 @@ pub struct Sequence {
     /// `Some` while it runs.
     pub start: Option<Start>,
     pub has_slot: bool,
+    /// It only fills the cache, and has no client. Its last token is a placeholder that is never computed.
+    pub is_prefill_only: bool,
     /// Its position in the queue: its arrival, or the latest start of its account. Orders only increase.
     pub queue_order: u64,
     /// `Some` from the first time that it lacked memory, with the order at that time.
@@ -59,6 +61,7 @@ impl Sequence {
             computed_count: 0,
             start: None,
             has_slot: false,
+            is_prefill_only: false,
             queue_order,
             blocked_order: None,
             initial_service: None,
@@ -93,7 +96,12 @@ impl Sequence {
     }
 
     pub fn is_long_prompt(&self) -> bool {
-        !self.has_slot && self.get_pending_count() > if self.has_had_chunk { 1 } else { MAX_SHORT_PROMPT_TOKEN_COUNT }
+        let max_short_count = if self.has_had_chunk || self.is_prefill_only { 1 } else { MAX_SHORT_PROMPT_TOKEN_COUNT };
+        !self.has_slot && self.get_pending_count() > max_short_count
+    }
+
+    pub fn needs_slot(&self) -> bool {
+        !self.has_slot && !self.is_prefill_only && !self.is_long_prompt()
     }
 
     /// Returns whether this is its first start.

@@ -66,6 +66,7 @@ impl Client {
                     stream.is_finished = finish.is_some();
                 }
                 Some(GenerationEvent::Failed { id, cause }) => streams[find_index(id)].failure = Some(cause),
+                Some(GenerationEvent::Queued { .. }) => {}
                 Some(GenerationEvent::PermitRequest { id }) => self.scheduler.permit_start(id),
                 Some(GenerationEvent::CacheRecovered { request_tags }) => self.recovered_tags = request_tags,
                 None => break,

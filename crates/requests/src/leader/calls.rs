@@ -153,8 +153,12 @@ impl Leader {
     fn execute_call(&mut self, id: RequestId, RankCall { rank, call }: &RankCall) -> Result<(), RequestError> {
         let has_same_tokenizer = self.settings.matches_tokenizer(&self.entries[&id].body.fingerprint);
         let first_window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
+        let shortage_refusal = self.check_kv_capacity(&self.entries[&id]);
         let entry = self.get_entry(id);
         let is_interrupted = matches!(entry.state.phase, Phase::Interrupted { .. });
+        // Without the memory to continue, a stream gets the saved tokens and then the refusal.
+        let is_resumable = is_interrupted && shortage_refusal.is_none();
+        entry.shortage_refusal = shortage_refusal;
         match &call.operation {
             Operation::Close { last_delivered_index } => {
                 let was_only_stream =
@@ -180,11 +184,15 @@ impl Leader {
             _ if !has_same_tokenizer => {
                 return Err(RequestError::ModelChanged);
             }
+            Operation::Prefill(token_ids) => {
+                self.prefill_tokens(id, token_ids);
+                self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }));
+            }
             Operation::Get | Operation::Cancel => self.send_snapshot(id, *rank, call.call_id),
-            Operation::Submit(_) | Operation::Open if is_interrupted && call.admission == Admission::Draining => {
+            Operation::Submit(_) | Operation::Open if is_resumable && call.admission == Admission::Draining => {
                 return Err(RequestError::Draining);
             }
-            Operation::Submit(_) | Operation::Open | Operation::Reattach(_) if is_interrupted => {
+            Operation::Submit(_) | Operation::Open | Operation::Reattach(_) if is_resumable => {
                 return self.resume_request(id, matches!(call.operation, Operation::Reattach(_)));
             }
             Operation::Submit(_) | Operation::Open => self.open_stream(id, *rank, call.call_id, first_window),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use caldera_engine::{Generation, GenerationId};
+use caldera_engine::{Generation, GenerationId, Refusal};
 
 use super::RankCall;
 use super::subscription::Subscriber;
@@ -56,6 +56,10 @@ pub(super) struct Entry {
     pub generation_id: Option<GenerationId>,
     pub stop_detector: Option<StopDetector>,
     pub isolation: Isolation,
+    /// While the request lacks KV memory: when it becomes interrupted. See `shortage`.
+    pub shortage_deadline: Option<Duration>,
+    /// What the streams of an interrupted request end with, if it lacks KV memory.
+    pub shortage_refusal: Option<Refusal>,
 }
 
 impl Entry {
@@ -80,6 +84,8 @@ impl Entry {
             generation_id: None,
             stop_detector: None,
             isolation: Isolation::None,
+            shortage_deadline: None,
+            shortage_refusal: None,
         })
     }
 
@@ -139,7 +145,7 @@ impl Entry {
             id,
             request_tag: self.id.0,
             owner: request.owner.0,
-            policy: Default::default(),
+            policy: request.policy,
             cache_scope: request.get_cache_scope(),
             prompt: request.prompt.as_slice().into(),
             generated: self.tokens.iter().map(|token| token.id).collect(),

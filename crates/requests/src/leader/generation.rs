@@ -45,6 +45,23 @@ impl Leader {
         result
     }
 
+    /// Has the scheduler cache `token_ids` in spare time, for as long as the request is saved.
+    pub(super) fn prefill_tokens(&mut self, id: RequestId, token_ids: &[u32]) {
+        if self.trial_id.is_none() {
+            let generation_id = self.allocate_sequence();
+            let Generation { request_tag, owner, cache_scope, .. } = self.entries[&id].create_generation(generation_id);
+            let prompt = token_ids.into();
+            self.scheduler.prefill_prompt(Generation {
+                id: generation_id,
+                request_tag,
+                owner,
+                cache_scope,
+                prompt,
+                ..Generation::default()
+            });
+        }
+    }
+
     pub(super) fn stop_generation(&mut self, id: RequestId) {
         if let Some(generation_id) = self.get_entry(id).generation_id.take() {
             self.generations.remove(&generation_id);
@@ -57,7 +74,8 @@ impl Leader {
         let isolated_id = self.get_isolated_id();
         let mut changes = Vec::new();
         for entry in self.entries.values().filter(|entry| entry.state.is_running()) {
-            let may_run = isolated_id.map_or(entry.isolation != Isolation::AwaitingTrial, |id| id == entry.id);
+            let may_run = isolated_id.map_or(entry.isolation != Isolation::AwaitingTrial, |id| id == entry.id)
+                && entry.shortage_deadline.is_none();
             if may_run != entry.generation_id.is_some() {
                 changes.push((may_run, entry.body.order, entry.id));
             }
@@ -89,6 +107,7 @@ impl Leader {
         for event in events {
             let generation_id = match event {
                 GenerationEvent::Progress { id, .. }
+                | GenerationEvent::Queued { id, .. }
                 | GenerationEvent::Token { id, .. }
                 | GenerationEvent::PermitRequest { id }
                 | GenerationEvent::Failed { id, .. } => id,
@@ -111,11 +130,13 @@ impl Leader {
                     self.record_prefill(id, processed_token_count);
                     self.publish_event(id, &Event::Progress { cached_token_count, processed_token_count });
                 }
+                GenerationEvent::Queued { position, .. } => self.publish_event(id, &Event::Queued(position)),
                 GenerationEvent::Token { index, token_id, logprobs, finish, .. } => {
                     self.append_token(id, index, Token { id: token_id, logprobs, finish });
                 }
                 GenerationEvent::PermitRequest { .. } => self.record_start(id),
                 GenerationEvent::CacheRecovered { .. } => {}
+                GenerationEvent::Failed { cause: Refusal::KvCapacityExceeded { .. }, .. } => self.handle_shortage(id),
                 GenerationEvent::Failed { cause, .. } => {
                     self.write_phase(id, Phase::Failed(RequestError::Refused(cause)))
                 }

@@ -9,6 +9,7 @@ mod entry;
 mod generation;
 mod isolation;
 mod release;
+mod shortage;
 mod subscription;
 
 use std::collections::BTreeMap;
@@ -169,6 +170,7 @@ impl Leader {
         let now = self.now;
         self.next_backup_at = now + BACKUP_INTERVAL;
         self.advance_trials();
+        self.interrupt_overdue_requests();
         self.answer_cancel_calls();
         if now >= self.next_save_at {
             self.next_save_at = now + SAVE_INTERVAL;

@@ -5,7 +5,7 @@
 
 use super::Leader;
 use super::entry::Entry;
-use crate::api::RequestId;
+use crate::api::{RequestError, RequestId, RequestStatus};
 use crate::message::{CallId, Event, Message, TokenWindow};
 
 pub(super) struct Subscriber {
@@ -95,7 +95,13 @@ impl Entry {
         let has_ended = is_complete && !self.state.is_running() && self.unconfirmed_write_count == 0;
         if has_ended {
             let cached_token_count = self.state.cached_token_count.unwrap_or(0);
-            rank_events[*rank].push((*call_id, Event::Ended { status: self.get_status(), cached_token_count }));
+            let status = match (self.get_status(), self.shortage_refusal.clone()) {
+                (RequestStatus::Interrupted { .. }, Some(refusal)) => {
+                    RequestStatus::Failed(RequestError::Refused(refusal))
+                }
+                (status, _) => status,
+            };
+            rank_events[*rank].push((*call_id, Event::Ended { status, cached_token_count }));
         }
         !has_ended
     }

@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use caldera_engine::{FinishReason, Refusal, SamplingParameters, TokenLogprobs};
+use caldera_engine::{FinishReason, Refusal, SamplingParameters, SchedulingPolicy, ServiceClass, TokenLogprobs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -76,6 +76,26 @@ struct StoredRequest {
     constraint_json: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     max_retention_s: Option<u32>,
+    #[serde(with = "StoredPolicy", default, skip_serializing_if = "is_default")]
+    policy: SchedulingPolicy,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "SchedulingPolicy", deny_unknown_fields)]
+struct StoredPolicy {
+    #[serde(with = "StoredServiceClass")]
+    class: ServiceClass,
+    #[serde(default, skip_serializing_if = "is_default")]
+    max_running_count: Option<u32>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    max_waiting_count: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ServiceClass")]
+enum StoredServiceClass {
+    Interactive,
+    Batch,
 }
 
 #[derive(Serialize, Deserialize)]

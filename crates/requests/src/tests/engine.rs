@@ -30,6 +30,7 @@ pub fn create_request(tag: u32, max_token_count: u32) -> NewRequest {
         is_background: false,
         cache_partition: None,
         presentation: Vec::new(),
+        policy: Default::default(),
         metadata: RequestMetadata::default(),
         constraint_json: None,
         max_retention_s: None,
@@ -124,6 +125,7 @@ impl ScriptedEngine {
                     self.port.waiting_set.remove_generation(id);
                     self.generations.retain(|(generation, _)| generation.id != id);
                 }
+                SchedulerCommand::Prefill(_) => {}
                 SchedulerCommand::PurgeRequests(tags) => self.cached_ids.retain(|id| !tags.contains(&id.0)),
             }
         }

@@ -231,7 +231,7 @@ impl Simulation {
                 let history = self.histories.get_mut(&id).unwrap();
                 history.last_delivered_index = history.last_delivered_index.max(Some(index));
             }
-            StreamEvent::Progress { .. } => {}
+            StreamEvent::Progress { .. } | StreamEvent::Queued(_) => {}
             StreamEvent::Finished { reason, token_count, .. } => {
                 client.is_streaming = false;
                 check!([token_count, client.next_index] == [reference.len() as u32; 2], "promise 1: {id} ended early");

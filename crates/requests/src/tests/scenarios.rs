@@ -35,7 +35,7 @@ fn read_stream(group: &mut Group, call: CallHandle) -> (Vec<Token>, StreamEnd) {
             StreamEvent::Error { error, last_delivered_index } => {
                 return (tokens, Some(Err((error, last_delivered_index))));
             }
-            StreamEvent::Prefix { .. } | StreamEvent::Progress { .. } => {}
+            StreamEvent::Prefix { .. } | StreamEvent::Progress { .. } | StreamEvent::Queued(_) => {}
         }
     }
     (tokens, None)

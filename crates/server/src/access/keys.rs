@@ -42,6 +42,20 @@ pub struct KeyRecord {
     pub identity_header: Option<String>,
     pub created_unix_s: u64,
     pub is_revoked: bool,
+    #[serde(default)]
+    pub limits: KeyLimits,
+}
+
+/// For the key of a gateway, the counts apply to each of its users.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct KeyLimits {
+    /// Every request is in the batch class.
+    pub is_batch: bool,
+    /// Further requests of the owner wait.
+    pub max_running_count: Option<u32>,
+    /// Further requests of the owner get 429.
+    pub max_waiting_count: Option<u32>,
 }
 
 /// Records by the hexadecimal BLAKE3 hash of their key.
@@ -49,8 +63,17 @@ pub struct KeyRecord {
 pub struct KeyList(BTreeMap<String, KeyRecord>);
 
 impl KeyList {
-    /// Adds a record and returns its key, which is stored nowhere.
     pub fn create_key(&mut self, name: &str, identity_header: Option<&str>) -> Result<String, KeyError> {
+        self.create_limited_key(name, identity_header, KeyLimits::default())
+    }
+
+    /// Adds a record and returns its key, which is stored nowhere.
+    pub fn create_limited_key(
+        &mut self,
+        name: &str,
+        identity_header: Option<&str>,
+        limits: KeyLimits,
+    ) -> Result<String, KeyError> {
         let name = name.trim().to_ascii_lowercase();
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._@-".contains(&byte);
         if !(1..=MAX_NAME_LENGTH).contains(&name.len()) || !name.bytes().all(is_allowed) {
@@ -60,7 +83,7 @@ impl KeyList {
         let identity_header = identity_header.map(parse_header).transpose().map_err(|_| KeyError::InvalidHeader)?;
         let key = format!("{KEY_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()));
         let created_unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
-        self.0.insert(hash_key(&key), KeyRecord { name, identity_header, created_unix_s, is_revoked: false });
+        self.0.insert(hash_key(&key), KeyRecord { name, identity_header, created_unix_s, is_revoked: false, limits });
         Ok(key)
     }
 

@@ -17,7 +17,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use caldera_requests::Owner;
 
 use self::key_ring::KeyRing;
-use self::keys::{KeyRecord, hash_key};
+use self::keys::{KeyLimits, KeyRecord, hash_key};
 use self::node_origins::NodeOrigin;
 use crate::ServerOptions;
 use crate::error::ApiError;
@@ -127,6 +127,10 @@ impl Caller {
     /// Returns an empty name if no key is required.
     pub fn get_key_name(&self) -> String {
         self.0.as_ref().map(|key| key.record.name.clone()).unwrap_or_default()
+    }
+
+    pub fn get_limits(&self) -> KeyLimits {
+        self.0.as_ref().map(|key| key.record.limits).unwrap_or_default()
     }
 
     /// Returns the key's name, and for a gateway also the user, as an owner. No key name contains a slash.

@@ -34,7 +34,7 @@ impl Endpoint {
     }
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Prompt {
     Text {
         text: String,
@@ -61,6 +61,7 @@ pub struct CompletionRequest {
     pub stop_strings: Vec<String>,
     pub ignores_eos: bool,
     pub is_background: bool,
+    pub is_batch: bool,
     pub is_streamed: bool,
     pub includes_usage: bool,
     pub labels: BTreeMap<String, String>,
@@ -112,6 +113,7 @@ pub fn parse_request(
         stop_strings: parse_stop_strings(&body)?,
         ignores_eos: body.get_flag("ignore_eos")?,
         is_background: body.get_flag("background")?,
+        is_batch: selects_batch_class(&body)?,
         is_streamed: body.get_flag("stream")?,
         includes_usage: stream_options.map_or(Ok(false), |options| options.get_flag("include_usage"))?,
         labels: labels::parse_labels(&body)?,
@@ -121,6 +123,12 @@ pub fn parse_request(
             Endpoint::ChatCompletions => parse_chat(&body)?,
         },
     })
+}
+
+/// OpenAI's slow tier is `flex`, and in vLLM a greater `priority` is served later. No value raises a request's class.
+fn selects_batch_class(body: &Fields) -> Result<bool, ApiError> {
+    let priority = body.get_integer("priority", i64::MIN.into()..=i64::MAX.into())?;
+    Ok(matches!(body.get_keyword("service_tier")?.as_deref(), Some("flex" | "batch")) || priority > Some(0))
 }
 
 /// `safety_identifier` is OpenAI's successor of `user`. An empty string equals an omitted parameter.

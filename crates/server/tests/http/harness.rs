@@ -46,6 +46,7 @@ pub struct Script {
     /// Generations stay in the queue.
     pub is_saturated: bool,
     pub started: Vec<Generation>,
+    pub prefilled: Vec<Generation>,
     pub cancelled_ids: Vec<u64>,
 }
 
@@ -228,6 +229,7 @@ fn run_script(script: &Mutex<Script>, mut port: SchedulerPort) {
                     (port.on_events)(events);
                 }
             }
+            Ok(SchedulerCommand::Prefill(generation)) => script.prefilled.push(generation),
             Ok(SchedulerCommand::Cancel(id)) => script.cancelled_ids.push(id),
             Ok(_) => {}
             Err(RecvTimeoutError::Timeout) => (port.on_events)(progress_events.clone()),

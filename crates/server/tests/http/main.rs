@@ -8,3 +8,4 @@ mod load;
 mod output;
 mod parameters;
 mod refusals;
+mod scheduling;

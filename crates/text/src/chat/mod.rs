@@ -1,5 +1,6 @@
 //! Renders conversations with a model's Jinja template, as Transformers does.
 
+mod clock;
 mod conversation;
 mod json;
 mod messages;
@@ -15,6 +16,7 @@ use serde_json::{Map, Value, json};
 use crate::error::TextError;
 use crate::escape::{Escaper, is_word_character, unescape_text};
 use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_START, ToolCallFormat, ToolTypes};
+pub use clock::TemplateClock;
 use conversation::{Conversation, cut_at_continuation, is_limit_error};
 use messages::{CallConvention, validate_tools};
 
@@ -55,6 +57,7 @@ impl ChatTemplate {
         source: &str,
         token_spellings: &BTreeMap<String, String>,
         escaper: &Escaper,
+        clock: TemplateClock,
     ) -> Result<Self, String> {
         let source = replace_generation_tags(source);
         let mut environment = Environment::new();
@@ -67,8 +70,10 @@ impl ChatTemplate {
         environment.add_function("raise_exception", |message: String| -> Result<String, Error> {
             Err(Error::new(ErrorKind::InvalidOperation, message))
         });
-        environment.add_function("strftime_now", |format: &str| {
-            jiff::fmt::strtime::format(format, &jiff::ZonedDateTime::now())
+        environment.add_function("strftime_now", move |format: &str| {
+            clock
+                .get_time()
+                .and_then(|time| jiff::fmt::strtime::format(format, &time))
                 .map_err(|_| Error::new(ErrorKind::InvalidOperation, "invalid date format"))
         });
         environment.add_template_owned(TEMPLATE_NAME, source.clone()).map_err(|error| error.to_string())?;

@@ -72,7 +72,7 @@ pub fn run(arguments: WorkloadArguments) -> Result<()> {
         run_workloads(&arguments, &workloads, &Client::for_local_node(group.get_url(0))?, token_id_limit).await
     })?;
     if arguments.verify {
-        verify_records(&checkpoint, &arguments.group.kernels, Default::default(), &records, None)?;
+        verify_records(&checkpoint, &arguments.group.kernels, None, &records, None)?;
     }
     Ok(())
 }

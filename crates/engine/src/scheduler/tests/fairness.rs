@@ -155,3 +155,20 @@ fn an_owner_with_a_limit_never_runs_more_requests() {
     assert_eq!(max_running_count, 3);
     assert_all_finish(&mut simulation);
 }
+
+#[test]
+fn waiting_requests_learn_their_position_and_their_wait_within_a_third() {
+    // Requests wait for a slot in the first case, and for prefill in the second.
+    for (prompt_length, token_count, request_count, first_position) in [(10, 200, 64, 48), (4000, 1, 8, 8)] {
+        let mut simulation = create_slow_simulation(4000);
+        (0..request_count)
+            .for_each(|id| simulation.submit_request(id, 0, &create_prompt(id, prompt_length), token_count));
+        simulation.run_until_idle();
+        let record = &simulation.records[&(request_count - 1)];
+        assert_eq!(record.queue_positions[0].1.position, first_position);
+        assert!(record.queue_positions.is_sorted_by_key(|(_, queued)| std::cmp::Reverse(queued.position)));
+        let (time_ns, queued) = record.queue_positions[record.queue_positions.len() / 4];
+        let ratio = 1e6 * queued.estimated_wait_ms as f64 / (record.token_times_ns[0] - time_ns) as f64;
+        assert!((0.75..1.33).contains(&ratio), "{ratio} for prompts of {prompt_length} tokens");
+    }
+}

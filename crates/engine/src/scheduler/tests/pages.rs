@@ -41,6 +41,9 @@ fn run_random_traffic(seed: u64) -> SchedulerStatistics {
             policy: SchedulingPolicy { class, max_running_count, max_waiting_count: None },
             ..create_generation(id, generator.random_range(0..3), &prompt, 0)
         });
+        if generator.random_bool(0.2) && id % 20 != 7 {
+            simulation.prefill_prompt(id, &[&prompt[..prompt.len() / 2], &create_prompt(id, 150)].concat());
+        }
         simulation.run_steps(generator.random_range(0..40));
         let target_id = id.saturating_sub(generator.random_range(0..6));
         match generator.random_range(0..10) {
@@ -202,4 +205,27 @@ fn an_output_limit_reserves_memory_only_as_the_output_grows() {
         assert_eq!(record.token_ids, compute_expected_tokens(&record.generation.prompt, 40 * PAGE_TOKEN_COUNT - 20));
         assert!(matches!(record.failure, Some(Refusal::KvCapacityExceeded { .. })));
     }
+}
+
+#[test]
+fn a_spare_prefill_yields_to_requests_and_is_erased_with_its_own() {
+    let mut simulation = Simulation::new(100, disable_speculation());
+    let next_turn = [create_prompt(0, 500), vec![SECRET_TOKEN_ID; 3000]].concat();
+    simulation.run_request(0, 0, &next_turn[..500]);
+    simulation.prefill_prompt(0, &next_turn);
+    simulation.run_steps(3);
+    assert!(simulation.scheduler.get_statistics().sessions.is_empty());
+    // The second request needs the memory of the spare prefill.
+    simulation.submit_request(1, 1, &create_prompt(1, 20), 1);
+    assert!(simulation.run_until_first_token(1) < 50_000_000);
+    simulation.submit_request(2, 1, &create_prompt(2, 3000), 1);
+    assert!(simulation.run_until_first_token(2) < 1_200_000_000);
+    simulation.run_until_idle();
+    assert_eq!(simulation.run_request(3, 0, &[&next_turn[..], &[1, 2, 3]].concat()), 3500);
+
+    simulation.prefill_prompt(0, &[SECRET_TOKEN_ID; 3000]);
+    simulation.run_steps(3);
+    [0, 3].into_iter().for_each(|id| simulation.delete_request(id));
+    simulation.run_until_idle();
+    assert!(!simulation.nodes.iter().any(|node| node.contains_token(SECRET_TOKEN_ID)));
 }

@@ -74,6 +74,8 @@ pub struct Record {
     pub is_cancelled: bool,
     pub is_deleted: bool,
     pub permit_request_count: usize,
+    /// Each with the time of its report.
+    pub queue_positions: Vec<(u64, QueuePosition)>,
 }
 
 impl Record {
@@ -182,6 +184,12 @@ impl Simulation {
         self.records[&id].cached_token_count
     }
 
+    /// Starts a spare prefill on behalf of the request `id`.
+    pub fn prefill_prompt(&mut self, id: GenerationId, prompt: &[u32]) {
+        let generation = Generation { id: !id, prompt: prompt.into(), ..self.records[&id].generation.clone() };
+        self.scheduler.handle_command(SchedulerCommand::Prefill(generation));
+    }
+
     pub fn cancel_request(&mut self, id: GenerationId) {
         self.records.get_mut(&id).unwrap().is_cancelled = true;
         self.scheduler.handle_command(SchedulerCommand::Cancel(id));
@@ -245,6 +253,9 @@ impl Simulation {
             }
             GenerationEvent::Failed { id, cause } => self.records.get_mut(&id).unwrap().failure = Some(cause),
             GenerationEvent::PermitRequest { id } => self.records.get_mut(&id).unwrap().permit_request_count += 1,
+            GenerationEvent::Queued { id, position } => {
+                self.records.get_mut(&id).unwrap().queue_positions.push((self.now_ns, position))
+            }
             GenerationEvent::CacheRecovered { .. } => {}
         }
     }

@@ -1,0 +1,48 @@
+//! Keeps a saved request resumable while the group has too little KV memory for it.
+//!
+//! The memory may return with the next epoch, so a shortage is never a final state. The request waits as it would during
+//! an outage, and then becomes interrupted. Its streams end with the refusal, and a resume continues it once it fits.
+
+use caldera_engine::Refusal;
+
+use super::Leader;
+use super::entry::Entry;
+use crate::api::{RequestError, RequestId};
+use crate::record::Phase;
+
+impl Leader {
+    /// Returns the refusal of a request that needs more KV memory for its next token than the group has.
+    pub(super) fn check_kv_capacity(&self, entry: &Entry) -> Option<Refusal> {
+        self.scheduler.get_limits().check_kv_capacity(entry.body.request.prompt.len() + entry.tokens.len()).err()
+    }
+
+    /// The scheduler has dropped the request for lack of KV memory.
+    pub(super) fn handle_shortage(&mut self, id: RequestId) {
+        self.stop_generation(id);
+        let (now, kv_token_capacity) = (self.now, self.scheduler.get_limits().kv_token_capacity);
+        let grace_period = self.settings.options.grace_period;
+        let entry = self.get_entry(id);
+        // Only a request that an earlier group has held shows that more memory exists.
+        let had_more_memory = entry.body.request.prompt.len() + entry.tokens.len() > kv_token_capacity;
+        entry.shortage_deadline = Some(if had_more_memory { now.saturating_add(grace_period) } else { now });
+        self.interrupt_overdue_requests();
+    }
+
+    pub(super) fn interrupt_overdue_requests(&mut self) {
+        let is_overdue = |entry: &&Entry| {
+            entry.state.is_running() && entry.shortage_deadline.is_some_and(|deadline| self.now >= deadline)
+        };
+        for id in self.entries.values().filter(is_overdue).map(|entry| entry.id).collect::<Vec<_>>() {
+            let refusal = self.check_kv_capacity(&self.entries[&id]);
+            let entry = self.get_entry(id);
+            entry.shortage_refusal = refusal;
+            // The write releases the remaining tokens, and the streams end after them.
+            let last_delivered_index = entry.tokens.len() as i64 - 1;
+            let phase = match entry.state.is_cancelling {
+                true => Phase::Failed(RequestError::Cancelled),
+                false => Phase::Interrupted { last_delivered_index },
+            };
+            self.write_phase(id, phase);
+        }
+    }
+}
