@@ -8,8 +8,9 @@ use tokio_util::sync::CancellationToken;
 pub struct Epoch {
     /// Equal on all nodes, and greater than every node's `RequestService::get_last_epoch_counter`.
     pub counter: u64,
+    /// This node's index among the members, of which the first leads.
     pub rank: usize,
-    /// By rank.
+    /// Of the members, by rank.
     pub node_names: Vec<String>,
     /// Queues (destination rank, message) without blocking. Delivery is in order until the epoch ends.
     pub send: Box<dyn Fn(usize, Vec<u8>) + Send + Sync>,
@@ -45,6 +46,17 @@ pub enum EpochEnd {
     Store(String),
     #[error("rank {rank} sent a malformed or unexpected request message")]
     Protocol { rank: usize },
+}
+
+/// The state of a node's request store between two epochs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct StoreState {
+    /// The highest counter on this node's disk.
+    pub epoch_counter: u64,
+    /// This process has synced a whole merge, and has lost no data since.
+    pub is_caught_up: bool,
+    /// How often this process has found its store damaged.
+    pub loss_count: u64,
 }
 
 /// The store is stuck if `is_busy` stays true while `progress_count` does not change.

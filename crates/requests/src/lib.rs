@@ -8,6 +8,7 @@ mod clients;
 mod epoch;
 mod leader;
 mod listing;
+mod marker;
 mod merge;
 mod message;
 mod node;

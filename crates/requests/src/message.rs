@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token};
 use crate::listing::{ListingPage, RequestFilter};
+use crate::marker::Condition;
 use crate::record::{Update, Version};
 use crate::store::{StoreCommand, StoreReply};
 
@@ -39,6 +40,8 @@ pub(crate) enum Operation {
     },
     /// Caches these tokens in spare time, as part of the request.
     Prefill(Vec<u32>),
+    /// Saves one `Marker::Deletion` for each list. It ignores the call's request ID and owner.
+    SaveDeletion(Vec<Vec<Condition>>),
     Get,
     Cancel,
     Delete,
@@ -84,6 +87,9 @@ pub(crate) enum Message {
         ticket: u64,
         command: StoreCommand,
     },
+    /// From the leader. A node that is still in the epoch answers at once.
+    Barrier,
+    BarrierReply,
     /// Every node has synced the merge.
     Serve,
     Reply {

@@ -8,13 +8,14 @@ use caldera_engine::{GenerationEvent, SchedulerHandle};
 
 use crate::api::RequestId;
 use crate::clients::Clients;
-use crate::epoch::EpochEnd;
+use crate::epoch::{EpochEnd, StoreState};
 use crate::leader::Leader;
+use crate::marker::EpochId;
 use crate::message::{LEADER_RANK, Message, ProtocolError};
 use crate::options::Settings;
 use crate::record::Update;
 use crate::store::worker::{ReplyAddress, StoreJob};
-use crate::store::{ImageCommand, StoreCommand, StoreReply};
+use crate::store::{ImageCommand, StoreCommand, StoreError, StoreReply};
 
 pub(crate) enum Output {
     /// (destination rank, message), for the current epoch.
@@ -35,6 +36,10 @@ pub(crate) struct Node {
     /// Tokens from the leader that are not in the store.
     backups: BTreeMap<RequestId, Update>,
     outputs: Vec<Output>,
+    is_caught_up: bool,
+    loss_count: u64,
+    /// The `loss_count` on which formation relies for the next epoch.
+    announced_loss_count: Option<u64>,
     /// Why this node ended the latest epoch.
     pub failure: Option<EpochEnd>,
 }
@@ -50,6 +55,9 @@ impl Node {
             leader: None,
             backups: BTreeMap::new(),
             outputs: Vec::new(),
+            is_caught_up: false,
+            loss_count: 0,
+            announced_loss_count: None,
             failure: None,
         }
     }
@@ -69,6 +77,7 @@ impl Node {
     pub fn start_epoch(
         &mut self,
         counter: u64,
+        epoch_id: EpochId,
         rank: usize,
         node_names: Vec<String>,
         scheduler: Option<SchedulerHandle>,
@@ -77,7 +86,24 @@ impl Node {
         self.epoch_index += 1;
         (self.rank, self.failure) = (Some(rank), None);
         let settings = Arc::clone(&self.settings);
-        self.leader = scheduler.map(|scheduler| Leader::start(settings, counter, node_names, scheduler, self.now));
+        self.leader =
+            scheduler.map(|scheduler| Leader::start(settings, counter, epoch_id, node_names, scheduler, self.now));
+        if self.announced_loss_count.take().is_some_and(|loss_count| loss_count != self.loss_count) {
+            self.fail_epoch(EpochEnd::Store("it was found damaged while the epoch formed".into()));
+        }
+    }
+
+    /// Returns the state for formation. The next epoch fails if the store is damaged before it starts.
+    pub fn announce_store_state(&mut self, epoch_counter: u64) -> StoreState {
+        self.announced_loss_count = Some(self.loss_count);
+        StoreState { epoch_counter, is_caught_up: self.is_caught_up, loss_count: self.loss_count }
+    }
+
+    pub fn handle_store_error(&mut self, error: &StoreError) {
+        if matches!(error, StoreError::Corrupt(_)) {
+            (self.is_caught_up, self.loss_count) = (false, self.loss_count + 1);
+        }
+        self.fail_epoch(EpochEnd::Store(error.to_string()));
     }
 
     /// Saves the tokens that are only in memory, so that the next merge includes them.
@@ -150,6 +176,7 @@ impl Node {
             Message::StoreReply { ticket, reply } => {
                 self.leader.as_mut().ok_or(ProtocolError)?.handle_store_reply(source_rank, ticket, reply)?;
             }
+            Message::BarrierReply => self.leader.as_mut().ok_or(ProtocolError)?.handle_barrier_reply()?,
             Message::Store { ticket, command: StoreCommand::Image(command @ ImageCommand::Write { .. }) } => {
                 if let Some((next_rank, command)) = command.create_forwarded_write() {
                     self.send_message(next_rank, Message::Store { ticket, command });
@@ -162,8 +189,11 @@ impl Node {
                     // A write includes every token that was sent as a backup.
                     updates.iter().for_each(|update| drop(self.backups.remove(&update.id)));
                 }
+                // The leader sends this once every store has synced the merge.
+                self.is_caught_up |= matches!(command, StoreCommand::FinishMerge);
                 self.queue_store_command(ticket, command);
             }
+            Message::Barrier => self.send_message(LEADER_RANK, Message::BarrierReply),
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
             Message::Serve => self.clients.start_serving(self.now),
             Message::Reply { call_id, reply } => self.clients.handle_reply(call_id, reply),

@@ -9,6 +9,7 @@ use caldera_engine::FinishReason;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{NewRequest, RequestError, RequestId, Token};
+use crate::marker::{EpochId, Marker};
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("postcard encodes every record and message type")
@@ -35,6 +36,16 @@ pub(crate) struct Body {
     pub fingerprint: Fingerprint,
     /// The order of admission.
     pub order: Version,
+    /// The epoch of admission.
+    pub epoch_id: EpochId,
+}
+
+impl Body {
+    /// Returns the latest epoch counter with which a submission or a retry of this request may have been acknowledged.
+    /// Of the requests that have one idempotency key, the key selects the one with the highest.
+    pub fn get_binding_counter(&self, state: &State) -> u64 {
+        self.order.epoch_counter.max(state.retry_epoch_counter)
+    }
 }
 
 /// Evidence that a running request crashes the group. It is saved, since the leader may be the node that crashes.
@@ -56,10 +67,14 @@ pub(crate) struct Suspicion {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Phase {
     Running(Suspicion),
-    Interrupted { last_delivered_index: i64 },
+    Interrupted {
+        last_delivered_index: i64,
+    },
     Completed(FinishReason),
     Failed(RequestError),
     Deleted,
+    /// The record is no request.
+    Marker(Marker),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,23 +85,37 @@ pub(crate) struct State {
     pub cached_token_count: Option<u32>,
     /// No client has received a token at this index or a later one, unless the record holds it. See `leader::release`.
     pub release_limit: u32,
-    /// The request is cancelled, and runs only to generate the tokens before `release_limit` again.
+    /// The request is cancelled, and runs only to generate the tokens before `release_limit` again. A join keeps it.
     pub is_cancelling: bool,
+    /// Of the latest retry with the idempotency key, or 0. A join takes the maximum.
+    pub retry_epoch_counter: u64,
 }
 
 impl State {
     pub const TOMBSTONE: Self = Self::new(Version { epoch_counter: 0, sequence: 0 }, Phase::Deleted);
 
     pub const fn new(version: Version, phase: Phase) -> Self {
-        Self { version, phase, cached_token_count: None, release_limit: 0, is_cancelling: false }
+        Self {
+            version,
+            phase,
+            cached_token_count: None,
+            release_limit: 0,
+            is_cancelling: false,
+            retry_epoch_counter: 0,
+        }
     }
 
     pub fn is_running(&self) -> bool {
         matches!(self.phase, Phase::Running(_))
     }
 
+    /// Returns whether the record has no content.
     pub fn is_deleted(&self) -> bool {
-        self.phase == Phase::Deleted
+        matches!(self.phase, Phase::Deleted | Phase::Marker(_))
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.is_cancelling || self.phase == Phase::Failed(RequestError::Cancelled)
     }
 
     /// Makes this state supersede its earlier value, even if `epoch_counter` has restarted.
@@ -95,18 +124,23 @@ impl State {
         self.version = Version { epoch_counter: epoch_counter.max(previous_counter), sequence: sequence + 1 };
     }
 
-    /// Epoch counters of disks that were never in the same group are not comparable, so a final state wins over a
-    /// resumable one whatever its version, and the encoding breaks ties.
-    pub fn supersedes(&self, other: &Self) -> bool {
+    /// A tombstone wins, and then the higher version, even over a final state: a node that was absent may hold a final
+    /// state that was never confirmed, while the others went on. The encoding breaks ties between unrelated disks.
+    fn join_with(&self, other: &Self) -> Self {
+        if self == other {
+            return self.clone();
+        }
         let get_key = |state: &Self| {
-            let finality = match state.phase {
-                Phase::Running(_) | Phase::Interrupted { .. } => u8::from(state.is_cancelling),
-                Phase::Completed(_) | Phase::Failed(_) => 2,
-                Phase::Deleted => 3,
-            };
-            (finality, state.version, encode_value(state))
+            let tie_breaker = encode_value(&(&state.phase, state.cached_token_count, state.release_limit));
+            (state.is_deleted(), state.version, tie_breaker)
         };
-        self != other && get_key(self) > get_key(other)
+        let mut joined = if get_key(other) > get_key(self) { other.clone() } else { self.clone() };
+        if !joined.is_deleted() {
+            joined.retry_epoch_counter = self.retry_epoch_counter.max(other.retry_epoch_counter);
+            joined.is_cancelling |= self.is_cancelling || other.is_cancelling;
+            joined.is_cancelling |= !joined.is_cancelled() && (self.is_cancelled() || other.is_cancelled());
+        }
+        joined
     }
 }
 
@@ -125,9 +159,7 @@ impl Summary {
     }
 
     pub fn join_with(mut self, other: &Self) -> Self {
-        if other.state.supersedes(&self.state) {
-            self.state = other.state.clone();
-        }
+        self.state = self.state.join_with(&other.state);
         self.token_count = if self.state.is_deleted() { 0 } else { self.token_count.max(other.token_count) };
         self
     }

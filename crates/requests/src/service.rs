@@ -18,9 +18,10 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::api::*;
-use crate::epoch::{Epoch, EpochEnd, LeaderScheduler, StoreProgress};
+use crate::epoch::{Epoch, EpochEnd, LeaderScheduler, StoreProgress, StoreState};
 use crate::leader::Leader;
 use crate::listing::{RequestFilter, RequestListing};
+use crate::marker::list_filter_conditions;
 use crate::message::{CallId, Message, Operation};
 use crate::node::{Node, Output};
 use crate::options::{RequestOptions, Settings, StopDetector, WINDOW_TOKEN_COUNT};
@@ -94,7 +95,7 @@ impl Shared {
     fn handle_store_result(&self, result: StoreResult<Vec<(ReplyAddress, StoreReply)>>) {
         self.update_node(|node| match result {
             Ok(replies) => replies.into_iter().for_each(|(address, reply)| node.handle_store_reply(address, reply)),
-            Err(error) => node.fail_epoch(EpochEnd::Store(error.to_string())),
+            Err(error) => node.handle_store_error(&error),
         });
     }
 
@@ -207,6 +208,11 @@ impl RequestService {
         self.shared.last_epoch_counter.load(Ordering::Relaxed)
     }
 
+    /// Returns what formation announces before the next epoch, which fails if the store is damaged meanwhile.
+    pub fn announce_store_state(&self) -> StoreState {
+        self.shared.lock_node().node.announce_store_state(self.get_last_epoch_counter())
+    }
+
     /// Returns whether every node has synced the merge of this epoch, and this node holds its lease.
     pub fn is_serving(&self) -> bool {
         self.shared.is_serving()
@@ -240,7 +246,7 @@ impl RequestService {
         shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
         let _guard = EpochGuard(shared);
         shared.lock_node().connections = Some(Connections { counter, send, lease });
-        shared.update_node(|node| node.start_epoch(counter, rank, node_names, handle));
+        shared.update_node(|node| node.start_epoch(counter, rand::random(), rank, node_names, handle));
         loop {
             let deadline = {
                 let node = &shared.lock_node().node;
@@ -284,11 +290,8 @@ impl RequestService {
         let call_id =
             self.shared.update_node(|node| node.clients.start_call(id, owner, operation, starting_after, admission))?;
         let call = OpenCall { shared: Arc::clone(&self.shared), call_id, grace_timer: None, is_ended: false };
-        match poll_fn(|context| self.shared.lock_node().node.clients.poll_reply(call_id, context.waker())).await {
-            // A later epoch without this node may have the request.
-            Err(RequestError::NotFound) if !self.is_serving() => Err(RequestError::Unavailable),
-            reply => Ok((call, reply?)),
-        }
+        let reply = poll_fn(|context| self.shared.lock_node().node.clients.poll_reply(call_id, context.waker())).await;
+        Ok((call, reply?))
     }
 
     async fn call_for_snapshot(
@@ -351,8 +354,7 @@ impl RequestBackend for RequestService {
             let (call, _) =
                 self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await?;
             let page = self.shared.lock_node().node.clients.take_page(call.call_id);
-            // A later epoch without this node may have more requests.
-            let page = page.filter(|_| self.is_serving()).ok_or(RequestError::Unavailable)?;
+            let page = page.ok_or(RequestError::Unavailable)?;
             listings.extend(page.listings);
             after = page.continues_after;
             if after.is_none() {
@@ -364,6 +366,11 @@ impl RequestBackend for RequestService {
 
     async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError> {
         self.call_leader(id, owner, Operation::Prefill(token_ids), None, Admission::Open).await.map(drop)
+    }
+
+    async fn save_deletion(&self, filter: &RequestFilter) -> Result<(), RequestError> {
+        let operation = Operation::SaveDeletion(list_filter_conditions(filter));
+        self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await.map(drop)
     }
 
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {

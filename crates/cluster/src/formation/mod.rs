@@ -14,6 +14,7 @@ mod stall;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub use caldera_requests::StoreState;
 use caldera_system::{NodeId, NodeSet};
 pub use member_choice::{GroupRules, Obstacle};
 pub use messages::*;
@@ -46,17 +47,6 @@ pub enum Action {
     StartEpoch(Epoch),
     /// The reason is in `Announcement::last_end`, where a more specific one may replace it shortly afterwards.
     EndEpoch,
-}
-
-/// The state of a node's request store between two epochs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct StoreState {
-    /// The highest counter on this node's disk.
-    pub epoch_counter: u64,
-    /// This process has synced a whole merge, and has lost no data since.
-    pub is_caught_up: bool,
-    /// How often this process has found its store damaged.
-    pub loss_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

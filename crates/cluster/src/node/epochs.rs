@@ -15,7 +15,7 @@ use super::observer::Observer;
 use super::plan::NodePlan;
 use super::rank_thread::RankThread;
 use crate::config::ClusterConfig;
-use crate::formation::{EndCause, StoreState};
+use crate::formation::EndCause;
 use crate::network::{DataLink, EpochSession, Membership};
 
 /// A compute thread that has not returned this long after its epoch ended is hung, and only a restart frees it.
@@ -46,8 +46,7 @@ impl EpochRunner {
         stopped.run_until_cancelled(rank_thread.wait_until_loaded()).await.transpose()?;
         let mut retry_delay = Duration::ZERO;
         loop {
-            let epoch_counter = self.requests.get_last_epoch_counter();
-            self.membership.report_prepared(StoreState { epoch_counter, ..StoreState::default() });
+            self.membership.report_prepared(self.requests.announce_store_state());
             let Some(Some(session)) = stopped.run_until_cancelled(sessions.recv()).await else { return Ok(()) };
             let start = Instant::now();
             self.run_epoch(&rank_thread, session).await?;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::deletion::EXPIRED;
 use super::entry::Entry;
 use super::subscription::Subscriber;
 use super::{Leader, Pending, RankCall};
@@ -15,17 +16,29 @@ impl Leader {
         self.serving_since.ok_or(ProtocolError)?;
         let call = RankCall { rank, call };
         match &call.call.operation {
-            // A listing takes the same path, so that it cannot overtake a submission.
-            Operation::Submit(_) | Operation::List { after: None, .. } => self.check_disk_space(call),
-            Operation::List { .. } => self.start_listing(call),
+            // These take one path, so that none overtakes a submission. The check is also their read barrier.
+            Operation::Submit(_) | Operation::List { after: None, .. } | Operation::SaveDeletion(_) => {
+                self.check_disk_space(call);
+            }
             &Operation::ExtendWindow { end_index } => {
                 self.extend_window(call.call.request_id, rank, call.call.call_id, end_index);
             }
             Operation::Expire(_) => return Err(ProtocolError),
             Operation::Close { .. } if !self.entries.contains_key(&call.call.request_id) => {}
-            _ => self.route_call(call),
+            Operation::Close { .. } => self.route_call(call),
+            _ => self.hold_call(call),
         }
         Ok(())
+    }
+
+    /// The call has passed the read barrier.
+    pub(super) fn start_call(&mut self, call: RankCall) {
+        match call.call.operation {
+            Operation::Submit(_) => self.start_submission(call),
+            Operation::List { .. } => self.start_listing(call),
+            Operation::SaveDeletion(_) => self.save_deletion(call),
+            _ => self.route_call(call),
+        }
     }
 
     pub(super) fn send_reply(&mut self, call: &RankCall, reply: Reply) {
@@ -41,7 +54,7 @@ impl Leader {
     }
 
     pub(super) fn start_submission(&mut self, call: RankCall) {
-        let Operation::Submit(request) = call.call.operation.clone() else { return self.start_listing(call) };
+        let Operation::Submit(request) = call.call.operation.clone() else { return };
         let Some(idempotency) = &request.idempotency else { return self.create_request(request, call) };
         let calls = self.key_calls.entry(idempotency.key_hash).or_default();
         calls.push(call);
@@ -73,9 +86,10 @@ impl Leader {
         let id = call.call.request_id;
         let order = Version { epoch_counter: self.counter, sequence: self.allocate_sequence() };
         let state = State::new(order, Phase::Running(Suspicion::default()));
-        let body = Body { request, fingerprint: self.settings.fingerprint, order };
+        let body = Body { request, fingerprint: self.settings.fingerprint, order, epoch_id: self.epoch_id };
         let mut record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
         let mut entry = Entry::from_record(record.clone()).expect("the record has a body");
+        entry.is_submission_confirmed = false;
         entry.state.release_limit = entry.compute_release_limit();
         record.state = entry.state.clone();
         self.entries.insert(id, entry);
@@ -84,7 +98,7 @@ impl Leader {
             return self.send_reply(&call, Err(RequestError::Refused(refusal)));
         }
         self.get_entry(id).deferred_calls.push(call);
-        self.start_write(vec![record]);
+        self.start_write(vec![record], Vec::new());
     }
 
     pub(super) fn route_call(&mut self, call: RankCall) {
@@ -92,7 +106,7 @@ impl Leader {
     }
 
     /// `id` differs from the call's `request_id` for a submission with a known idempotency key.
-    fn route_call_to(&mut self, id: RequestId, call: RankCall) {
+    pub(super) fn route_call_to(&mut self, id: RequestId, call: RankCall) {
         if self.entries.contains_key(&id) {
             return self.execute_calls(id, vec![call]);
         }
@@ -149,8 +163,38 @@ impl Leader {
         self.drop_unused_entry(id);
     }
 
+    /// Starts the write that `operation` must wait for, if there is one, and returns whether it did.
+    ///
+    /// An absent node may hold a later state that was never confirmed. It loses to one of this epoch, so no client sees
+    /// a state of an earlier epoch.
+    fn start_preceding_write(&mut self, id: RequestId, operation: &Operation) -> bool {
+        let counter = self.counter;
+        let entry = self.get_entry(id);
+        if entry.state.phase == EXPIRED && entry.state.version.epoch_counter >= counter {
+            self.erase_request(id, Vec::new());
+            return true;
+        }
+        let is_first_retry = matches!(operation, Operation::Submit(request)
+            if request.idempotency == entry.body.request.idempotency && entry.body.get_binding_counter(&entry.state) < counter);
+        let reads_state = !matches!(operation, Operation::Delete | Operation::Expire(_) | Operation::Close { .. });
+        if is_first_retry {
+            entry.state.retry_epoch_counter = counter;
+        } else if !reads_state || entry.state.version.epoch_counter >= counter {
+            return false;
+        }
+        let phase = entry.find_reached_end().unwrap_or_else(|| entry.state.phase.clone());
+        match phase {
+            Phase::Interrupted { .. } if entry.state.is_cancelling => self.start_cancellation(id),
+            phase => self.write_phase(id, phase),
+        }
+        true
+    }
+
     /// The entry's state is confirmed. Unless it returns an error, the call is answered, starts a write or has no reply.
     fn execute_call(&mut self, id: RequestId, RankCall { rank, call }: &RankCall) -> Result<(), RequestError> {
+        if self.start_preceding_write(id, &call.operation) {
+            return Ok(());
+        }
         let has_same_tokenizer = self.settings.matches_tokenizer(&self.entries[&id].body.fingerprint);
         let first_window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
         let shortage_refusal = self.check_kv_capacity(&self.entries[&id]);
@@ -170,9 +214,12 @@ impl Leader {
                     self.write_phase(id, Phase::Interrupted { last_delivered_index: *last_delivered_index });
                 }
             }
-            Operation::List { .. } | Operation::ExtendWindow { .. } => unreachable!("`handle_call` executes these"),
+            Operation::List { .. } | Operation::ExtendWindow { .. } | Operation::SaveDeletion(_) => {
+                unreachable!("these calls have no request")
+            }
             Operation::Expire(version) if *version != entry.state.version => {}
-            Operation::Delete | Operation::Expire(_) => self.delete_request(id),
+            Operation::Expire(_) => self.expire_request(id),
+            Operation::Delete => self.delete_request(id),
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
                 self.delay_cancel_reply(id, *rank, call.call_id);
             }
@@ -213,11 +260,5 @@ impl Leader {
         self.write_phase(id, phase);
         self.update_generations();
         Ok(())
-    }
-
-    fn delete_request(&mut self, id: RequestId) {
-        // The write cancels the generation first, since a purge spares the pages of a running one.
-        self.write_phase(id, Phase::Deleted);
-        self.scheduler.purge_requests(vec![id.0]);
     }
 }

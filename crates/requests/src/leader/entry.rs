@@ -60,6 +60,15 @@ pub(super) struct Entry {
     pub shortage_deadline: Option<Duration>,
     /// What the streams of an interrupted request end with, if it lacks KV memory.
     pub shortage_refusal: Option<Refusal>,
+    /// False until the first write of a new request is confirmed.
+    pub is_submission_confirmed: bool,
+    /// The end of a request that is not yet confirmed. It is written afterwards, so that a request that only some nodes
+    /// have is always running. Only those are checked against saved deletions.
+    pub held_phase: Option<Phase>,
+    /// `Update::age_ms` when the record was read, until its phase changes.
+    pub age_ms: u64,
+    /// `Body::get_binding_counter` before the tombstone replaced the state.
+    pub deleted_binding_counter: u64,
 }
 
 impl Entry {
@@ -86,7 +95,19 @@ impl Entry {
             isolation: Isolation::None,
             shortage_deadline: None,
             shortage_refusal: None,
+            is_submission_confirmed: true,
+            held_phase: None,
+            age_ms: record.age_ms,
+            deleted_binding_counter: 0,
         })
+    }
+
+    /// Returns the final phase of an unfinished record that has its last token. A merge can give it that token together
+    /// with a later state of other nodes.
+    pub fn find_reached_end(&self) -> Option<Phase> {
+        let is_unfinished = matches!(self.state.phase, Phase::Running(_) | Phase::Interrupted { .. });
+        let reason = self.tokens.last()?.finish.filter(|_| is_unfinished)?;
+        Some(if self.state.is_cancelling { Phase::Failed(RequestError::Cancelled) } else { Phase::Completed(reason) })
     }
 
     pub fn is_saved(&self) -> bool {
@@ -116,7 +137,12 @@ impl Entry {
         self.backup_version = self.state.version;
         let first_index = std::mem::replace(&mut self.backup_count, self.tokens.len());
         let tokens = self.tokens[first_index..].to_vec();
-        Update { first_index: first_index as u32, tokens, ..Update::from_state(self.id, self.state.clone()) }
+        Update {
+            first_index: first_index as u32,
+            tokens,
+            age_ms: self.age_ms,
+            ..Update::from_state(self.id, self.state.clone())
+        }
     }
 
     pub fn get_status(&self) -> RequestStatus {
@@ -164,6 +190,6 @@ pub(super) fn get_status(state: &State) -> RequestStatus {
         Phase::Interrupted { last_delivered_index } => RequestStatus::Interrupted { last_delivered_index },
         Phase::Completed(reason) => RequestStatus::Completed(reason),
         Phase::Failed(error) => RequestStatus::Failed(error),
-        Phase::Deleted => RequestStatus::Failed(RequestError::Deleted),
+        Phase::Deleted | Phase::Marker(_) => RequestStatus::Failed(RequestError::Deleted),
     }
 }

@@ -75,7 +75,8 @@ impl Leader {
         let mut changes = Vec::new();
         for entry in self.entries.values().filter(|entry| entry.state.is_running()) {
             let may_run = isolated_id.map_or(entry.isolation != Isolation::AwaitingTrial, |id| id == entry.id)
-                && entry.shortage_deadline.is_none();
+                && entry.shortage_deadline.is_none()
+                && entry.held_phase.is_none();
             if may_run != entry.generation_id.is_some() {
                 changes.push((may_run, entry.body.order, entry.id));
             }
@@ -146,7 +147,7 @@ impl Leader {
     }
 
     /// A token itself needs no write before it leaves, since it can be recomputed from the confirmed body. Streams subscribe
-    /// only to a confirmed request. The last token reaches a store only together with the final state.
+    /// only to a confirmed request.
     fn append_token(&mut self, id: RequestId, index: u32, mut token: Token) {
         let entry = self.get_entry(id);
         if index as usize != entry.tokens.len() {

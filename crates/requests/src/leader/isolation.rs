@@ -76,7 +76,15 @@ impl Leader {
             Phase::Failed(RequestError::CrashedGroup { trial_count: suspicion.failed_trial_count })
         };
         let phases: Vec<_> = (self.entries.values())
-            .map(|entry| (entry.id, self.check_fingerprint(entry).unwrap_or_else(|| assess_entry(entry))))
+            .map(|entry| {
+                (
+                    entry.id,
+                    entry
+                        .find_reached_end()
+                        .or_else(|| self.check_fingerprint(entry))
+                        .unwrap_or_else(|| assess_entry(entry)),
+                )
+            })
             .collect();
         for (id, phase) in &phases {
             if let Phase::Running(Suspicion { stalled_epoch_count: count @ 1.., .. }) = *phase {

@@ -4,10 +4,12 @@
 //! it. Only running requests stay in memory; others are read from the leader's own store for the time of a call.
 
 mod calls;
+mod deletion;
 mod directory;
 mod entry;
 mod generation;
 mod isolation;
+mod read_barrier;
 mod release;
 mod shortage;
 mod subscription;
@@ -20,7 +22,9 @@ use caldera_engine::{GenerationId, SchedulerHandle};
 
 use self::directory::Directory;
 use self::entry::Entry;
+use self::read_barrier::ReadBarrier;
 use crate::api::{Admission, Owner, RequestId};
+use crate::marker::{EpochId, Marker};
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
 use crate::options::Settings;
@@ -52,6 +56,9 @@ enum Pending {
     Write { ids: Vec<RequestId>, awaited_count: usize },
     Load(RequestId),
     FindKey([u8; 32]),
+    FindDuplicate(RankCall),
+    SaveDeletion { call: RankCall, awaited_count: usize },
+    InspectMarkers,
     ListExpired,
     ListErased,
     Directory,
@@ -60,6 +67,7 @@ enum Pending {
 pub(crate) struct Leader {
     settings: Arc<Settings>,
     counter: u64,
+    epoch_id: EpochId,
     node_names: Vec<String>,
     scheduler: SchedulerHandle,
     /// The time of the input that is being handled.
@@ -74,6 +82,7 @@ pub(crate) struct Leader {
     serving_since: Option<Duration>,
     entries: BTreeMap<RequestId, Entry>,
     generations: BTreeMap<GenerationId, RequestId>,
+    barrier: ReadBarrier,
     /// Calls that wait for a record from the store.
     loading_calls: BTreeMap<RequestId, Vec<RankCall>>,
     /// Submissions that wait for the lookup of their idempotency key.
@@ -98,6 +107,7 @@ impl Leader {
     pub fn start(
         settings: Arc<Settings>,
         counter: u64,
+        epoch_id: EpochId,
         node_names: Vec<String>,
         scheduler: SchedulerHandle,
         now: Duration,
@@ -106,6 +116,8 @@ impl Leader {
         let mut leader = Self {
             settings,
             counter,
+            epoch_id,
+            barrier: ReadBarrier::default(),
             rank_events: vec![Vec::new(); node_names.len()],
             node_names,
             scheduler,
@@ -148,7 +160,11 @@ impl Leader {
     /// Returns the number of records, calls and commands in memory.
     #[cfg(test)]
     pub fn get_item_count(&self) -> usize {
-        self.entries.len() + self.generations.len() + self.loading_calls.len() + self.key_calls.len()
+        self.barrier.get_call_count()
+            + self.entries.len()
+            + self.generations.len()
+            + self.loading_calls.len()
+            + self.key_calls.len()
     }
 
     pub fn take_messages(&mut self) -> Vec<(usize, Message)> {
@@ -209,7 +225,7 @@ impl Leader {
                     self.pending.insert(ticket, Pending::CheckSpace { submission, awaited_count, full_rank });
                 } else {
                     self.full_rank = full_rank;
-                    self.start_submission(submission);
+                    self.start_call(submission);
                 }
             }
             (Pending::Write { ids, awaited_count }, StoreReply::Done) => {
@@ -225,6 +241,15 @@ impl Leader {
             }
             (Pending::Load(id), StoreReply::Records(mut records)) => self.finish_load(id, records.pop()),
             (Pending::FindKey(key_hash), StoreReply::Key(id)) => self.finish_key_lookup(key_hash, id),
+            (Pending::FindDuplicate(call), StoreReply::Key(Some(id))) => self.route_call_to(id, call),
+            (Pending::FindDuplicate(call), StoreReply::Key(None))
+            | (Pending::SaveDeletion { call, awaited_count: 1 }, StoreReply::Done) => self.send_reply(&call, Ok(None)),
+            (Pending::SaveDeletion { call, awaited_count }, StoreReply::Done) => {
+                self.pending.insert(ticket, Pending::SaveDeletion { call, awaited_count: awaited_count - 1 });
+            }
+            (Pending::InspectMarkers, StoreReply::Markers { deleted_ids, latest_epoch_ids }) => {
+                self.confirm_running_requests(&deleted_ids, latest_epoch_ids);
+            }
             (Pending::ListExpired, StoreReply::Summaries(summaries)) => {
                 if !summaries.is_empty() {
                     // More requests than one batch may have expired.
@@ -260,12 +285,17 @@ impl Leader {
                 self.merge = None;
                 let entries = running_records.into_iter().filter_map(Entry::from_record);
                 self.entries = entries.map(|entry| (entry.id, entry)).collect();
-                let phases = self.assess_running_requests();
                 self.broadcast_command(BACKGROUND_TICKET, StoreCommand::FinishMerge);
-                // The stalled epoch counts are confirmed before a request can crash the group again.
-                self.write_phases(phases);
+                self.query_store(Pending::InspectMarkers, StoreCommand::InspectMarkers);
             }
         }
+    }
+
+    /// The first write of the epoch. It confirms the stalled epoch counts before a request can crash the group again.
+    fn confirm_running_requests(&mut self, deleted_ids: &[RequestId], parent_ids: Vec<EpochId>) {
+        let mut phases = self.assess_running_requests();
+        phases.iter_mut().filter(|(id, _)| deleted_ids.contains(id)).for_each(|(_, phase)| *phase = Phase::Deleted);
+        self.write_phases_and_markers(phases, vec![Marker::Epoch { id: self.epoch_id, parent_ids }.into_update()]);
     }
 
     fn start_serving(&mut self) {
@@ -304,8 +334,9 @@ impl Leader {
         self.outbox.push((LEADER_RANK, Message::Store { ticket, command }));
     }
 
-    fn start_write(&mut self, updates: Vec<Update>) {
+    fn start_write(&mut self, mut updates: Vec<Update>, markers: Vec<Update>) {
         let ids: Vec<_> = updates.iter().map(|update| update.id).collect();
+        updates.extend(markers);
         for &id in &ids {
             self.get_entry(id).unconfirmed_write_count += 1;
         }
@@ -315,29 +346,42 @@ impl Leader {
     }
 
     fn write_phase(&mut self, id: RequestId, phase: Phase) {
-        self.write_phases(vec![(id, phase)]);
+        let entry = self.get_entry(id);
+        if entry.is_submission_confirmed || matches!(phase, Phase::Running(_)) {
+            return self.write_phases(vec![(id, phase)]);
+        }
+        entry.held_phase = Some(phase);
+        self.stop_generation(id);
+    }
+
+    fn write_phases(&mut self, phases: Vec<(RequestId, Phase)>) {
+        self.write_phases_and_markers(phases, Vec::new());
     }
 
     /// Writes the new phases with all unsaved tokens, and stops the requests that no longer run.
-    fn write_phases(&mut self, phases: Vec<(RequestId, Phase)>) {
+    fn write_phases_and_markers(&mut self, phases: Vec<(RequestId, Phase)>, markers: Vec<Update>) {
         let (counter, retention, mut updates) = (self.counter, self.settings.options.retention, Vec::new());
         for (id, phase) in phases {
             let entry = self.get_entry(id);
             if phase == Phase::Deleted {
+                entry.deleted_binding_counter = entry.body.get_binding_counter(&entry.state);
                 entry.state = State::TOMBSTONE;
                 (entry.tokens, entry.saved_count, entry.released_count) = (Vec::new(), 0, 0);
             } else {
+                if phase != entry.state.phase && phase != deletion::EXPIRED {
+                    entry.age_ms = entry.get_initial_age_ms(retention);
+                }
                 entry.state.phase = phase;
                 entry.state.release_limit = entry.compute_release_limit();
                 entry.state.increment_version(counter);
             }
-            updates.push(Update { age_ms: entry.get_initial_age_ms(retention), ..entry.take_unsaved_update() });
+            updates.push(entry.take_unsaved_update());
             if !entry.state.is_running() {
                 self.stop_generation(id);
                 self.release_suspect(id);
             }
         }
-        self.start_write(updates);
+        self.start_write(updates, markers);
     }
 
     fn confirm_write(&mut self, id: RequestId) {
@@ -350,7 +394,7 @@ impl Leader {
         }
         self.confirm_start(id);
         let entry = self.get_entry(id);
-        entry.confirmed_limit = entry.state.release_limit;
+        (entry.confirmed_limit, entry.is_submission_confirmed) = (entry.state.release_limit, true);
         let has_cancel_calls = !entry.cancel_calls.is_empty();
         self.release_tokens(id);
         if has_cancel_calls {
@@ -360,14 +404,17 @@ impl Leader {
             let entry = &self.entries[&id];
             directory.update_listing(id, &entry.body, &entry.state, entry.released_count as u32);
         }
-        let entry = self.get_entry(id);
-        let calls = std::mem::take(&mut entry.deferred_calls);
-        if entry.state.is_deleted() {
-            self.entries.remove(&id);
+        if self.entries[&id].state.is_deleted() {
             self.broadcast_message(&Message::Deleted(id));
-            return calls.into_iter().for_each(|call| self.answer_absent_request(call, true));
+            let entry = self.entries.remove(&id).expect("the entry was just read");
+            return self.finish_deletion(entry);
         }
+        let entry = self.get_entry(id);
+        let (calls, held_phase) = (std::mem::take(&mut entry.deferred_calls), entry.held_phase.take());
         self.execute_calls(id, calls);
+        if let Some(phase) = held_phase.filter(|_| self.entries[&id].state.is_running()) {
+            self.write_phase(id, phase);
+        }
     }
 
     fn drop_unused_entry(&mut self, id: RequestId) {

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{BUCKET_BIT_COUNT, Row, StoreError, StoreResult};
 use crate::api::RequestId;
-use crate::record::Body;
+use crate::marker::{Condition, Marker};
+use crate::record::{Body, Phase};
 
 /// The first byte is the kind of the key, and the others are a hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ use crate::record::Body;
 pub(crate) struct LookupKey(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 const IDEMPOTENCY_KIND: u8 = 0;
+const DELETION_KIND: u8 = 1;
 
 /// A lookup reads all keys with the same kind and the same leading bits of the hash.
 const PARTITION_SHIFT: u32 = 128 - 8 - BUCKET_BIT_COUNT;
@@ -25,6 +27,13 @@ impl LookupKey {
     pub fn from_idempotency_key(key_hash: &[u8; 32]) -> Self {
         let mut key = [IDEMPOTENCY_KIND; 16];
         key[1..].copy_from_slice(&key_hash[..15]);
+        Self(key)
+    }
+
+    /// Returns the key of the deletions whose first condition is `condition`.
+    pub fn from_condition(condition: Condition) -> Self {
+        let mut key = [DELETION_KIND; 16];
+        key[1..9].copy_from_slice(&condition.to_be_bytes());
         Self(key)
     }
 
@@ -42,6 +51,15 @@ impl LookupKey {
 /// A row has room for about 30 keys.
 pub(super) fn list_lookup_keys(body: &Body) -> Vec<LookupKey> {
     Vec::from_iter(body.request.idempotency.iter().map(|key| LookupKey::from_idempotency_key(&key.key_hash)))
+}
+
+pub(super) fn list_marker_keys(phase: &Phase) -> Vec<LookupKey> {
+    match phase {
+        Phase::Marker(Marker::Deletion { conditions, .. }) => {
+            Vec::from_iter(conditions.first().copied().map(LookupKey::from_condition))
+        }
+        _ => Vec::new(),
+    }
 }
 
 fn hash_entry(key: LookupKey, id: RequestId) -> u64 {

@@ -5,6 +5,7 @@ mod frame;
 mod join;
 mod legacy;
 mod lookup;
+mod markers;
 #[cfg(test)]
 pub(crate) mod memory;
 mod salvage;
@@ -22,9 +23,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use self::lookup::{LookupDigests, LookupKey, list_lookup_keys};
+use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_marker_keys};
+use self::markers::EpochGraph;
 use crate::api::{RequestId, Token};
-use crate::record::{Body, Summary, Update, encode_value};
+use crate::marker::{EpochId, Marker};
+use crate::record::{Body, Phase, Summary, Update, encode_value};
 
 /// Records are grouped by the leading bits of their IDs, and formation lists only buckets whose digests differ.
 pub(crate) const BUCKET_BIT_COUNT: u32 = 10;
@@ -88,8 +91,15 @@ pub(crate) enum StoreCommand {
     /// Returns `Space`.
     CheckSpace,
     Write(Vec<Update>),
-    /// Returns `Key` with the newest request that has this idempotency key hash.
+    /// Returns `Key` with the request that this idempotency key hash selects.
     FindKey([u8; 32]),
+    /// `FindKey` among the requests whose `Body::get_binding_counter` is below `binding_limit`.
+    FindDuplicate {
+        key_hash: [u8; 32],
+        binding_limit: u64,
+    },
+    /// Returns `Markers`.
+    InspectMarkers,
     /// Returns `Summaries`.
     ListExpired {
         retention_ms: u64,
@@ -142,6 +152,12 @@ pub(crate) enum StoreReply {
     Records(Vec<Update>),
     Key(Option<RequestId>),
     Ids(Vec<RequestId>),
+    Markers {
+        /// The running requests that a saved deletion selects.
+        deleted_ids: Vec<RequestId>,
+        /// The epochs that no other follows.
+        latest_epoch_ids: Vec<EpochId>,
+    },
     /// `bytes` is an LZ4 block. Small records shrink by almost half, and the control network limits a copy.
     ImagePart {
         bytes: Bytes,
@@ -233,6 +249,7 @@ struct RowIndex {
     digests: Vec<u128>,
     lookup_digests: LookupDigests,
     running_ids: BTreeSet<RequestId>,
+    epochs: EpochGraph,
     /// By bucket, a lower bound of `Row::ended_at_ms`.
     earliest_ends_ms: BTreeMap<usize, i64>,
 }
@@ -244,6 +261,9 @@ impl RowIndex {
         self.lookup_digests.toggle_row(row);
         if row.summary.state.is_running() {
             self.running_ids.insert(id);
+        }
+        if let Phase::Marker(Marker::Epoch { id, parent_ids }) = &row.summary.state.phase {
+            self.epochs.add_epoch(*id, parent_ids);
         }
         if let Some(ended_at_ms) = row.ended_at_ms {
             let earliest_ms = self.earliest_ends_ms.entry(bucket).or_insert(ended_at_ms);
@@ -282,6 +302,7 @@ impl<D: Database> Store<D> {
             digests: vec![0; BUCKET_COUNT],
             lookup_digests: LookupDigests::default(),
             running_ids: BTreeSet::new(),
+            epochs: EpochGraph::default(),
             earliest_ends_ms: BTreeMap::new(),
         };
         let (mut store, mut id_checksum) = (Self { database, metadata, index, is_dirty: false }, 0u64);
@@ -329,6 +350,21 @@ impl<D: Database> Store<D> {
             ids.extend((Some(entry_key) == key).then_some(id));
         })?;
         self.index.lookup_digests.verify_entries(&digests, key).map(|()| ids)
+    }
+
+    fn read_binding_counter(&mut self, id: RequestId, body: &Body) -> StoreResult<u64> {
+        let row = self.read_row(id)?.ok_or_else(|| StoreError::Corrupt(format!("{id} has a body and no row")))?;
+        Ok(body.get_binding_counter(&row.summary.state))
+    }
+
+    fn find_key(&mut self, key_hash: &[u8; 32], binding_limit: u64) -> StoreResult<StoreReply> {
+        let mut selected = None;
+        for id in self.find_requests(Some(LookupKey::from_idempotency_key(key_hash)))? {
+            let body = self.database.read_body(id)?;
+            let binding_counter = self.read_binding_counter(id, &body)?;
+            selected = selected.max((binding_counter < binding_limit).then_some((binding_counter, body.order, id)));
+        }
+        Ok(StoreReply::Key(selected.map(|(.., id)| id)))
     }
 
     /// Returns up to `EXPIRY_BATCH_SIZE` requests that stopped running at or before `latest_ms`.
@@ -385,13 +421,9 @@ impl<D: Database> Store<D> {
                 }
                 return Ok(StoreReply::Records(records));
             }
-            StoreCommand::FindKey(key_hash) => {
-                let mut newest = None;
-                for id in self.find_requests(Some(LookupKey::from_idempotency_key(key_hash)))? {
-                    newest = newest.max(Some((self.database.read_body(id)?.order, id)));
-                }
-                return Ok(StoreReply::Key(newest.map(|(_, id)| id)));
-            }
+            StoreCommand::FindKey(key_hash) => return self.find_key(key_hash, u64::MAX),
+            StoreCommand::FindDuplicate { key_hash, binding_limit } => return self.find_key(key_hash, *binding_limit),
+            StoreCommand::InspectMarkers => return self.inspect_markers(),
             StoreCommand::ListExpired { retention_ms } => {
                 return self.list_ended(clock_ms.saturating_sub_unsigned(*retention_ms)).map(StoreReply::Summaries);
             }
@@ -452,6 +484,7 @@ impl<D: Database> Store<D> {
         let mut row = Row::from_summary(summary);
         if row.summary.state.is_deleted() {
             previous.iter().try_for_each(|previous| self.database.erase_content(previous))?;
+            row.lookup_keys = list_marker_keys(&row.summary.state.phase);
         } else {
             // The earlier part is missing only if this store has just replaced a corrupt one, which ends the epoch.
             let Some(known_count) = stored_count.checked_sub(update.first_index) else { return Ok(()) };

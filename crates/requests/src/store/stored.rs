@@ -18,6 +18,7 @@ use super::frame::{Frame, FrameKind, MAX_ROW_BYTE_COUNT};
 use super::lookup::LookupKey;
 use super::{Metadata, Row, StoreError, StoreResult};
 use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata, Token};
+use crate::marker::{Condition, EpochId, Marker};
 use crate::record::{Body, Fingerprint, Phase, State, Summary, Suspicion, Version};
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -174,6 +175,8 @@ struct StoredBody {
     fingerprint: Fingerprint,
     #[serde(with = "StoredVersion")]
     order: Version,
+    #[serde(default, skip_serializing_if = "is_default")]
+    epoch_id: EpochId,
 }
 
 fn deserialize_request<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<NewRequest>, D::Error> {
@@ -260,6 +263,14 @@ enum StoredPhase {
     Completed(#[serde(with = "StoredFinishReason")] FinishReason),
     Failed(#[serde(with = "StoredError")] RequestError),
     Deleted,
+    Marker(#[serde(with = "StoredMarker")] Marker),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Marker", deny_unknown_fields)]
+enum StoredMarker {
+    Epoch { id: EpochId, parent_ids: Vec<EpochId> },
+    Deletion { epoch_id: EpochId, conditions: Vec<Condition>, binding_limit: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -275,6 +286,8 @@ struct StoredState {
     release_limit: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     is_cancelling: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    retry_epoch_counter: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -313,13 +326,18 @@ fn decode_named<T: DeserializeOwned>(bytes: &[u8], describe_value: impl FnOnce()
     rmp_serde::from_slice(bytes).map_err(|_| StoreError::UnsupportedValue(describe_value()))
 }
 
-pub fn encode_body(Body { request, fingerprint, order }: &Body) -> Vec<u8> {
-    encode_named(&StoredBody { request: Arc::clone(request), fingerprint: *fingerprint, order: *order })
+pub fn encode_body(Body { request, fingerprint, order, epoch_id }: &Body) -> Vec<u8> {
+    encode_named(&StoredBody {
+        request: Arc::clone(request),
+        fingerprint: *fingerprint,
+        order: *order,
+        epoch_id: *epoch_id,
+    })
 }
 
 pub fn decode_body(id: RequestId, bytes: &[u8]) -> StoreResult<Arc<Body>> {
-    let StoredBody { request, fingerprint, order } = decode_named(bytes, || format!("the body of {id}"))?;
-    Ok(Arc::new(Body { request, fingerprint, order }))
+    let StoredBody { request, fingerprint, order, epoch_id } = decode_named(bytes, || format!("the body of {id}"))?;
+    Ok(Arc::new(Body { request, fingerprint, order, epoch_id }))
 }
 
 pub fn encode_tokens(tokens: &[Token]) -> Vec<u8> {
@@ -335,7 +353,7 @@ pub fn decode_tokens(id: RequestId, bytes: &[u8]) -> StoreResult<Vec<Token>> {
 pub fn encode_row(
     Row { summary: Summary { id, state, token_count }, ended_at_ms, part_count, lookup_keys }: &Row,
 ) -> Vec<u8> {
-    if state.is_deleted() {
+    if state.phase == Phase::Deleted {
         return Frame { kind: FrameKind::Tombstone, key: &id.0, payload: &[] }.encode_data();
     }
     let payload = encode_named(&StoredRow {

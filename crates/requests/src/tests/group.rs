@@ -36,7 +36,11 @@ pub struct CallHandle {
 
 #[derive(Default)]
 pub struct Group {
+    /// The members, by rank.
     pub machines: Vec<Machine>,
+    /// With its index among all nodes.
+    absent_machine: Option<(usize, Machine)>,
+    epoch_count: u64,
     pub options: RequestOptions,
     pub fingerprint: Fingerprint,
     window_token_count: u32,
@@ -47,7 +51,7 @@ pub struct Group {
     /// `ScriptedEngine::cached_ids` between epochs. Replicas keep the pages of every rank.
     cached_ids: BTreeSet<RequestId>,
     engine_events: VecDeque<Vec<GenerationEvent>>,
-    submission_count: u32,
+    pub submission_count: u32,
     /// Of the messages that carry stream events or replies.
     pub max_message_byte_count: usize,
 }
@@ -123,16 +127,32 @@ impl Group {
         self.cached_ids.extend(self.engine.take().into_iter().flat_map(|engine| engine.cached_ids));
     }
 
+    /// Ends the epoch, and leaves `rank` out of the next ones. The later nodes move up by one rank.
+    pub fn exclude_node(&mut self, rank: usize) {
+        self.end_epoch();
+        assert!(self.absent_machine.replace((rank, self.machines.remove(rank))).is_none());
+    }
+
+    /// Ends the epoch, and returns the rank of the node that was absent.
+    pub fn readmit_node(&mut self) -> Option<usize> {
+        self.end_epoch();
+        let (rank, machine) = self.absent_machine.take()?;
+        self.machines.insert(rank, machine);
+        Some(rank)
+    }
+
     pub fn start_epoch(&mut self) {
         self.end_epoch();
         let counter = self.machines.iter().map(|machine| machine.store.get_epoch_counter()).max().unwrap() + 1;
         let node_names: Vec<_> = (0..self.machines.len()).map(|rank| format!("node-{rank}")).collect();
+        self.epoch_count += 1;
+        let epoch_id = self.epoch_count;
         let (handle, port) = create_scheduler(LIMITS, drop);
         self.engine.insert(ScriptedEngine::new(port)).cached_ids = std::mem::take(&mut self.cached_ids);
         for rank in 0..self.machines.len() {
             self.machines[rank].is_in_epoch = true;
             let scheduler = (rank == 0).then(|| handle.clone());
-            self.update_node(rank, |node| node.start_epoch(counter, rank, node_names.clone(), scheduler));
+            self.update_node(rank, |node| node.start_epoch(counter, epoch_id, rank, node_names.clone(), scheduler));
         }
     }
 

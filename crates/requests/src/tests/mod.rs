@@ -1,5 +1,6 @@
 //! Tests of the logic in a simulated group, a model check of it, and tests of the service on SQLite.
 
+mod absences;
 mod bit_flips;
 mod engine;
 mod group;
@@ -19,7 +20,7 @@ use crate::record::{Body, Fingerprint, Phase, State, Update, Version};
 pub(crate) fn create_record(id: RequestId, request: NewRequest, phase: Phase, token_count: u32) -> Update {
     let version = Version { epoch_counter: 1, sequence: 1 };
     let tokens = (0..token_count).map(|index| compute_token(&request.prompt, index)).collect();
-    let body = Body { request: Arc::new(request), fingerprint: Fingerprint::default(), order: version };
+    let body = Body { request: Arc::new(request), fingerprint: Fingerprint::default(), order: version, epoch_id: 0 };
     let state = State::new(version, phase);
     Update { body: Some(Arc::new(body)), tokens, ..Update::from_state(id, state) }
 }

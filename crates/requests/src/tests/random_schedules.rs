@@ -1,4 +1,5 @@
-//! Seeded schedules of client calls, message and disk delays, crashes, old and empty disks and changes of group size.
+//! Seeded schedules of client calls, message and disk delays, crashes, old and empty disks, absent nodes and
+//! changes of group size.
 //! Each client checks the promises on what it receives. Then the faults stop, and every request must reach its end.
 
 use std::collections::BTreeMap;
@@ -7,12 +8,13 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::create_id;
 use super::engine::{OWNER, STOP_OPTIONS, compute_reference, create_request};
 use super::group::{CallHandle, Group};
 use crate::api::*;
 use crate::message::{Operation, Reply};
 use crate::options::RequestOptions;
-use crate::record::{Phase, State, encode_value};
+use crate::record::{Phase, encode_value};
 use crate::store::memory::Disk;
 
 type CheckResult = Result<(), String>;
@@ -34,6 +36,8 @@ enum PlantedFault {
     WrongToken,
     UnsyncedDisk,
     NoSurvivingDisk,
+    /// A reduced group forms although its members are not caught up.
+    NoCaughtUpRule,
 }
 
 /// What clients did with an acknowledged request.
@@ -57,6 +61,8 @@ struct Client {
     starting_after: Option<u32>,
     next_index: u32,
     was_deleted_at_start: bool,
+    /// The number of submissions in the epochs before that of the call.
+    earlier_submission_count: u32,
 }
 
 struct Simulation {
@@ -71,6 +77,13 @@ struct Simulation {
     /// By rank, whether the disk has every confirmed write.
     are_disks_current: Vec<bool>,
     checked_token_count: usize,
+    /// Whether an epoch may lack a node. The size of the group is then fixed.
+    has_absences: bool,
+    /// The tag of each ID that was submitted, acknowledged or not.
+    submitted_tags: Vec<usize>,
+    earlier_submission_count: u32,
+    /// The earlier submissions of the requests whose deletion was confirmed.
+    erased_ids: Vec<RequestId>,
 }
 
 impl Simulation {
@@ -86,6 +99,7 @@ impl Simulation {
             self.requests.push((request, false));
         }
         let request = self.requests[tag].0.clone();
+        self.submitted_tags.push(tag);
         let call = self.group.start_submission(rank, request.clone());
         self.add_client(rank, call, Operation::Submit(request.into()), tag, None, None)
     }
@@ -124,6 +138,7 @@ impl Simulation {
             starting_after,
             next_index,
             was_deleted_at_start,
+            earlier_submission_count: self.earlier_submission_count,
         });
         Ok(())
     }
@@ -153,12 +168,9 @@ impl Simulation {
         Ok(())
     }
 
-    /// A cancellation that was never confirmed can return on an old disk, and then has only the tokens of its time.
     fn check_kept_count(&self, id: RequestId, token_count: usize) -> CheckResult {
-        let is_cancelled = |state: &State| state.is_cancelling || state.phase == Phase::Failed(RequestError::Cancelled);
-        let has_old_cancellation = |disk: &Disk| disk.rows.get(&id).is_some_and(|row| is_cancelled(&row.summary.state));
         let delivered_count = self.histories[&id].last_delivered_index.map_or(0, |index| index as usize + 1);
-        let is_kept = token_count >= delivered_count || self.old_disks.iter().any(has_old_cancellation);
+        let is_kept = token_count >= delivered_count;
         check!(is_kept, "promise 1: {id} was cancelled with {token_count} of {delivered_count} delivered tokens");
         Ok(())
     }
@@ -176,17 +188,19 @@ impl Simulation {
             Ok(Some(snapshot)) => snapshot,
             Ok(None) => {
                 self.histories.get_mut(&client.id.unwrap()).unwrap().is_deleted = true;
+                let numbers = (1..=client.earlier_submission_count).zip(&self.submitted_tags);
+                self.erased_ids
+                    .extend(numbers.filter(|(_, tag)| **tag == client.tag).map(|(number, _)| create_id(number)));
                 return self.check_disks(client.id.unwrap(), |_| false);
             }
         };
         let id = snapshot.info.id;
-        check!(!client.was_deleted_at_start, "{id} returned after its deletion");
+        check!(!client.was_deleted_at_start, "promise 3: {id} returned after its deletion");
         let is_duplicate = |(other_id, other): (&RequestId, &History)| {
             *other_id != id && other.tag == client.tag && !other.is_delete_sent
         };
-        // An unacknowledged request on a disk that was absent during the retry can return with the same key.
         let is_first_reply = !self.histories.contains_key(&id);
-        let has_duplicate = is_first_reply && self.old_disks.is_empty() && self.histories.iter().any(is_duplicate);
+        let has_duplicate = is_first_reply && self.histories.iter().any(is_duplicate);
         check!(!has_duplicate, "one idempotency key gave two requests");
         self.histories.entry(id).or_default().tag = client.tag;
         client.id = Some(id);
@@ -320,7 +334,30 @@ impl Simulation {
         }
     }
 
+    /// Readmits the absent node, and may exclude one if formation would permit that.
+    fn change_members(&mut self) {
+        if let Some(rank) = self.group.readmit_node() {
+            self.clients.iter_mut().filter(|client| client.call.rank >= rank).for_each(|client| client.call.rank += 1);
+            self.are_disks_current.insert(rank, false);
+        }
+        let rank = self.random.random_range(0..=self.group.machines.len());
+        let members = self.group.machines.iter_mut().enumerate().filter(|(other, _)| *other != rank);
+        let states = members.map(|(_, machine)| machine.node.announce_store_state(0));
+        let is_permitted =
+            states.filter(|state| state.is_caught_up).count() > 1 || self.planted_fault == PlantedFault::NoCaughtUpRule;
+        if self.has_absences && is_permitted && rank < self.group.machines.len() {
+            for client in self.clients.extract_if(.., |client| client.call.rank == rank) {
+                self.group.close_call(client.call);
+            }
+            self.clients.iter_mut().filter(|client| client.call.rank > rank).for_each(|client| client.call.rank -= 1);
+            self.group.exclude_node(rank);
+            self.are_disks_current.remove(rank);
+        }
+    }
+
     fn start_epoch(&mut self) {
+        self.change_members();
+        self.earlier_submission_count = self.group.submission_count;
         self.group.start_epoch();
         self.group.engine.as_mut().unwrap().token_offset = (self.planted_fault == PlantedFault::WrongToken).into();
         self.group.machines[0].store.database.skips_sync = self.planted_fault == PlantedFault::UnsyncedDisk;
@@ -362,6 +399,7 @@ impl Simulation {
                 0..5 => self.crash_node(rank),
                 5..8 => self.group.end_epoch_on(rank),
                 8 => (0..self.group.machines.len()).for_each(|rank| self.crash_node(rank)),
+                _ if self.has_absences => self.group.end_epoch_on(rank),
                 _ => self.resize_group(),
             },
             _ => {}
@@ -385,6 +423,7 @@ impl Simulation {
     }
 
     fn check_recovery(&mut self) -> CheckResult {
+        self.has_absences = false;
         self.start_epoch();
         self.wait_until_idle()?;
         self.are_disks_current.fill(true);
@@ -402,6 +441,8 @@ impl Simulation {
         }
         self.group.run_steps(1);
         check!(self.group.engine.as_ref().unwrap().generations.is_empty(), "the engine runs an ended request");
+        let revived_id = self.erased_ids.iter().find(|id| self.group.get_disk(0).bodies.contains_key(id));
+        check!(revived_id.is_none(), "{revived_id:?} has the text of a deleted request");
         let encode_records = |rank| {
             let Disk { rows, bodies, tokens, .. } = self.group.get_disk(rank);
             encode_value(&(rows.values().map(|row| &row.summary).collect::<Vec<_>>(), bodies, tokens))
@@ -418,6 +459,7 @@ impl Simulation {
 fn run_schedule(seed: u64, planted_fault: PlantedFault) -> Result<usize, String> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let (rank_count, fault_weight) = (random.random_range(1..=4), [1, 3, 10, 30][random.random_range(0..4)]);
+    let has_absences = rank_count >= 3 && !seed.is_multiple_of(4);
     let grace_period = Duration::from_secs([1, 300][random.random_range(0..2)]);
     let mut simulation = Simulation {
         random,
@@ -433,6 +475,10 @@ fn run_schedule(seed: u64, planted_fault: PlantedFault) -> Result<usize, String>
         old_disks: Vec::new(),
         are_disks_current: vec![true; rank_count],
         checked_token_count: 0,
+        has_absences,
+        submitted_tags: Vec::new(),
+        earlier_submission_count: 0,
+        erased_ids: Vec::new(),
     };
     (0..3000).try_for_each(|_| simulation.run_step(fault_weight))?;
     simulation.check_recovery()?;
@@ -465,8 +511,9 @@ fn checker_detects_planted_faults() {
         (PlantedFault::WrongToken, "promise 2"),
         (PlantedFault::UnsyncedDisk, "promise 3"),
         (PlantedFault::NoSurvivingDisk, "promise 3"),
+        (PlantedFault::NoCaughtUpRule, "promise 3"),
     ] {
-        let error = (0..100).find_map(|seed| run_schedule(seed, planted_fault).err()).expect("the fault is detected");
+        let error = (0..1000).find_map(|seed| run_schedule(seed, planted_fault).err()).expect("the fault is detected");
         assert!(error.starts_with(promise), "expected a violation of {promise}, found: {error}");
     }
 }

@@ -11,6 +11,7 @@ use super::group::{CallHandle, Group};
 use crate::api::*;
 use crate::message::Operation;
 use crate::options::RequestOptions;
+use crate::record::Phase;
 use crate::store::memory::Disk;
 
 const COMPLETED: RequestStatus = RequestStatus::Completed(FinishReason::Length);
@@ -47,6 +48,10 @@ fn get_status(group: &mut Group, id: RequestId) -> Result<RequestStatus, Request
 
 fn get_running_tags(group: &Group) -> Vec<u32> {
     group.engine.as_ref().unwrap().generations.iter().map(|(generation, _)| generation.prompt[0]).collect()
+}
+
+fn count_request_rows(disk: &Disk) -> usize {
+    disk.rows.values().filter(|row| !matches!(row.summary.state.phase, Phase::Marker(_))).count()
 }
 
 fn restart_all_nodes(group: &mut Group) {
@@ -97,7 +102,7 @@ fn full_queue_refuses_before_any_write() {
     }
     let expected = RequestError::Refused(Refusal::QueueFull { queue_limit: LIMITS.queue_limit });
     assert_eq!(group.submit_request(1, create_request(1, 5)).err(), Some(expected));
-    assert!(group.get_disk(0).rows.is_empty());
+    assert_eq!(count_request_rows(group.get_disk(0)), 0);
 }
 
 #[test]
@@ -343,7 +348,7 @@ fn nearly_full_disk_refuses_by_name_while_running_requests_finish() {
     assert_eq!(get_running_tags(&group), [1]);
     group.run_steps(50);
     assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
-    assert!((0..3).all(|rank| group.get_disk(rank).rows.len() == 1), "a refusal left a record or a tombstone");
+    assert!((0..3).all(|rank| count_request_rows(group.get_disk(rank)) == 1), "a refusal left a record or a tombstone");
     group.machines[2].store.database.is_nearly_full = false;
     assert!(group.submit_request(1, create_request(6, 20)).is_ok());
 }

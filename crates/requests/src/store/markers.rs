@@ -1,0 +1,83 @@
+//! Finds the running requests that a saved deletion selects. See `crate::marker`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::lookup::LookupKey;
+use super::{Database, Store, StoreReply, StoreResult};
+use crate::api::RequestId;
+use crate::marker::{EpochId, MAX_MARKER_LIST_LENGTH, Marker, list_met_conditions};
+use crate::record::Phase;
+
+/// The parents of each epoch that has a marker.
+#[derive(Default)]
+#[cfg_attr(test, derive(Clone, serde::Serialize))]
+pub(super) struct EpochGraph(BTreeMap<EpochId, Vec<EpochId>>);
+
+impl EpochGraph {
+    pub fn add_epoch(&mut self, id: EpochId, parent_ids: &[EpochId]) {
+        self.0.insert(id, parent_ids.to_vec());
+    }
+
+    /// Any further ones are left to the next epoch.
+    fn list_latest_epochs(&self) -> Vec<EpochId> {
+        let parent_ids: BTreeSet<_> = self.0.values().flatten().collect();
+        self.0.keys().filter(|id| !parent_ids.contains(id)).take(MAX_MARKER_LIST_LENGTH).copied().collect()
+    }
+
+    /// Returns the epochs that follow `first_id`.
+    fn find_later_epochs(&self, first_id: EpochId) -> BTreeSet<EpochId> {
+        let children: BTreeSet<_> = self
+            .0
+            .iter()
+            .flat_map(|(&id, parent_ids)| parent_ids.iter().map(move |&parent_id| (parent_id, id)))
+            .collect();
+        let (mut later_ids, mut unvisited_ids) = (BTreeSet::new(), vec![first_id]);
+        while let Some(parent_id) = unvisited_ids.pop() {
+            let child_ids = children.range((parent_id, 0)..=(parent_id, EpochId::MAX)).map(|&(_, id)| id);
+            unvisited_ids.extend(child_ids.filter(|&id| later_ids.insert(id)));
+        }
+        later_ids
+    }
+}
+
+impl<D: Database> Store<D> {
+    /// A request that was never confirmed is running, so no other needs to be checked.
+    pub(super) fn inspect_markers(&mut self) -> StoreResult<StoreReply> {
+        let (mut deleted_ids, mut later_epochs) = (Vec::new(), BTreeMap::new());
+        for id in self.index.running_ids.clone() {
+            if self.is_selected_by_deletion(id, &mut later_epochs)? {
+                deleted_ids.push(id);
+            }
+        }
+        Ok(StoreReply::Markers { deleted_ids, latest_epoch_ids: self.index.epochs.list_latest_epochs() })
+    }
+
+    /// `later_epochs` caches `find_later_epochs`.
+    fn is_selected_by_deletion(
+        &mut self,
+        id: RequestId,
+        later_epochs: &mut BTreeMap<EpochId, BTreeSet<EpochId>>,
+    ) -> StoreResult<bool> {
+        let body = self.database.read_body(id)?;
+        let later_ids =
+            later_epochs.entry(body.epoch_id).or_insert_with(|| self.index.epochs.find_later_epochs(body.epoch_id));
+        if later_ids.is_empty() {
+            return Ok(false);
+        }
+        let (met_conditions, binding_counter) = (list_met_conditions(&body), self.read_binding_counter(id, &body)?);
+        for &condition in &met_conditions {
+            for marker_id in self.find_requests(Some(LookupKey::from_condition(condition)))? {
+                if let Some(row) = self.read_row(marker_id)?
+                    && let Phase::Marker(Marker::Deletion { epoch_id, conditions, binding_limit }) =
+                        row.summary.state.phase
+                    && later_ids.contains(&epoch_id)
+                    && binding_counter < binding_limit
+                    && conditions.iter().all(|condition| met_conditions.contains(condition))
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,250 @@
+//! A node returns with writes that no other node has, after the others have served without it.
+
+use std::time::Duration;
+
+use caldera_engine::FinishReason;
+
+use super::engine::{OWNER, compute_reference, create_request};
+use super::group::Group;
+use crate::api::*;
+use crate::listing::RequestFilter;
+use crate::marker::list_filter_conditions;
+use crate::message::Operation;
+use crate::store::StoreError;
+use crate::store::memory::Disk;
+
+const RETENTION: Duration = Duration::from_secs(24 * 3600);
+
+/// Runs everything but the writes of the nodes other than `rank`, which are then lost in a restart of all nodes.
+fn sync_only_on(group: &mut Group, rank: usize) {
+    let others: Vec<_> = (0..group.machines.len()).filter(|&other| other != rank).collect();
+    others.iter().for_each(|&other| group.machines[other].store.database.skips_sync = true);
+    group.deliver_all();
+    (0..group.machines.len()).for_each(|rank| group.restart_node(rank, None));
+}
+
+fn form_without(group: &mut Group, rank: usize) {
+    group.readmit_node();
+    group.exclude_node(rank);
+    group.form_epoch();
+}
+
+fn form_full_group(group: &mut Group) {
+    group.readmit_node();
+    group.form_epoch();
+}
+
+fn create_keyed_request() -> NewRequest {
+    NewRequest { idempotency: Some(Idempotency::new(OWNER, b"key", b"")), ..create_request(1, 5) }
+}
+
+fn create_labelled_request(matter: &str) -> NewRequest {
+    let labels = [("matter".to_owned(), matter.to_owned())].into();
+    NewRequest { metadata: RequestMetadata { labels, ..RequestMetadata::default() }, ..create_request(1, 5) }
+}
+
+fn save_deletion(group: &mut Group, filter: RequestFilter) {
+    group.call_operation(RequestId([0; 16]), Operation::SaveDeletion(list_filter_conditions(&filter))).unwrap();
+}
+
+fn count_bodies(group: &Group) -> Vec<usize> {
+    (0..group.machines.len()).map(|rank| group.get_disk(rank).bodies.len()).collect()
+}
+
+#[test]
+fn isolated_leader_answers_no_call() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(0, create_request(1, 5)).unwrap();
+    group.end_epoch_on(2);
+    for (id, operation) in [(RequestId([7; 16]), Operation::Get), (id, Operation::Get), (id, Operation::Open)] {
+        let call = group.start_call(0, id, OWNER, operation, None).unwrap();
+        group.deliver_all();
+        assert!(group.poll_reply(call).is_none());
+    }
+}
+
+#[test]
+fn unconfirmed_cancellation_cuts_no_delivered_token() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(0, create_request(1, 2000)).unwrap();
+    group.run_steps(3);
+    group.start_call(0, id, OWNER, Operation::Cancel, None).unwrap();
+    sync_only_on(&mut group, 0);
+    form_without(&mut group, 0);
+    group.run_steps(50);
+    let delivered_count = group.get_snapshot(id).unwrap().tokens.len();
+    assert!(delivered_count > 40);
+    (0..2).for_each(|rank| group.restart_node(rank, None));
+    form_full_group(&mut group);
+    group.run_steps(400);
+    let snapshot = group.get_snapshot(id).unwrap();
+    assert_eq!(snapshot.status, RequestStatus::Failed(RequestError::Cancelled));
+    assert!(snapshot.tokens.len() >= delivered_count);
+}
+
+#[test]
+fn final_state_that_a_client_saw_survives_a_later_unconfirmed_state() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(0, create_request(1, 1000)).unwrap();
+    group.run_steps(3);
+    group.start_call(0, id, OWNER, Operation::Cancel, None).unwrap();
+    sync_only_on(&mut group, 0);
+    // Nodes 1 and 2 both save the next epoch's counter, and only node 2 its running state.
+    group.exclude_node(0);
+    group.start_epoch();
+    group.commit_jobs(0, 1);
+    sync_only_on(&mut group, 1);
+    form_without(&mut group, 2);
+    let cancelled = RequestStatus::Failed(RequestError::Cancelled);
+    assert_eq!(group.get_snapshot(id).unwrap().status, cancelled);
+    form_full_group(&mut group);
+    assert_eq!(group.get_snapshot(id).unwrap().status, cancelled);
+}
+
+#[test]
+fn request_that_gets_its_last_token_in_a_merge_completes() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(0, create_request(1, 5)).unwrap();
+    for _ in 0..5 {
+        group.run_engine_step();
+        group.deliver_engine_events();
+    }
+    sync_only_on(&mut group, 0);
+    form_without(&mut group, 0);
+    form_full_group(&mut group);
+    let snapshot = group.get_snapshot(id).unwrap();
+    assert_eq!(snapshot.status, RequestStatus::Completed(FinishReason::Length));
+    assert!(snapshot.tokens == compute_reference(&create_request(1, 5)));
+}
+
+#[test]
+fn unconfirmed_expiry_does_not_end_a_resumed_request() {
+    let mut group = Group::start(3);
+    let (id, call) = group.submit_request(0, create_request(1, 100)).unwrap();
+    group.run_steps(3);
+    group.close_call(call);
+    group.deliver_all();
+    group.advance_clock(RETENTION);
+    // Only the leader commits from here on, so no write is confirmed.
+    while group.commit_jobs(0, usize::MAX) || group.deliver_store_reply(0) {}
+    (0..3).for_each(|rank| group.restart_node(rank, None));
+    form_without(&mut group, 0);
+    group.open_stream(1, id, None).unwrap();
+    form_full_group(&mut group);
+    group.run_steps(200);
+    assert_eq!(group.get_snapshot(id).unwrap().status, RequestStatus::Completed(FinishReason::Length));
+}
+
+#[test]
+fn read_in_a_later_epoch_does_not_delay_the_expiry() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(0, create_request(1, 2)).unwrap();
+    group.run_steps(5);
+    for is_expired in [false, true] {
+        group.advance_clock(RETENTION * 2 / 3);
+        group.run_steps(1);
+        group.form_epoch();
+        assert_eq!(group.get_snapshot(id).is_err(), is_expired);
+    }
+    assert_eq!(count_bodies(&group), [0; 3]);
+}
+
+#[test]
+fn idempotency_key_keeps_the_request_that_was_acknowledged_and_deletion_erases_both() {
+    let mut group = Group::start(3);
+    group.start_submission(0, create_keyed_request()).unwrap();
+    sync_only_on(&mut group, 0);
+    form_without(&mut group, 0);
+    group.start_submission(0, create_keyed_request()).unwrap();
+    sync_only_on(&mut group, 0);
+    form_without(&mut group, 1);
+    let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
+    form_without(&mut group, 2);
+    assert_eq!(count_bodies(&group), [2; 2]);
+    assert_eq!(group.submit_request(0, create_keyed_request()).unwrap().0, id);
+    group.run_steps(10);
+    assert!(group.call_operation(id, Operation::Delete).is_ok());
+    assert_eq!(count_bodies(&group), [0; 2]);
+}
+
+#[test]
+fn deletion_by_id_erases_the_unacknowledged_submission_on_the_absent_node() {
+    let mut group = Group::start(3);
+    group.start_submission(0, create_keyed_request()).unwrap();
+    sync_only_on(&mut group, 0);
+    form_without(&mut group, 0);
+    let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
+    group.call_operation(id, Operation::Delete).unwrap();
+    form_full_group(&mut group);
+    assert_eq!(count_bodies(&group), [0; 3]);
+}
+
+#[test]
+fn deletion_by_owner_or_label_erases_only_the_earlier_requests_that_match() {
+    let labels = create_labelled_request("a").metadata.labels;
+    let cases = [
+        (RequestFilter { owner: Some(OWNER), labels: labels.clone(), ..RequestFilter::default() }, 1),
+        (RequestFilter { owner: Some(Owner([2; 32])), labels, ..RequestFilter::default() }, 2),
+        (RequestFilter { identities: vec!["other".into(), String::new()], ..RequestFilter::default() }, 0),
+        (RequestFilter::default(), 0),
+    ];
+    for (filter, expected_count) in cases {
+        let mut group = Group::start(3);
+        for matter in ["a", "b"] {
+            group.start_submission(0, create_labelled_request(matter)).unwrap();
+        }
+        // Both requests end before the other nodes have saved them.
+        group.deliver_all_except(2);
+        group.commit_jobs(2, 2);
+        for _ in 0..6 {
+            group.deliver_all_except(2);
+            group.run_engine_step();
+            group.deliver_engine_events();
+        }
+        group.deliver_all_except(2);
+        let disk = group.get_disk(2).clone();
+        (0..3).for_each(|rank| group.restart_node(rank, (rank > 0).then(|| disk.clone())));
+        form_without(&mut group, 0);
+        form_without(&mut group, 0);
+        save_deletion(&mut group, filter);
+        let (later_id, _) = group.submit_request(0, create_labelled_request("a")).unwrap();
+        form_full_group(&mut group);
+        assert_eq!(count_bodies(&group), [1 + expected_count; 3]);
+        assert!(group.get_snapshot(later_id).is_ok());
+    }
+}
+
+#[test]
+fn old_deletion_erases_no_request_of_a_group_whose_counters_started_again() {
+    let mut group = Group::start(3);
+    (0..5).for_each(|_| group.form_epoch());
+    save_deletion(&mut group, RequestFilter::default());
+    let old_disk = group.get_disk(0).clone();
+    (0..3).for_each(|rank| group.restart_node(rank, Some(Disk::default())));
+    group.form_epoch();
+    let (id, _) = group.submit_request(0, create_request(1, 100)).unwrap();
+    group.restart_node(0, Some(old_disk));
+    (0..2).for_each(|_| group.form_epoch());
+    assert_eq!(group.get_snapshot(id).unwrap().status, RequestStatus::Running);
+}
+
+#[test]
+fn node_is_caught_up_from_the_end_of_the_merge_until_it_restarts_or_loses_its_store() {
+    let is_caught_up = |group: &mut Group, rank: usize| group.machines[rank].node.announce_store_state(0).is_caught_up;
+    let mut group = Group::create(3, Default::default());
+    group.start_epoch();
+    group.deliver_all_except(2);
+    assert!(!is_caught_up(&mut group, 1));
+    group.commit_jobs(2, 1);
+    group.deliver_all_except(2);
+    assert!(is_caught_up(&mut group, 1) && !group.machines[1].node.clients.is_serving());
+    group.end_epoch();
+    group.restart_node(2, None);
+    assert_eq!([0, 1, 2].map(|rank| is_caught_up(&mut group, rank)), [true, true, false]);
+
+    // Formation has already counted this node.
+    let node = &mut group.machines[1].node;
+    node.handle_store_error(&StoreError::Corrupt(String::new()));
+    node.start_epoch(2, 2, 1, vec![String::new(); 3], None);
+    assert!(node.failure.is_some() && !is_caught_up(&mut group, 1));
+}
