@@ -25,9 +25,15 @@ ARCHITECTURES = {
     "qwen3_moe": MODEL_ARCH.QWEN3MOE,
     "granitemoe": MODEL_ARCH.GRANITE_MOE,
     "glm4_moe": MODEL_ARCH.GLM4_MOE,
+    "smollm3": MODEL_ARCH.SMOLLM3,
+    "deepseek_v3": MODEL_ARCH.DEEPSEEK2,
+    # The `gguf` package does not know this architecture, which has the tensors of GLM-5.
+    "deepseek_v32": MODEL_ARCH.GLM_DSA,
+    "glm_moe_dsa": MODEL_ARCH.GLM_DSA,
+    "mimo_v2_flash": MODEL_ARCH.MIMO2,
 }
-INTERLEAVED_MODEL_TYPES = ("llama", "granitemoe")
-PRE_TOKENIZERS = {"llama": "smollm", "granitemoe": "refact"}
+INTERLEAVED_MODEL_TYPES = ("llama", "granitemoe", "smollm3")
+PRE_TOKENIZERS = {"llama": "smollm", "granitemoe": "refact", "smollm3": "smaug-bpe"}
 
 # Receives a matrix's values, which it may overwrite, and returns their encoding and its type.
 MatrixEncoder = Callable[[np.ndarray], tuple[np.ndarray, GGMLQuantizationType]]
@@ -42,7 +48,11 @@ def get_head_size(config: Any) -> int:
 
 
 def add_rope(writer: gguf.GGUFWriter, model: Any) -> None:
-    rope, frequencies = model.config.rope_parameters, model.model.rotary_emb.inv_freq.double().numpy()
+    rope = model.config.rope_parameters
+    if model.config.model_type == "mimo_v2_flash":
+        writer.add_rope_freq_base_swa(rope["sliding_attention"]["rope_theta"])
+        rope = rope["full_attention"]
+    frequencies = next(model.model.rotary_emb.buffers()).double().numpy()
     writer.add_rope_dimension_count(2 * len(frequencies))
     writer.add_rope_freq_base(rope["rope_theta"])
     if rope["rope_type"] == "llama3":
@@ -54,30 +64,55 @@ def add_rope(writer: gguf.GGUFWriter, model: Any) -> None:
         writer.add_rope_scaling_factor(rope["factor"])
     if rope["rope_type"] == "yarn":
         writer.add_rope_scaling_orig_ctx_len(rope["original_max_position_embeddings"])
+        if "mscale_all_dim" in rope:
+            writer.add_rope_scaling_yarn_log_mul(0.1 * rope["mscale_all_dim"])
+
+
+def add_attention(writer: gguf.GGUFWriter, config: Any) -> None:
+    kv_head_count, key_size, value_size = config.num_key_value_heads, get_head_size(config), get_head_size(config)
+    if config.model_type == "mimo_v2_flash":
+        is_windowed = [layer_type == "sliding_attention" for layer_type in config.layer_types]
+        kv_head_count, value_size = [kv_head_count * (1 + flag) for flag in is_windowed], config.v_head_dim
+        writer.add_sliding_window(config.sliding_window)
+        writer.add_sliding_window_pattern(list(map(int, is_windowed)))
+        writer.add_float32(f"{writer.arch}.attention.value_scale", config.attention_value_scale)
+    if hasattr(config, "kv_lora_rank"):
+        kv_head_count, key_size, value_size = 1, config.kv_lora_rank + config.qk_rope_head_dim, config.kv_lora_rank
+        writer.add_q_lora_rank(config.q_lora_rank or 0)
+        writer.add_kv_lora_rank(config.kv_lora_rank)
+        writer.add_key_length_mla(config.qk_nope_head_dim + config.qk_rope_head_dim)
+        writer.add_value_length_mla(config.v_head_dim)
+    if hasattr(config, "index_topk"):
+        writer.add_indexer_head_count(config.index_n_heads)
+        writer.add_indexer_key_length(config.index_head_dim)
+        writer.add_indexer_top_k(config.index_topk)
+    writer.add_head_count_kv(kv_head_count)
+    writer.add_key_length(key_size)
+    writer.add_value_length(value_size)
 
 
 def add_hyperparameters(writer: gguf.GGUFWriter, config: Any) -> None:
-    writer.add_block_count(config.num_hidden_layers)
     writer.add_context_length(config.max_position_embeddings)
     writer.add_embedding_length(config.hidden_size)
     writer.add_feed_forward_length(config.intermediate_size)
     writer.add_head_count(config.num_attention_heads)
-    writer.add_head_count_kv(config.num_key_value_heads)
-    writer.add_key_length(get_head_size(config))
-    writer.add_value_length(get_head_size(config))
+    add_attention(writer, config)
     writer.add_layer_norm_rms_eps(config.rms_norm_eps)
     writer.add_vocab_size(config.vocab_size)
-    if "moe" in config.model_type:
+    if hasattr(config, "num_local_experts"):
         writer.add_expert_count(config.num_local_experts)
         writer.add_expert_used_count(config.num_experts_per_tok)
-    if config.model_type in ("qwen3_moe", "glm4_moe"):
+    if config.model_type == "qwen3_moe" or hasattr(config, "n_group"):
         writer.add_expert_feed_forward_length(config.moe_intermediate_size)
     if config.model_type == "granitemoe":
         writer.add_attention_scale(config.attention_multiplier)
         writer.add_embedding_scale(config.embedding_multiplier)
         writer.add_residual_scale(config.residual_multiplier)
         writer.add_logit_scale(config.logits_scaling)
-    if config.model_type == "glm4_moe":
+    if getattr(config, "n_group", 1) > 1:
+        writer.add_expert_group_count(config.n_group)
+        writer.add_expert_group_used_count(config.topk_group)
+    if hasattr(config, "n_shared_experts"):
         writer.add_expert_shared_count(config.n_shared_experts)
         writer.add_leading_dense_block_count(config.first_k_dense_replace)
         writer.add_expert_gating_func(gguf.ExpertGatingFuncType.SIGMOID)
@@ -110,12 +145,18 @@ def add_bpe_tokenizer(writer: gguf.GGUFWriter, directory: Path, config: Any) -> 
     gguf.SpecialVocab(directory, load_merges=True, n_vocab=config.vocab_size).add_to_gguf(writer, quiet=True)
 
 
-def list_tensors(model: Any) -> Iterator[tuple[str, np.ndarray]]:
+def list_tensors(model: Any, other_tensors: dict[str, torch.Tensor]) -> Iterator[tuple[str, np.ndarray]]:
     """Yield views of the model's float32 tensors, under names that the `gguf` package maps."""
-    for name, tensor in model.state_dict().items():
+    for name, tensor in (model.state_dict() | other_tensors).items():
         name = name.replace("block_sparse_moe.router", "mlp.gate").replace("block_sparse_moe", "mlp")
         name = name.replace("e_score_correction_bias", "e_score_correction.bias")
-        if name.endswith("experts.gate_up_proj"):
+        name = name.replace("self_attn.sinks", "self_attn.sinks.weight")
+        if "kv_b_proj" in name:
+            heads = tensor.numpy().reshape(model.config.num_attention_heads, -1, model.config.kv_lora_rank)
+            keys, values = np.split(heads, [model.config.qk_nope_head_dim], axis=1)
+            yield name.replace("kv_b_proj", "k_b_proj"), keys.swapaxes(1, 2)
+            yield name.replace("kv_b_proj", "v_b_proj"), values
+        elif name.endswith("experts.gate_up_proj"):
             gate, up = np.split(tensor.numpy(), 2, axis=1)
             yield name.replace("gate_up_proj", "gate_proj.weight"), gate
             yield name.replace("gate_up_proj", "up_proj.weight"), up
@@ -130,18 +171,32 @@ def interleave_rows(rows: np.ndarray, head_size: int) -> np.ndarray:
     return rows.reshape(-1, 2, head_size // 2, *rows.shape[1:]).swapaxes(1, 2).reshape(rows.shape)
 
 
-def write_gguf(model: Any, path: Path, encode_matrix: MatrixEncoder, tokenizer_directory: Path | None = None) -> None:
+def write_gguf(
+    model: Any,
+    path: Path,
+    encode_matrix: MatrixEncoder,
+    tokenizer_directory: Path | None = None,
+    prediction_tensors: dict[str, torch.Tensor] | None = None,
+) -> None:
+    """`prediction_tensors` are those of one multi-token-prediction layer, under their published names."""
     config, architecture = model.config, ARCHITECTURES[model.config.model_type]
-    writer = gguf.GGUFWriter(path, gguf.MODEL_ARCH_NAMES[architecture])
+    is_unlisted = config.model_type == "deepseek_v32"
+    writer = gguf.GGUFWriter(path, "deepseek32" if is_unlisted else gguf.MODEL_ARCH_NAMES[architecture])
     writer.add_name(tokenizer_directory.name if tokenizer_directory else path.stem)
+    block_count = config.num_hidden_layers + bool(prediction_tensors)
+    writer.add_block_count(block_count)
+    if prediction_tensors:
+        writer.add_nextn_predict_layers(1)
     add_hyperparameters(writer, config)
     add_rope(writer, model)
     if tokenizer_directory:
         add_bpe_tokenizer(writer, tokenizer_directory, config)
     else:
         add_byte_tokenizer(writer, config.vocab_size)
-    names = gguf.get_tensor_name_map(architecture, config.num_hidden_layers)
-    for source_name, values in list_tensors(model):
+    # In the `gguf` package, only GLM-5 has the names of both latent attention and multi-token prediction.
+    has_both = prediction_tensors and architecture == MODEL_ARCH.DEEPSEEK2
+    names = gguf.get_tensor_name_map(MODEL_ARCH.GLM_DSA if has_both else architecture, block_count)
+    for source_name, values in list_tensors(model, prediction_tensors or {}):
         name = names.get_name(source_name, try_suffixes=(".weight", ".bias"))
         assert name is not None, f"{source_name} has no GGUF name"
         is_matrix = values.ndim > 1 and "ffn_gate_inp" not in name

@@ -3,6 +3,7 @@
 import os
 import shutil
 from pathlib import Path
+from typing import Any
 
 import gguf
 import numpy as np
@@ -27,11 +28,15 @@ TEXT = "The_method_of_claim_1,_wherein_the_resin_is_cured_at_90_degrees." * 3
 
 @pytest.mark.parametrize(
     ("model_type", "rope_type"),
-    [(name, "none") for name in MODEL_OPTIONS] + [("llama", name) for name in ("linear", "llama3", "yarn")],
+    [(name, "none") for name in MODEL_OPTIONS if name != "deepseek_v32"]
+    + [("llama", name) for name in ("linear", "llama3", "yarn")]
+    + [("deepseek_v3", "yarn-all-channels")],
 )
 def test_converted_file_means_the_same_to_llama_cpp(model_type: str, rope_type: str, tmp_path: Path) -> None:
     """Excludes a misreading of GGUF conventions that the converter shares with Caldera."""
-    model = create_model(model_type, ROPE_TYPES[rope_type], hidden_size=192)
+    # This build of llama.cpp loads the indexers of all layers, and then attends to every token.
+    options: dict[str, Any] = {"index_topk": 256, "index_topk_pattern": "FF"} if model_type == "glm_moe_dsa" else {}
+    model = create_model(model_type, ROPE_TYPES[rope_type], hidden_size=192, **options)
     token_ids, logits = compute_llama_cpp_logits(save_model(model, "gguf", tmp_path), TEXT)
     error = np.median(compute_relative_errors(logits, compute_transformers_logits(model, token_ids)))
     print(f"median error {error:.1e}")

@@ -26,6 +26,18 @@ COMMON_OPTIONS = {
     "tie_word_embeddings": False,
 }
 EXPERT_OPTIONS = {"num_experts_per_tok": 3, "moe_intermediate_size": 64, "norm_topk_prob": True}
+LATENT_OPTIONS = {
+    **EXPERT_OPTIONS,
+    "n_routed_experts": 12,
+    "first_k_dense_replace": 1,
+    "num_key_value_heads": 6,
+    "q_lora_rank": 64,
+    "kv_lora_rank": 96,
+    "qk_nope_head_dim": 32,
+    "qk_rope_head_dim": 16,
+    "v_head_dim": 64,
+}
+INDEXER_OPTIONS = {"index_n_heads": 16, "index_head_dim": 32, "index_topk": 48}
 MODEL_OPTIONS: dict[str, dict[str, Any]] = {
     "llama": {},
     "qwen2": {},
@@ -47,6 +59,18 @@ MODEL_OPTIONS: dict[str, dict[str, Any]] = {
         "attention_bias": True,
         "use_qk_norm": True,
     },
+    "smollm3": {"num_hidden_layers": 4, "pad_token_id": None, "bos_token_id": 1, "eos_token_id": 2},
+    "deepseek_v3": {**LATENT_OPTIONS, "n_group": 4, "topk_group": 2},
+    "deepseek_v32": {**LATENT_OPTIONS, **INDEXER_OPTIONS, "n_group": 3, "topk_group": 2},
+    "glm_moe_dsa": {**LATENT_OPTIONS, **INDEXER_OPTIONS, "index_topk_pattern": "FS"},
+    "mimo_v2_flash": {
+        **EXPERT_OPTIONS,
+        "n_routed_experts": 8,
+        "num_key_value_heads": 1,
+        "head_dim": 48,
+        "v_head_dim": 32,
+        "sliding_window": 21,
+    },
 }
 
 
@@ -54,14 +78,26 @@ def create_model(
     model_type: str, rope: dict[str, Any] | None = None, query_key_gain: float = QUERY_KEY_GAIN, **options: Any
 ) -> Any:
     rope_parameters = {"rope_type": "default", "rope_theta": 50_000.0, **(rope or {})}
+    if model_type == "mimo_v2_flash":
+        full_rope = {**rope_parameters, "partial_rotary_factor": 0.334}
+        window_rope = {"rope_type": "default", "rope_theta": 2000.0, "partial_rotary_factor": 0.334}
+        rope_parameters = {"full_attention": full_rope, "sliding_attention": window_rope}
     options = {**COMMON_OPTIONS, **MODEL_OPTIONS[model_type], "rope_parameters": rope_parameters, **options}
+    if "qk_rope_head_dim" in options:
+        del options["head_dim"]
     model = transformers.AutoModelForCausalLM.from_config(transformers.AutoConfig.for_model(model_type, **options))
-    generator = torch.Generator().manual_seed(1)
+    return randomize_weights(model, query_key_gain)
+
+
+def randomize_weights(model: Any, query_key_gain: float = QUERY_KEY_GAIN, seed: int = 1) -> Any:
+    generator = torch.Generator().manual_seed(seed)
     for name, tensor in model.state_dict().items():
         noise = torch.randn(tensor.shape, generator=generator)
         gain = query_key_gain if "self_attn.q_" in name or "self_attn.k_" in name else 1.0
         if name.endswith("bias"):
             tensor.copy_(0.2 * noise)
+        elif name.endswith("sinks"):
+            tensor.copy_(5 + noise)
         elif tensor.ndim == 1:
             tensor.copy_(gain * (1 + 0.2 * noise))
         else:

@@ -16,6 +16,11 @@ pub enum Architecture {
     Qwen3Moe,
     GraniteMoe,
     Glm4Moe,
+    SmolLm3,
+    Deepseek2,
+    Deepseek32,
+    GlmDsa,
+    Mimo2,
 }
 
 /// Whether a group of tensors occurs in each layer.
@@ -31,13 +36,27 @@ pub(crate) struct Description {
     pub gguf_name: &'static str,
     /// The value of `model_type` in `config.json`.
     pub model_type: &'static str,
-    /// GGUF converters permute the Q and K rows of some architectures. Safetensors files always use `Halves`.
+    /// GGUF converters permute the Q and K rows of some architectures. Safetensors files use `Halves`, except
+    /// for latent attention.
     pub gguf_rope_layout: RopeLayout,
     pub gguf_ffn_norm_name: &'static str,
     pub qkv_bias: Presence,
     pub query_key_norm: Presence,
     /// `None` for a dense architecture.
     pub scoring: Option<Scoring>,
+    /// Whether the routing weights are normalized in a GGUF file that does not say.
+    pub gguf_normalizes_weights: bool,
+    pub attention: AttentionFamily,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum AttentionFamily {
+    Grouped,
+    Windowed,
+    /// The layout is that of the indexer's RoPE, in both file formats.
+    Latent {
+        indexer: Option<RopeLayout>,
+    },
 }
 
 const LLAMA: Description = Description {
@@ -48,6 +67,8 @@ const LLAMA: Description = Description {
     qkv_bias: Presence::Optional,
     query_key_norm: Presence::Absent,
     scoring: None,
+    gguf_normalizes_weights: true,
+    attention: AttentionFamily::Grouped,
 };
 const QWEN2: Description = Description {
     gguf_name: "qwen2",
@@ -75,10 +96,55 @@ const GLM4_MOE: Description = Description {
     qkv_bias: Presence::Optional,
     query_key_norm: Presence::Optional,
     scoring: Some(Scoring::Sigmoid),
+    gguf_normalizes_weights: false,
+    ..LLAMA
+};
+const SMOLLM3: Description = Description { gguf_name: "smollm3", model_type: "smollm3", ..LLAMA };
+const DEEPSEEK2: Description = Description {
+    gguf_name: "deepseek2",
+    model_type: "deepseek_v3",
+    qkv_bias: Presence::Absent,
+    scoring: Some(Scoring::Sigmoid),
+    gguf_normalizes_weights: false,
+    attention: AttentionFamily::Latent { indexer: None },
+    ..LLAMA
+};
+const DEEPSEEK32: Description = Description {
+    gguf_name: "deepseek32",
+    model_type: "deepseek_v32",
+    attention: AttentionFamily::Latent { indexer: Some(RopeLayout::Halves) },
+    ..DEEPSEEK2
+};
+const GLM_DSA: Description = Description {
+    gguf_name: "glm-dsa",
+    model_type: "glm_moe_dsa",
+    attention: AttentionFamily::Latent { indexer: Some(RopeLayout::Interleaved) },
+    ..DEEPSEEK2
+};
+const MIMO2: Description = Description {
+    gguf_name: "mimo2",
+    model_type: "mimo_v2_flash",
+    gguf_rope_layout: RopeLayout::Halves,
+    qkv_bias: Presence::Absent,
+    scoring: Some(Scoring::Sigmoid),
+    attention: AttentionFamily::Windowed,
+    ..LLAMA
 };
 
 impl Architecture {
-    pub const ALL: [Self; 6] = [Self::Llama, Self::Qwen2, Self::Qwen3, Self::Qwen3Moe, Self::GraniteMoe, Self::Glm4Moe];
+    pub const ALL: [Self; 11] = [
+        Self::Llama,
+        Self::Qwen2,
+        Self::Qwen3,
+        Self::Qwen3Moe,
+        Self::GraniteMoe,
+        Self::Glm4Moe,
+        Self::SmolLm3,
+        Self::Deepseek2,
+        Self::Deepseek32,
+        Self::GlmDsa,
+        Self::Mimo2,
+    ];
 
     pub(crate) fn get_description(self) -> &'static Description {
         match self {
@@ -88,6 +154,11 @@ impl Architecture {
             Self::Qwen3Moe => &QWEN3_MOE,
             Self::GraniteMoe => &GRANITE_MOE,
             Self::Glm4Moe => &GLM4_MOE,
+            Self::SmolLm3 => &SMOLLM3,
+            Self::Deepseek2 => &DEEPSEEK2,
+            Self::Deepseek32 => &DEEPSEEK32,
+            Self::GlmDsa => &GLM_DSA,
+            Self::Mimo2 => &MIMO2,
         }
     }
 
@@ -101,6 +172,8 @@ impl Architecture {
     }
 
     pub(crate) fn from_model_type(model_type: &str) -> Result<Self> {
+        // Kimi K2 has the architecture of DeepSeek V3 under its own name.
+        let model_type = if model_type == "kimi_k2" { DEEPSEEK2.model_type } else { model_type };
         Self::find_by_name(model_type, |description| description.model_type)
     }
 

@@ -1,47 +1,15 @@
 //! Binds the tensors of a file to their roles in the forward pass, and checks their shapes.
 
-use caldera_kernels::WeightType;
-
 use crate::architecture::Presence;
+use crate::attention::{AttentionKind, LatentConfig};
 use crate::config::{ExpertConfig, ModelConfig};
-use crate::error::{Result, ensure, refusal};
+use crate::error::{Result, refusal};
+use crate::roles::{IndexerTensors, LatentTensors, LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
 use crate::tensor::{Tensor, TensorTable};
-
-#[derive(Debug)]
-pub struct ModelTensors {
-    pub embedding: Tensor,
-    pub layers: Vec<LayerTensors>,
-    pub output_norm: Tensor,
-    /// The embedding matrix again if the model ties them.
-    pub output: Tensor,
-}
-
-#[derive(Debug)]
-pub struct LayerTensors {
-    pub attention_norm: Tensor,
-    /// Query, key and value.
-    pub qkv: [Tensor; 3],
-    pub qkv_bias: Option<[Tensor; 3]>,
-    pub query_key_norm: Option<[Tensor; 2]>,
-    pub output: Tensor,
-    pub output_bias: Option<Tensor>,
-    pub ffn_norm: Tensor,
-    /// The dense MLP or the shared expert.
-    pub dense: Option<MlpTensors>,
-    pub router: Option<Tensor>,
-    pub selection_bias: Option<Tensor>,
-    pub experts: Vec<MlpTensors>,
-}
-
-#[derive(Debug)]
-pub struct MlpTensors {
-    pub gate: Tensor,
-    pub up: Tensor,
-    pub down: Tensor,
-}
 
 /// The tensor names of one format. Names from `attention_norm` on follow `{layer_prefix}{layer_index}.`. A name lacks
 /// its `.weight` or `.bias` suffix unless noted.
+#[derive(Clone, Copy)]
 pub(crate) struct TensorNames {
     pub embedding: &'static str,
     pub output_norm: &'static str,
@@ -49,7 +17,12 @@ pub(crate) struct TensorNames {
     pub layer_prefix: &'static str,
     pub attention_norm: &'static str,
     pub qkv: [&'static str; 3],
+    /// The rows of all three in one tensor.
+    pub fused_qkv: Option<&'static str>,
     pub query_key_norm: [&'static str; 2],
+    /// Alternatives, with their suffixes.
+    pub sinks: &'static [&'static str],
+    pub latent: LatentNames,
     pub attention_output: &'static str,
     pub ffn_norm: &'static str,
     pub dense: [&'static str; 3],
@@ -58,8 +31,34 @@ pub(crate) struct TensorNames {
     /// With its suffix.
     pub selection_bias: &'static str,
     pub experts: ExpertNames,
+    pub prediction: PredictionNames,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct LatentNames {
+    pub query_down: [&'static str; 2],
+    pub query_up: &'static str,
+    pub kv_down: [&'static str; 2],
+    /// For each head, its key rows and then its value rows.
+    pub kv_up: &'static str,
+    /// Replace `kv_up` if they are present. Each has one matrix for each head, and the key's are transposed.
+    pub head_projections: Option<[&'static str; 2]>,
+    /// Query, key, key norm and head weights.
+    pub indexer: [&'static str; 4],
+}
+
+/// The additional tensors of a multi-token-prediction layer.
+#[derive(Clone, Copy)]
+pub(crate) struct PredictionNames {
+    /// Embedding norm, hidden norm and projection.
+    pub input: [&'static str; 3],
+    /// Alternatives.
+    pub output_norms: [&'static str; 2],
+    /// Replace the model's embedding and output matrix if they are present.
+    pub vocabulary: [&'static str; 2],
+}
+
+#[derive(Clone, Copy)]
 pub(crate) enum ExpertNames {
     /// Gate, up and down, each with the expert index as its outermost dimension.
     Stacked([&'static str; 3]),
@@ -77,13 +76,23 @@ pub(crate) struct TensorSchema {
     pub can_tie_output: bool,
     /// Number of multi-token-prediction layers after the last ordinary layer. They do not affect the logits.
     pub prediction_layer_count: usize,
+    /// If those layers have their own numbering: the prefix of the first, and the name of its MLP's norm.
+    pub prediction_names: Option<[&'static str; 2]>,
+    /// Tensors with these prefixes do not affect the logits of text.
+    pub ignored_prefixes: &'static [&'static str],
 }
 
+pub(crate) struct BoundModel {
+    pub config: ModelConfig,
+    pub tensors: ModelTensors,
+}
+
+/// Returns the model and, if it has one, its first multi-token-prediction layer as a model of its own.
 pub(crate) fn bind_tensors(
     mut table: TensorTable,
     config: &ModelConfig,
     schema: &TensorSchema,
-) -> Result<ModelTensors> {
+) -> Result<(ModelTensors, Option<BoundModel>)> {
     let names = &schema.names;
     let vocabulary_shape = [config.vocabulary_size, config.hidden_size];
     let embedding = table.take(&format!("{}.weight", names.embedding), &vocabulary_shape)?;
@@ -100,7 +109,68 @@ pub(crate) fn bind_tensors(
     if let Some(name) = table.list_names().find(|name| !is_ignored(name, config, schema)) {
         return Err(refusal!("tensor {name:?} is not supported for architecture {}", config.architecture));
     }
-    Ok(ModelTensors { embedding, layers, output_norm, output })
+    let tensors = ModelTensors { embedding, prediction: None, layers, output_norm, output };
+    let prediction_model = bind_prediction_model(&mut table, config, schema, &tensors).unwrap_or_else(|error| {
+        tracing::warn!("the multi-token-prediction layer is not used: {error}");
+        None
+    });
+    Ok((tensors, prediction_model))
+}
+
+/// Files do not describe the layer's kinds of attention and MLP, so they follow from its tensors.
+fn bind_prediction_model(
+    table: &mut TensorTable,
+    target_config: &ModelConfig,
+    schema: &TensorSchema,
+    target: &ModelTensors,
+) -> Result<Option<BoundModel>> {
+    let (prefix, ffn_norm) = match schema.prediction_names {
+        Some([prefix, ffn_norm]) => (prefix.to_owned(), ffn_norm),
+        None => (format!("{}{}.", schema.names.layer_prefix, target_config.layer_count), schema.names.ffn_norm),
+    };
+    let names = TensorNames { ffn_norm, ..schema.names };
+    let PredictionNames { input: [embedding_norm, hidden_norm, projection], output_norms, vocabulary } =
+        names.prediction;
+    let mut binder = LayerBinder { table, prefix, config: target_config };
+    if !binder.has_weight(projection) {
+        return Ok(None);
+    }
+    let mut config = ModelConfig { layer_count: 1, ..target_config.clone() };
+    if let Some(experts) = &mut config.experts {
+        experts.leading_dense_layer_count = usize::from(!binder.has_weight(names.router));
+    }
+    match &mut config.attention {
+        AttentionKind::Grouped { layers_without_rope } => layers_without_rope.clear(),
+        AttentionKind::Windowed(window) => {
+            window.is_windowed = vec![names.sinks.iter().any(|name| binder.has_tensor(name, ""))]
+        }
+        AttentionKind::Latent(latent) => {
+            latent.indexer.take_if(|_| !binder.has_weight(names.latent.indexer[0]));
+            latent.indexer.iter_mut().for_each(|indexer| indexer.has_indexer = vec![true]);
+        }
+    }
+    config.validate()?;
+    binder.config = &config;
+    let hidden_size = config.hidden_size;
+    let mut take_or_share = |name: &str, shared: &Tensor| match binder.has_weight(name) {
+        true => binder.take_weight(name, &[config.vocabulary_size, hidden_size]),
+        false => Ok(shared.clone()),
+    };
+    let tensors = ModelTensors {
+        embedding: take_or_share(vocabulary[0], &target.embedding)?,
+        output: take_or_share(vocabulary[1], &target.output)?,
+        prediction: Some(PredictionTensors {
+            embedding_norm: binder.take_weight(embedding_norm, &[hidden_size])?,
+            hidden_norm: binder.take_weight(hidden_norm, &[hidden_size])?,
+            projection: binder.take_weight(projection, &[hidden_size, 2 * hidden_size])?,
+        }),
+        layers: vec![binder.bind_layer(0, &TensorSchema { names, ..*schema })?],
+        output_norm: match output_norms.into_iter().find(|name| binder.has_weight(name)) {
+            Some(name) => binder.take_weight(name, &[hidden_size])?,
+            None => target.output_norm.clone(),
+        },
+    };
+    Ok(Some(BoundModel { config, tensors }))
 }
 
 fn is_ignored(name: &str, config: &ModelConfig, schema: &TensorSchema) -> bool {
@@ -110,6 +180,7 @@ fn is_ignored(name: &str, config: &ModelConfig, schema: &TensorSchema) -> bool {
     // Old Transformers versions saved the RoPE frequencies, which are a function of the configuration.
     prediction_index.is_some_and(|index| index < schema.prediction_layer_count)
         || name.ends_with(".rotary_emb.inv_freq")
+        || schema.ignored_prefixes.iter().any(|prefix| name.starts_with(prefix))
 }
 
 struct LayerBinder<'a> {
@@ -119,6 +190,14 @@ struct LayerBinder<'a> {
 }
 
 impl LayerBinder<'_> {
+    fn has_tensor(&self, name: &str, suffix: &str) -> bool {
+        self.table.get_shape(&format!("{}{name}{suffix}", self.prefix)).is_some()
+    }
+
+    fn has_weight(&self, name: &str) -> bool {
+        self.has_tensor(name, ".weight")
+    }
+
     fn take(&mut self, name: &str, suffix: &str, shape: &[usize]) -> Result<Tensor> {
         self.table.take(&format!("{}{name}{suffix}", self.prefix), shape)
     }
@@ -135,8 +214,7 @@ impl LayerBinder<'_> {
         suffix: &str,
         sizes: [usize; N],
     ) -> Result<Option<[Tensor; N]>> {
-        let is_present =
-            names.iter().any(|name| self.table.get_shape(&format!("{}{name}{suffix}", self.prefix)).is_some());
+        let is_present = names.iter().any(|name| self.has_tensor(name, suffix));
         if presence == Presence::Absent || (presence == Presence::Optional && !is_present) {
             return Ok(None);
         }
@@ -179,29 +257,133 @@ impl LayerBinder<'_> {
         Ok((0..count).map(select_expert).collect())
     }
 
+    /// Returns the query matrix, and the key and value matrices. `sizes` are their row counts.
+    fn take_qkv(&mut self, names: &TensorNames, sizes: [usize; 3]) -> Result<(Tensor, [Tensor; 2])> {
+        let hidden_size = self.config.hidden_size;
+        if let Some(name) = names.fused_qkv.filter(|name| self.has_weight(name)) {
+            let fused = self.take_weight(name, &[sizes.iter().sum(), hidden_size])?;
+            let select_part =
+                |index: usize| fused.select_rows(sizes[..index].iter().sum()..sizes[..=index].iter().sum());
+            return Ok((select_part(0), [select_part(1), select_part(2)]));
+        }
+        let mut take_part = |index: usize| self.take_weight(names.qkv[index], &[sizes[index], hidden_size]);
+        Ok((take_part(0)?, [take_part(1)?, take_part(2)?]))
+    }
+
+    fn take_head_projections(&mut self, names: &LatentNames, latent: &LatentConfig) -> Result<Vec<[Tensor; 2]>> {
+        let ModelConfig { head_count, head_size, value_size, .. } = *self.config;
+        let (key_size, latent_size) = (head_size - latent.rope_size, latent.latent_size);
+        let select_head =
+            |tensor: &Tensor, head: usize, size: usize| tensor.select_rows(head * size..(head + 1) * size);
+        if let Some([key_name, value_name]) = names.head_projections.filter(|[name, _]| self.has_weight(name)) {
+            // Some converters keep the combined matrix as well, and store the heads of these two as rows.
+            self.table.discard(&format!("{}{}.weight", self.prefix, names.kv_up));
+            let mut take_heads = |name: &str, [row_count, column_count]: [usize; 2]| {
+                let has_head_dimension =
+                    self.table.get_shape(&format!("{}{name}.weight", self.prefix)).is_none_or(|shape| shape.len() != 2);
+                match has_head_dimension {
+                    true => self.take_weight(name, &[head_count, row_count, column_count]),
+                    false => self.take_weight(name, &[head_count * row_count, column_count]),
+                }
+            };
+            let (keys, values) =
+                (take_heads(key_name, [latent_size, key_size])?, take_heads(value_name, [value_size, latent_size])?);
+            return Ok((0..head_count)
+                .map(|head| [select_head(&keys, head, latent_size), select_head(&values, head, value_size)])
+                .collect());
+        }
+        let combined = self.take_weight(names.kv_up, &[head_count * (key_size + value_size), latent_size])?;
+        let split_head = |head| {
+            let rows = select_head(&combined, head, key_size + value_size);
+            [rows.select_rows(0..key_size).transpose(), rows.select_rows(key_size..key_size + value_size)]
+        };
+        Ok((0..head_count).map(split_head).collect())
+    }
+
+    /// Also returns the query matrix.
+    fn take_latent(
+        &mut self,
+        layer_index: usize,
+        names: &TensorNames,
+        latent: &LatentConfig,
+    ) -> Result<(Tensor, LatentTensors)> {
+        let (&ModelConfig { hidden_size, head_count, head_size, .. }, latent_names) = (self.config, &names.latent);
+        let (query_name, query_input_size) =
+            latent.query_rank.map_or((names.qkv[0], hidden_size), |rank| (latent_names.query_up, rank));
+        let query = self.take_weight(query_name, &[head_count * head_size, query_input_size])?;
+        let [matrix_name, norm_name] = latent_names.query_down;
+        let query_down = match latent.query_rank {
+            Some(rank) => {
+                Some([self.take_weight(matrix_name, &[rank, hidden_size])?, self.take_weight(norm_name, &[rank])?])
+            }
+            None => None,
+        };
+        let [index_query, index_key, index_norm, index_weights] = latent_names.indexer;
+        let indexer = match latent.get_layer_indexer(layer_index) {
+            Some(indexer) => Some(IndexerTensors {
+                query: self.take_weight(index_query, &[indexer.head_count * indexer.head_size, query_input_size])?,
+                key: self.take_weight(index_key, &[indexer.head_size, hidden_size])?,
+                key_norm: self.take_weight(index_norm, &[indexer.head_size])?,
+                key_bias: self.take(index_norm, ".bias", &[indexer.head_size])?,
+                head_weights: self.take_weight(index_weights, &[indexer.head_count, hidden_size])?,
+            }),
+            None => None,
+        };
+        // Some files repeat an indexer's tensors in the layers that share its selection.
+        for name in latent_names.indexer.iter().filter(|_| latent.indexer.is_some()) {
+            [".weight", ".bias"]
+                .iter()
+                .for_each(|suffix| self.table.discard(&format!("{}{name}{suffix}", self.prefix)));
+        }
+        let tensors = LatentTensors {
+            query_down,
+            kv_down: self
+                .take_weight(latent_names.kv_down[0], &[latent.latent_size + latent.rope_size, hidden_size])?,
+            latent_norm: self.take_weight(latent_names.kv_down[1], &[latent.latent_size])?,
+            head_projections: self.take_head_projections(latent_names, latent)?,
+            indexer,
+        };
+        Ok((query, tensors))
+    }
+
+    fn take_sinks(&mut self, layer_index: usize, names: &TensorNames) -> Result<Option<Tensor>> {
+        let AttentionKind::Windowed(window) = &self.config.attention else { return Ok(None) };
+        let name = names.sinks.iter().find(|name| self.has_tensor(name, ""));
+        let name = name.or(names.sinks.first().filter(|_| window.is_windowed[layer_index]));
+        name.map(|name| self.take(name, "", &[self.config.head_count])).transpose()
+    }
+
     fn bind_layer(&mut self, layer_index: usize, schema: &TensorSchema) -> Result<LayerTensors> {
         let (names, config) = (&schema.names, self.config);
         let hidden_size = config.hidden_size;
-        let (query_size, kv_size) = (config.head_count * config.head_size, config.kv_head_count * config.head_size);
+        let kv_head_count = config.get_layer_kv_head_count(layer_index);
+        let qkv_sizes =
+            [config.head_count * config.head_size, kv_head_count * config.head_size, kv_head_count * config.value_size];
+        let attention_norm = self.take_weight(names.attention_norm, &[hidden_size])?;
+        let (query, key_value, latent) = match config.get_latent() {
+            Some(latent) => {
+                self.take_latent(layer_index, names, latent).map(|(query, latent)| (query, None, Some(latent)))
+            }
+            None => self.take_qkv(names, qkv_sizes).map(|(query, key_value)| (query, Some(key_value), None)),
+        }?;
         let experts = config.get_layer_experts(layer_index);
         let dense_names = if experts.is_some() { names.shared_expert } else { names.dense };
         let dense_width = config.get_dense_ffn_size(layer_index);
         let output_bias = self.take_vectors(Presence::Optional, [names.attention_output], ".bias", [hidden_size])?;
         let mut layer = LayerTensors {
-            attention_norm: self.take_weight(names.attention_norm, &[hidden_size])?,
-            qkv: [
-                self.take_weight(names.qkv[0], &[query_size, hidden_size])?,
-                self.take_weight(names.qkv[1], &[kv_size, hidden_size])?,
-                self.take_weight(names.qkv[2], &[kv_size, hidden_size])?,
-            ],
-            qkv_bias: self.take_vectors(schema.qkv_bias, names.qkv, ".bias", [query_size, kv_size, kv_size])?,
+            attention_norm,
+            query,
+            key_value,
+            latent,
+            sinks: self.take_sinks(layer_index, names)?,
+            qkv_bias: self.take_vectors(schema.qkv_bias, names.qkv, ".bias", qkv_sizes)?,
             query_key_norm: self.take_vectors(
                 schema.query_key_norm,
                 names.query_key_norm,
                 ".weight",
                 [config.head_size; 2],
             )?,
-            output: self.take_weight(names.attention_output, &[hidden_size, query_size])?,
+            output: self.take_weight(names.attention_output, &[hidden_size, config.head_count * config.value_size])?,
             output_bias: output_bias.map(|[bias]| bias),
             ffn_norm: self.take_weight(names.ffn_norm, &[hidden_size])?,
             dense: (dense_width > 0).then(|| self.take_mlp(dense_names, &[], dense_width)).transpose()?,
@@ -216,40 +398,5 @@ impl LayerBinder<'_> {
             layer.experts = self.take_experts(&names.experts, experts)?;
         }
         Ok(layer)
-    }
-}
-
-impl ModelTensors {
-    /// Returns whether more than half of the weights of the attention and MLP matrices have at least 8 bits.
-    pub fn is_mostly_8_bit_or_wider(&self) -> bool {
-        let (mut wide_count, mut total_count) = (0, 0);
-        for layer in &self.layers {
-            let mlp_tensors = layer.dense.iter().chain(&layer.experts).flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
-            for tensor in layer.qkv.iter().chain([&layer.output]).chain(mlp_tensors) {
-                let weight_count = tensor.row_count * tensor.column_count;
-                wide_count += if tensor.is_8_bit_or_wider() { weight_count } else { 0 };
-                total_count += weight_count;
-            }
-        }
-        wide_count > total_count / 2
-    }
-
-    /// Quantizes the float matrices of every layer, except routers, to `weight_type`. The embedding and output
-    /// matrices become Q8_0, because their error reaches the logits directly.
-    pub(crate) fn set_quantization(&mut self, weight_type: WeightType) -> Result<()> {
-        ensure!(
-            matches!(weight_type, WeightType::Q8_0 | WeightType::Q4_0),
-            "quantization at load supports Q8_0 and Q4_0, not {weight_type}"
-        );
-        self.embedding.set_quantization(WeightType::Q8_0);
-        self.output.set_quantization(WeightType::Q8_0);
-        for layer in &mut self.layers {
-            let mlps = layer.dense.iter_mut().chain(&mut layer.experts);
-            let mlp_tensors = mlps.flat_map(|mlp| [&mut mlp.gate, &mut mlp.up, &mut mlp.down]);
-            for tensor in layer.qkv.iter_mut().chain([&mut layer.output]).chain(mlp_tensors) {
-                tensor.set_quantization(weight_type);
-            }
-        }
-        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use caldera_kernels::WeightType;
 
-use crate::binding::ModelTensors;
+use crate::binding::BoundModel;
 use crate::config::ModelConfig;
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
@@ -15,6 +15,7 @@ use crate::generate::{GeneratedShape, build_header};
 use crate::gguf::{self, Metadata};
 use crate::hash::{get_file_digest, get_file_sha256};
 use crate::parallel::{get_core_count, run_in_parallel};
+use crate::roles::ModelTensors;
 use crate::transformers;
 use crate::zero_tail::verify_file_tails;
 
@@ -36,6 +37,7 @@ pub(crate) struct ModelFiles {
     pub name: String,
     pub config: ModelConfig,
     pub tensors: ModelTensors,
+    pub prediction_model: Option<BoundModel>,
     /// Every file that determines the logits, in a fixed order.
     pub files: Vec<Arc<SourceFile>>,
     pub metadata: Option<Metadata>,
@@ -60,6 +62,7 @@ impl Checkpoint {
         verify_file_tails(&model)?;
         if let Some(weight_type) = options.quantize {
             model.tensors.set_quantization(weight_type)?;
+            model.prediction_model.iter_mut().try_for_each(|model| model.tensors.set_quantization(weight_type))?;
         }
         Ok(Self::new(path, options, model))
     }
@@ -73,6 +76,22 @@ impl Checkpoint {
         let path = Path::new("/dev/null");
         let model = gguf::bind_header(build_header(shape), SourceFile::open(path)?)?;
         Ok(Self::new(path, OpenOptions::default(), model))
+    }
+
+    /// Returns the first multi-token-prediction layer as a model of one layer, if the files contain one. Its input is
+    /// described by `ModelTensors::prediction`.
+    pub fn get_prediction_model(&self) -> Option<Self> {
+        let BoundModel { config, tensors } = self.model.prediction_model.as_ref()?;
+        let model = ModelFiles {
+            name: format!("{} (multi-token prediction)", self.model.name),
+            config: config.clone(),
+            tensors: tensors.clone(),
+            prediction_model: None,
+            files: self.model.files.clone(),
+            metadata: self.model.metadata.clone(),
+            is_reinterpreted: self.model.is_reinterpreted,
+        };
+        Some(Self::new(&self.path, self.options, model))
     }
 
     pub fn get_config(&self) -> &ModelConfig {

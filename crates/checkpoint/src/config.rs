@@ -3,20 +3,27 @@
 use caldera_kernels::{MAX_HEAD_SIZE, Rope};
 
 use crate::architecture::Architecture;
+use crate::attention::AttentionKind;
 use crate::error::{Result, ensure};
 
 /// Upper bound of every dimension. It keeps products of two dimensions far from overflow.
 const MAX_DIMENSION: usize = 1 << 24;
+/// Configurations have lists with one entry for each layer.
+const MAX_LAYER_COUNT: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct ModelConfig {
     pub architecture: Architecture,
-    /// Excludes multi-token-prediction layers, which are not loaded.
+    /// Excludes multi-token-prediction layers.
     pub layer_count: usize,
     pub hidden_size: usize,
     pub head_count: usize,
+    /// The unit in which ranks store KV. It is 1 for latent attention.
     pub kv_head_count: usize,
+    /// Of queries and keys.
     pub head_size: usize,
+    pub value_size: usize,
+    pub attention: AttentionKind,
     pub vocabulary_size: usize,
     pub context_length: usize,
     pub norm_epsilon: f32,
@@ -38,6 +45,10 @@ pub struct ModelConfig {
 pub struct ExpertConfig {
     pub expert_count: usize,
     pub active_count: usize,
+    /// The experts form this many consecutive groups. A row chooses only from the `active_group_count` groups whose two
+    /// highest selection scores have the greatest sum.
+    pub group_count: usize,
+    pub active_group_count: usize,
     pub ffn_size: usize,
     /// Width of the shared expert, which every token uses with weight 1; 0 if there is none.
     pub shared_ffn_size: usize,
@@ -65,7 +76,7 @@ impl ModelConfig {
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
-        validate_dimension("layer count", self.layer_count, 1)?;
+        validate_layer_count(self.layer_count)?;
         validate_dimension("hidden size", self.hidden_size, 32)?;
         validate_dimension("head count", self.head_count, 1)?;
         validate_dimension("KV head count", self.kv_head_count, 1)?;
@@ -78,6 +89,7 @@ impl ModelConfig {
             self.head_count,
             self.kv_head_count
         );
+        self.validate_attention()?;
         if self.get_layer_experts(0).is_none() {
             validate_dimension("FFN width", self.ffn_size, 32)?;
         }
@@ -98,11 +110,24 @@ impl ModelConfig {
             experts.active_count,
             experts.expert_count
         );
+        let ExpertConfig { expert_count, active_count, group_count, active_group_count, .. } = *experts;
+        ensure!(
+            group_count == 1
+                || (expert_count.is_multiple_of(group_count)
+                    && expert_count / group_count >= 2
+                    && (active_count.div_ceil(expert_count / group_count)..=group_count).contains(&active_group_count)),
+            "{active_count} of {expert_count} experts cannot be chosen from {active_group_count} of {group_count} groups"
+        );
         validate_factor("expert weight scale", experts.weight_scale.into())
     }
 }
 
-fn validate_dimension(name: &str, value: usize, multiple: usize) -> Result<()> {
+pub(crate) fn validate_layer_count(layer_count: usize) -> Result<usize> {
+    ensure!((1..=MAX_LAYER_COUNT).contains(&layer_count), "layer count {layer_count} is outside 1..={MAX_LAYER_COUNT}");
+    Ok(layer_count)
+}
+
+pub(crate) fn validate_dimension(name: &str, value: usize, multiple: usize) -> Result<()> {
     ensure!((1..=MAX_DIMENSION).contains(&value), "{name} {value} is outside 1..={MAX_DIMENSION}");
     ensure!(
         value.is_multiple_of(multiple),

@@ -4,6 +4,7 @@
 //! model by the name of the unsupported key or tensor.
 
 mod architecture;
+mod attention;
 mod binding;
 mod checkpoint;
 mod config;
@@ -14,18 +15,20 @@ pub mod gguf;
 mod hash;
 mod parallel;
 mod quantize;
+mod roles;
 mod rope;
 mod tensor;
 mod transformers;
 mod zero_tail;
 
 pub use architecture::Architecture;
-pub use binding::{LayerTensors, MlpTensors, ModelTensors};
+pub use attention::{AttentionKind, IndexerConfig, LatentConfig, WindowConfig};
 pub use caldera_kernels::WeightType;
 pub use checkpoint::{Checkpoint, OpenOptions, TokenizerSource};
 pub use config::{ExpertConfig, ModelConfig, Scoring};
 pub use error::CheckpointError;
-pub use generate::{GeneratedShape, WeightTypeMix, generate_model};
+pub use generate::{GeneratedAttention, GeneratedShape, WeightTypeMix, generate_model};
 pub use gguf::{Metadata, MetadataValue};
 pub use parallel::run_in_parallel;
+pub use roles::{IndexerTensors, LatentTensors, LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
 pub use tensor::{ReadBuffers, Tensor};

@@ -94,9 +94,14 @@ impl TensorTable {
             column_count,
             stored_type: entry.stored_type,
             offset: entry.offset,
+            transposition: None,
             name: entry.name.into(),
             file,
         })
+    }
+
+    pub fn discard(&mut self, name: &str) {
+        self.entries.remove(name);
     }
 
     pub fn list_names(&self) -> impl Iterator<Item = &str> {
@@ -113,8 +118,16 @@ pub struct Tensor {
     pub column_count: usize,
     stored_type: WeightType,
     offset: u64,
+    pub(crate) transposition: Option<Transposition>,
     pub(crate) name: Arc<str>,
     pub(crate) file: Arc<SourceFile>,
+}
+
+/// The rows of a tensor are columns of the matrix in the file.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Transposition {
+    first_column: usize,
+    column_count: usize,
 }
 
 /// Reusable memory for [`Tensor::read_rows`].
@@ -137,7 +150,9 @@ impl Tensor {
 
     /// Returns whether the weights have at least 8 bits both in the file and after quantization at load.
     pub(crate) fn is_8_bit_or_wider(&self) -> bool {
-        self.get_stored_row_byte_count().min(self.get_row_byte_count()) >= self.column_count
+        [self.stored_type, self.weight_type]
+            .iter()
+            .all(|format| format.get_block_byte_count() >= format.get_block_width())
     }
 
     pub fn get_file_offset(&self) -> u64 {
@@ -146,8 +161,24 @@ impl Tensor {
 
     pub fn select_rows(&self, rows: Range<usize>) -> Self {
         assert!(rows.end <= self.row_count, "rows {rows:?} exceed row count {}", self.row_count);
+        if let Some(transposition) = self.transposition {
+            let transposition =
+                Transposition { first_column: transposition.first_column + rows.start, ..transposition };
+            return Self { transposition: Some(transposition), row_count: rows.len(), ..self.clone() };
+        }
         let offset = self.offset + (rows.start * self.get_stored_row_byte_count()) as u64;
         Self { offset, row_count: rows.len(), ..self.clone() }
+    }
+
+    /// Quantized weights become F32, because their blocks cannot be transposed.
+    pub(crate) fn transpose(self) -> Self {
+        Self {
+            weight_type: if self.stored_type.is_quantized() { WeightType::F32 } else { self.stored_type },
+            row_count: self.column_count,
+            column_count: self.row_count,
+            transposition: Some(Transposition { first_column: 0, column_count: self.column_count }),
+            ..self
+        }
     }
 
     /// Makes reads return `weight_type` if the tensor is stored as floats and its rows are whole blocks.
@@ -179,6 +210,17 @@ impl Tensor {
 
     fn convert_rows<'a>(&self, columns: Range<usize>, buffers: &'a mut ReadBuffers) -> Result<&'a [u8]> {
         let ReadBuffers { stored, values, converted } = buffers;
+        if let Some(Transposition { first_column, column_count }) = self.transposition {
+            values.resize(column_count * self.column_count, 0.0);
+            self.file.read_range(self.offset, self.stored_type.get_row_byte_count(values.len()), stored)?;
+            dequantize_row(self.stored_type, stored, values);
+            converted.clear();
+            for column in first_column..first_column + self.row_count {
+                let row: Vec<f32> = values[column..].iter().step_by(column_count).copied().collect();
+                quantize_row(self.weight_type, &row, converted);
+            }
+            return Ok(converted);
+        }
         let stored_row_byte_count = self.get_stored_row_byte_count();
         self.file.read_range(self.offset, self.row_count * stored_row_byte_count, stored)?;
         let output_type = self.weight_type;

@@ -37,7 +37,8 @@ pub(crate) fn verify_file_tails(model: &ModelFiles) -> Result<()> {
     add_tensor(&tensors.output_norm, 0);
     for layer in &tensors.layers {
         let norms = [&layer.attention_norm, &layer.ffn_norm].into_iter().chain(layer.query_key_norm.iter().flatten());
-        norms.chain(&layer.qkv).chain([&layer.output]).chain(&layer.router).for_each(|tensor| add_tensor(tensor, 0));
+        let matrices = layer.list_attention_matrices().into_iter().filter(|tensor| tensor.transposition.is_none());
+        norms.chain(matrices).chain(&layer.router).for_each(|tensor| add_tensor(tensor, 0));
         for mlp in layer.dense.iter().chain(&layer.experts) {
             add_tensor(&mlp.gate, mlp.gate.row_count / ROWS_PER_PADDING_ROW);
             add_tensor(&mlp.up, mlp.up.row_count / ROWS_PER_PADDING_ROW);

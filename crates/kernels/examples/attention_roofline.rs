@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use caldera_kernels::{
     ActivationForms, Activations, AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, Kernels, KvCache,
-    KvShape, KvType, PAGE_TOKEN_COUNT, Rope, RopeLayout,
+    KvLayer, KvShape, KvType, PAGE_TOKEN_COUNT, Rope, RopeLayout,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy, load_into_cache, prefetch_into_l1};
 use rand::RngExt;
@@ -145,10 +145,10 @@ impl Rank<'_> {
         let &Case { head_size, group_size, ref requests, .. } = case;
         let (kv_type, pool, thread_count) = (self.kv_type, &self.pool, self.pool.get_thread_count());
         let (tables, page_count) = allocate_pages(requests);
-        let mut shape = KvShape { kv_type, layer_count: 1, kv_head_count: 1, head_size };
-        shape.layer_count =
-            (2 * WORKING_SET_BYTE_COUNT).div_ceil(page_count * shape.get_page_byte_count()).min(MAX_LAYER_COUNT);
-        let layer_count = shape.layer_count;
+        let layer = KvLayer::Grouped { head_size };
+        let layer_count =
+            (2 * WORKING_SET_BYTE_COUNT).div_ceil(page_count * layer.get_page_byte_count(kv_type)).min(MAX_LAYER_COUNT);
+        let shape = KvShape { kv_type, kv_head_count: 1, layers: vec![layer; layer_count] };
         let mut cache = KvCache::new(shape, page_count).expect("cannot allocate the cache");
         let frequencies =
             (0..head_size / 2).map(|index| libm::pow(1e6, -2.0 * index as f64 / head_size as f64)).collect();
@@ -162,7 +162,8 @@ impl Rank<'_> {
         });
         let qkv: Vec<f32> =
             (0..512 * (group_size + 2) * head_size).map(|_| rand::rng().random_range(-2.0..2.0)).collect();
-        let input = AttentionInput { qkv: &qkv, bias: None, query_norm: None, key_norm: None, epsilon: 0.0 };
+        let input =
+            AttentionInput { qkv: &qkv, bias: None, query_norm: None, key_norm: None, epsilon: 0.0, is_rotated: true };
         let mut output =
             Activations::new(512, group_size * head_size, ActivationForms { float: false, ..ActivationForms::ALL });
 

@@ -17,10 +17,7 @@ mod vector_math;
 mod weight_type;
 
 pub use activations::{ActivationForms, Activations, BLOCK_WIDTH};
-pub use attention::{
-    AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, KvCache, KvCommitter, KvPageSizeError, KvShape,
-    KvType, KvTypeError, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, Rope, RopeLayout,
-};
+pub use attention::*;
 pub use kernel_set::{KernelSetError, Kernels};
 pub use matmul::{GatedProjection, Projection, ReducedProjection};
 pub use matrix::{Matrix, MatrixLayout, MatrixSource, PANEL_WIDTH, pack_matrix};

@@ -15,4 +15,7 @@ pub use local_group::LocalGroup;
 pub use numerics::{Numerics, Precision, PrecisionError};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
 pub use shard::ModelShard;
-pub use weights::{Embedding, HeadGroup, LayerWeights, LoadOptions, Mlp, RankWeights, Router};
+pub use weights::{
+    Embedding, HeadGroup, IndexerWeights, LatentWeights, LayerWeights, LoadOptions, Mlp, PredictionWeights,
+    RankWeights, Router,
+};

@@ -36,6 +36,12 @@ fn split_segments<'a>(token_ids: &'a [u32], pages: &'a [u32], is_output: impl Fn
     segments
 }
 
+fn create_kv_cache(shard: &ModelShard, page_count: usize) -> Result<KvCache, ModelError> {
+    let shape = shard.get_kv_shape();
+    let byte_count = shape.get_page_byte_count() * page_count;
+    KvCache::new(shape, page_count).map_err(|cause| ModelError::Allocation { byte_count, cause })
+}
+
 impl LocalGroup {
     pub fn load(
         checkpoint: &Checkpoint,
@@ -74,11 +80,7 @@ impl LocalGroup {
         let mut remaining_rows: Vec<_> = logits.chunks_mut(vocabulary_size).collect();
         let mut ranks = Vec::new();
         for shard in &self.shards {
-            let (shape, share_size) = (shard.get_kv_shape(), shard.share.vocabulary.len());
-            let kv_cache = KvCache::new(shape, pages.len()).map_err(|cause| ModelError::Allocation {
-                byte_count: shape.get_page_byte_count() * pages.len(),
-                cause,
-            })?;
+            let (kv_cache, share_size) = (create_kv_cache(shard, pages.len())?, shard.share.vocabulary.len());
             let output_rows: Vec<_> =
                 remaining_rows.iter_mut().flat_map(|row| row.split_off_mut(..share_size)).collect();
             ranks.push((shard, kv_cache, output_rows));
@@ -93,6 +95,32 @@ impl LocalGroup {
         // Each rank has marked only its own vocabulary range.
         for row in logits.chunks_mut(vocabulary_size).filter(|row| row.iter().any(|logit| logit.is_nan())) {
             row.fill(f32::NAN);
+        }
+        Ok(logits)
+    }
+
+    /// Returns the logits of `prediction`, this model's multi-token-prediction layer, for each token but the first. They
+    /// predict the token after it. Both groups must have one rank.
+    pub fn compute_prediction_logits(&self, prediction: &Self, token_ids: &[u32]) -> Result<Vec<f32>, ModelError> {
+        let ([shard], [prediction_shard]) = (&self.shards[..], &prediction.shards[..]) else {
+            panic!("a group has more than one rank");
+        };
+        let pages: Vec<u32> = (0..token_ids.len().div_ceil(PAGE_TOKEN_COUNT) as u32).collect();
+        let (mut kv_cache, mut prediction_cache) =
+            (create_kv_cache(shard, pages.len())?, create_kv_cache(prediction_shard, pages.len())?);
+        let pool = ThreadPool::new(&PoolOptions::with_parked_threads(self.threads_per_rank));
+        let (mut timer, [mut batch, mut prediction_batch], mut logits) =
+            (StepTimer::default(), <[BatchState; 2]>::default(), Vec::new());
+        for segment in split_segments(&token_ids[..token_ids.len().saturating_sub(1)], &pages, |_| true) {
+            let mut executor = Executor::with_single_rank(shard, &pool, &mut kv_cache, &mut timer);
+            executor.run_step(&mut batch, &[segment]).expect("one rank has no links");
+            let states: Vec<f32> =
+                batch.list_hidden_states().flat_map(|row| shard.normalize_hidden_state(row)).collect();
+            let segment =
+                Segment { token_ids: &token_ids[segment.first_position + 1..][..segment.token_ids.len()], ..segment };
+            let mut executor = Executor::with_single_rank(prediction_shard, &pool, &mut prediction_cache, &mut timer);
+            executor.run_prediction_step(&mut prediction_batch, &[segment], &states).expect("one rank has no links");
+            logits.extend(prediction_batch.list_logits().flatten());
         }
         Ok(logits)
     }

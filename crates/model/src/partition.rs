@@ -90,7 +90,10 @@ impl Partition {
             return Err(ModelError::Partition { rank_count, max_rank_count, reason });
         }
         let group_size = config.head_count / config.kv_head_count;
-        let has_replicas = rank_count > config.kv_head_count && rank_count.is_multiple_of(config.kv_head_count);
+        // Every rank stores the one latent KV head, but the weights of all query heads would be too much to read.
+        let is_latent = config.get_latent().is_some();
+        let has_replicas =
+            !is_latent && rank_count > config.kv_head_count && rank_count.is_multiple_of(config.kv_head_count);
         let replica_count = if has_replicas { rank_count / config.kv_head_count } else { 1 };
         let vocabulary_unit = if vocabulary_size >= PANEL_WIDTH * rank_count { PANEL_WIDTH } else { 1 };
         // Without whole-group replicas, ranks without heads come last, so the ranks of a KV head are consecutive.
@@ -106,7 +109,8 @@ impl Partition {
                 .filter(|heads| !heads.is_empty())
                 .map(|heads| heads.start - stored_heads.start..heads.end - stored_heads.start)
                 .collect();
-            let kv_heads = stored_heads.start / group_size..stored_heads.end.div_ceil(group_size);
+            let kv_heads =
+                if is_latent { 0..1 } else { stored_heads.start / group_size..stored_heads.end.div_ceil(group_size) };
             let units = split_evenly(vocabulary_size.div_ceil(vocabulary_unit), rank_count, rank);
             let vocabulary = units.start * vocabulary_unit..vocabulary_size.min(units.end * vocabulary_unit);
             RankShare {
@@ -136,7 +140,7 @@ impl Partition {
     }
 
     /// Returns the number of ranks that store each KV head, if each of them stores that head's whole query group. That
-    /// is so when the rank count is a proper multiple of the KV head count.
+    /// is so when the rank count is a proper multiple of the KV head count, except with latent attention.
     pub fn get_replica_count(&self) -> Option<usize> {
         self.replica_count
     }

@@ -20,11 +20,14 @@ impl ModelShard {
     }
 
     pub fn get_kv_shape(&self) -> KvShape {
-        KvShape {
-            kv_type: self.numerics.kv_type,
-            layer_count: self.config.layer_count,
-            kv_head_count: self.share.kv_heads.len(),
-            head_size: self.config.head_size,
-        }
+        self.config.get_kv_shape(self.numerics.kv_type, self.share.kv_heads.len())
+    }
+
+    /// Applies the output norm to a row of `BatchState::list_hidden_states`. A multi-token-prediction layer reads the
+    /// result, both from the model and from its own previous step.
+    pub fn normalize_hidden_state(&self, hidden_state: &[f32]) -> impl Iterator<Item = f32> {
+        let mean_square = hidden_state.iter().map(|value| value * value).sum::<f32>() / hidden_state.len() as f32;
+        let factor = 1.0 / (mean_square + self.config.norm_epsilon).sqrt();
+        hidden_state.iter().zip(&self.weights.output_norm).map(move |(value, weight)| value * factor * weight)
     }
 }

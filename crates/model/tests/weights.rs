@@ -66,12 +66,12 @@ fn assert_weights(weights: &RankWeights, checkpoint: &Checkpoint, share: &RankSh
             let first_channel = (share.stored_heads.start + group.heads.start) * 32;
             assert_packed(
                 &group.query,
-                &tensors.qkv[0].select_rows(first_channel..first_channel + group.heads.len() * 32),
+                &tensors.query.select_rows(first_channel..first_channel + group.heads.len() * 32),
                 0,
             );
             assert_packed(&group.output, &tensors.output, first_channel);
         }
-        for (matrix, tensor) in layer.key_value.as_ref().unwrap().iter().zip(&tensors.qkv[1..]) {
+        for (matrix, tensor) in layer.key_value.as_ref().unwrap().iter().zip(tensors.key_value.iter().flatten()) {
             assert_packed(matrix, &tensor.select_rows(share.kv_heads.start * 32..share.kv_heads.end * 32), 0);
         }
         let channels = share.get_ffn_channels(1536);

@@ -5,7 +5,7 @@ use std::ops::Add;
 use anyhow::Result;
 use caldera_checkpoint::{Checkpoint, LayerTensors, MlpTensors, ModelConfig, Tensor};
 use caldera_collective::{AllReduceEstimator, Topology};
-use caldera_kernels::{ActivationForms, BLOCK_WIDTH, KvShape, PAGE_TOKEN_COUNT};
+use caldera_kernels::{ActivationForms, BLOCK_WIDTH, KvLayer, PAGE_TOKEN_COUNT, TokenMajorShape};
 use caldera_model::{Numerics, Partition, RankShare};
 use serde::Serialize;
 
@@ -19,6 +19,8 @@ const FLOAT_RATE_RATIO: f64 = 0.4;
 const ATTENTION_RATE_RATIO: f64 = 0.75;
 /// The softmax of one score costs as much as this many more channels of the head.
 const SOFTMAX_CHANNEL_COUNT: f64 = 22.0;
+/// The kernel calls that latent attention has in addition to those of grouped attention.
+const LATENT_CALL_COUNT: f64 = 8.0;
 /// The fork, the join and the first cache misses of one kernel call.
 const CALL_NS: f64 = 2000.0;
 /// One thread's time for one activation value that a kernel call writes and the next call reads.
@@ -140,10 +142,8 @@ impl<'a> StepModel<'a> {
 
     /// Returns the KV bytes that `share` stores for one token, in all layers.
     pub fn get_kv_token_byte_count(&self, share: &RankShare) -> usize {
-        let &ModelConfig { layer_count, head_size, .. } = self.get_config();
-        let shape =
-            KvShape { kv_type: self.numerics.kv_type, layer_count, kv_head_count: share.kv_heads.len(), head_size };
-        shape.get_page_byte_count() / PAGE_TOKEN_COUNT
+        self.get_config().get_kv_shape(self.numerics.kv_type, share.kv_heads.len()).get_page_byte_count()
+            / PAGE_TOKEN_COUNT
     }
 
     /// Returns the parts of the step on the slowest rank.
@@ -205,7 +205,7 @@ impl<'a> StepModel<'a> {
             let is_last = layer_index + 1 == config.layer_count;
             let kept_row_count = if is_last { output_row_count } else { row_count };
             let (projection_ns, attention_ns) =
-                self.predict_attention_ns(layer, share, load, assigned_count, kept_row_count);
+                self.predict_attention_ns(layer_index, share, load, assigned_count, kept_row_count);
             let norm_ns = [row_count, kept_row_count].map(|count| self.predict_sum_call_ns(count));
             parts.norm_ms += (norm_ns[0] + norm_ns[1]) / 1e6;
             parts.projection_ms += projection_ns / 1e6;
@@ -238,43 +238,79 @@ impl<'a> StepModel<'a> {
     /// Returns the durations of one layer's projections and of its attention.
     fn predict_attention_ns(
         &self,
-        layer: &LayerTensors,
+        layer_index: usize,
         share: &RankShare,
         load: StepLoad,
         assigned_count: usize,
         kept_row_count: usize,
     ) -> (f64, f64) {
-        let (config, [query, key, value]) = (self.get_config(), &layer.qkv);
+        let (config, layer) = (self.get_config(), &self.checkpoint.get_tensors().layers[layer_index]);
         let row_count = load.session_count + load.prefill_row_count;
         let read_heads = if assigned_count > 0 { &share.stored_heads } else { &share.owned_heads };
         let read_share = read_heads.len() as f64 / config.head_count as f64;
         let owned_share = share.owned_heads.len() as f64 / config.head_count as f64;
         let kv_share = share.kv_heads.len() as f64 / config.kv_head_count as f64;
-        let projections = (self.get_tensor_work(query) + self.get_tensor_work(&layer.output))
-            .scale(read_share, owned_share * kept_row_count as f64)
-            + (self.get_tensor_work(key) + self.get_tensor_work(value)).scale(kv_share, kv_share * row_count as f64);
+        let sum_work = |tensors: Vec<&Tensor>| {
+            tensors.into_iter().map(|tensor| self.get_tensor_work(tensor)).fold(Work::default(), Work::add)
+        };
+        let (mut head_tensors, mut kv_tensors) =
+            (vec![&layer.query, &layer.output], Vec::from_iter(layer.key_value.iter().flatten()));
+        let (mut index_work, mut call_count) = (Work::default(), 0.0);
+        // Each rank selects the tokens of an equal part of the rows.
+        let rank_share = 1.0 / share.rank_count as f64;
+        if let Some(latent) = &layer.latent {
+            head_tensors.extend(latent.head_projections.iter().flatten());
+            kv_tensors.extend(latent.query_down.iter().map(|[matrix, _]| matrix).chain([&latent.kv_down]));
+            kv_tensors.extend(latent.indexer.iter().map(|indexer| &indexer.key));
+            index_work = sum_work(latent.indexer.iter().map(|indexer| &indexer.query).collect());
+            call_count = LATENT_CALL_COUNT;
+        }
+        let projections = sum_work(head_tensors).scale(read_share, owned_share * kept_row_count as f64)
+            + sum_work(kv_tensors).scale(kv_share, kv_share * row_count as f64)
+            + index_work.scale(1.0, rank_share * kept_row_count as f64);
         let qkv_width = (share.owned_heads.len() + 2 * share.kv_heads.len()) * config.head_size;
         let projection_ns = self.predict_stage_ns(projections)
             + self.predict_call_ns(row_count, qkv_width)
-            + self.predict_sum_call_ns(kept_row_count);
+            + self.predict_sum_call_ns(kept_row_count)
+            + call_count * CALL_NS;
 
         let replica_count = self.partition.get_replica_count().unwrap_or(1);
-        let read_session_count = load.session_count - (replica_count - 1) * assigned_count;
-        let prefill_row_count = kept_row_count - load.session_count;
-        let channel_count = config.head_size.next_multiple_of(BLOCK_WIDTH) as f64 + SOFTMAX_CHANNEL_COUNT;
-        // The work of one row for one token of its context: two products for each head.
-        let token_work = Work {
-            byte_count: (self.get_kv_token_byte_count(share) / config.layer_count) as f64,
-            mac_count: share.owned_heads.len() as f64 * 2.0 * channel_count / ATTENTION_RATE_RATIO,
+        let read_session_count = (load.session_count - (replica_count - 1) * assigned_count) as f64;
+        let (session_count, prefill_row_count) =
+            (load.session_count as f64, (kept_row_count - load.session_count) as f64);
+        let (context_length, prefill_length) =
+            (load.context_length as f64, (load.prefill_position + load.prefill_row_count / 2) as f64);
+        // Returns the duration if each row does `token_work` for each of at most `limit` tokens of its context.
+        let predict_tokens_ns = |token_work: Work, limit: f64| {
+            let (decode_length, attended_length) = (context_length.min(limit), prefill_length.min(limit));
+            let prefill_read_length = (prefill_row_count * attended_length).min(prefill_length);
+            self.predict_work_ns(token_work.scale(read_session_count * decode_length, session_count * decode_length))
+                + self.predict_work_ns(token_work.scale(prefill_read_length, prefill_row_count * attended_length))
         };
-        let context_length = load.context_length as f64;
-        let decode =
-            token_work.scale(read_session_count as f64 * context_length, load.session_count as f64 * context_length);
-        let prefill_length = (load.prefill_position + load.prefill_row_count / 2) as f64;
-        let prefill = token_work
-            .scale(prefill_row_count.min(1) as f64 * prefill_length, prefill_row_count as f64 * prefill_length);
-        let attention_ns =
-            self.predict_work_ns(decode) + self.predict_work_ns(prefill) + self.predict_call_ns(row_count, qkv_width);
+        let count_token_bytes =
+            |layer: KvLayer| (layer.get_page_byte_count(self.numerics.kv_type) / PAGE_TOKEN_COUNT) as f64;
+        let kv_layer = config.get_kv_layer(layer_index);
+        let attended_byte_count = count_token_bytes(match kv_layer {
+            KvLayer::TokenMajor(shape) => KvLayer::TokenMajor(TokenMajorShape { index_key_size: 0, ..shape }),
+            KvLayer::Grouped { .. } => kv_layer,
+        });
+        let product_count =
+            config.count_head_products().next_multiple_of(2 * BLOCK_WIDTH) as f64 + 2.0 * SOFTMAX_CHANNEL_COUNT;
+        let token_work = Work {
+            byte_count: share.kv_heads.len() as f64 * attended_byte_count,
+            mac_count: share.owned_heads.len() as f64 * product_count / ATTENTION_RATE_RATIO,
+        };
+        let index_token_work = Work {
+            byte_count: count_token_bytes(kv_layer) - attended_byte_count,
+            mac_count: config.count_index_products(layer_index) as f64,
+        };
+        let limit = config.get_attended_token_limit(layer_index).map_or(f64::INFINITY, |limit| limit as f64);
+        let mut attention_ns = predict_tokens_ns(token_work, limit) + self.predict_call_ns(row_count, qkv_width);
+        if index_token_work.mac_count > 0.0 && context_length.max(prefill_length) > limit {
+            let busiest_share = (kept_row_count as f64 * rank_share).ceil() / kept_row_count as f64;
+            attention_ns += predict_tokens_ns(index_token_work.scale(busiest_share, busiest_share), f64::INFINITY);
+            attention_ns += self.predict_all_reduce_ns(kept_row_count.div_ceil(4));
+        }
         (projection_ns, attention_ns)
     }
 

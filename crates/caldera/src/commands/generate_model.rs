@@ -15,6 +15,12 @@ pub struct GenerateModelArguments {
     path: PathBuf,
     #[arg(long, default_value = "narrow-96", value_parser = GeneratedShape::PRESET_NAMES, ignore_case = true)]
     shape: String,
+    /// The number of layers [default: that of the shape]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
+    layers: Option<u16>,
+    /// The number of tokens [default: that of the shape]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(512..=1 << 20))]
+    vocabulary_size: Option<u32>,
     /// The type of every matrix [default: that of the shape]
     #[arg(long, value_name = "TYPE", value_parser = parse_weight_type)]
     weight_type: Option<WeightType>,
@@ -41,6 +47,8 @@ pub fn run(arguments: GenerateModelArguments) -> Result<()> {
     if let Some(weight_type) = arguments.weight_type {
         shape.weight_types = WeightTypeMix::Uniform(weight_type);
     }
+    shape.layer_count = arguments.layers.map_or(shape.layer_count, usize::from);
+    shape.vocabulary_size = arguments.vocabulary_size.map_or(shape.vocabulary_size, |size| size as usize);
     shape.routing_skew = arguments.routing_skew.unwrap_or(shape.routing_skew);
     shape.successor_logit = arguments.successor_logit.unwrap_or(shape.successor_logit);
     Ok(generate_model(&arguments.path, &shape, arguments.seed)?)

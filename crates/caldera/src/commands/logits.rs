@@ -29,6 +29,9 @@ pub struct LogitsArguments {
     /// The number of ranks, which run as threads of this process. It does not affect the output
     #[arg(long, value_name = "N", default_value_t = 1)]
     ranks: usize,
+    /// Write the logits of the multi-token-prediction layer, for each position but the first
+    #[arg(long, conflicts_with = "positions")]
+    mtp: bool,
     /// Threads per rank [default: the available cores divided by the ranks]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -53,6 +56,7 @@ pub fn run(arguments: LogitsArguments) -> Result<()> {
             error.column()
         )
     })?;
+    ensure!(!arguments.mtp || arguments.ranks == 1, "--mtp needs one rank, but --ranks is {}", arguments.ranks);
     let checkpoint = arguments.model.open()?;
     let (vocabulary_size, context_length) =
         (checkpoint.get_config().vocabulary_size, checkpoint.get_config().context_length);
@@ -80,14 +84,25 @@ pub fn run(arguments: LogitsArguments) -> Result<()> {
         kernels,
         arguments.kernels.resolve_numerics(&checkpoint),
     )?;
-    let is_output = |position: usize| arguments.positions.is_empty() || arguments.positions.contains(&position);
+    let load_prediction_group = || -> Result<_> {
+        let model = checkpoint.get_prediction_model().context("the model has no multi-token-prediction layer")?;
+        Ok(LocalGroup::load(&model, 1, thread_count, kernels, arguments.kernels.resolve_numerics(&checkpoint))?)
+    };
+    let prediction_group = arguments.mtp.then(load_prediction_group).transpose()?;
+    let is_output = |position: usize| match arguments.positions.is_empty() {
+        true => position > 0 || !arguments.mtp,
+        false => arguments.positions.contains(&position),
+    };
     let row_count =
         sequences.iter().flat_map(|token_ids| 0..token_ids.len()).filter(|&position| is_output(position)).count();
     let describe_failure = || format!("cannot write {output_path}");
     let mut output = BufWriter::new(File::create(&arguments.output).with_context(describe_failure)?);
     output.write_all(&encode_npy_header(row_count, vocabulary_size)).with_context(describe_failure)?;
     for token_ids in &sequences {
-        let logits = group.compute_logits(token_ids, is_output)?;
+        let logits = match &prediction_group {
+            Some(prediction_group) => group.compute_prediction_logits(prediction_group, token_ids)?,
+            None => group.compute_logits(token_ids, is_output)?,
+        };
         logits.iter().try_for_each(|logit| output.write_all(&logit.to_le_bytes())).with_context(describe_failure)?;
     }
     output.flush().with_context(describe_failure)

@@ -141,7 +141,11 @@ impl DimensionArguments {
             preset.name
         );
         Ok(GeneratedShape {
-            architecture: if has_experts { Architecture::Qwen3Moe } else { preset.architecture },
+            architecture: if has_experts && !preset.architecture.has_experts() {
+                Architecture::Qwen3Moe
+            } else {
+                preset.architecture
+            },
             layer_count: self.layers.unwrap_or(preset.layer_count),
             hidden_size: self.hidden_size.unwrap_or(preset.hidden_size),
             head_count: self.heads.unwrap_or(preset.head_count),

@@ -10,7 +10,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Mutex;
 
-pub use shape::{GeneratedShape, WeightTypeMix};
+pub use shape::{GeneratedAttention, GeneratedShape, WeightTypeMix};
 use values::JOB_ROW_COUNT;
 
 use crate::error::{CheckpointError, Result};

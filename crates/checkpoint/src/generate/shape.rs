@@ -2,7 +2,8 @@
 
 use caldera_kernels::WeightType;
 
-use crate::architecture::Architecture;
+use crate::architecture::{Architecture, AttentionFamily};
+use crate::config::Scoring;
 use crate::error::{Result, ensure, refusal};
 use crate::gguf::Metadata;
 
@@ -38,16 +39,51 @@ pub struct GeneratedShape {
     pub routing_skew: f32,
     /// Added to the logit of token `t + 1` if the final hidden state is the embedding of token `t`.
     pub successor_logit: f32,
+    /// Ignored unless the architecture has experts. Their width is `ffn_size` as well.
+    pub has_leading_dense_layer: bool,
+    pub has_prediction_layer: bool,
+    pub attention: GeneratedAttention,
+}
+
+/// The sizes that only latent, sparse and windowed attention have.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct GeneratedAttention {
+    pub value_size: usize,
+    /// The rotated channels of a head.
+    pub rope_size: usize,
+    pub query_rank: usize,
+    pub latent_size: usize,
+    pub index_head_count: usize,
+    pub index_head_size: usize,
+    /// The indexer's top-k, or the window's length.
+    pub attended_token_count: usize,
+    /// One layer in this many, starting with layer 0, has an indexer or has no window.
+    pub layer_interval: usize,
+    pub window_kv_head_count: usize,
 }
 
 impl GeneratedShape {
-    pub const PRESET_NAMES: [&str; 7] =
-        ["narrow-96", "wide-moe", "full-width", "full-width-draft", "rank-pair", "tiny", "tiny-moe"];
+    pub const PRESET_NAMES: [&str; 13] = [
+        "narrow-96",
+        "wide-moe",
+        "full-width",
+        "full-width-draft",
+        "rank-pair",
+        "glm-5",
+        "mimo-pro",
+        "kimi-k2",
+        "tiny",
+        "tiny-moe",
+        "tiny-mtp",
+        "tiny-sparse",
+        "tiny-windowed",
+    ];
 
     /// `narrow-96` (183 MB) has 96 layers, so it is bound by collective latency. `wide-moe` (5.8 GB) has four layers
     /// shaped like those of Qwen3-235B. `full-width` (23 GB) is 4 of the 96 layers of a 1T model, and
     /// `full-width-draft` (26 MB) is its draft model. `rank-pair` (12 GB) is the part of 8 such layers that 2 of 8 ranks
-    /// own. `tiny` and `tiny-moe` (under 2 MB) are for tests.
+    /// own. `glm-5`, `mimo-pro` and `kimi-k2` have the sizes of GLM-5.2, MiMo-V2.5-Pro and Kimi K2, with experts in every
+    /// layer. Those that start with `tiny` (under 3 MB) are for tests.
     pub fn from_name(name: &str) -> Result<Self> {
         let narrow = Self {
             name: name.to_owned(),
@@ -66,6 +102,19 @@ impl GeneratedShape {
             weight_types: WeightTypeMix::Uniform(WeightType::Q4_0),
             routing_skew: 0.0,
             successor_logit: 0.0,
+            has_leading_dense_layer: true,
+            has_prediction_layer: false,
+            attention: GeneratedAttention {
+                value_size: 64,
+                rope_size: 16,
+                query_rank: 96,
+                latent_size: 64,
+                index_head_count: 6,
+                index_head_size: 32,
+                attended_token_count: 37,
+                layer_interval: 2,
+                window_kv_head_count: 8,
+            },
         };
         let wide_moe = Self {
             architecture: Architecture::Qwen3Moe,
@@ -79,13 +128,64 @@ impl GeneratedShape {
         };
         let full_width = Self { hidden_size: 7168, expert_count: 310, ..wide_moe.clone() };
         let tiny = Self { layer_count: 2, hidden_size: 128, ffn_size: 256, vocabulary_size: 2048, ..narrow.clone() };
+        let large = Self {
+            ffn_size: 2048,
+            expert_count: 384,
+            routing_skew: 0.3,
+            has_leading_dense_layer: false,
+            ..wide_moe.clone()
+        };
+        let large_attention = GeneratedAttention {
+            value_size: 128,
+            rope_size: 64,
+            query_rank: 1536,
+            latent_size: 512,
+            index_head_count: 32,
+            index_head_size: 128,
+            attended_token_count: 2048,
+            layer_interval: 4,
+            window_kv_head_count: 8,
+        };
         match name {
             "narrow-96" => Ok(narrow),
             "wide-moe" => Ok(wide_moe),
             "full-width" => Ok(Self { routing_skew: 0.3, successor_logit: 21.7, ..full_width }),
             "full-width-draft" => Ok(Self { layer_count: 4, successor_logit: 80.0, ..narrow }),
             "rank-pair" => Ok(Self { layer_count: 8, head_count: 16, kv_head_count: 1, ffn_size: 384, ..full_width }),
+            "glm-5" => Ok(Self {
+                architecture: Architecture::GlmDsa,
+                layer_count: 78,
+                hidden_size: 6144,
+                head_size: 256,
+                expert_count: 256,
+                vocabulary_size: 154_880,
+                attention: GeneratedAttention { value_size: 256, query_rank: 2048, ..large_attention },
+                ..large
+            }),
+            "mimo-pro" => Ok(Self {
+                architecture: Architecture::Mimo2,
+                layer_count: 70,
+                hidden_size: 6144,
+                head_count: 128,
+                kv_head_count: 8,
+                head_size: 192,
+                vocabulary_size: 152_576,
+                attention: GeneratedAttention { attended_token_count: 128, layer_interval: 7, ..large_attention },
+                ..large
+            }),
+            "kimi-k2" => Ok(Self {
+                architecture: Architecture::Deepseek2,
+                layer_count: 61,
+                hidden_size: 7168,
+                head_size: 192,
+                vocabulary_size: 163_840,
+                attention: large_attention,
+                ..large
+            }),
             "tiny" => Ok(tiny),
+            "tiny-mtp" => Ok(Self { architecture: Architecture::Glm4Moe, has_prediction_layer: true, ..tiny }),
+            "tiny-sparse" => Ok(Self { architecture: Architecture::GlmDsa, layer_count: 3, head_size: 48, ..tiny }),
+            "tiny-windowed" => Ok(Self { architecture: Architecture::Mimo2, layer_count: 3, ..tiny }),
             "tiny-moe" => Ok(Self { architecture: Architecture::Qwen3Moe, ..tiny }),
             _ => Err(refusal!("unknown model preset {name:?} (presets: {})", Self::PRESET_NAMES.join(", "))),
         }
@@ -107,15 +207,84 @@ impl GeneratedShape {
 
     pub(super) fn get_leading_dense_layer_count(&self) -> usize {
         match self.architecture {
-            Architecture::Glm4Moe => 1,
-            architecture if architecture.has_experts() => 0,
+            Architecture::Qwen3Moe | Architecture::GraniteMoe => 0,
+            architecture if architecture.has_experts() => usize::from(self.has_leading_dense_layer),
             _ => self.layer_count,
+        }
+    }
+
+    pub(super) fn has_shared_expert(&self) -> bool {
+        self.architecture.get_description().scoring == Some(Scoring::Sigmoid)
+            && self.architecture != Architecture::Mimo2
+    }
+
+    /// Includes the multi-token-prediction layer.
+    pub(super) fn count_blocks(&self) -> usize {
+        self.layer_count + usize::from(self.has_prediction_layer)
+    }
+
+    /// Returns whether the layer has an indexer or has no window, if the architecture has those.
+    pub(super) fn is_global_layer(&self, layer_index: usize) -> bool {
+        layer_index.is_multiple_of(self.attention.layer_interval)
+    }
+
+    pub(super) fn get_layer_kv_head_count(&self, layer_index: usize) -> usize {
+        let is_windowed = self.architecture == Architecture::Mimo2 && !self.is_global_layer(layer_index);
+        if is_windowed { self.attention.window_kv_head_count } else { self.kv_head_count }
+    }
+
+    /// Replaces the entries that describe grouped attention, if the architecture has another kind.
+    fn add_attention_metadata(&self, metadata: &mut Metadata) {
+        let (family, sizes) = (self.architecture.get_description().attention, &self.attention);
+        let get_key = |key: &str| format!("{}.{key}", self.architecture);
+        let mut counts = vec![("rope.dimension_count", sizes.rope_size)];
+        match family {
+            AttentionFamily::Grouped => return,
+            AttentionFamily::Windowed => {
+                let list_values = |get_value: &dyn Fn(usize) -> usize| {
+                    Vec::from_iter((0..self.count_blocks()).map(|index| get_value(index) as u32))
+                };
+                metadata.insert(
+                    get_key("attention.head_count_kv"),
+                    list_values(&|index| self.get_layer_kv_head_count(index)),
+                );
+                metadata.insert(
+                    get_key("attention.sliding_window_pattern"),
+                    list_values(&|index| usize::from(!self.is_global_layer(index))),
+                );
+                metadata.insert(get_key("rope.freq_base_swa"), 1e4f32);
+                metadata.insert(get_key("attention.value_scale"), 0.707f32);
+                counts.extend([
+                    ("attention.value_length", sizes.value_size),
+                    ("attention.sliding_window", sizes.attended_token_count),
+                ]);
+            }
+            AttentionFamily::Latent { indexer } => {
+                counts.extend([
+                    ("attention.head_count_kv", 1),
+                    ("attention.key_length", sizes.latent_size + sizes.rope_size),
+                    ("attention.value_length", sizes.latent_size),
+                    ("attention.key_length_mla", self.head_size),
+                    ("attention.value_length_mla", sizes.value_size),
+                    ("attention.q_lora_rank", sizes.query_rank),
+                    ("attention.kv_lora_rank", sizes.latent_size),
+                ]);
+                let indexer_counts = [
+                    ("attention.indexer.head_count", sizes.index_head_count),
+                    ("attention.indexer.key_length", sizes.index_head_size),
+                    ("attention.indexer.top_k", sizes.attended_token_count),
+                ];
+                counts.extend(indexer_counts.into_iter().filter(|_| indexer.is_some()));
+            }
+        }
+        for (key, count) in counts {
+            metadata.insert(get_key(key), count as u32);
         }
     }
 
     pub(super) fn build_metadata(&self) -> Metadata {
         let mut counts = vec![
-            ("block_count", self.layer_count),
+            ("block_count", self.count_blocks()),
             ("embedding_length", self.hidden_size),
             ("feed_forward_length", self.ffn_size),
             ("attention.head_count", self.head_count),
@@ -143,10 +312,13 @@ impl GeneratedShape {
         }
         if self.architecture == Architecture::Glm4Moe {
             counts.push(("rope.dimension_count", self.head_size / 2));
+        }
+        counts.extend(self.has_prediction_layer.then_some(("nextn_predict_layers", 1)));
+        if self.has_shared_expert() {
             counts.push(("leading_dense_block_count", self.get_leading_dense_layer_count()));
             counts.extend([("expert_shared_count", 1), ("expert_gating_func", 2)]);
             floats.push(("expert_weights_scale", 2.5));
-            metadata.insert("glm4moe.expert_weights_norm", true);
+            metadata.insert(format!("{}.expert_weights_norm", self.architecture), true);
         }
         metadata.insert("general.architecture", self.architecture.get_name());
         metadata.insert("general.name", self.name.as_str());
@@ -157,6 +329,7 @@ impl GeneratedShape {
         for (key, value) in floats {
             metadata.insert(format!("{}.{key}", self.architecture), value);
         }
+        self.add_attention_metadata(&mut metadata);
         metadata
     }
 }

@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
+use super::attention::read_attention;
 use super::metadata::Metadata;
 use crate::architecture::Architecture;
-use crate::binding::{ExpertNames, TensorNames, TensorSchema};
-use crate::config::{ExpertConfig, ModelConfig, Scoring, compute_default_attention_scale};
+use crate::binding::{ExpertNames, LatentNames, PredictionNames, TensorNames, TensorSchema};
+use crate::config::{ExpertConfig, ModelConfig, Scoring, validate_layer_count};
 use crate::error::{Result, ensure, refusal};
 use crate::rope::{RopeParameters, RopeScaling, Yarn, compute_yarn_magnitude};
 use crate::tensor::TensorTable;
@@ -22,7 +23,22 @@ pub(crate) fn get_tensor_names(architecture: Architecture) -> TensorNames {
         layer_prefix: "blk.",
         attention_norm: "attn_norm",
         qkv: ["attn_q", "attn_k", "attn_v"],
+        fused_qkv: Some("attn_qkv"),
         query_key_norm: ["attn_q_norm", "attn_k_norm"],
+        sinks: &["attn_sinks.weight"],
+        latent: LatentNames {
+            query_down: ["attn_q_a", "attn_q_a_norm"],
+            query_up: "attn_q_b",
+            kv_down: ["attn_kv_a_mqa", "attn_kv_a_norm"],
+            kv_up: "attn_kv_b",
+            head_projections: Some(["attn_k_b", "attn_v_b"]),
+            indexer: ["indexer.attn_q_b", "indexer.attn_k", "indexer.k_norm", "indexer.proj"],
+        },
+        prediction: PredictionNames {
+            input: ["nextn.enorm", "nextn.hnorm", "nextn.eh_proj"],
+            output_norms: ["nextn.shared_head_norm", "layer_output_norm"],
+            vocabulary: ["nextn.embed_tokens", "nextn.shared_head_head"],
+        },
         attention_output: "attn_output",
         ffn_norm: architecture.get_description().gguf_ffn_norm_name,
         dense: ["ffn_gate", "ffn_up", "ffn_down"],
@@ -34,23 +50,23 @@ pub(crate) fn get_tensor_names(architecture: Architecture) -> TensorNames {
 }
 
 /// Reads the keys under an architecture's prefix, and records which it has read.
-struct Hyperparameters<'a> {
-    metadata: &'a Metadata,
-    architecture: Architecture,
+pub(super) struct Hyperparameters<'a> {
+    pub metadata: &'a Metadata,
+    pub architecture: Architecture,
     consumed_keys: RefCell<BTreeSet<&'static str>>,
 }
 
 impl Hyperparameters<'_> {
-    fn consume_key(&self, key: &'static str) -> String {
+    pub fn consume_key(&self, key: &'static str) -> String {
         self.consumed_keys.borrow_mut().insert(key);
         format!("{}.{key}", self.architecture)
     }
 
-    fn get_count(&self, key: &'static str) -> Result<Option<usize>> {
+    pub fn get_count(&self, key: &'static str) -> Result<Option<usize>> {
         self.metadata.get_count(&self.consume_key(key))
     }
 
-    fn get_float(&self, key: &'static str) -> Result<Option<f64>> {
+    pub fn get_float(&self, key: &'static str) -> Result<Option<f64>> {
         self.metadata.get_float(&self.consume_key(key))
     }
 
@@ -59,20 +75,20 @@ impl Hyperparameters<'_> {
     }
 
     /// Writers use both an absent key and 0 for a multiplier that is not set.
-    fn get_multiplier(&self, key: &'static str) -> Result<Option<f64>> {
+    pub fn get_multiplier(&self, key: &'static str) -> Result<Option<f64>> {
         Ok(self.get_float(key)?.filter(|&value| value != 0.0))
     }
 
-    fn require<T>(&self, key: &'static str, get: fn(&Self, &'static str) -> Result<Option<T>>) -> Result<T> {
+    pub fn require<T>(&self, key: &'static str, get: fn(&Self, &'static str) -> Result<Option<T>>) -> Result<T> {
         get(self, key)?.ok_or_else(|| refusal!("metadata key \"{}.{key}\" is missing", self.architecture))
     }
 
-    fn require_count(&self, key: &'static str) -> Result<usize> {
+    pub fn require_count(&self, key: &'static str) -> Result<usize> {
         self.require(key, Self::get_count)
     }
 
     /// Refuses `key` if it is present with a value for which `is_supported` is false.
-    fn restrict_count(&self, key: &'static str, is_supported: impl Fn(usize) -> bool) -> Result<()> {
+    pub fn restrict_count(&self, key: &'static str, is_supported: impl Fn(usize) -> bool) -> Result<()> {
         match self.get_count(key)? {
             Some(value) if !is_supported(value) => {
                 Err(refusal!("{}.{key} = {value} is not supported", self.architecture))
@@ -100,49 +116,55 @@ pub(super) fn read_config(metadata: &Metadata, table: &mut TensorTable) -> Resul
 
     let hidden_size = keys.require_count("embedding_length")?;
     let head_count = keys.require_count("attention.head_count")?;
-    let head_size = keys.get_count("attention.key_length")?.unwrap_or(hidden_size / head_count.max(1));
     let prediction_layer_count = keys.get_count("nextn_predict_layers")?.unwrap_or(0);
+    let layer_count = validate_layer_count(keys.require_count("block_count")?.saturating_sub(prediction_layer_count))?;
     let ffn_size = keys.get_count("feed_forward_length")?.unwrap_or(0);
-    let rope = read_rope(&keys, head_size, table)?;
+    let attention = read_attention(&keys, [layer_count, hidden_size, head_count], table)?;
     let embedding_shape = table.get_shape("token_embd.weight");
     let config = ModelConfig {
         architecture,
-        layer_count: keys.require_count("block_count")?.saturating_sub(prediction_layer_count),
+        layer_count,
         hidden_size,
         head_count,
-        kv_head_count: keys.get_count("attention.head_count_kv")?.unwrap_or(head_count),
-        head_size,
+        kv_head_count: attention.kv_head_count,
+        head_size: attention.head_size,
+        value_size: attention.value_size,
+        attention: attention.kind,
         vocabulary_size: embedding_shape.ok_or_else(|| refusal!("tensor \"token_embd.weight\" is missing"))?[0],
-        context_length: rope.extend_context_length(keys.require_count("context_length")?),
+        context_length: attention.rope.extend_context_length(keys.require_count("context_length")?),
         norm_epsilon: keys.require("attention.layer_norm_rms_epsilon", Hyperparameters::get_float)? as f32,
-        rope: rope.build_rope(head_size)?,
-        attention_scale: keys.get_multiplier("attention.scale")?.unwrap_or(compute_default_attention_scale(head_size))
-            as f32,
+        rope: attention.rope.build_rope(attention.head_size)?,
+        attention_scale: keys.get_multiplier("attention.scale")?.unwrap_or(attention.scale) as f32,
         embedding_multiplier: keys.get_multiplier("embedding_scale")?.unwrap_or(1.0) as f32,
         residual_multiplier: keys.get_multiplier("residual_scale")?.unwrap_or(1.0) as f32,
         logit_multiplier: (1.0 / keys.get_multiplier("logit_scale")?.unwrap_or(1.0)) as f32,
         ffn_size,
-        experts: read_experts(&keys, ffn_size)?,
+        experts: read_experts(&keys, ffn_size, layer_count, table)?,
     };
-    keys.restrict_count("attention.value_length", |size| size == head_size)?;
-    keys.restrict_count("attention.sliding_window", |length| length == 0 || length >= config.context_length)?;
     ensure!(
         keys.get_bool("attention.causal")? != Some(false),
         "{architecture}.attention.causal = false is not supported"
     );
     keys.refuse_unconsumed_keys()?;
     config.validate()?;
+    let mut names = get_tensor_names(architecture);
+    let gate_up = "ffn_gate_up_exps.weight";
+    if table.list_names().any(|name| name.ends_with(gate_up)) {
+        names.experts = ExpertNames::Fused { gate_up, down: "ffn_down_exps.weight" };
+    }
     let schema = TensorSchema {
-        names: get_tensor_names(architecture),
+        names,
         qkv_bias: description.qkv_bias,
         query_key_norm: description.query_key_norm,
         can_tie_output: true,
         prediction_layer_count,
+        prediction_names: None,
+        ignored_prefixes: &[],
     };
     Ok((config, schema))
 }
 
-fn read_rope(keys: &Hyperparameters, head_size: usize, table: &mut TensorTable) -> Result<RopeParameters> {
+pub(super) fn read_rope(keys: &Hyperparameters, head_size: usize, table: &mut TensorTable) -> Result<RopeParameters> {
     let factor =
         keys.get_multiplier("rope.scaling.factor")?.or(keys.get_multiplier("rope.scale_linear")?).unwrap_or(1.0);
     let original_context_length = keys.get_count("rope.scaling.original_context_length")?;
@@ -176,31 +198,51 @@ fn read_rope(keys: &Hyperparameters, head_size: usize, table: &mut TensorTable) 
     })
 }
 
-fn read_experts(keys: &Hyperparameters, dense_ffn_size: usize) -> Result<Option<ExpertConfig>> {
+fn read_experts(
+    keys: &Hyperparameters,
+    dense_ffn_size: usize,
+    layer_count: usize,
+    table: &TensorTable,
+) -> Result<Option<ExpertConfig>> {
     let Some(default_scoring) = keys.architecture.get_description().scoring else {
         keys.restrict_count("expert_count", |count| count == 0)?;
         keys.restrict_count("expert_used_count", |count| count == 0)?;
         return Ok(None);
     };
-    keys.restrict_count("expert_group_count", |count| count <= 1)?;
     keys.restrict_count("expert_gating_func", |function_id| function_id <= 2)?;
+    let scoring = match keys.get_count("expert_gating_func")? {
+        Some(1) => Scoring::Softmax,
+        Some(2) => Scoring::Sigmoid,
+        // DeepSeek V2 shares its architecture name with later models, and has no selection bias.
+        _ if keys.architecture == Architecture::Deepseek2
+            && !table.list_names().any(|name| name.contains("exp_probs_b")) =>
+        {
+            Scoring::Softmax
+        }
+        _ => default_scoring,
+    };
+    // Models with softmax scores rank their groups by another rule.
+    keys.restrict_count("expert_group_count", |count| count <= 1 || scoring == Scoring::Sigmoid)?;
+    let group_count = keys.get_count("expert_group_count")?.unwrap_or(1).max(1);
+    let is_dense = |layer_index: &usize| table.get_shape(&format!("blk.{layer_index}.ffn_gate.weight")).is_some();
     let ffn_size = keys.get_count("expert_feed_forward_length")?.unwrap_or(dense_ffn_size);
     let shared_count = keys.get_count("expert_shared_count")?.unwrap_or(0);
     Ok(Some(ExpertConfig {
         expert_count: keys.require_count("expert_count")?,
         active_count: keys.require_count("expert_used_count")?,
+        group_count,
+        active_group_count: if group_count > 1 { keys.require_count("expert_group_used_count")? } else { 1 },
         ffn_size,
         shared_ffn_size: keys
             .get_count("expert_shared_feed_forward_length")?
             .unwrap_or(shared_count.saturating_mul(ffn_size)),
-        leading_dense_layer_count: keys.get_count("leading_dense_block_count")?.unwrap_or(0),
-        scoring: match keys.get_count("expert_gating_func")? {
-            Some(1) => Scoring::Softmax,
-            Some(2) => Scoring::Sigmoid,
-            _ => default_scoring,
-        },
-        // Files of the softmax architectures do not record this option; their published models all normalize.
-        normalize_weights: keys.get_bool("expert_weights_norm")?.unwrap_or(default_scoring == Scoring::Softmax),
+        leading_dense_layer_count: keys
+            .get_count("leading_dense_block_count")?
+            .unwrap_or_else(|| (0..layer_count).take_while(is_dense).count()),
+        scoring,
+        normalize_weights: keys
+            .get_bool("expert_weights_norm")?
+            .unwrap_or(keys.architecture.get_description().gguf_normalizes_weights),
         weight_scale: keys.get_multiplier("expert_weights_scale")?.unwrap_or(1.0) as f32,
     }))
 }

@@ -130,6 +130,15 @@ impl Metadata {
         self.get_converted(key, "an array of integers", |value| value.convert_elements(MetadataValue::as_integer))
     }
 
+    /// Accepts booleans, and integers that are 0 for false.
+    pub fn get_flags(&self, key: &str) -> Result<Option<Vec<bool>>> {
+        let convert = |value: &MetadataValue| match value {
+            MetadataValue::Bool(flag) => Some(*flag),
+            _ => value.as_integer().map(|integer| integer != 0),
+        };
+        self.get_converted(key, "an array of booleans", |value| value.convert_elements(convert))
+    }
+
     pub fn get_floats(&self, key: &str) -> Result<Option<Vec<f64>>> {
         self.get_converted(key, "an array of numbers", |value| value.convert_elements(MetadataValue::as_float))
     }

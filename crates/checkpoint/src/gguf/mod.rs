@@ -1,5 +1,6 @@
 //! The GGUF format, versions 2 and 3, little-endian.
 
+mod attention;
 mod config;
 mod header;
 mod metadata;
@@ -35,7 +36,15 @@ pub(crate) fn bind_header(header: Header, file: Arc<SourceFile>) -> Result<Model
 
 fn bind_model(split::Parts { stem, metadata, mut table, files, is_realigned }: split::Parts) -> Result<ModelFiles> {
     let (config, schema) = config::read_config(&metadata, &mut table)?;
-    let tensors = bind_tensors(table, &config, &schema)?;
+    let (tensors, prediction_model) = bind_tensors(table, &config, &schema)?;
     let name = metadata.get_string("general.name")?.map_or(stem, str::to_owned);
-    Ok(ModelFiles { name, config, tensors, files, metadata: Some(metadata), is_reinterpreted: is_realigned })
+    Ok(ModelFiles {
+        name,
+        config,
+        tensors,
+        prediction_model,
+        files,
+        metadata: Some(metadata),
+        is_reinterpreted: is_realigned,
+    })
 }

@@ -1,66 +1,32 @@
 //! Translates `config.json` into a [`ModelConfig`]. Defaults are those of the Transformers configuration classes.
 
-use caldera_kernels::RopeLayout;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
+use super::attention::read_attention;
+use super::names::{MULTIMODAL_TENSOR_NAMES, TENSOR_NAMES};
 use super::precedence::remove_unused_members;
-use crate::architecture::{Architecture, Presence};
-use crate::binding::{ExpertNames, TensorNames, TensorSchema};
-use crate::config::{ExpertConfig, ModelConfig, Scoring, compute_default_attention_scale};
+use crate::architecture::{Architecture, AttentionFamily, Presence};
+use crate::binding::TensorSchema;
+use crate::config::{ExpertConfig, ModelConfig, Scoring, validate_layer_count};
 use crate::error::{Result, ensure, refusal};
-use crate::rope::{RopeParameters, RopeScaling, Yarn, compute_yarn_magnitude};
-use crate::tensor::TensorTable;
-
-const TENSOR_NAMES: TensorNames = TensorNames {
-    embedding: "model.embed_tokens",
-    output_norm: "model.norm",
-    output: "lm_head",
-    layer_prefix: "model.layers.",
-    attention_norm: "input_layernorm",
-    qkv: ["self_attn.q_proj", "self_attn.k_proj", "self_attn.v_proj"],
-    query_key_norm: ["self_attn.q_norm", "self_attn.k_norm"],
-    attention_output: "self_attn.o_proj",
-    ffn_norm: "post_attention_layernorm",
-    dense: ["mlp.gate_proj", "mlp.up_proj", "mlp.down_proj"],
-    shared_expert: ["mlp.shared_experts.gate_proj", "mlp.shared_experts.up_proj", "mlp.shared_experts.down_proj"],
-    router: "mlp.gate",
-    selection_bias: "mlp.gate.e_score_correction_bias",
-    experts: ExpertNames::Separate { prefix: "mlp.experts.", names: ["gate_proj", "up_proj", "down_proj"] },
-};
-
-/// The router, gate-up and down names of the layouts that fuse all experts of a layer.
-const FUSED_EXPERT_NAMES: [[&str; 3]; 3] = [
-    ["block_sparse_moe.router.layer", "block_sparse_moe.input_linear.weight", "block_sparse_moe.output_linear.weight"],
-    ["block_sparse_moe.router", "block_sparse_moe.experts.gate_up_proj", "block_sparse_moe.experts.down_proj"],
-    ["mlp.gate", "mlp.experts.gate_up_proj", "mlp.experts.down_proj"],
-];
-
-/// The expert layout depends on the Transformers version that saved the model, not on `config.json`.
-pub(super) fn detect_expert_names(table: &TensorTable, names: &mut TensorNames) {
-    for [router, gate_up, down] in FUSED_EXPERT_NAMES {
-        if table.list_names().any(|name| name.ends_with(gate_up)) {
-            (names.router, names.experts) = (router, ExpertNames::Fused { gate_up, down });
-        }
-    }
-}
 
 /// A JSON object in which `null` equals an omitted member.
-struct Fields<'a>(&'a Map<String, Value>);
+pub(super) struct Fields<'a>(pub &'a Map<String, Value>);
 
 impl Fields<'_> {
-    fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+    pub fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
         let value = self.0.get(key).unwrap_or(&Value::Null);
         Option::deserialize(value).map_err(|error| refusal!("{key}: {error}"))
     }
 
-    fn require<T: DeserializeOwned>(&self, key: &str) -> Result<T> {
+    pub fn require<T: DeserializeOwned>(&self, key: &str) -> Result<T> {
         self.get(key)?.ok_or_else(|| refusal!("{key} is missing"))
     }
 
     /// Refuses `key` if it is present with a value for which `is_supported` is false.
-    fn restrict<T: DeserializeOwned>(&self, key: &str, is_supported: impl Fn(T) -> bool) -> Result<()> {
+    pub fn restrict<T: DeserializeOwned>(&self, key: &str, is_supported: impl Fn(T) -> bool) -> Result<()> {
         ensure!(self.get(key)?.is_none_or(is_supported), "{key} = {} is not supported", self.0[key]);
         Ok(())
     }
@@ -68,7 +34,17 @@ impl Fields<'_> {
 
 /// The third result is whether a member that Transformers does not use would change the configuration.
 pub(super) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, TensorSchema, bool)> {
-    let architecture = Architecture::from_model_type(&Fields(json).require::<String>("model_type")?)?;
+    let model_type: String = Fields(json).require("model_type")?;
+    if model_type == "kimi_k25" {
+        let mut text_json: Map<String, Value> = Fields(json).require("text_config")?;
+        text_json.insert("model_type".to_owned(), "kimi_k2".into());
+        text_json
+            .extend(json.get("tie_word_embeddings").map(|value| ("tie_word_embeddings".to_owned(), value.clone())));
+        let (config, schema, _) = read_config(&text_json)?;
+        let ignored_prefixes = &["vision_tower.", "mm_projector."];
+        return Ok((config, TensorSchema { names: MULTIMODAL_TENSOR_NAMES, ignored_prefixes, ..schema }, false));
+    }
+    let architecture = Architecture::from_model_type(&model_type)?;
     let (config, schema) = read_members(&remove_unused_members(json, architecture), architecture)?;
     let has_conflict = read_members(json, architecture).is_ok_and(|(other_config, _)| other_config != config);
     Ok((config, schema, has_conflict))
@@ -91,33 +67,33 @@ fn read_members(json: &Map<String, Value>, architecture: Architecture) -> Result
     fields.restrict("mlp_bias", |has_bias: bool| !has_bias)?;
     fields.restrict("rope_interleaved", |is_interleaved: bool| !is_interleaved)?;
     fields.restrict("use_sliding_window", |is_sliding: bool| !is_sliding)?;
-    fields.restrict("layer_types", |types: Vec<String>| types.iter().all(|name| name == "full_attention"))?;
 
     let hidden_size: usize = fields.require("hidden_size")?;
     let head_count: usize = fields.require("num_attention_heads")?;
-    let default_head_size = if architecture == Architecture::Qwen3 { 128 } else { hidden_size / head_count.max(1) };
-    let head_size = fields.get("head_dim")?.unwrap_or(default_head_size);
     let context_length = fields.require("max_position_embeddings")?;
     let ffn_size = fields.require("intermediate_size")?;
-    let rope = read_rope(&fields, architecture, head_size, context_length)?;
+    let layer_count = validate_layer_count(fields.require("num_hidden_layers")?)?;
+    let attention = read_attention(&fields, architecture, [layer_count, hidden_size, head_count])?;
+    let is_mimo = architecture == Architecture::Mimo2;
     let is_granite = architecture == Architecture::GraniteMoe;
     let get_multiplier = |key| fields.get::<f64>(key).map(|value| value.filter(|_| is_granite).unwrap_or(1.0));
     let config = ModelConfig {
         architecture,
-        layer_count: fields.require("num_hidden_layers")?,
+        layer_count,
         hidden_size,
         head_count,
-        kv_head_count: fields.get("num_key_value_heads")?.unwrap_or(head_count),
-        head_size,
+        kv_head_count: attention.kv_head_count,
+        head_size: attention.head_size,
+        value_size: attention.value_size,
+        attention: attention.kind,
         vocabulary_size: fields.require("vocab_size")?,
-        context_length: rope.extend_context_length(context_length),
-        norm_epsilon: fields.require("rms_norm_eps")?,
-        rope: rope.build_rope(head_size)?,
-        attention_scale: if is_granite {
-            get_multiplier("attention_multiplier")?
-        } else {
-            compute_default_attention_scale(head_size)
-        } as f32,
+        context_length: attention.rope.extend_context_length(context_length),
+        norm_epsilon: fields
+            .get("rms_norm_eps")?
+            .or(is_mimo.then_some(1e-5))
+            .map_or_else(|| fields.require("rms_norm_eps"), Ok)?,
+        rope: attention.rope.build_rope(attention.head_size)?,
+        attention_scale: if is_granite { get_multiplier("attention_multiplier")? } else { attention.scale } as f32,
         embedding_multiplier: get_multiplier("embedding_multiplier")? as f32,
         residual_multiplier: get_multiplier("residual_multiplier")? as f32,
         logit_multiplier: (1.0 / get_multiplier("logits_scaling")?) as f32,
@@ -125,7 +101,7 @@ fn read_members(json: &Map<String, Value>, architecture: Architecture) -> Result
         experts: architecture
             .get_description()
             .scoring
-            .map(|scoring| read_experts(&fields, architecture, scoring, ffn_size))
+            .map(|scoring| read_experts(&fields, architecture, scoring, ffn_size, layer_count))
             .transpose()?,
     };
     config.validate()?;
@@ -140,68 +116,21 @@ fn read_members(json: &Map<String, Value>, architecture: Architecture) -> Result
         names: TENSOR_NAMES,
         qkv_bias: resolve_presence(architecture.get_description().qkv_bias, "attention_bias")?,
         query_key_norm: resolve_presence(architecture.get_description().query_key_norm, "use_qk_norm")?,
-        can_tie_output: fields.get("tie_word_embeddings")?.unwrap_or(false),
-        prediction_layer_count: fields.get("num_nextn_predict_layers")?.or(fields.get("num_mtp_layers")?).unwrap_or(0),
+        can_tie_output: fields.get("tie_word_embeddings")?.unwrap_or(architecture == Architecture::SmolLm3),
+        prediction_layer_count: fields
+            .get("num_nextn_predict_layers")?
+            .or(fields.get("num_mtp_layers")?)
+            .unwrap_or(usize::from(has_deepseek_routing(architecture))),
+        prediction_names: is_mimo.then_some(["model.mtp.layers.0.", "pre_mlp_layernorm"]),
+        ignored_prefixes: if is_mimo { &["model.mtp."] } else { &[] },
     };
     Ok((config, schema))
 }
 
-fn read_rope(
-    fields: &Fields,
-    architecture: Architecture,
-    head_size: usize,
-    context_length: usize,
-) -> Result<RopeParameters> {
-    // Transformers 5 moved `rope_scaling`, `rope_theta` and `partial_rotary_factor` into `rope_parameters`.
-    let mut members: Map<String, Value> = fields.get("rope_parameters")?.unwrap_or_default();
-    members.extend(fields.get::<Map<String, Value>>("rope_scaling")?.unwrap_or_default());
-    let rope = Fields(&members);
-    let get_number = |key| -> Result<Option<f64>> { Ok(rope.get(key)?.or(fields.get(key)?)) };
-    let get_nonzero = |key| rope.get::<f64>(key).map(|value| value.filter(|&value| value != 0.0));
-    let original_context_length = get_number("original_max_position_embeddings")?.unwrap_or(context_length as f64);
-    let scaling = match rope.get::<String>("rope_type")?.or(rope.get("type")?).as_deref() {
-        None | Some("default") => RopeScaling::None,
-        Some("linear") => RopeScaling::Linear { factor: rope.require("factor")? },
-        Some("llama3") => RopeScaling::Llama3 {
-            factor: rope.require("factor")?,
-            low_frequency_factor: rope.require("low_freq_factor")?,
-            high_frequency_factor: rope.require("high_freq_factor")?,
-            original_context_length,
-        },
-        Some("yarn") => {
-            let factor = rope.get("factor")?.unwrap_or(context_length as f64 / original_context_length);
-            let default_magnitude = match get_nonzero("mscale")?.zip(get_nonzero("mscale_all_dim")?) {
-                Some((scale, all_scale)) => {
-                    compute_yarn_magnitude(factor, scale) / compute_yarn_magnitude(factor, all_scale)
-                }
-                None => compute_yarn_magnitude(factor, 1.0),
-            };
-            RopeScaling::Yarn(Yarn {
-                factor,
-                original_context_length,
-                beta_fast: get_nonzero("beta_fast")?,
-                beta_slow: get_nonzero("beta_slow")?,
-                is_truncated: rope.get("truncate")?.unwrap_or(true),
-                magnitude: rope.get("attention_factor")?.unwrap_or(default_magnitude),
-            })
-        }
-        Some(name) => {
-            return Err(refusal!("unsupported RoPE scaling type {name:?} (supported: default, linear, llama3, yarn)"));
-        }
-    };
-    let is_partial = architecture == Architecture::Glm4Moe;
-    let rotary_fraction = get_number("partial_rotary_factor")?.unwrap_or(if is_partial { 0.5 } else { 1.0 });
-    ensure!(
-        is_partial || rotary_fraction == 1.0,
-        "partial_rotary_factor = {rotary_fraction} is not supported for architecture {architecture}"
-    );
-    Ok(RopeParameters {
-        layout: RopeLayout::Halves,
-        base: get_number("rope_theta")?.unwrap_or(10_000.0),
-        rotary_size: (head_size as f64 * rotary_fraction) as usize,
-        scaling,
-        divisors: None,
-    })
+/// Returns whether the configuration has `first_k_dense_replace` and `n_shared_experts`.
+fn has_deepseek_routing(architecture: Architecture) -> bool {
+    architecture == Architecture::Glm4Moe
+        || matches!(architecture.get_description().attention, AttentionFamily::Latent { .. })
 }
 
 fn read_experts(
@@ -209,21 +138,41 @@ fn read_experts(
     architecture: Architecture,
     scoring: Scoring,
     dense_ffn_size: usize,
+    layer_count: usize,
 ) -> Result<ExpertConfig> {
-    fields.restrict("n_group", |count: usize| count <= 1)?;
     fields.restrict("decoder_sparse_step", |step: usize| step == 1)?;
     fields.restrict("mlp_only_layers", |layers: Vec<usize>| layers.is_empty())?;
+    // The defaults of the leading dense layers, the groups, the active groups and the weight scale.
+    let defaults = match architecture {
+        Architecture::Glm4Moe | Architecture::Mimo2 => (1, 1, 1, 1.0),
+        Architecture::GlmDsa => (3, 1, 1, 2.5),
+        Architecture::Deepseek2 | Architecture::Deepseek32 => (3, 8, 4, 2.5),
+        _ => (0, 1, 1, 1.0),
+    };
+    let mut leading_dense_layer_count = fields.get("first_k_dense_replace")?.unwrap_or(defaults.0);
+    if matches!(architecture, Architecture::Deepseek32 | Architecture::GlmDsa | Architecture::Mimo2)
+        && let Some(types) = fields.get::<Vec<String>>("mlp_layer_types")?
+    {
+        leading_dense_layer_count = types.iter().take_while(|&name| name == "dense").count();
+        ensure!(
+            types.len() >= layer_count && types[leading_dense_layer_count..].iter().all(|name| name == "sparse"),
+            "mlp_layer_types = {types:?} is not supported: all dense layers must come first"
+        );
+    }
     let expert_count = fields.get("num_experts")?.or(fields.get("n_routed_experts")?);
     let ffn_size = fields.get("moe_intermediate_size")?.unwrap_or(dense_ffn_size);
-    let glm_default = usize::from(architecture == Architecture::Glm4Moe);
+    let shared_count = fields.get("n_shared_experts")?.unwrap_or(usize::from(has_deepseek_routing(architecture)));
+    let group_count = fields.get("n_group")?.unwrap_or(defaults.1).max(1);
     Ok(ExpertConfig {
         expert_count: expert_count.map_or_else(|| fields.require("num_local_experts"), Ok)?,
         active_count: fields.require("num_experts_per_tok")?,
+        group_count,
+        active_group_count: if group_count > 1 { fields.get("topk_group")?.unwrap_or(defaults.2) } else { 1 },
         ffn_size,
-        shared_ffn_size: ffn_size.saturating_mul(fields.get("n_shared_experts")?.unwrap_or(glm_default)),
-        leading_dense_layer_count: fields.get("first_k_dense_replace")?.unwrap_or(glm_default),
+        shared_ffn_size: ffn_size.saturating_mul(shared_count),
+        leading_dense_layer_count,
         scoring,
         normalize_weights: fields.get("norm_topk_prob")?.unwrap_or(architecture != Architecture::Qwen3Moe),
-        weight_scale: fields.get("routed_scaling_factor")?.unwrap_or(1.0),
+        weight_scale: fields.get("routed_scaling_factor")?.unwrap_or(defaults.3),
     })
 }

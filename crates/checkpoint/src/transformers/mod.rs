@@ -1,6 +1,8 @@
 //! Model directories in the Transformers layout: `config.json` and safetensors files.
 
+mod attention;
 mod config;
+mod names;
 mod precedence;
 mod safetensors;
 
@@ -35,9 +37,18 @@ pub(crate) fn open_model(directory: &Path) -> Result<ModelFiles> {
         safetensors::read_entries(&file)?.into_iter().try_for_each(|entry| table.insert(entry, &file))?;
         files.push(file);
     }
-    config::detect_expert_names(&table, &mut schema.names);
-    let tensors = bind_tensors(table, &config, &schema).map_err(|error| error.add_path(directory))?;
-    Ok(ModelFiles { name: get_directory_name(directory), config, tensors, files, metadata: None, is_reinterpreted })
+    names::detect_expert_names(&table, &mut schema.names);
+    let (tensors, prediction_model) =
+        bind_tensors(table, &config, &schema).map_err(|error| error.add_path(directory))?;
+    Ok(ModelFiles {
+        name: get_directory_name(directory),
+        config,
+        tensors,
+        prediction_model,
+        files,
+        metadata: None,
+        is_reinterpreted,
+    })
 }
 
 fn read_json<T: DeserializeOwned>(file: &SourceFile, offset: u64, byte_count: u64) -> Result<T> {

@@ -7,8 +7,9 @@ use crate::architecture::Architecture;
 /// Returns `json` without the members that Transformers overrides or ignores for `architecture`.
 pub(super) fn remove_unused_members(json: &Map<String, Value>, architecture: Architecture) -> Map<String, Value> {
     let mut json = json.clone();
-    json.retain(|_, value| !value.is_null());
-    if json.get("rope_scaling").and_then(Value::as_object).is_some_and(|members| !members.is_empty())
+    json.retain(|key, value| !value.is_null() || key == "attention_value_scale");
+    if architecture != Architecture::Mimo2
+        && json.get("rope_scaling").and_then(Value::as_object).is_some_and(|members| !members.is_empty())
         && let Some(base) = json.remove("rope_parameters").as_ref().and_then(|members| members.get("rope_theta"))
         && !json.contains_key("rope_theta")
         && json["rope_scaling"].get("rope_theta").is_none()
@@ -52,6 +53,8 @@ fn list_ignored_routing_keys(architecture: Architecture) -> &'static [&'static s
             "mlp_only_layers",
         ],
         Architecture::Glm4Moe => &["num_experts", "decoder_sparse_step", "mlp_only_layers"],
+        Architecture::Mimo2 => &["num_experts", "n_shared_experts", "first_k_dense_replace"],
+        Architecture::Deepseek2 => &["num_experts"],
         _ => &[],
     }
 }

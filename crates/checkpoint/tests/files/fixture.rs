@@ -78,7 +78,7 @@ pub fn list_matrices(checkpoint: &Checkpoint) -> Vec<&Tensor> {
     let tensors = checkpoint.get_tensors();
     let mut matrices = vec![&tensors.embedding, &tensors.output];
     for layer in &tensors.layers {
-        matrices.extend(layer.qkv.iter().chain([&layer.output]));
+        matrices.extend(layer.list_attention_matrices());
         matrices.extend(layer.dense.iter().chain(&layer.experts).flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]));
     }
     matrices

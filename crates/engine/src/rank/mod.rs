@@ -130,8 +130,8 @@ impl Rank {
         if page_count == 0 {
             return Err(LoadError::KvMemoryTooSmall { byte_count, page_byte_count });
         }
-        let kv_cache =
-            KvCache::new(kv_shape, page_count).map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
+        let kv_cache = KvCache::new(kv_shape.clone(), page_count)
+            .map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
 
         let monitor = Arc::new(RankMonitor::default());
         {

@@ -69,19 +69,19 @@ impl CostModel {
     /// `core_count` is the number of compute threads in the group.
     pub fn new(config: &ModelConfig, core_count: usize) -> Self {
         let (layer_count, hidden_size) = (config.layer_count as f64, config.hidden_size as f64);
-        let query_size = (config.head_count * config.head_size) as f64;
-        let kv_size = (config.kv_head_count * config.head_size) as f64;
+        let (context_value_count, context_product_count) = config.count_context_work();
         let (active_channel_count, expert_channel_count) = match &config.experts {
             Some(experts) => (experts.active_count * experts.ffn_size, experts.expert_count * experts.ffn_size),
             None => (config.ffn_size, 0),
         };
-        let row_weight_count = hidden_size * (2.0 * (query_size + kv_size) + 3.0 * active_channel_count as f64);
+        let row_weight_count =
+            config.count_attention_weights() as f64 + hidden_size * 3.0 * active_channel_count as f64;
         let lower_bounds = [
             layer_count * row_weight_count / 2.0 / PEAK_BYTES_PER_NS,
             layer_count * row_weight_count / PEAK_MULTIPLICATIONS_PER_NS,
             hidden_size * config.vocabulary_size as f64 / PEAK_MULTIPLICATIONS_PER_NS,
-            layer_count * 2.0 * kv_size / PEAK_BYTES_PER_NS,
-            layer_count * 2.0 * query_size / PEAK_MULTIPLICATIONS_PER_NS,
+            context_value_count as f64 / PEAK_BYTES_PER_NS,
+            context_product_count as f64 / PEAK_MULTIPLICATIONS_PER_NS,
             layer_count * 1.5 * hidden_size * expert_channel_count as f64 / PEAK_BYTES_PER_NS,
         ]
         .map(|single_core_ns| single_core_ns / core_count as f64);

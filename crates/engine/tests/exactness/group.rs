@@ -10,7 +10,7 @@ use caldera_engine::{
     EpochError, Generation, GenerationEvent, Numerics, Rank, RankOptions, Refusal, RequestTag, SchedulerHandle,
     SchedulerOptions, SchedulerStatistics, create_scheduler,
 };
-use caldera_kernels::{Kernels, KvShape, KvType};
+use caldera_kernels::{Kernels, KvType};
 use caldera_model::Partition;
 use caldera_system::{PoolOptions, WaitPolicy};
 
@@ -151,12 +151,7 @@ impl Group {
     fn load_rank(&self, model: &TestModel, rank: usize) -> Rank {
         let (config, rank_count) = (model.checkpoint.get_config(), self.topology.get_rank_count());
         let partition = Partition::new(config, rank_count).unwrap();
-        let kv_shape = KvShape {
-            kv_type: KvType::default(),
-            layer_count: config.layer_count,
-            kv_head_count: partition.get_share(rank).kv_heads.len(),
-            head_size: config.head_size,
-        };
+        let kv_shape = config.get_kv_shape(KvType::default(), partition.get_share(rank).kv_heads.len());
         let options = RankOptions {
             rank,
             work_shares: self.work_shares.clone(),

@@ -18,14 +18,18 @@ use rand_chacha::ChaCha8Rng;
 use crate::model::{MODEL_NAMES, TestModel, create_token_ids};
 
 /// BLAKE3 of the little-endian logits, for `Precision::ALL` and `MODEL_NAMES`. A change requires a new numerics version.
-const GOLDEN_HASHES: [[&str; 2]; 2] = [
+const GOLDEN_HASHES: [[&str; MODEL_NAMES.len()]; 2] = [
     [
         "acf83b96226488fe96b3ab5c6ac9334cb5ea0eea987aa1cea097a1f8c4879f97",
         "8318601d92b8057673e07695d1ccb18ca601b0aaf699a2bdf133afc0d4ffe20c",
+        "6d69f0008f91f4ce284ca10fc1c742984fe719e510e8fe1c51e15af70aeab9cc",
+        "b2a96759ab75df95b9bf1da5cf4ebe49a6c79fc3d6aa10de4272246df60c22ee",
     ],
     [
         "94a9c655e33ff286df234ddc1df84b68ab1a11d99d21922d5c82dda08575783e",
         "80e14406cc0d0a091816b9c521125a4b10a1f87ce529d4cf4009085f7d0cd613",
+        "9221a6de7fa86a258f7834578c0c87e609961926bc0ecae941b756dc418f1d2a",
+        "99e4a0d95b84bbd956e37fa60fb534e2c1bd80b8886909cf524cc326491337dc",
     ],
 ];
 /// Sequence 0 exceeds a chunk of 512 tokens and two attention spans.
@@ -99,10 +103,16 @@ fn create_sequences(is_prefix_cached: bool) -> [Sequence; 3] {
     sequences
 }
 
-fn plan_steps<'a>(scenario: &Scenario, sequences: &'a [Sequence; 3]) -> Vec<Step<'a>> {
+fn plan_steps<'a>(model: &TestModel, scenario: &Scenario, sequences: &'a [Sequence; 3]) -> Vec<Step<'a>> {
     let mut positions = sequences.each_ref().map(|sequence| sequence.cached_token_count);
     let mut rng = scenario.shuffle_seed.map(ChaCha8Rng::seed_from_u64);
-    let mut attention_splits = scenario.attention_splits.iter().copied().cycle();
+    // Latent attention is always split by heads.
+    let splits = if model.checkpoint.get_config().get_latent().is_some() {
+        &[AttentionSplit::Heads][..]
+    } else {
+        &scenario.attention_splits
+    };
+    let mut attention_splits = splits.iter().copied().cycle();
     let plan_step = || {
         let is_ready = |&index: &usize| {
             positions[index] < SEQUENCE_LENGTHS[index] && positions[0] >= sequences[index].cached_token_count
@@ -178,7 +188,8 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
 
 fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
     let (config, sequences) = (model.checkpoint.get_config(), create_sequences(scenario.is_prefix_cached));
-    let (partition, steps) = (Partition::new(config, scenario.rank_count).unwrap(), plan_steps(scenario, &sequences));
+    let (partition, steps) =
+        (Partition::new(config, scenario.rank_count).unwrap(), plan_steps(model, scenario, &sequences));
     let topology = Topology::mesh(scenario.rank_count).unwrap();
     let communicators = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);
     let load_and_run = |rank: usize, mut communicator| {

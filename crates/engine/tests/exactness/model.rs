@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::NamedTempFile;
 
-pub const MODEL_NAMES: [&str; 2] = ["tiny", "tiny-moe"];
+pub const MODEL_NAMES: [&str; 4] = ["tiny", "tiny-moe", "tiny-sparse", "tiny-windowed"];
 pub const VOCABULARY_SIZE: usize = 2048;
 
 pub type Token = (u32, Option<TokenLogprobs>);

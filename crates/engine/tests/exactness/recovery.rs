@@ -49,9 +49,10 @@ fn replaced_ranks_get_full_pages_from_their_replicas_and_only_the_last_page_is_r
 }
 
 #[test]
-fn everything_is_recomputed_after_both_replicas_are_lost() {
+fn everything_is_recomputed_after_all_replicas_of_a_kv_head_are_lost() {
     for model in MODEL_NAMES.map(TestModel::generate) {
-        assert_eq!(resume_after_replacing(&model, &[2, 3]), (0, list_context_lengths().sum()));
+        let ranks = if model.checkpoint.get_config().get_latent().is_some() { 0..8 } else { 2..4 };
+        assert_eq!(resume_after_replacing(&model, &Vec::from_iter(ranks)), (0, list_context_lengths().sum()));
     }
 }
 

@@ -24,6 +24,8 @@ pub struct AttentionInput<'a> {
     pub query_norm: Option<&'a [f32]>,
     pub key_norm: Option<&'a [f32]>,
     pub epsilon: f32,
+    /// False for a layer without RoPE.
+    pub is_rotated: bool,
 }
 
 impl Kernels {
@@ -45,7 +47,7 @@ impl Kernels {
         let shape = &step.shape;
         let row_width = (shape.query_head_kv_heads.len() + 2 * shape.kv_head_count) * shape.head_size;
         assert_eq!(plan.scratches.len(), pool.get_thread_count(), "the plan was prepared for another thread count");
-        assert_eq!(cache.get_shape().get_group_layout(), step.layout, "the cache and the plan differ in format");
+        assert_eq!(cache.get_group_layout(layer_index), step.layout, "the cache and the plan differ in format");
         assert_eq!(cache.get_shape().kv_head_count, shape.kv_head_count, "the cache and the plan differ in KV heads");
         assert!(input.qkv.len() >= step.row_count * row_width, "qkv has fewer than {} rows", step.row_count);
         assert!(input.bias.is_none_or(|bias| bias.len() == row_width), "bias must have {row_width} values");
@@ -60,9 +62,8 @@ impl Kernels {
             step,
             input,
             row_width,
-            layer_index,
             call_index: *plan.call_count,
-            page_map: cache.get_page_map(),
+            page_map: cache.get_page_map(layer_index),
             cache: SharedSlice::new(cache.get_bytes_mut()),
             queues: &plan.queues,
             merge_positions: &plan.merge_positions,
@@ -89,7 +90,6 @@ pub(super) struct Call<'a> {
     pub(super) step: &'a StepData,
     pub(super) input: AttentionInput<'a>,
     pub(super) row_width: usize,
-    pub(super) layer_index: usize,
     /// Counts the calls since `AttentionPlan::prepare`, from 1.
     pub(super) call_index: u64,
     pub(super) page_map: PageMap,

@@ -162,26 +162,10 @@ impl<'a> HeadBatch<'a> {
         }
     }
 
-    /// Applies the unnormalized Walsh-Hadamard transform, which spreads outlier channels before quantization.
-    /// Applying it twice multiplies a head by `get_hadamard_order`.
     #[inline(always)]
     pub(super) fn apply_hadamard<S: Simd>(&mut self, simd: S) {
         for head_index in 0..self.head_count {
-            let lines = self.get_head(head_index);
-            for line in lines.iter_mut() {
-                let vector = apply_butterflies::<S, 1>(simd, simd.load_f32(&line.0));
-                let vector = apply_butterflies::<S, 4>(simd, apply_butterflies::<S, 2>(simd, vector));
-                line.0 = simd.to_array_f32(apply_butterflies::<S, 8>(simd, vector));
-            }
-            for stage in 0..lines.len().trailing_zeros() {
-                for pair_index in 0..lines.len() / 2 {
-                    let low_index = pair_index + (pair_index >> stage << stage);
-                    let high_index = low_index + (1 << stage);
-                    let (low, high) = (simd.load_f32(&lines[low_index].0), simd.load_f32(&lines[high_index].0));
-                    lines[low_index].0 = simd.to_array_f32(simd.add_f32(low, high));
-                    lines[high_index].0 = simd.to_array_f32(simd.sub_f32(low, high));
-                }
-            }
+            transform_hadamard(simd, self.get_head(head_index));
         }
     }
 
@@ -285,6 +269,26 @@ impl<'a> HeadBatch<'a> {
             *magnitude = f32::from_bits(simd.reduce_max_i32(maxima) as u32);
         }
         magnitudes
+    }
+}
+
+/// Applies the unnormalized Walsh-Hadamard transform, which spreads outlier channels before quantization.
+/// Applying it twice multiplies a head by `get_hadamard_order`.
+#[inline(always)]
+pub(super) fn transform_hadamard<S: Simd>(simd: S, lines: &mut [Line]) {
+    for line in lines.iter_mut() {
+        let vector = apply_butterflies::<S, 1>(simd, simd.load_f32(&line.0));
+        let vector = apply_butterflies::<S, 4>(simd, apply_butterflies::<S, 2>(simd, vector));
+        line.0 = simd.to_array_f32(apply_butterflies::<S, 8>(simd, vector));
+    }
+    for stage in 0..lines.len().trailing_zeros() {
+        for pair_index in 0..lines.len() / 2 {
+            let low_index = pair_index + (pair_index >> stage << stage);
+            let high_index = low_index + (1 << stage);
+            let (low, high) = (simd.load_f32(&lines[low_index].0), simd.load_f32(&lines[high_index].0));
+            lines[low_index].0 = simd.to_array_f32(simd.add_f32(low, high));
+            lines[high_index].0 = simd.to_array_f32(simd.sub_f32(low, high));
+        }
     }
 }
 

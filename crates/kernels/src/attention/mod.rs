@@ -25,14 +25,19 @@ mod schedule;
 mod softmax;
 #[allow(unsafe_code)]
 mod span;
+mod token_major;
 #[allow(unsafe_code)]
 mod worker;
 
-pub use cache::{KvCache, KvCommitter, KvPageSizeError, KvShape};
+pub use cache::{KvCache, KvCommitter, KvLayer, KvPageSizeError, KvShape};
 pub use execute::AttentionInput;
 pub use format::{KvType, KvTypeError};
 pub use plan::{AttentionPlan, AttentionSequence, AttentionShape};
 pub use rope::{Rope, RopeLayout};
+pub use token_major::{
+    AttendedTokens, HeadLayout, HeadSource, IndexQueries, MAX_TOKEN_MAJOR_SIZE, Norm, RopeTable, TokenBatch,
+    TokenInput, TokenMajorShape, TokenQueries, TokenSelections, TokenSequence,
+};
 
 use crate::simd::Line;
 

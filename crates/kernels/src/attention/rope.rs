@@ -22,6 +22,12 @@ pub struct Rope {
 }
 
 impl Rope {
+    /// Returns the sine and the cosine, times the magnitude.
+    pub(super) fn compute_rotation(&self, position: usize, frequency: f64) -> [f32; 2] {
+        let (sine, cosine) = libm::sincos(position as f64 * frequency);
+        [sine, cosine].map(|value| (value * f64::from(self.magnitude)) as f32)
+    }
+
     /// Writes the cosine of each channel to the first half of `table` and its signed sine to the second half, such
     /// that a channel becomes `channel * cosine + partner * sine`.
     pub(super) fn write_table(&self, position: usize, table: &mut [Line]) {
@@ -35,8 +41,7 @@ impl Rope {
                 RopeLayout::Interleaved => (2 * pair_index, 2 * pair_index + 1),
                 RopeLayout::Halves => (pair_index, pair_index + pair_count),
             };
-            let (sine, cosine) = libm::sincos(position as f64 * frequency);
-            let [sine, cosine] = [sine, cosine].map(|value| (value * f64::from(self.magnitude)) as f32);
+            let [sine, cosine] = self.compute_rotation(position, *frequency);
             (cosines[first], cosines[second]) = (cosine, cosine);
             (sines[first], sines[second]) = (-sine, sine);
         }

@@ -50,7 +50,9 @@ impl Call<'_> {
         if let Some(weights) = norm {
             batch.apply_rms_norm(simd, weights, self.input.epsilon);
         }
-        batch.apply_rope(simd, &self.step.shape.rope, &self.step.rope_tables, rows);
+        if self.input.is_rotated {
+            batch.apply_rope(simd, &self.step.shape.rope, &self.step.rope_tables, rows);
+        }
         batch.apply_hadamard(simd);
     }
 
@@ -71,7 +73,7 @@ impl Call<'_> {
 
             let (page_map, layout) = (self.page_map, *layout);
             for ((job, key), value) in jobs.iter().zip(&scratch.keys).zip(&scratch.values) {
-                let page_start = page_map.get_range(self.layer_index, job.kv_head, job.page).start;
+                let page_start = page_map.get_range(job.kv_head, job.page).start;
                 let start = page_start + job.group_index * layout.byte_count;
                 // SAFETY: `prepare` checked that the page occurs once in the batch, and gave all stores to this group
                 // to one thread. Any other thread that reads the group first waits for this thread.

@@ -185,11 +185,11 @@ impl<'a, S: Simd> Worker<'a, S> {
             call.queues.wait_for_all_threads(call.call_index, call.wait_policy);
         }
         // Local copies let the compiler hoist the part of the address that all pages share.
-        let (page_map, layer_index, kv_head) = (call.page_map, call.layer_index, job.kv_head);
+        let (page_map, kv_head) = (call.page_map, job.kv_head);
         SpanGroups::new(
             layout,
             job.list_pages(&call.step.pages, layout).map(|(page, byte_count)| {
-                let start = page_map.get_range(layer_index, kv_head, page).start;
+                let start = page_map.get_range(kv_head, page).start;
                 // SAFETY: any store to this page has ended, either on this thread or before `wait_for_all_threads`.
                 unsafe { call.cache.get(start..start + byte_count) }
             }),

@@ -124,6 +124,17 @@ unsafe impl Simd for Avx2 {
             transmute::<__m256i, [i16; LANE_COUNT]>(pack_to_i16(vector))
         }
         interleave_to_i16(left: Self::I32, right: Self::I32) -> Self::I32 { map_parts!(_mm256_packs_epi32; left, right) }
+        zip_i16(first: Self::I32, second: Self::I32) -> [Self::I32; 2] {
+            [map_parts!(_mm256_unpacklo_epi16; first, second), map_parts!(_mm256_unpackhi_epi16; first, second)]
+        }
+        widen_i8_to_i16(bytes: &[u8; 2 * LANE_COUNT]) -> Self::I32 {
+            let halves = [_mm_loadu_si128(bytes.as_ptr().cast()), _mm_loadu_si128(bytes[16..].as_ptr().cast())];
+            map_parts!(_mm256_cvtepi8_epi16; halves)
+        }
+        add_adjacent_i32(left: Self::I32, right: Self::I32) -> Self::I32 {
+            let sums = [_mm256_hadd_epi32(left[0], left[1]), _mm256_hadd_epi32(right[0], right[1])];
+            map_parts!(_mm256_permute4x64_epi64::<0b11_01_10_00>; sums)
+        }
         dot_u7_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             map_parts!(add_byte_products; sums, unsigned, signed)
         }

@@ -97,6 +97,17 @@ unsafe impl Simd for Avx512 {
             transmute::<__m256i, [i16; LANE_COUNT]>(_mm512_cvtepi32_epi16(vector))
         }
         interleave_to_i16(left: __m512i, right: __m512i) -> __m512i { _mm512_packs_epi32(left, right) }
+        zip_i16(first: __m512i, second: __m512i) -> [__m512i; 2] {
+            [_mm512_unpacklo_epi16(first, second), _mm512_unpackhi_epi16(first, second)]
+        }
+        widen_i8_to_i16(bytes: &[u8; 2 * LANE_COUNT]) -> __m512i {
+            _mm512_cvtepi8_epi16(_mm256_loadu_si256(bytes.as_ptr().cast()))
+        }
+        add_adjacent_i32(left: __m512i, right: __m512i) -> __m512i {
+            let even = _mm512_setr_epi32(0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30);
+            let odd = _mm512_add_epi32(even, _mm512_set1_epi32(1));
+            _mm512_add_epi32(_mm512_permutex2var_epi32(left, even, right), _mm512_permutex2var_epi32(left, odd, right))
+        }
         dot_offset_i8(sums: __m512i, biased: __m512i, signed: __m512i) -> __m512i {
             _mm512_dpbusd_epi32(sums, biased, signed)
         }

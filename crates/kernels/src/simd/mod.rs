@@ -97,6 +97,13 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     fn narrow_to_i16(self, vector: Self::I32) -> [i16; LANE_COUNT];
     /// Narrows like `narrow_to_i16`, and alternates runs of 4 lanes: `left[0..4]`, `right[0..4]`, `left[4..8]`, ...
     fn interleave_to_i16(self, left: Self::I32, right: Self::I32) -> Self::I32;
+    /// Pairs the `i16` of both vectors. Of each run of 8, the first result has the first 4, and the second the others.
+    /// So the results of `interleave_to_i16` become the lanes of its `left` and those of its `right`.
+    fn zip_i16(self, first: Self::I32, second: Self::I32) -> [Self::I32; 2];
+    /// Sign-extends 32 `i8` to 32 `i16`.
+    fn widen_i8_to_i16(self, bytes: &[u8; 2 * LANE_COUNT]) -> Self::I32;
+    /// Returns the sums of lanes `2i` and `2i + 1` of `left`, followed by those of `right`.
+    fn add_adjacent_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
 
     /// Adds to each lane the dot product of its 4 unsigned bytes, which are at most 127, and its 4 signed bytes.
     /// The default is correct only for a `DOT_OFFSET` of 128.

@@ -113,6 +113,19 @@ unsafe impl Simd for Neon {
             let low_halves = map_parts!(vmovn_s32; left);
             transmute::<[int16x8_t; 4], [int32x4_t; 4]>(map_parts!(vmovn_high_s32; low_halves, right))
         }
+        zip_i16(first: Self::I32, second: Self::I32) -> [Self::I32; 2] {
+            let (first, second) = (map_parts!(vreinterpretq_s16_s32; first), map_parts!(vreinterpretq_s16_s32; second));
+            let pairs = [map_parts!(vzip1q_s16; first, second), map_parts!(vzip2q_s16; first, second)];
+            transmute::<[[int16x8_t; 4]; 2], [Self::I32; 2]>(pairs)
+        }
+        widen_i8_to_i16(bytes: &[u8; 2 * LANE_COUNT]) -> Self::I32 {
+            let quarters = transmute::<[u8; 2 * LANE_COUNT], [int8x8_t; 4]>(*bytes);
+            transmute::<[int16x8_t; 4], Self::I32>(map_parts!(vmovl_s8; quarters))
+        }
+        add_adjacent_i32(left: Self::I32, right: Self::I32) -> Self::I32 {
+            let (even, odd) = ([left[0], left[2], right[0], right[2]], [left[1], left[3], right[1], right[3]]);
+            map_parts!(vpaddq_s32; even, odd)
+        }
         dot_u7_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             map_parts!(emit_sdot; sums, unsigned, signed)
         }

@@ -89,6 +89,22 @@ unsafe impl Simd for Portable {
     }
 
     #[inline]
+    fn zip_i16(self, first: Self::I32, second: Self::I32) -> [Self::I32; 2] {
+        let halves: [[i16; 2 * LANE_COUNT]; 2] = bytemuck::cast([first, second]);
+        from_fn(|part| from_fn(|lane| bytemuck::cast(halves.map(|halves| halves[lane / 4 * 8 + part * 4 + lane % 4]))))
+    }
+
+    #[inline]
+    fn widen_i8_to_i16(self, bytes: &[u8; 2 * LANE_COUNT]) -> Self::I32 {
+        bytemuck::cast(bytes.map(|byte| i16::from(byte as i8)))
+    }
+
+    #[inline]
+    fn add_adjacent_i32(self, left: Self::I32, right: Self::I32) -> Self::I32 {
+        bytemuck::cast::<_, [[i32; 2]; LANE_COUNT]>([left, right]).map(|[even, odd]| even.wrapping_add(odd))
+    }
+
+    #[inline]
     fn convert_to_f32(self, vector: Self::I32) -> Self::F32 {
         vector.map(|lane| lane as f32)
     }

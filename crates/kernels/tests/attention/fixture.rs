@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use caldera_kernels::{
     ActivationForms, Activations, AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, Kernels, KvCache,
-    KvShape, KvType, PAGE_TOKEN_COUNT, Rope, RopeLayout,
+    KvLayer, KvShape, KvType, PAGE_TOKEN_COUNT, Rope, RopeLayout,
 };
 use caldera_system::{PoolOptions, ThreadPool};
 use rand::{RngExt, SeedableRng};
@@ -133,8 +133,11 @@ impl Driver {
     /// All pages start poisoned.
     pub fn new(layer: &Layer, kernels: Kernels, thread_count: usize, page_count: usize) -> Self {
         let AttentionShape { kv_type, kv_head_count, head_size, .. } = layer.shape;
-        let mut cache =
-            KvCache::new(KvShape { kv_type, layer_count: 2, kv_head_count, head_size }, page_count).unwrap();
+        let mut cache = KvCache::new(
+            KvShape { kv_type, kv_head_count, layers: vec![KvLayer::Grouped { head_size }; 2] },
+            page_count,
+        )
+        .unwrap();
         (0..page_count as u32).for_each(|page| cache.poison_page(page));
         let pool = ThreadPool::new(&PoolOptions::with_parked_threads(thread_count));
         Self { layer: layer.clone(), kernels, pool, plan: AttentionPlan::new(layer.shape.clone()), cache }
@@ -162,7 +165,14 @@ impl Driver {
         }
         self.plan.prepare(&sequences, self.pool.get_thread_count());
         let [query_norm, key_norm] = [0, 1].map(|kind| layer.norms.as_ref().map(|norms| &norms[kind][..]));
-        let input = AttentionInput { qkv: &qkv, bias: layer.bias.as_deref(), query_norm, key_norm, epsilon: EPSILON };
+        let input = AttentionInput {
+            qkv: &qkv,
+            bias: layer.bias.as_deref(),
+            query_norm,
+            key_norm,
+            epsilon: EPSILON,
+            is_rotated: true,
+        };
         let width = layer.get_head_count() * layer.get_padded_size();
         let mut output = Activations::new(row_count, width, ActivationForms::ALL);
         for layer_index in layer_indexes {

@@ -5,7 +5,7 @@ mod fixture;
 use std::collections::HashSet;
 
 use caldera_kernels::RopeLayout::{Halves, Interleaved};
-use caldera_kernels::{Kernels, KvShape, KvType, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, KvLayer, KvShape, KvType, PAGE_TOKEN_COUNT};
 use fixture::{Chunk, Driver, LAYER_INDEX, Layer, compute_sequence, convert_to_bits, generate_values};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -343,7 +343,11 @@ fn writing_a_page_that_another_sequence_reads_is_refused() {
 #[test]
 fn kv_types_have_the_documented_names_and_sizes() {
     for (name, token_byte_count) in [("k12v8", 324), (" K8V8 ", 260), ("k16v16", 516)] {
-        let shape = KvShape { kv_type: name.parse().unwrap(), layer_count: 3, kv_head_count: 2, head_size: 128 };
+        let shape = KvShape {
+            kv_type: name.parse().unwrap(),
+            kv_head_count: 2,
+            layers: vec![KvLayer::Grouped { head_size: 128 }; 3],
+        };
         assert_eq!(shape.get_page_byte_count(), 3 * 2 * PAGE_TOKEN_COUNT * token_byte_count);
     }
     assert_eq!(KvType::default().to_string(), "k12v8");

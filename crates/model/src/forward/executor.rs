@@ -10,9 +10,10 @@ use caldera_collective::{CollectiveError, Communicator, Wait};
 use caldera_kernels::KvCache;
 use caldera_system::ThreadPool;
 
+use super::micro_batch::MicroBatch;
 use super::{BatchLayout, BatchState, Segment, StepTimer, run_layers};
 use crate::ModelShard;
-use crate::layers::LayerContext;
+use crate::layers::{GroupMember, LayerContext, project_prediction_input};
 
 /// What one step works with. All ranks call the same methods with equal arguments.
 pub struct Executor<'a> {
@@ -38,12 +39,39 @@ impl<'a> Executor<'a> {
     }
 
     fn get_layer_context(&mut self) -> LayerContext<'_> {
-        LayerContext { shard: self.shard, pool: self.pool, timer: RefCell::new(self.timer) }
+        LayerContext { shard: self.shard, pool: self.pool, member: self.get_member(), timer: RefCell::new(self.timer) }
+    }
+
+    fn get_member(&self) -> GroupMember {
+        let Some(communicator) = &self.communicator else { return GroupMember { index: 0, count: 1 } };
+        let members = communicator.get_topology().get_members();
+        GroupMember {
+            index: members.find_position(self.shard.share.rank).expect("this rank is a member"),
+            count: members.len(),
+        }
     }
 
     /// Takes `segments` through all layers and the output head, and stores their KV.
     pub fn run_step(&mut self, batch: &mut BatchState, segments: &[Segment]) -> Result<(), CollectiveError> {
         self.begin_batch(batch, segments, self.choose_layout(segments));
+        self.run_batches(&mut [(batch, 0..self.shard.config.layer_count)])?;
+        self.compute_logits(batch);
+        Ok(())
+    }
+
+    /// Like `run_step`, for the shard of `Checkpoint::get_prediction_model`. `hidden_states` has one row for each token:
+    /// the result of `ModelShard::normalize_hidden_state` for the position before that token.
+    pub fn run_prediction_step(
+        &mut self,
+        batch: &mut BatchState,
+        segments: &[Segment],
+        hidden_states: &[f32],
+    ) -> Result<(), CollectiveError> {
+        self.begin_batch(batch, segments, BatchLayout::default());
+        for micro_batch in batch.get_micro_batches_mut() {
+            let MicroBatch { residual, input, .. } = micro_batch;
+            project_prediction_input(&self.get_layer_context(), &input.rows, hidden_states, residual.get_values_mut());
+        }
         self.run_batches(&mut [(batch, 0..self.shard.config.layer_count)])?;
         self.compute_logits(batch);
         Ok(())
@@ -66,7 +94,12 @@ impl<'a> Executor<'a> {
     pub fn run_batches(&mut self, batches: &mut [(&mut BatchState, Range<usize>)]) -> Result<(), CollectiveError> {
         let layer_count = self.shard.config.layer_count;
         let shared = SharedState {
-            layer_context: LayerContext { shard: self.shard, pool: self.pool, timer: RefCell::new(self.timer) },
+            layer_context: LayerContext {
+                shard: self.shard,
+                pool: self.pool,
+                member: self.get_member(),
+                timer: RefCell::new(self.timer),
+            },
             kv_cache: RefCell::new(self.kv_cache),
             communicator: self.communicator.as_deref_mut().map(RefCell::new),
             on_progress: self.on_progress,
@@ -171,6 +204,10 @@ impl<'a, 'b> TaskContext<'a, 'b> {
         let next_index = (self.micro_batch_index + 1) % self.micro_batch_count;
         self.attention_turn.set((layer_index + usize::from(next_index == 0), next_index));
         self.shared.has_progressed.set(true);
+    }
+
+    pub fn read_kv(self, read: impl FnOnce(&KvCache)) {
+        read(&self.shared.kv_cache.borrow());
     }
 
     /// Replaces `sums` by their sum over all ranks. A waiting thread calls `prefetch` until it returns false.

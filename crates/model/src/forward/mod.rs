@@ -40,6 +40,10 @@ async fn run_layers(
         batch.add_and_normalize(context, Stage::Attention(layer_index));
         batch.attention.project_input(context, layer_index, &batch.input);
         task.run_in_row_order(layer_index, |kv_cache| batch.attention.attend(context, layer_index, kv_cache)).await;
+        if let Some(sums) = batch.attention.get_selection_sums() {
+            task.all_reduce(sums, &|_, _| false).await?;
+            task.read_kv(|kv_cache| batch.attention.attend_selected(context, layer_index, kv_cache));
+        }
         if is_last_layer && batch.keep_output_rows() == 0 {
             break;
         }

@@ -57,6 +57,10 @@ impl Residual {
         }
     }
 
+    pub fn get_values_mut(&mut self) -> &mut [f32] {
+        &mut self.values[..self.quanta.len() * self.hidden_size]
+    }
+
     pub fn get_sums(&mut self) -> &mut [i64] {
         &mut self.sums[..self.quanta.len() * self.hidden_size]
     }

@@ -3,26 +3,45 @@
 
 mod attention;
 mod grouped_attention;
+mod head_groups;
+mod indexer;
+mod latent_attention;
 mod mlp;
+mod prediction;
 mod routing;
+mod windowed_attention;
 
 use std::cell::RefCell;
 
-use caldera_kernels::Activations;
+use caldera_kernels::{Activations, Projection};
 use caldera_system::ThreadPool;
 
 pub use self::attention::Attention;
 pub use self::mlp::MlpStage;
+pub use self::prediction::project_prediction_input;
 use crate::{ModelShard, StepTimer, StepTimes};
 
 /// What the stages of all micro-batches share.
 pub struct LayerContext<'a> {
     pub shard: &'a ModelShard,
     pub pool: &'a ThreadPool,
+    pub member: GroupMember,
     pub timer: RefCell<&'a mut StepTimer>,
 }
 
+/// This rank's index among the ranks that take part in the step, and their number.
+#[derive(Clone, Copy)]
+pub struct GroupMember {
+    pub index: usize,
+    pub count: usize,
+}
+
 impl LayerContext<'_> {
+    /// See `Kernels::project`.
+    pub fn project(&self, input: &Activations, jobs: &[Projection], output: &mut [f32], output_stride: usize) {
+        self.shard.kernels.project(self.pool, input, jobs.len(), |index| jobs[index], output, output_stride);
+    }
+
     /// See `StepTimer::record_part`.
     pub fn record_part(&self, select_part: impl FnOnce(&mut StepTimes) -> &mut u64) -> u64 {
         self.timer.borrow_mut().record_part(select_part)

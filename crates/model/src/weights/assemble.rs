@@ -6,12 +6,12 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
-use caldera_checkpoint::{Checkpoint, CheckpointError, LayerTensors, MlpTensors, ModelConfig, Tensor};
+use caldera_checkpoint::{Checkpoint, CheckpointError, LatentTensors, LayerTensors, MlpTensors, ModelConfig, Tensor};
 use caldera_kernels::{ActivationForms, BLOCK_WIDTH, Matrix};
 use caldera_system::HugeBuffer;
 
 use super::region::{Encoding, Region};
-use super::{Embedding, HeadGroup, LayerWeights, Mlp, Router};
+use super::{Embedding, HeadGroup, IndexerWeights, LatentWeights, LayerWeights, Mlp, PredictionWeights, Router};
 use crate::partition::{RankShare, get_slice_width};
 
 trait WeightSink {
@@ -27,13 +27,43 @@ trait WeightSink {
 
     /// Adds a column-parallel share: some outputs, with all their inputs.
     fn add_outputs(&mut self, tensor: &Tensor, outputs: Range<usize>) -> Self::Matrix {
-        self.add_matrix(Region::new(tensor.select_rows(outputs), Encoding::Packed))
+        self.add_matrix(Region::new(tensor.select_rows(outputs), choose_encoding(tensor.column_count)))
+    }
+
+    fn add_whole_matrix(&mut self, tensor: &Tensor) -> Self::Matrix {
+        self.add_outputs(tensor, 0..tensor.row_count)
     }
 
     /// Adds a row-parallel share: all outputs, with some of their inputs.
     fn add_inputs(&mut self, tensor: &Tensor, inputs: Range<usize>, encoding: Encoding) -> Self::Matrix {
         self.add_matrix(Region { tensor: tensor.clone(), columns: inputs, encoding })
     }
+}
+
+/// Returns the encoding of a matrix whose inputs are heads of `head_size` values.
+fn choose_encoding(head_size: usize) -> Encoding {
+    if head_size.is_multiple_of(BLOCK_WIDTH) { Encoding::Packed } else { Encoding::PaddedHeads { head_size } }
+}
+
+fn add_latent<S: WeightSink>(sink: &mut S, tensors: &LatentTensors) -> Result<LatentWeights<S::Matrix>, S::Error> {
+    Ok(LatentWeights {
+        query_down: match &tensors.query_down {
+            Some([matrix, norm]) => Some((sink.add_whole_matrix(matrix), sink.add_whole_vector(norm)?)),
+            None => None,
+        },
+        kv_down: sink.add_whole_matrix(&tensors.kv_down),
+        latent_norm: sink.add_whole_vector(&tensors.latent_norm)?,
+        indexer: match &tensors.indexer {
+            Some(indexer) => Some(IndexerWeights {
+                key: sink.add_whole_matrix(&indexer.key),
+                key_norm: sink.add_whole_vector(&indexer.key_norm)?,
+                key_bias: sink.add_whole_vector(&indexer.key_bias)?,
+                head_weights: sink.add_whole_matrix(&indexer.head_weights),
+                query: sink.add_whole_matrix(&indexer.query),
+            }),
+            None => None,
+        },
+    })
 }
 
 fn split_mlp<S: WeightSink>(sink: &mut S, tensors: &MlpTensors, share: &RankShare) -> Option<Mlp<S::Matrix>> {
@@ -53,28 +83,33 @@ fn split_layer<S: WeightSink>(
     config: &ModelConfig,
     share: &RankShare,
 ) -> Result<LayerWeights<S::Matrix>, S::Error> {
-    let head_size = config.head_size;
-    let get_channels =
-        |heads: &Range<usize>, first_head| (first_head + heads.start) * head_size..(first_head + heads.end) * head_size;
-    let get_group_channels = |heads| get_channels(heads, share.stored_heads.start);
-    let kv_channels = get_channels(&share.kv_heads, 0);
-    let output_encoding =
-        if head_size.is_multiple_of(BLOCK_WIDTH) { Encoding::Packed } else { Encoding::PaddedHeads { head_size } };
+    let ModelConfig { head_size, value_size, .. } = *config;
+    let scale_range = |range: &Range<usize>, factor: usize| range.start * factor..range.end * factor;
+    let get_global_heads =
+        |heads: &Range<usize>| share.stored_heads.start + heads.start..share.stored_heads.start + heads.end;
+    let get_kv_channels = |tensor: &Tensor| scale_range(&share.kv_heads, tensor.row_count / config.kv_head_count);
 
-    let [query, key, value] = &tensors.qkv;
-    let queries: Vec<_> =
-        share.head_groups.iter().map(|heads| sink.add_outputs(query, get_group_channels(heads))).collect();
+    let latent = tensors.latent.as_ref().map(|latent| add_latent(sink, latent)).transpose()?;
+    let add_query = |heads| sink.add_outputs(&tensors.query, scale_range(&get_global_heads(heads), head_size));
+    let queries: Vec<_> = share.head_groups.iter().map(add_query).collect();
+    let key_value = tensors.key_value.as_ref().filter(|_| !share.kv_heads.is_empty());
     let key_value =
-        (!kv_channels.is_empty()).then(|| [key, value].map(|tensor| sink.add_outputs(tensor, kv_channels.clone())));
+        key_value.map(|pair| pair.each_ref().map(|tensor| sink.add_outputs(tensor, get_kv_channels(tensor))));
     let head_groups = std::iter::zip(&share.head_groups, queries)
         .map(|(heads, query)| {
-            let output = sink.add_inputs(&tensors.output, get_group_channels(heads), output_encoding);
-            HeadGroup { heads: heads.clone(), query, output }
+            let global_heads = get_global_heads(heads);
+            let pairs = tensors.latent.iter().flat_map(|latent| &latent.head_projections[global_heads.clone()]);
+            let head_projections =
+                pairs.map(|pair| pair.each_ref().map(|tensor| sink.add_whole_matrix(tensor))).collect();
+            let output =
+                sink.add_inputs(&tensors.output, scale_range(&global_heads, value_size), choose_encoding(value_size));
+            HeadGroup { heads: heads.clone(), query, head_projections, output }
         })
         .collect();
 
     let mut qkv_bias: Option<Vec<f32>> = None;
-    let bias_channels = [get_channels(&share.stored_heads, 0), kv_channels.clone(), kv_channels];
+    let bias_channels =
+        [&share.stored_heads, &share.kv_heads, &share.kv_heads].map(|heads| scale_range(heads, head_size));
     for (tensor, channels) in tensors.qkv_bias.iter().flatten().zip(bias_channels) {
         qkv_bias.get_or_insert_default().extend(sink.add_vector(tensor, channels)?);
     }
@@ -90,22 +125,25 @@ fn split_layer<S: WeightSink>(
         attention_norm: sink.add_whole_vector(&tensors.attention_norm)?,
         head_groups,
         key_value,
+        latent,
+        sinks: tensors.sinks.as_ref().map(|sinks| sink.add_vector(sinks, share.stored_heads.clone())).transpose()?,
         qkv_bias,
         query_norm,
         key_norm,
         output_bias,
         ffn_norm: sink.add_whole_vector(&tensors.ffn_norm)?,
-        router: tensors
-            .router
-            .as_ref()
-            .map(|router| Router { matrix: sink.add_outputs(router, 0..router.row_count), selection_bias }),
+        router: tensors.router.as_ref().map(|router| Router { matrix: sink.add_whole_matrix(router), selection_bias }),
         dense: tensors.dense.as_ref().and_then(|mlp| split_mlp(sink, mlp, share)),
         experts: tensors.experts.iter().filter_map(|mlp| split_mlp(sink, mlp, share)).collect(),
     })
 }
 
-/// The layers, the output norm and the output matrix.
-type SplitModel<M> = (Vec<LayerWeights<M>>, Vec<f32>, M);
+pub(super) struct SplitModel<M> {
+    pub prediction: Option<PredictionWeights<M>>,
+    pub layers: Vec<LayerWeights<M>>,
+    pub output_norm: Vec<f32>,
+    pub output: M,
+}
 
 fn split_model<S: WeightSink>(
     sink: &mut S,
@@ -113,12 +151,21 @@ fn split_model<S: WeightSink>(
     share: &RankShare,
 ) -> Result<SplitModel<S::Matrix>, S::Error> {
     let tensors = checkpoint.get_tensors();
+    let prediction = match &tensors.prediction {
+        Some(prediction) => Some(PredictionWeights {
+            embedding_norm: sink.add_whole_vector(&prediction.embedding_norm)?,
+            hidden_norm: sink.add_whole_vector(&prediction.hidden_norm)?,
+            projection: sink.add_whole_matrix(&prediction.projection),
+        }),
+        None => None,
+    };
     let layers = tensors.layers.iter().map(|layer| split_layer(sink, layer, checkpoint.get_config(), share));
-    Ok((
-        layers.collect::<Result<_, _>>()?,
-        sink.add_whole_vector(&tensors.output_norm)?,
-        sink.add_outputs(&tensors.output, share.vocabulary.clone()),
-    ))
+    Ok(SplitModel {
+        prediction,
+        layers: layers.collect::<Result<_, _>>()?,
+        output_norm: sink.add_whole_vector(&tensors.output_norm)?,
+        output: sink.add_outputs(&tensors.output, share.vocabulary.clone()),
+    })
 }
 
 /// The embedding is the first region of the arena.
@@ -186,16 +233,15 @@ impl WeightSink for ArenaViews<'_> {
     }
 }
 
-/// Returns the embedding, the layers, the output norm and the output matrix of a filled `arena`.
+/// Returns the embedding and the other weights of a filled `arena`.
 pub(super) fn assemble_weights(
     checkpoint: &Checkpoint,
     share: &RankShare,
     arena: &Arc<HugeBuffer>,
-) -> Result<(Embedding, Vec<LayerWeights>, Vec<f32>, Matrix), CheckpointError> {
+) -> Result<(Embedding, SplitModel<Matrix>), CheckpointError> {
     let region = get_embedding_region(checkpoint);
     let embedding =
         Embedding { arena: arena.clone(), bytes: 0..region.get_byte_count(), weight_type: region.tensor.weight_type };
-    let (layers, output_norm, output) =
-        split_model(&mut ArenaViews { arena, next_offset: embedding.bytes.end }, checkpoint, share)?;
-    Ok((embedding, layers, output_norm, output))
+    let model = split_model(&mut ArenaViews { arena, next_offset: embedding.bytes.end }, checkpoint, share)?;
+    Ok((embedding, model))
 }

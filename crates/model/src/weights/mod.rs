@@ -14,7 +14,7 @@ use caldera_system::HugeBuffer;
 
 use crate::error::ModelError;
 use crate::partition::RankShare;
-use assemble::{ArenaPlan, assemble_weights};
+use assemble::{ArenaPlan, SplitModel, assemble_weights};
 use cache::{CacheWriter, ShardCache};
 
 pub struct LoadOptions<'a> {
@@ -45,7 +45,9 @@ pub struct HeadGroup<M = Matrix> {
     /// Local query head indexes.
     pub heads: Range<usize>,
     pub query: M,
-    /// Each head has `head_size` inputs, zero-padded to a multiple of 32.
+    /// Only for latent attention: `LatentTensors::head_projections` of each head.
+    pub head_projections: Vec<[M; 2]>,
+    /// Each head has `value_size` inputs, zero-padded to a multiple of 32.
     pub output: M,
 }
 
@@ -62,11 +64,38 @@ pub struct Router<M = Matrix> {
     pub selection_bias: Option<Vec<f32>>,
 }
 
+/// The part of latent attention that all heads share, so every rank stores it.
+pub struct LatentWeights<M = Matrix> {
+    /// The matrix and the norm of its output.
+    pub query_down: Option<(M, Vec<f32>)>,
+    pub kv_down: M,
+    pub latent_norm: Vec<f32>,
+    pub indexer: Option<IndexerWeights<M>>,
+}
+
+pub struct IndexerWeights<M = Matrix> {
+    pub query: M,
+    pub key: M,
+    pub key_norm: Vec<f32>,
+    pub key_bias: Vec<f32>,
+    pub head_weights: M,
+}
+
+/// See `PredictionTensors`.
+pub struct PredictionWeights<M = Matrix> {
+    pub embedding_norm: Vec<f32>,
+    pub hidden_norm: Vec<f32>,
+    pub projection: M,
+}
+
 pub struct LayerWeights<M = Matrix> {
     pub attention_norm: Vec<f32>,
     pub head_groups: Vec<HeadGroup<M>>,
-    /// `None` if the rank stores no head.
+    /// `None` if the rank stores no head, or if the layer has `latent`.
     pub key_value: Option<[M; 2]>,
+    pub latent: Option<LatentWeights<M>>,
+    /// Of the stored query heads.
+    pub sinks: Option<Vec<f32>>,
     /// The biases of the stored query heads, then of the K heads, then of the V heads.
     pub qkv_bias: Option<Vec<f32>>,
     pub query_norm: Option<Vec<f32>>,
@@ -83,6 +112,7 @@ pub struct LayerWeights<M = Matrix> {
 
 pub struct RankWeights {
     pub embedding: Embedding,
+    pub prediction: Option<PredictionWeights>,
     pub layers: Vec<LayerWeights>,
     pub output_norm: Vec<f32>,
     /// The rows of the rank's vocabulary share.
@@ -130,10 +160,12 @@ impl RankWeights {
             region::fill_arena(&plan.regions, &mut arena, options.thread_count, &start_progress())?;
         }
         let arena = Arc::new(arena);
-        let (embedding, layers, output_norm, output) = assemble_weights(checkpoint, share, &arena)?;
+        let (embedding, SplitModel { prediction, layers, output_norm, output }) =
+            assemble_weights(checkpoint, share, &arena)?;
         checkpoint.verify_unchanged()?;
         Ok(Self {
             embedding,
+            prediction,
             layers,
             output_norm,
             output,

@@ -1,0 +1,222 @@
+//! The kinds of attention, and what each stores and reads.
+
+use caldera_kernels::{KvLayer, KvShape, KvType, MAX_TOKEN_MAJOR_SIZE, Rope, RopeLayout, TokenMajorShape};
+
+use crate::config::{ModelConfig, validate_dimension, validate_factor};
+use crate::error::{Result, ensure};
+use crate::rope::RopeParameters;
+
+/// The ranks exchange selections, which must fit in one collective for the largest step.
+const MAX_TOP_K: usize = 8192;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum AttentionKind {
+    /// Groups of query heads share a key head and a value head.
+    Grouped { layers_without_rope: Vec<usize> },
+    /// Like `Grouped`, but some layers attend only to the latest tokens, and values may be smaller than keys.
+    Windowed(WindowConfig),
+    /// All heads read one latent vector for each token, which each head projects to its key and its value.
+    Latent(LatentConfig),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct WindowConfig {
+    /// For each layer.
+    pub is_windowed: Vec<bool>,
+    /// Includes the query's own token.
+    pub window_length: usize,
+    /// This count and the next are multiples of `ModelConfig::kv_head_count`.
+    pub full_kv_head_count: usize,
+    pub window_kv_head_count: usize,
+    /// Of the windowed layers.
+    pub rope: Rope,
+    pub value_scale: f32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct LatentConfig {
+    /// The size of the vector from which all queries are projected. `None` if that is the hidden state itself.
+    pub query_rank: Option<usize>,
+    pub latent_size: usize,
+    /// The last channels of a query and a key. Only they are rotated, and all heads share those of the key.
+    pub rope_size: usize,
+    pub indexer: Option<IndexerConfig>,
+}
+
+/// Sparse attention: a small attention without values selects the tokens that a row attends to.
+#[derive(Clone, Debug, PartialEq)]
+pub struct IndexerConfig {
+    pub head_count: usize,
+    pub head_size: usize,
+    pub top_k: usize,
+    pub rope_layout: RopeLayout,
+    /// For each layer. A layer without an indexer uses the selection of the previous layer.
+    pub has_indexer: Vec<bool>,
+}
+
+/// What a format's reader derives from the hyperparameters of attention.
+pub(crate) struct AttentionParameters {
+    pub kind: AttentionKind,
+    pub kv_head_count: usize,
+    pub head_size: usize,
+    pub value_size: usize,
+    pub rope: RopeParameters,
+    pub scale: f64,
+}
+
+impl LatentConfig {
+    /// The epsilon of the norms inside attention. It does not follow that of the model's other norms.
+    pub const NORM_EPSILON: f32 = 1e-6;
+
+    /// Returns the indexer's configuration if layer `layer_index` has one.
+    pub fn get_layer_indexer(&self, layer_index: usize) -> Option<&IndexerConfig> {
+        self.indexer.as_ref().filter(|indexer| indexer.has_indexer[layer_index])
+    }
+}
+
+impl ModelConfig {
+    pub fn get_latent(&self) -> Option<&LatentConfig> {
+        if let AttentionKind::Latent(latent) = &self.attention { Some(latent) } else { None }
+    }
+
+    /// Returns the number of key heads of layer `layer_index`, a multiple of `kv_head_count`.
+    pub fn get_layer_kv_head_count(&self, layer_index: usize) -> usize {
+        match &self.attention {
+            AttentionKind::Windowed(window) if window.is_windowed[layer_index] => window.window_kv_head_count,
+            AttentionKind::Windowed(window) => window.full_kv_head_count,
+            _ => self.kv_head_count,
+        }
+    }
+
+    pub fn get_kv_layer(&self, layer_index: usize) -> KvLayer {
+        match &self.attention {
+            AttentionKind::Grouped { .. } => KvLayer::Grouped { head_size: self.head_size },
+            AttentionKind::Windowed(_) => KvLayer::TokenMajor(TokenMajorShape {
+                head_count: self.get_layer_kv_head_count(layer_index) / self.kv_head_count,
+                key_size: self.head_size,
+                value_size: self.value_size,
+                is_value_in_key: false,
+                index_key_size: 0,
+            }),
+            AttentionKind::Latent(latent) => KvLayer::TokenMajor(TokenMajorShape {
+                head_count: 1,
+                key_size: latent.rope_size,
+                value_size: latent.latent_size,
+                is_value_in_key: true,
+                index_key_size: latent.get_layer_indexer(layer_index).map_or(0, |indexer| indexer.head_size),
+            }),
+        }
+    }
+
+    /// Returns the shape of a cache that holds `kv_head_count` of the model's KV heads.
+    pub fn get_kv_shape(&self, kv_type: KvType, kv_head_count: usize) -> KvShape {
+        KvShape {
+            kv_type,
+            kv_head_count,
+            layers: (0..self.layer_count).map(|index| self.get_kv_layer(index)).collect(),
+        }
+    }
+
+    /// Returns the most tokens that a query of layer `layer_index` attends to, or `None` if it attends to all.
+    pub fn get_attended_token_limit(&self, layer_index: usize) -> Option<usize> {
+        match &self.attention {
+            AttentionKind::Grouped { .. } => None,
+            AttentionKind::Windowed(window) => window.is_windowed[layer_index].then_some(window.window_length),
+            AttentionKind::Latent(latent) => latent.indexer.as_ref().map(|indexer| indexer.top_k),
+        }
+    }
+
+    /// Returns the multiply-adds of one query head for one token that it attends to.
+    pub fn count_head_products(&self) -> usize {
+        self.get_latent().map_or(self.head_size + self.value_size, |latent| 2 * latent.latent_size + latent.rope_size)
+    }
+
+    /// Returns the multiply-adds of the indexer of layer `layer_index` for one row and one token of its context.
+    pub fn count_index_products(&self, layer_index: usize) -> usize {
+        let indexer = self.get_latent().and_then(|latent| latent.get_layer_indexer(layer_index));
+        indexer.map_or(0, |indexer| indexer.head_count * indexer.head_size)
+    }
+
+    /// Returns what one more token of context adds to one row in all layers: the cached values that it reads, and its
+    /// multiply-adds. Layers that attend to a bounded number of tokens add only their indexer.
+    pub fn count_context_work(&self) -> (usize, usize) {
+        let add_layer = |(value_count, product_count), layer_index| {
+            let is_dense = usize::from(self.get_attended_token_limit(layer_index).is_none());
+            let layer_value_count = match self.get_kv_layer(layer_index) {
+                KvLayer::Grouped { head_size } => 2 * head_size,
+                KvLayer::TokenMajor(shape) => {
+                    is_dense * shape.head_count * (shape.key_size + shape.value_size) + shape.index_key_size
+                }
+            };
+            let layer_product_count =
+                is_dense * self.head_count * self.count_head_products() + self.count_index_products(layer_index);
+            (value_count + self.kv_head_count * layer_value_count, product_count + layer_product_count)
+        };
+        (0..self.layer_count).fold((0, 0), add_layer)
+    }
+
+    /// Returns about how many weights the attention matrices of one layer have.
+    pub fn count_attention_weights(&self) -> usize {
+        let Self { hidden_size, head_count, head_size, value_size, .. } = *self;
+        let Some(latent) = self.get_latent() else {
+            return hidden_size * (head_count + self.kv_head_count) * (head_size + value_size);
+        };
+        let query_rank = latent.query_rank.unwrap_or(hidden_size);
+        head_count * (head_size * (query_rank + latent.latent_size) + value_size * (hidden_size + latent.latent_size))
+    }
+
+    pub(crate) fn validate_attention(&self) -> Result<()> {
+        let validate_size = |name: &str, size: usize| {
+            ensure!((1..=MAX_TOKEN_MAJOR_SIZE).contains(&size), "{name} {size} is outside 1..={MAX_TOKEN_MAJOR_SIZE}");
+            Ok(())
+        };
+        let validate_layer_count = |name: &str, count: usize| {
+            ensure!(count == self.layer_count, "{name} are given for {count} layers, expected {}", self.layer_count);
+            Ok(())
+        };
+        validate_size("value size", self.value_size)?;
+        match &self.attention {
+            AttentionKind::Grouped { .. } => Ok(()),
+            AttentionKind::Windowed(window) => {
+                validate_layer_count("the attention types", window.is_windowed.len())?;
+                validate_dimension("sliding window", window.window_length, 1)?;
+                for count in [window.full_kv_head_count, window.window_kv_head_count] {
+                    ensure!(
+                        count > 0 && self.head_count.is_multiple_of(count) && count.is_multiple_of(self.kv_head_count),
+                        "KV head count {count} does not divide head count {}, or is not a multiple of {}",
+                        self.head_count,
+                        self.kv_head_count
+                    );
+                }
+                validate_factor("attention value scale", window.value_scale.into())
+            }
+            AttentionKind::Latent(latent) => {
+                validate_size("KV latent size", latent.latent_size)?;
+                latent.query_rank.map_or(Ok(()), |rank| validate_dimension("query rank", rank, 1))?;
+                ensure!(latent.rope_size < self.head_size, "RoPE covers all {} channels of a head", self.head_size);
+                let Some(indexer) = &latent.indexer else { return Ok(()) };
+                validate_layer_count("the indexer types", indexer.has_indexer.len())?;
+                validate_size("indexer head count", indexer.head_count)?;
+                validate_size("indexer head size", indexer.head_size)?;
+                ensure!(
+                    (1..=MAX_TOP_K).contains(&indexer.top_k),
+                    "indexer top-k {} is outside 1..={MAX_TOP_K}",
+                    indexer.top_k
+                );
+                ensure!(indexer.has_indexer[0], "layer 0 has no indexer, and no earlier layer to share one with");
+                ensure!(
+                    indexer.head_size >= latent.rope_size,
+                    "indexer head size {} is less than the {} channels of RoPE",
+                    indexer.head_size,
+                    latent.rope_size
+                );
+                Ok(())
+            }
+        }
+    }
+}
+
+/// Returns whether a layer has an indexer, if the first `offset` layers have one, and then each `interval`-th.
+pub(crate) fn is_indexing_layer(layer_index: usize, offset: usize, interval: usize) -> bool {
+    (layer_index + 1).saturating_sub(offset).is_multiple_of(interval.max(1))
+}

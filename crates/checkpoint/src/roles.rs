@@ -1,0 +1,138 @@
+//! The tensors of a model, by their roles in the forward pass.
+
+use caldera_kernels::WeightType;
+
+use crate::error::{Result, ensure};
+use crate::tensor::Tensor;
+
+#[derive(Clone, Debug)]
+pub struct ModelTensors {
+    pub embedding: Tensor,
+    /// Only in a model from `Checkpoint::get_prediction_model`.
+    pub prediction: Option<PredictionTensors>,
+    pub layers: Vec<LayerTensors>,
+    pub output_norm: Tensor,
+    /// The embedding matrix again if the model ties them.
+    pub output: Tensor,
+}
+
+/// The input of a multi-token-prediction layer: `projection` of the normalized embedding and hidden state, in this order.
+#[derive(Clone, Debug)]
+pub struct PredictionTensors {
+    pub embedding_norm: Tensor,
+    pub hidden_norm: Tensor,
+    pub projection: Tensor,
+}
+
+#[derive(Clone, Debug)]
+pub struct LayerTensors {
+    pub attention_norm: Tensor,
+    /// Reads the output of `LatentTensors::query_down`, if there is one.
+    pub query: Tensor,
+    /// A layer has either these or `latent`.
+    pub key_value: Option<[Tensor; 2]>,
+    pub latent: Option<LatentTensors>,
+    pub qkv_bias: Option<[Tensor; 3]>,
+    pub query_key_norm: Option<[Tensor; 2]>,
+    /// For each query head, a score that takes part in the softmax without a value.
+    pub sinks: Option<Tensor>,
+    pub output: Tensor,
+    pub output_bias: Option<Tensor>,
+    pub ffn_norm: Tensor,
+    /// The dense MLP or the shared expert.
+    pub dense: Option<MlpTensors>,
+    pub router: Option<Tensor>,
+    pub selection_bias: Option<Tensor>,
+    pub experts: Vec<MlpTensors>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LatentTensors {
+    /// The matrix and the norm of its output.
+    pub query_down: Option<[Tensor; 2]>,
+    /// Gives the latent vector, followed by the rotated channels of the key.
+    pub kv_down: Tensor,
+    pub latent_norm: Tensor,
+    /// For each query head: from the query's unrotated channels to the latent space, and from there to the value.
+    pub head_projections: Vec<[Tensor; 2]>,
+    pub indexer: Option<IndexerTensors>,
+}
+
+#[derive(Clone, Debug)]
+pub struct IndexerTensors {
+    /// Reads what `LayerTensors::query` reads.
+    pub query: Tensor,
+    pub key: Tensor,
+    pub key_norm: Tensor,
+    pub key_bias: Tensor,
+    pub head_weights: Tensor,
+}
+
+#[derive(Clone, Debug)]
+pub struct MlpTensors {
+    pub gate: Tensor,
+    pub up: Tensor,
+    pub down: Tensor,
+}
+
+/// Lists the attention matrices of `$layer`, by shared or by mutable reference.
+macro_rules! list_attention_matrices {
+    ($layer:expr, $($mutability:ident)?) => {{
+        let LayerTensors { query, key_value, latent, output, .. } = $layer;
+        let mut matrices = vec![query];
+        matrices.extend(key_value.into_iter().flatten());
+        if let Some(LatentTensors { query_down, kv_down, head_projections, indexer, .. }) = latent {
+            matrices.extend(query_down.into_iter().map(|[matrix, _]| matrix).chain([kv_down]));
+            matrices.extend(head_projections.into_iter().flatten());
+            matrices.extend(indexer.into_iter().flat_map(|indexer| [& $($mutability)? indexer.query, & $($mutability)? indexer.key]));
+        }
+        matrices.push(output);
+        matrices
+    }};
+}
+
+impl LayerTensors {
+    /// Omits the indexer's head weights, which like a router are small and decide a selection.
+    pub fn list_attention_matrices(&self) -> Vec<&Tensor> {
+        list_attention_matrices!(self,)
+    }
+}
+
+impl ModelTensors {
+    /// Returns whether more than half of the weights of the attention and MLP matrices have at least 8 bits.
+    pub fn is_mostly_8_bit_or_wider(&self) -> bool {
+        let (mut wide_count, mut total_count) = (0, 0);
+        for layer in &self.layers {
+            let mlp_tensors = layer.dense.iter().chain(&layer.experts).flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
+            for tensor in layer.list_attention_matrices().into_iter().chain(mlp_tensors) {
+                let weight_count = tensor.row_count * tensor.column_count;
+                wide_count += if tensor.is_8_bit_or_wider() { weight_count } else { 0 };
+                total_count += weight_count;
+            }
+        }
+        wide_count > total_count / 2
+    }
+
+    /// Quantizes the float matrices of every layer, except routers, to `weight_type`. The embedding and output
+    /// matrices become Q8_0, because their error reaches the logits directly.
+    pub(crate) fn set_quantization(&mut self, weight_type: WeightType) -> Result<()> {
+        ensure!(
+            matches!(weight_type, WeightType::Q8_0 | WeightType::Q4_0),
+            "quantization at load supports Q8_0 and Q4_0, not {weight_type}"
+        );
+        self.embedding.set_quantization(WeightType::Q8_0);
+        self.output.set_quantization(WeightType::Q8_0);
+        self.prediction.iter_mut().for_each(|prediction| prediction.projection.set_quantization(WeightType::Q8_0));
+        for layer in &mut self.layers {
+            list_attention_matrices!(&mut *layer, mut)
+                .into_iter()
+                .for_each(|tensor| tensor.set_quantization(weight_type));
+            for mlp in layer.dense.iter_mut().chain(&mut layer.experts) {
+                [&mut mlp.gate, &mut mlp.up, &mut mlp.down]
+                    .into_iter()
+                    .for_each(|tensor| tensor.set_quantization(weight_type));
+            }
+        }
+        Ok(())
+    }
+}

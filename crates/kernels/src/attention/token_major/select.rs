@@ -1,0 +1,339 @@
+//! The indexer of sparse attention: scores every token of a row's context, and selects the best.
+
+use std::ops::Range;
+
+use bytemuck::Zeroable;
+use caldera_system::{SharedSlice, ThreadPool};
+
+use super::super::cache::PageMap;
+use super::super::{KvCache, Line, PAGE_TOKEN_COUNT};
+use super::batch::{TokenBatch, TokenSequence};
+use super::format::{INDEX_SCALE_BYTE_COUNT, PageLayout, UNIT_BYTE_COUNT};
+use super::heads::{HeadSource, Integers};
+use super::run_jobs;
+use crate::kernel_set::{Kernels, dispatch};
+use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
+
+/// The heads whose products share the loads of the keys.
+const TILE_HEAD_COUNT: usize = 4;
+const PAGE_LINE_COUNT: usize = PAGE_TOKEN_COUNT / LANE_COUNT;
+/// A job scores this many pages for up to this many rows of one sequence, which share the reads from memory.
+const JOB_PAGE_COUNT: usize = 16;
+const JOB_ROW_COUNT: usize = 16;
+/// The rows are scored in passes of about this many scores, which bounds the memory.
+const PASS_SCORE_COUNT: usize = 4 << 20;
+/// The threshold that prunes the candidates is estimated from one score in this many.
+const SAMPLE_STRIDE: usize = 32;
+
+/// The positions that each row attends to. A row with at most `top_k` positions attends to all, and has no entries.
+pub struct TokenSelections {
+    top_k: usize,
+    positions: Vec<u32>,
+}
+
+impl TokenSelections {
+    pub fn new(top_k: usize) -> Self {
+        Self { top_k, positions: Vec::new() }
+    }
+
+    /// Returns whether the row at `position` needs a selection.
+    #[inline(always)]
+    pub fn is_sparse(&self, position: usize) -> bool {
+        position >= self.top_k
+    }
+
+    /// Returns the `top_k` ascending positions of `row`.
+    #[inline(always)]
+    pub fn get_row(&self, row: usize) -> &[u32] {
+        &self.positions[row * self.top_k..][..self.top_k]
+    }
+
+    pub fn get_row_mut(&mut self, row: usize) -> &mut [u32] {
+        self.positions.resize(self.positions.len().max((row + 1) * self.top_k), 0);
+        &mut self.positions[row * self.top_k..][..self.top_k]
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct IndexQueries<'a> {
+    pub queries: HeadSource<'a>,
+    /// For each row, one head whose channels are the weights of the query heads. It has no norm and no rotation.
+    pub weights: HeadSource<'a>,
+    /// The rows to select for, in ascending order. Each needs a selection.
+    pub rows: &'a [u32],
+}
+
+struct ScoredRow {
+    row: usize,
+    sequence_index: usize,
+    token_count: usize,
+    first_line: usize,
+}
+
+/// The queries of one row.
+#[derive(Default)]
+struct PreparedQueries {
+    /// Indexed `[head / 4][unit][head % 4]`. The heads are padded with zeros to a multiple of 4.
+    units: Vec<[i32; TILE_HEAD_COUNT]>,
+    /// For each head: the initial value of a dot product, which cancels the bias of the keys, and its factor.
+    heads: Vec<(i32, f32)>,
+}
+
+#[derive(Default)]
+struct SelectScratch {
+    lines: Vec<Line>,
+    integers: Vec<Integers>,
+    units: Vec<i32>,
+    candidates: Vec<u64>,
+    partitioned: Vec<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct SelectBuffers {
+    scratches: Vec<SelectScratch>,
+    queries: Vec<PreparedQueries>,
+    scores: Vec<Line>,
+}
+
+impl Kernels {
+    /// Writes the `top_k` positions with the greatest `Σ weight * max(query · key, 0)` for each of `input.rows`. Of equal
+    /// scores the earlier position wins. Reads the index keys of KV head 0.
+    pub fn select_tokens(
+        self,
+        pool: &ThreadPool,
+        batch: &mut TokenBatch,
+        (cache, layer_index): (&KvCache, usize),
+        input: IndexQueries,
+        selections: &mut TokenSelections,
+    ) {
+        assert!(input.rows.is_sorted_by(|left, right| left < right), "rows must ascend");
+        let pass = Pass {
+            kernels: self,
+            sequences: &batch.sequences,
+            layout: cache.get_token_major_layout(layer_index),
+            page_map: cache.get_page_map(layer_index),
+            cache: cache.get_bytes(),
+            input,
+        };
+        let (mut rows, mut line_count) = (Vec::new(), 0);
+        for (index, row) in input.rows.iter().map(|&row| row as usize).enumerate() {
+            let sequence_index = batch.sequences.partition_point(|sequence| sequence.rows.end <= row);
+            let token_count = batch.sequences[sequence_index].get_position(row) + 1;
+            assert!(selections.is_sparse(token_count - 1), "row {row} attends to all of its {token_count} tokens");
+            rows.push(ScoredRow { row, sequence_index, token_count, first_line: line_count });
+            line_count += token_count.div_ceil(PAGE_TOKEN_COUNT) * PAGE_LINE_COUNT;
+            if line_count * LANE_COUNT >= PASS_SCORE_COUNT || index + 1 == input.rows.len() {
+                super::super::grow_lines(&mut batch.select_buffers.scores, line_count);
+                pass.score_rows(pool, &rows, &mut batch.select_buffers);
+                pass.select_rows(pool, &rows, &mut batch.select_buffers, selections);
+                rows.clear();
+                line_count = 0;
+            }
+        }
+    }
+}
+
+struct Pass<'a> {
+    kernels: Kernels,
+    sequences: &'a [TokenSequence],
+    layout: PageLayout,
+    page_map: PageMap,
+    cache: &'a [u8],
+    input: IndexQueries<'a>,
+}
+
+impl Pass<'_> {
+    fn score_rows(
+        &self,
+        pool: &ThreadPool,
+        rows: &[ScoredRow],
+        SelectBuffers { scratches, queries, scores }: &mut SelectBuffers,
+    ) {
+        queries.resize_with(queries.len().max(rows.len()), PreparedQueries::default);
+        let shared_queries = SharedSlice::new(queries);
+        run_jobs(pool, scratches, rows.len(), |scratch, index| {
+            // SAFETY: each job has its own index.
+            let target = unsafe { &mut shared_queries.get_mut(index..index + 1)[0] };
+            dispatch!(self.kernels, |simd| self.prepare_queries(simd, rows[index].row, scratch, target));
+        });
+
+        let (mut jobs, mut first_index): (Vec<(Range<usize>, usize)>, _) = (Vec::new(), 0);
+        let sequence_rows = rows.chunk_by(|left, right| left.sequence_index == right.sequence_index);
+        for job_rows in sequence_rows.flat_map(|rows| rows.chunks(JOB_ROW_COUNT)) {
+            let indexes = first_index..first_index + job_rows.len();
+            let page_count = job_rows[job_rows.len() - 1].token_count.div_ceil(PAGE_TOKEN_COUNT);
+            jobs.extend((0..page_count).step_by(JOB_PAGE_COUNT).map(|first_page| (indexes.clone(), first_page)));
+            first_index = indexes.end;
+        }
+        let scores = SharedSlice::new(scores);
+        run_jobs(pool, scratches, jobs.len(), |_, job_index| {
+            let (indexes, first_page) = jobs[job_index].clone();
+            let pages = &self.sequences[rows[indexes.start].sequence_index].pages;
+            let get_keys = |page| &self.cache[self.page_map.get_range(0, page)][self.layout.get_index_range()];
+            for (page_index, &page) in pages.iter().enumerate().skip(first_page).take(JOB_PAGE_COUNT) {
+                let mut next_keys = pages.get(page_index + 1).map_or(&[][..], |&page| get_keys(page));
+                for index in indexes.clone().filter(|&index| page_index * PAGE_TOKEN_COUNT < rows[index].token_count) {
+                    let first_line = rows[index].first_line + page_index * PAGE_LINE_COUNT;
+                    // SAFETY: each row has its own lines, and each of its pages belongs to one job.
+                    let target = unsafe { scores.get_mut(first_line..first_line + PAGE_LINE_COUNT) };
+                    let (keys, queries) = ([get_keys(page), std::mem::take(&mut next_keys)], &queries[index]);
+                    match self.layout.index_key.is_wide {
+                        true => dispatch!(self.kernels, |simd| score_page::<_, true>(simd, queries, keys, target)),
+                        false => dispatch!(self.kernels, |simd| score_page::<_, false>(simd, queries, keys, target)),
+                    }
+                }
+            }
+        });
+    }
+
+    #[inline(always)]
+    fn prepare_queries<S: Simd>(&self, simd: S, row: usize, scratch: &mut SelectScratch, target: &mut PreparedQueries) {
+        let (IndexQueries { queries, weights, .. }, format) = (self.input, self.layout.index_key);
+        let head_count = weights.size;
+        let unit_count = format.get_byte_count() / UNIT_BYTE_COUNT;
+        scratch.integers.resize(format.block_count, Integers::zeroed());
+        scratch.units.resize(unit_count, 0);
+        target.units.clear();
+        target.units.resize(head_count.div_ceil(TILE_HEAD_COUNT) * unit_count, [0; TILE_HEAD_COUNT]);
+        target.heads.clear();
+        for (head, weight) in weights.values[row * weights.row_stride..][..head_count].iter().enumerate() {
+            let scale = queries.quantize_head(simd, [row, head], format, &mut scratch.lines, &mut scratch.integers);
+            format.encode_integers(&scratch.integers, bytemuck::cast_slice_mut(&mut scratch.units));
+            for (units, &unit) in target.units[head / TILE_HEAD_COUNT * unit_count..].iter_mut().zip(&scratch.units) {
+                units[head % TILE_HEAD_COUNT] = unit;
+            }
+            let sum: i32 =
+                bytemuck::cast_slice::<_, i16>(&scratch.integers).iter().map(|&value| i32::from(value)).sum();
+            target.heads.push((if format.is_wide { 0 } else { -S::DOT_OFFSET * sum }, weight * scale));
+        }
+        target.heads.resize(head_count.next_multiple_of(TILE_HEAD_COUNT), (0, 0.0));
+    }
+
+    fn select_rows(
+        &self,
+        pool: &ThreadPool,
+        rows: &[ScoredRow],
+        buffers: &mut SelectBuffers,
+        selections: &mut TokenSelections,
+    ) {
+        let (top_k, scores) = (selections.top_k, &buffers.scores);
+        selections.get_row_mut(rows[rows.len() - 1].row);
+        let positions = SharedSlice::new(&mut selections.positions);
+        run_jobs(pool, &mut buffers.scratches, rows.len(), |scratch, index| {
+            let ScoredRow { row, token_count, first_line, .. } = rows[index];
+            // SAFETY: the rows are distinct.
+            let target = unsafe { positions.get_mut(row * top_k..(row + 1) * top_k) };
+            select_top_positions(&bytemuck::cast_slice(&scores[first_line..])[..token_count], scratch, target);
+        });
+    }
+}
+
+/// Scores the 64 tokens of `keys`, and prefetches `next_keys`.
+#[inline(always)]
+fn score_page<S: Simd, const IS_WIDE: bool>(
+    simd: S,
+    queries: &PreparedQueries,
+    [keys, next_keys]: [&[u8]; 2],
+    target: &mut [Line],
+) {
+    if const { S::REGISTER_COUNT >= 32 } {
+        return score_lines::<S, IS_WIDE, PAGE_LINE_COUNT>(simd, queries, [keys, next_keys], 0, target);
+    }
+    for line_index in 0..PAGE_LINE_COUNT {
+        let next_keys = if line_index == 0 { next_keys } else { &[] };
+        score_lines::<S, IS_WIDE, 1>(simd, queries, [keys, next_keys], line_index, target);
+    }
+}
+
+/// Scores `COUNT` times 16 tokens, from line `first_line` of the page on.
+#[inline(always)]
+fn score_lines<S: Simd, const IS_WIDE: bool, const COUNT: usize>(
+    simd: S,
+    queries: &PreparedQueries,
+    [keys, next_keys]: [&[u8]; 2],
+    first_line: usize,
+    target: &mut [Line],
+) {
+    let (scales, keys) = keys.split_at(INDEX_SCALE_BYTE_COUNT);
+    let keys = keys.as_chunks::<VECTOR_BYTE_COUNT>().0;
+    let (unit_count, tile_heads) = (keys.len() / PAGE_LINE_COUNT, queries.heads.as_chunks::<TILE_HEAD_COUNT>().0);
+    let mut line_keys = [&keys[..unit_count]; COUNT];
+    for (index, line_keys) in line_keys.iter_mut().enumerate() {
+        *line_keys = &keys[(first_line + index) * unit_count..][..unit_count];
+    }
+    let mut next_parts = next_keys.chunks(next_keys.len().div_ceil(tile_heads.len()).max(1));
+    let mut totals = [simd.splat_f32(0.0); COUNT];
+    for (tile_index, heads) in tile_heads.iter().enumerate() {
+        caldera_system::prefetch_bytes(next_parts.next().unwrap_or_default());
+        let mut dots = [[simd.splat_i32(0); COUNT]; TILE_HEAD_COUNT];
+        for (dots, &(correction, _)) in dots.iter_mut().zip(heads) {
+            *dots = [simd.splat_i32(correction); COUNT];
+        }
+        for (unit_index, units) in queries.units[tile_index * unit_count..][..unit_count].iter().enumerate() {
+            for index in 0..COUNT {
+                let key = simd.load_bytes(&line_keys[index][unit_index]);
+                for head in 0..TILE_HEAD_COUNT {
+                    let (dot, query) = (dots[head][index], simd.splat_i32(units[head]));
+                    dots[head][index] =
+                        if IS_WIDE { simd.dot_i16(dot, key, query) } else { simd.dot_offset_i8(dot, key, query) };
+                }
+            }
+        }
+        for head in 0..TILE_HEAD_COUNT {
+            for index in 0..COUNT {
+                let positive = simd.convert_to_f32(simd.max_i32(dots[head][index], simd.splat_i32(0)));
+                totals[index] = simd.fma_f32(positive, simd.splat_f32(heads[head].1), totals[index]);
+            }
+        }
+    }
+    for (line_index, total) in (first_line..).zip(totals) {
+        let scales = simd.cast_bits_to_f32(simd.load_bytes(&scales[line_index * VECTOR_BYTE_COUNT..]));
+        // The addition makes a zero positive, and the maximum replaces NaN, so equal scores have equal bits.
+        let scores = simd.add_f32(simd.mul_f32(total, scales), simd.splat_f32(0.0));
+        target[line_index].0 = simd.to_array_f32(simd.max_f32(scores, simd.splat_f32(f32::NEG_INFINITY)));
+    }
+}
+
+/// Returns an integer that is greater for a greater score and, among equal scores, for an earlier position.
+#[inline(always)]
+fn compute_rank_key(score: f32, position: usize) -> u64 {
+    let bits = score.to_bits();
+    u64::from(bits ^ ((bits as i32 >> 31) as u32 | 1 << 31)) << 32 | u64::from(!(position as u32))
+}
+
+/// Fills `target` with the positions of the greatest `scores`, in ascending order.
+fn select_top_positions(
+    scores: &[f32],
+    SelectScratch { candidates, partitioned, .. }: &mut SelectScratch,
+    target: &mut [u32],
+) {
+    let find_nth_greatest = |keys: &mut [u64], index: usize| *keys.select_nth_unstable(keys.len() - 1 - index).1;
+    // About 4 standard deviations more samples than the selection is expected to contain.
+    let expected_count = target.len() / SAMPLE_STRIDE;
+    let sample_index = expected_count + 4 * expected_count.isqrt() + 4;
+    partitioned.clear();
+    let samples = scores.iter().enumerate().step_by(SAMPLE_STRIDE);
+    partitioned.extend(samples.map(|(position, &score)| compute_rank_key(score, position)));
+    let estimate = match sample_index < partitioned.len() {
+        true => scores[!(find_nth_greatest(partitioned, sample_index) as u32) as usize],
+        false => f32::NEG_INFINITY,
+    };
+    candidates.resize(candidates.len().max(scores.len()), 0);
+    // If the estimate leaves too few candidates, all positions become candidates.
+    for threshold in [estimate, f32::NEG_INFINITY] {
+        let mut count = 0;
+        for (position, &score) in scores.iter().enumerate() {
+            candidates[count] = position as u64;
+            count += usize::from(score >= threshold);
+        }
+        if count >= target.len() {
+            let candidates = &mut candidates[..count];
+            candidates.iter_mut().for_each(|entry| *entry = compute_rank_key(scores[*entry as usize], *entry as usize));
+            partitioned.clear();
+            partitioned.extend_from_slice(candidates);
+            let least_key = find_nth_greatest(partitioned, target.len() - 1);
+            let selected = candidates.iter().filter(|&&key| key >= least_key);
+            return target.iter_mut().zip(selected).for_each(|(position, &key)| *position = !(key as u32));
+        }
+    }
+}

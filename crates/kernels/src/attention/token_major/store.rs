@@ -1,0 +1,92 @@
+//! Stores the keys and values of a batch's rows.
+
+use bytemuck::Zeroable;
+use caldera_system::{SharedSlice, ThreadPool};
+
+use super::super::{KvCache, Line};
+use super::batch::{PageWrite, TokenBatch};
+use super::format::{PageLayout, SCALE_PAIR_BYTE_COUNT};
+use super::heads::{HeadSource, Integers};
+use super::{MAX_TOKEN_MAJOR_SIZE, run_jobs};
+use crate::activations::BLOCK_WIDTH;
+use crate::kernel_set::{Kernels, dispatch};
+use crate::simd::Simd;
+
+#[derive(Clone, Copy)]
+pub struct TokenInput<'a> {
+    /// This source and the next have `TokenMajorShape::head_count` heads for each KV head of the cache.
+    pub keys: HeadSource<'a>,
+    pub values: HeadSource<'a>,
+    /// One head for each KV head of the cache. Required if the layer has an indexer.
+    pub index_keys: Option<HeadSource<'a>>,
+}
+
+#[derive(Default)]
+pub(super) struct StoreScratch {
+    lines: Vec<Line>,
+    integers: Vec<Integers>,
+    bytes: Vec<u8>,
+}
+
+impl Kernels {
+    /// Panics if layer `layer_index` of `cache` is not token-major, or if its shape differs from that of `input`.
+    pub fn store_tokens(
+        self,
+        pool: &ThreadPool,
+        batch: &mut TokenBatch,
+        cache: &mut KvCache,
+        layer_index: usize,
+        input: TokenInput,
+    ) {
+        let (layout, page_map) = (cache.get_token_major_layout(layer_index), cache.get_page_map(layer_index));
+        assert_eq!(input.index_keys.map_or(0, |keys| keys.size), layout.shape.index_key_size, "wrong index key size");
+        let (kv_head_count, writes) = (cache.get_shape().kv_head_count, &batch.writes);
+        let bytes = SharedSlice::new(cache.get_bytes_mut());
+        run_jobs(pool, &mut batch.store_scratches, writes.len() * kv_head_count, |scratch, job_index| {
+            let (write, kv_head) = (&writes[job_index / kv_head_count], job_index % kv_head_count);
+            // SAFETY: `set_sequences` checked that the pages of the writes are distinct.
+            let page = unsafe { bytes.get_mut(page_map.get_range(kv_head, write.page)) };
+            dispatch!(self, |simd| scratch.store_rows(simd, &layout, &input, write, kv_head, page));
+        });
+    }
+}
+
+impl StoreScratch {
+    #[inline(always)]
+    fn store_rows<S: Simd>(
+        &mut self,
+        simd: S,
+        layout: &PageLayout,
+        input: &TokenInput,
+        write: &PageWrite,
+        kv_head: usize,
+        page: &mut [u8],
+    ) {
+        let Self { lines, integers, bytes } = self;
+        integers.resize(MAX_TOKEN_MAJOR_SIZE / BLOCK_WIDTH, Integers::zeroed());
+        bytes.resize(layout.index_key.get_byte_count(), 0);
+        for (token, row) in (write.first_token..).zip(write.rows.clone()) {
+            for head in 0..layout.shape.head_count {
+                let source = [row, kv_head * layout.shape.head_count + head];
+                let [scale_offset, mut offset] = layout.locate_token(head, token);
+                let mut scales = [0.0; 2];
+                for (scale, (heads, format)) in
+                    scales.iter_mut().zip([(&input.keys, layout.key), (&input.values, layout.value)])
+                {
+                    *scale = heads.quantize_head(simd, source, format, lines, integers);
+                    format.encode_integers(integers, &mut page[offset..]);
+                    offset += format.get_byte_count();
+                }
+                // A NaN key scale makes the softmax sum NaN, so it also reports a non-finite value.
+                let scales = if scales[1].is_nan() { [f32::NAN; 2] } else { scales };
+                page[scale_offset..][..SCALE_PAIR_BYTE_COUNT]
+                    .copy_from_slice(scales.map(f32::to_le_bytes).as_flattened());
+            }
+            if let Some(keys) = &input.index_keys {
+                let scale = keys.quantize_head(simd, [row, kv_head], layout.index_key, lines, integers);
+                layout.index_key.encode_integers(integers, bytes);
+                layout.store_index_key(page, token, scale, bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What all kinds of attention share: which query heads this rank computes for which rows, and the row-parallel output
+//! projection.
+
+use std::ops::Range;
+
+use caldera_kernels::{Activations, BLOCK_WIDTH, Projection, ReducedProjection, TokenSequence};
+
+use super::{LayerContext, StageOutput};
+use crate::{AttentionSplit, LayerWeights, ModelShard, Segment};
+
+/// The rows for which this rank computes one head group.
+#[derive(Default)]
+pub struct HeadGroupRows {
+    /// The index of each row in the stage's input and in its output.
+    pub rows: Vec<u32>,
+    output_rows: Vec<u32>,
+    multipliers: Vec<f32>,
+}
+
+pub struct HeadGroups {
+    /// One for each of `RankShare::head_groups`.
+    pub groups: Vec<HeadGroupRows>,
+    /// The result of attention. Each stored head has `get_padded_size(value_size)` columns.
+    pub attended: Activations,
+}
+
+/// Activation blocks never cross a head, so each head is padded to whole blocks.
+pub fn get_padded_size(head_size: usize) -> usize {
+    head_size.next_multiple_of(BLOCK_WIDTH)
+}
+
+/// Returns the local query heads that this rank computes for a segment.
+fn get_query_heads(shard: &ModelShard, split: AttentionSplit) -> Range<usize> {
+    let share = &shard.share;
+    match split {
+        AttentionSplit::Heads if !share.owned_heads.is_empty() => {
+            share.owned_heads.start - share.stored_heads.start..share.owned_heads.end - share.stored_heads.start
+        }
+        AttentionSplit::Replica(index) if index == share.replica_index => 0..share.stored_heads.len(),
+        _ => 0..0,
+    }
+}
+
+impl HeadGroups {
+    pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
+        let width = shard.share.stored_heads.len() * get_padded_size(shard.config.value_size);
+        Self {
+            groups: shard.share.head_groups.iter().map(|_| HeadGroupRows::default()).collect(),
+            attended: Activations::new(row_capacity, width, shard.get_activation_forms()),
+        }
+    }
+
+    /// Assigns the rows of `segments` to the groups, and returns what this rank computes for each segment.
+    pub fn plan_rows(&mut self, shard: &ModelShard, segments: &[Segment], is_output_only: bool) -> Vec<TokenSequence> {
+        for group in &mut self.groups {
+            group.rows.clear();
+            group.output_rows.clear();
+        }
+        let (mut sequences, mut first_row, mut first_output_row) = (Vec::with_capacity(segments.len()), 0, 0);
+        for segment in segments {
+            let rows = first_row..first_row + segment.token_ids.len();
+            let query_rows = if is_output_only { rows.end - segment.output_row_count..rows.end } else { rows.clone() };
+            let query_heads =
+                if query_rows.is_empty() { 0..0 } else { get_query_heads(shard, segment.attention_split) };
+            for (group, heads) in self.groups.iter_mut().zip(&shard.share.head_groups) {
+                if query_heads.contains(&heads.start) {
+                    group.rows.extend(query_rows.clone().map(|row| row as u32));
+                    group.output_rows.extend((0..query_rows.len()).map(|row| (first_output_row + row) as u32));
+                }
+            }
+            (first_row, first_output_row) = (rows.end, first_output_row + query_rows.len());
+            let (pages, first_position) = (segment.pages.to_vec(), segment.first_position);
+            sequences.push(TokenSequence { pages, first_position, rows, query_rows, query_heads });
+        }
+        sequences
+    }
+
+    /// The queries of the stored heads fill the first columns of the output.
+    pub fn list_query_jobs<'a>(&'a self, shard: &ModelShard, layer: &'a LayerWeights) -> Vec<Projection<'a>> {
+        let groups = self.groups.iter().zip(&layer.head_groups);
+        groups
+            .map(|(group, weights)| {
+                let output_column = weights.heads.start * shard.config.head_size;
+                Projection { matrix: &weights.query, rows: &group.rows, output_column }
+            })
+            .collect()
+    }
+
+    pub fn list_output_jobs<'a>(&'a self, shard: &ModelShard, layer: &'a LayerWeights) -> Vec<ReducedProjection<'a>> {
+        let slice_width = get_padded_size(shard.config.value_size);
+        let groups = self.groups.iter().zip(&layer.head_groups);
+        groups
+            .map(|(HeadGroupRows { rows, output_rows, multipliers }, weights)| ReducedProjection {
+                matrix: &weights.output,
+                slice_width,
+                input_rows: rows,
+                input_column: weights.heads.start * slice_width,
+                output_rows,
+                multipliers,
+            })
+            .collect()
+    }
+
+    pub fn project_output(
+        &mut self,
+        context: &LayerContext,
+        layer_index: usize,
+        multipliers: &[f32],
+        StageOutput { sums, overflow_counts }: StageOutput,
+    ) {
+        for group in &mut self.groups {
+            group.multipliers.clear();
+            group.multipliers.extend(group.output_rows.iter().map(|&row| multipliers[row as usize]));
+        }
+        let LayerContext { shard, pool, .. } = *context;
+        let jobs = self.list_output_jobs(shard, &shard.weights.layers[layer_index]);
+        shard.kernels.project_reduced(pool, &self.attended, jobs.len(), |index| jobs[index], sums, overflow_counts);
+    }
+}
+
+/// Returns the position of each row of `sequences`.
+pub fn list_positions(sequences: &[TokenSequence]) -> impl Iterator<Item = usize> {
+    sequences.iter().flat_map(|sequence| sequence.first_position..sequence.first_position + sequence.rows.len())
+}

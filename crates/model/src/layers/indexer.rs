@@ -1,0 +1,88 @@
+//! The indexer of sparse attention. Every rank needs every row's selection, but only one rank computes it, and an
+//! all-reduce to which the others contribute zeros distributes it.
+
+use std::cmp::Reverse;
+
+use caldera_checkpoint::IndexerConfig;
+use caldera_kernels::{TokenSelections, TokenSequence};
+
+use super::GroupMember;
+
+/// Two positions share one value of the all-reduce. No context is longer than 2^24 tokens.
+const POSITION_BIT_COUNT: u32 = 24;
+/// Up to this many consecutive rows of a sequence go to one rank, which reads their keys from memory once.
+const MAX_RUN_ROW_COUNT: usize = 16;
+/// Runs are shortened until each rank gets about this many.
+const RUNS_PER_RANK: usize = 4;
+
+pub struct Indexer {
+    pub selections: TokenSelections,
+    /// The rows that need a selection, and those of them that this rank selects for. Both ascend.
+    sparse_rows: Vec<u32>,
+    pub own_rows: Vec<u32>,
+    /// For each row, the queries of all heads.
+    pub queries: Vec<f32>,
+    /// Empty unless the ranks have yet to exchange their selections.
+    pub sums: Vec<i64>,
+    row_sum_count: usize,
+}
+
+impl Indexer {
+    pub fn new(config: &IndexerConfig, row_capacity: usize) -> Self {
+        Self {
+            selections: TokenSelections::new(config.top_k),
+            sparse_rows: Vec::new(),
+            own_rows: Vec::new(),
+            queries: vec![0.0; row_capacity * config.head_count * config.head_size],
+            sums: Vec::new(),
+            row_sum_count: config.top_k.div_ceil(2),
+        }
+    }
+
+    /// Gives each run of rows, the most expensive first, to the rank with the least work. All ranks get the same result.
+    pub fn assign_rows(&mut self, sequences: &[TokenSequence], member: GroupMember) {
+        let list_rows = |sequence: &TokenSequence| -> Vec<(u32, usize)> {
+            let rows = sequence.query_rows.clone().map(|row| (row as u32, sequence.get_position(row)));
+            rows.filter(|&(_, position)| self.selections.is_sparse(position)).collect()
+        };
+        let sequence_rows: Vec<_> = sequences.iter().map(list_rows).collect();
+        self.sparse_rows = sequence_rows.iter().flatten().map(|&(row, _)| row).collect();
+        let run_length = (self.sparse_rows.len() / (RUNS_PER_RANK * member.count)).clamp(1, MAX_RUN_ROW_COUNT);
+        let count_scores = |run: &[(u32, usize)]| run.iter().map(|&(_, position)| position + 1).sum::<usize>();
+        let mut runs: Vec<_> = sequence_rows.iter().flat_map(|rows| rows.chunks(run_length)).collect();
+        runs.sort_by_cached_key(|run| Reverse(count_scores(run)));
+        let mut score_counts = vec![0; member.count];
+        self.own_rows.clear();
+        self.sums.clear();
+        for run in runs {
+            // Of equal ranks the last wins, because the leader also runs the scheduler.
+            let index = (0..member.count).rev().min_by_key(|&index| score_counts[index]).expect("a group has a rank");
+            score_counts[index] += count_scores(run);
+            self.own_rows.extend(run.iter().filter(|_| index == member.index).map(|&(row, _)| row));
+        }
+        self.own_rows.sort_unstable();
+    }
+
+    /// Fills `sums` with this rank's selections, and with zeros for the other sparse rows.
+    pub fn encode_selections(&mut self) {
+        self.sums.clear();
+        self.sums.resize(self.sparse_rows.len() * self.row_sum_count, 0);
+        let rows = self.sparse_rows.iter().zip(self.sums.chunks_exact_mut(self.row_sum_count));
+        for (&row, sums) in rows.filter(|(row, _)| self.own_rows.binary_search(row).is_ok()) {
+            for (sum, pair) in sums.iter_mut().zip(self.selections.get_row(row as usize).chunks(2)) {
+                *sum = i64::from(pair[0]) | i64::from(pair[pair.len() - 1]) << POSITION_BIT_COUNT;
+            }
+        }
+    }
+
+    /// Takes the selections of all sparse rows from the reduced `sums`.
+    pub fn decode_selections(&mut self) {
+        for (&row, sums) in self.sparse_rows.iter().zip(self.sums.chunks_exact(self.row_sum_count)) {
+            for (pair, sum) in self.selections.get_row_mut(row as usize).chunks_mut(2).zip(sums) {
+                pair[pair.len() - 1] = (sum >> POSITION_BIT_COUNT) as u32;
+                pair[0] = (sum & ((1 << POSITION_BIT_COUNT) - 1)) as u32;
+            }
+        }
+        self.sums.clear();
+    }
+}
