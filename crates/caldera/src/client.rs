@@ -9,6 +9,7 @@ use caldera_system::get_monotonic_ns;
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode};
 use serde_json::Value;
 
+use crate::workload::OWNER_HEADER;
 use crate::workload::record::RequestRecord;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -71,7 +72,8 @@ impl Client {
 
     async fn stream_completion(&self, record: &mut RequestRecord, on_token: &dyn Fn(&RequestRecord)) -> Result<()> {
         let mut response = loop {
-            let response = self.build_request(Method::POST, "/v1/completions").json(&record.body).send().await?;
+            let request = self.build_request(Method::POST, "/v1/completions").json(&record.body);
+            let response = request.header(OWNER_HEADER, record.owner.unwrap_or(0)).send().await?;
             match response.status() {
                 StatusCode::OK => break response,
                 StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => record.refusal_count += 1,

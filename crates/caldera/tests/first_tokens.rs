@@ -120,3 +120,35 @@ fn the_expiry_of_old_turns_keeps_the_document_of_newer_ones() {
     wait_until("the last turn has expired", || is_expired(&last_id));
     wait_until("the cache is empty", || group.get_cluster_status(0)["scheduler"]["cached_page_count"] == 0);
 }
+
+#[test]
+fn the_workload_benchmark_runs_owners_and_batch_requests() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let create_session = |owner: u32, is_batch: bool| {
+        let turns = [json!({"new_tokens": 5, "max_tokens": 4})];
+        json!({"owner": owner, "batch": is_batch, "start_s": 1000, "document_id": 0, "document_tokens": 400, "turns": turns})
+    };
+    let workload =
+        json!({"name": "owners", "seed": 1, "sessions": [create_session(1, false), create_session(2, true)]});
+    let path = directory.path().join("workload.json");
+    std::fs::write(&path, workload.to_string()).unwrap();
+    let mut command = create_command();
+    command.args([
+        "bench",
+        "workload",
+        "--json",
+        "--verify",
+        "--time-scale",
+        "0",
+        "--ranks",
+        "2",
+        "--threads",
+        "1",
+        "--model",
+    ]);
+    let output = command.arg(support::generate_model(directory.path(), "tiny")).arg(path).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let summary: Value = serde_json::from_slice(output.stdout.split(|&byte| byte == b'\n').next().unwrap()).unwrap();
+    assert!(summary["request_count"] == 2 && summary["batch_s"].is_number(), "{summary}");
+    assert_eq!(summary["ttft_p50_s"], summary["ttft_max_s"]);
+}

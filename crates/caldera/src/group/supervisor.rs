@@ -76,6 +76,10 @@ impl LocalGroup {
         Ok(Self { supervisor, tasks })
     }
 
+    pub fn get_data_directory(&self, rank: usize) -> std::path::PathBuf {
+        self.supervisor.cluster.config.get_data_directory(rank)
+    }
+
     pub fn get_url(&self, rank: usize) -> String {
         format!("http://{}", self.supervisor.cluster.config.nodes[rank].api)
     }

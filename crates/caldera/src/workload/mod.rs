@@ -3,6 +3,7 @@
 pub mod presets;
 pub mod record;
 pub mod summary;
+mod working_day;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use record::RequestRecord;
 /// Lower IDs are control and byte tokens in most vocabularies.
 const FIRST_TOKEN_ID: u32 = 1000;
 pub const DEFAULT_TOKEN_ID_LIMIT: u32 = 30_000;
+pub const OWNER_HEADER: &str = "X-User";
 const MAX_DELAY_S: f64 = 86_400.0;
 const MAX_PROMPT_TOKEN_COUNT: u64 = 1 << 22;
 
@@ -39,9 +41,14 @@ pub struct Workload {
 }
 
 /// A turn's prompt is the document, then the new tokens of all turns so far. Equal `document_id`s share a prefix.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Session {
+    /// Sent in the header `OWNER_HEADER`, which the key of a gateway turns into an owner.
+    pub owner: Option<u32>,
+    /// Its requests have `service_tier: "flex"`, and are left out of the latencies and rates.
+    #[serde(default, rename = "batch")]
+    pub is_batch: bool,
     pub start_s: Option<f64>,
     pub document_id: u64,
     pub document_tokens: u32,
@@ -66,6 +73,18 @@ pub struct WorkloadRunner<'a> {
 }
 
 impl Workload {
+    pub fn has_owners(&self) -> bool {
+        self.sessions.iter().any(|session| session.owner.is_some())
+    }
+
+    /// Multiplies every start time and think time by `factor`.
+    pub fn scale_delays(&mut self, factor: f64) {
+        for Session { start_s, turns, .. } in &mut self.sessions {
+            let delays_s = turns.iter_mut().map(|turn| &mut turn.think_s).chain([start_s]);
+            delays_s.flatten().for_each(|delay_s| *delay_s *= factor);
+        }
+    }
+
     pub fn validate(&self) -> Result<()> {
         ensure!(self.sessions.iter().any(|session| !session.turns.is_empty()), "the workload has no turns");
         for (index, Session { start_s, document_tokens, turns, .. }) in self.sessions.iter().enumerate() {
@@ -104,7 +123,7 @@ impl<'a> WorkloadRunner<'a> {
         }
         let requests = sessions.filter(|session| session.document_tokens > 0).map(async |session| {
             let turn = Turn { max_tokens: 1, ..Turn::default() };
-            let mut record = self.create_record(&self.generate_document(session), &turn, 0);
+            let mut record = self.create_record(session, &self.generate_document(session), &turn, 0);
             self.client.send_completion(&mut record, &|_| {}).await;
             record.error
         });
@@ -123,7 +142,8 @@ impl<'a> WorkloadRunner<'a> {
                 let key = format!("{}/{session_index}/{turn_index}", self.workload.seed);
                 prompt.extend(self.generate_token_ids(&key, turn.new_tokens));
                 let seed = i64::from(self.workload.seed) + 1000 * session_index + turn_index;
-                let mut record = RequestRecord { session_index, turn_index, ..self.create_record(&prompt, turn, seed) };
+                let mut record =
+                    RequestRecord { session_index, turn_index, ..self.create_record(session, &prompt, turn, seed) };
                 self.client.send_completion(&mut record, on_token).await;
                 if self.workload.append_replies == Some(true) {
                     prompt.extend(&record.token_ids);
@@ -146,8 +166,8 @@ impl<'a> WorkloadRunner<'a> {
         (0..count).map(|_| rng.random_range(token_ids.clone())).collect()
     }
 
-    fn create_record(&self, prompt: &[u32], turn: &Turn, seed: i64) -> RequestRecord {
-        let body = json!({
+    fn create_record(&self, session: &Session, prompt: &[u32], turn: &Turn, seed: i64) -> RequestRecord {
+        let mut body = json!({
             "model": self.model_name,
             "prompt": prompt,
             "max_tokens": turn.max_tokens,
@@ -157,7 +177,10 @@ impl<'a> WorkloadRunner<'a> {
             "ignore_eos": true,
             "stream": true,
         });
-        RequestRecord { body, ..RequestRecord::default() }
+        if session.is_batch {
+            body["service_tier"] = "flex".into();
+        }
+        RequestRecord { body, owner: session.owner, ..RequestRecord::default() }
     }
 }
 

@@ -1,8 +1,9 @@
 //! The built-in workloads.
 
+use super::working_day::create_working_day_sessions;
 use super::{Session, Turn, Workload};
 
-pub const PRESET_NAMES: [&str; 10] = [
+pub const PRESET_NAMES: [&str; 12] = [
     "drafting",
     "short-16",
     "single",
@@ -13,6 +14,8 @@ pub const PRESET_NAMES: [&str; 10] = [
     "patents-16",
     "patents-4",
     "new-document",
+    "patents-16-new-document",
+    "working-day",
 ];
 
 /// The document lengths of the `patents` presets, in tokens. `patents-4` has the first four.
@@ -32,9 +35,11 @@ pub fn create_preset(name: &str, seed: u32) -> Option<Workload> {
         "patents-16" => (true, create_patent_sessions(16, 0.6)),
         "patents-4" => (true, create_patent_sessions(4, 0.35)),
         "new-document" => (true, create_new_document_sessions()),
+        "patents-16-new-document" => (true, create_peak_document_sessions()),
+        "working-day" => (false, create_working_day_sessions()),
         _ => return None,
     };
-    let append_replies = Some(name.starts_with("patents"));
+    let append_replies = Some(name.starts_with("patents") || name == "working-day");
     Some(Workload { name: name.to_owned(), seed, warm: Some(is_warm), append_replies, document_seed: None, sessions })
 }
 
@@ -53,6 +58,7 @@ fn create_session(index: u32, start_s: f64, document: (u32, u32), turns: &[(u32,
         document_id: document.0.into(),
         document_tokens: document.1,
         turns: turns.collect(),
+        ..Session::default()
     }
 }
 
@@ -101,4 +107,9 @@ fn create_patent_sessions(session_count: u32, start_interval_s: f64) -> Vec<Sess
 fn create_new_document_sessions() -> Vec<Session> {
     let steady = (1..5).map(|i| create_session(i, 0.0, (i, PATENT_LENGTHS[i as usize]), &[(24 + 8 * i, 900)]));
     steady.chain([create_session(6, 2.0, (6, 0), &[(9000, 16)])]).collect()
+}
+
+/// The same prompt arrives once all sessions of `patents-16` have started.
+fn create_peak_document_sessions() -> Vec<Session> {
+    create_patent_sessions(16, 0.6).into_iter().chain([create_session(16, 10.0, (16, 0), &[(9000, 1)])]).collect()
 }

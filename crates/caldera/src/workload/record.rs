@@ -16,6 +16,8 @@ pub struct RequestRecord {
     pub session_index: i64,
     #[serde(default)]
     pub turn_index: i64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<u32>,
     pub body: Value,
     /// Seconds on the monotonic clock, like `token_times`.
     #[serde(default)]

@@ -20,7 +20,10 @@ pub struct Summary {
     pub wall_s: f64,
     pub total_tokens_per_s: f64,
     pub ttft_p50_s: Option<f64>,
+    pub ttft_p99_s: Option<f64>,
     pub ttft_max_s: Option<f64>,
+    /// From the first batch request to the last batch token.
+    pub batch_s: Option<f64>,
     pub gap_p50_ms: Option<f64>,
     pub gap_p99_ms: Option<f64>,
     pub gap_max_ms: Option<f64>,
@@ -81,13 +84,18 @@ pub fn compute_step_times(before: &ClusterStatus, after: &ClusterStatus) -> Vec<
 
 impl Summary {
     pub fn new(workload: &super::Workload, records: &[RequestRecord], wall_s: f64) -> Self {
-        let series = || records.iter().map(|record| record.token_times.as_slice());
+        let (batch, interactive): (Vec<_>, Vec<_>) =
+            records.iter().partition(|record| record.body["service_tier"] == "flex");
+        let batch_start_s = batch.iter().map(|record| record.sent_at).reduce(f64::min);
+        let batch_end_s = batch.iter().filter_map(|record| record.token_times.last().copied()).reduce(f64::max);
+        let token_count: usize = records.iter().map(|record| record.token_times.len()).sum();
+        let series = || interactive.iter().map(|record| record.token_times.as_slice());
         let rates: Vec<f64> = (series().filter(|times| times.len() > 1))
             .map(|times| (times.len() - 1) as f64 / (times[times.len() - 1] - times[0]))
             .collect();
         let gaps_ms: Vec<f64> = series().flat_map(|times| times.windows(2)).map(|t| 1000.0 * (t[1] - t[0])).collect();
         let ttfts_s: Vec<f64> =
-            records.iter().filter_map(|record| Some(record.token_times.first()? - record.sent_at)).collect();
+            interactive.iter().filter_map(|record| Some(record.token_times.first()? - record.sent_at)).collect();
         let errors: Vec<&String> = records.iter().filter_map(|record| record.error.as_ref()).collect();
         let prefill_tokens_per_s = match (records, ttfts_s.first()) {
             ([record], Some(ttft_s)) => record.body["prompt"].as_array().map(|ids| ids.len() as f64 / ttft_s),
@@ -103,9 +111,11 @@ impl Summary {
             warmup_s: 0.0,
             warmup_tokens_per_s: None,
             wall_s: round_figure(wall_s),
-            total_tokens_per_s: round_figure(series().map(<[f64]>::len).sum::<usize>() as f64 / wall_s),
+            total_tokens_per_s: round_figure(token_count as f64 / wall_s),
             ttft_p50_s: get_percentile(&ttfts_s, 0.5),
+            ttft_p99_s: get_percentile(&ttfts_s, 0.99),
             ttft_max_s: get_percentile(&ttfts_s, 1.0),
+            batch_s: batch_end_s.zip(batch_start_s).map(|(end_s, start_s)| round_figure(end_s - start_s)),
             gap_p50_ms: get_percentile(&gaps_ms, 0.5),
             gap_p99_ms: get_percentile(&gaps_ms, 0.99),
             gap_max_ms: get_percentile(&gaps_ms, 1.0),
@@ -143,7 +153,8 @@ impl Summary {
         ];
         print_row("tokens/s", &rates);
         print_row("gap, ms", &[("median", self.gap_p50_ms), ("p99", self.gap_p99_ms), ("max", self.gap_max_ms)]);
-        print_row("first token, s", &[("median", self.ttft_p50_s), ("max", self.ttft_max_s)]);
+        print_row("first token, s", &[("median", self.ttft_p50_s), ("p99", self.ttft_p99_s), ("max", self.ttft_max_s)]);
+        print_row("batch, s", &[("total", self.batch_s)]);
         if !self.ranks.is_empty() {
             println!("  ms per step       steps    norm  projection  attention      MLP  sampling     wait");
         }
@@ -164,13 +175,14 @@ mod tests {
     use crate::workload::presets::create_preset;
 
     #[test]
-    fn rates_exclude_the_wait_for_the_first_token() {
+    fn rates_exclude_the_wait_for_the_first_token_and_batch_requests() {
         let create_record =
             |token_times: &[f64]| RequestRecord { token_times: token_times.into(), ..Default::default() };
-        let records = [create_record(&[1.0, 1.1, 1.5]), create_record(&[3.0, 3.05]), create_record(&[])];
-        let summary = Summary::new(&create_preset("single", 0).unwrap(), &records, 5.0);
+        let batch = RequestRecord { body: serde_json::json!({"service_tier": "flex"}), ..create_record(&[4.0, 9.0]) };
+        let records = [create_record(&[1.0, 1.1, 1.5]), create_record(&[3.0, 3.05]), create_record(&[]), batch];
+        let summary = Summary::new(&create_preset("single", 0).unwrap(), &records, 7.0);
         assert_eq!((summary.slowest_tokens_per_s, summary.total_tokens_per_s), (Some(4.0), 1.0));
         assert_eq!((summary.gap_p50_ms, summary.gap_max_ms), (Some(100.0), Some(400.0)));
-        assert_eq!(summary.ttft_max_s, Some(3.0));
+        assert_eq!((summary.ttft_max_s, summary.batch_s), (Some(3.0), Some(9.0)));
     }
 }

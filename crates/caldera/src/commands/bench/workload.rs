@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::ClusterStatus;
+use caldera_server::KeyFile;
 use clap::Args;
 
 use crate::client::Client;
@@ -15,7 +16,7 @@ use crate::verification::verify_records;
 use crate::workload::presets::{PRESET_NAMES, create_preset};
 use crate::workload::record::{RequestRecord, write_records};
 use crate::workload::summary::{Summary, compute_step_times};
-use crate::workload::{DEFAULT_TOKEN_ID_LIMIT, Workload, WorkloadRunner};
+use crate::workload::{DEFAULT_TOKEN_ID_LIMIT, OWNER_HEADER, Workload, WorkloadRunner};
 
 /// Other nodes' step times reach the queried node with their heartbeats.
 const STATISTICS_DELAY: Duration = Duration::from_millis(400);
@@ -23,7 +24,7 @@ const STATISTICS_DELAY: Duration = Duration::from_millis(400);
 #[derive(Args)]
 pub struct WorkloadArguments {
     /// Workload files, or the presets drafting, short-16, single, long-documents, cold-prompts, prefill, prefill-9000,
-    /// patents-16, patents-4 and new-document
+    /// patents-16, patents-4, new-document, patents-16-new-document and working-day
     #[arg(value_name = "WORKLOAD", default_value = "drafting")]
     workloads: Vec<String>,
     /// A running server [default: start a local group with the group options]
@@ -40,6 +41,9 @@ pub struct WorkloadArguments {
     /// The seed of the documents alone, so that a running server keeps them cached between runs [default: --seed]
     #[arg(long, value_name = "SEED")]
     document_seed: Option<u32>,
+    /// Multiplies all start and think times, to fit the load to a slower or faster group
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    time_scale: f64,
     /// Prompts use token IDs below this value
     #[arg(long, value_name = "N", default_value_t = DEFAULT_TOKEN_ID_LIMIT)]
     token_id_limit: u32,
@@ -69,7 +73,10 @@ pub fn run(arguments: WorkloadArguments) -> Result<()> {
     let (checkpoint, records) = LocalGroup::run_temporary(&arguments.group, async |group, checkpoint, description| {
         eprintln!("{} on {description}", checkpoint.get_name());
         let token_id_limit = arguments.token_id_limit.min(checkpoint.get_config().vocabulary_size as u32);
-        run_workloads(&arguments, &workloads, &Client::for_local_node(group.get_url(0))?, token_id_limit).await
+        let key_file = KeyFile::new(&group.get_data_directory(0));
+        let create_key = || key_file.update(|keys| keys.create_key("benchmark", Some(OWNER_HEADER)));
+        let api_key = workloads.iter().any(Workload::has_owners).then(create_key).transpose()?;
+        run_workloads(&arguments, &workloads, &Client::new(group.get_url(0), api_key, None)?, token_id_limit).await
     })?;
     if arguments.verify {
         verify_records(&checkpoint, &arguments.group.kernels, None, &records, None)?;
@@ -85,6 +92,7 @@ fn load_workload(name: &str, arguments: &WorkloadArguments) -> Result<Workload> 
     };
     workload.seed = arguments.seed.unwrap_or(workload.seed);
     workload.document_seed = arguments.document_seed.or(workload.document_seed);
+    workload.scale_delays(arguments.time_scale);
     workload.validate().context(name.to_owned())?;
     Ok(workload)
 }
