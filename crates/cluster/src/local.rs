@@ -10,7 +10,8 @@ use bytesize::ByteSize;
 use crate::certificates::{Authority, CertificateUse};
 use crate::config::{CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
 use crate::resources::{
-    check_directory_unlocked, get_available_memory, get_core_count, get_default_thread_count, lock_directory,
+    check_directory_unlocked, get_available_memory, get_core_count, get_default_kv_disk, get_default_thread_count,
+    lock_directory,
 };
 use crate::settings::{Settings, WaitMode};
 
@@ -85,6 +86,7 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
     let thread_count = *settings.threads.get_or_insert(get_default_thread_count(core_count, rank_count));
     let has_enough_cores = thread_count.saturating_mul(rank_count) <= core_count;
     settings.wait.get_or_insert(if has_enough_cores { WaitMode::Spin } else { WaitMode::Park });
+    settings.kv_disk.get_or_insert(ByteSize(get_default_kv_disk(&directory)? / rank_count as u64));
     if settings.kv_memory.is_none() {
         settings.memory_limit.get_or_insert(ByteSize(get_available_memory() / rank_count as u64));
     }

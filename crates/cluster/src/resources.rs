@@ -53,10 +53,18 @@ fn get_nested_group_memory(root: &Path, membership: &str) -> Option<u64> {
 }
 
 pub fn get_available_disk(directory: &Path) -> Result<u64> {
+    read_file_system(directory).map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
+/// Returns a quarter of the size of the file system of `directory`.
+pub fn get_default_kv_disk(directory: &Path) -> Result<u64> {
+    read_file_system(directory).map(|statistics| statistics.f_blocks.saturating_mul(statistics.f_frsize) / 4)
+}
+
+fn read_file_system(directory: &Path) -> Result<rustix::fs::StatVfs> {
     let existing_directory = directory.ancestors().find(|path| path.exists()).unwrap_or(directory);
-    let statistics = rustix::fs::statvfs(existing_directory)
-        .with_context(|| format!("cannot read the free space of {}", directory.display()))?;
-    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    rustix::fs::statvfs(existing_directory)
+        .with_context(|| format!("cannot read the free space of {}", directory.display()))
 }
 
 /// Returns the KV memory of a rank, or an error if `weights`, which includes buffers, and `configured` exceed `available`.

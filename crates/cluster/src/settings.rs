@@ -89,6 +89,9 @@ define_settings! {
     /// Default: a share of what the weights leave of `memory_limit`.
     #[serde(default, serialize_with = "serialize_exact_size")]
     kv_memory: ByteSize,
+    /// The most disk space for KV pages, in `data_directory`. 0 disables them. Default: a quarter of that file system.
+    #[serde(default, serialize_with = "serialize_exact_size")]
+    kv_disk: ByteSize,
     /// The memory that this node may use. Default: the memory that is available at start.
     #[serde(default, serialize_with = "serialize_exact_size")]
     memory_limit: ByteSize,

@@ -2,6 +2,7 @@
 
 mod api;
 mod block_manager;
+mod kv_disk;
 mod monitor;
 mod plan;
 mod queue;
@@ -12,7 +13,8 @@ mod scheduler;
 pub use api::*;
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
-pub use monitor::{RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics};
+pub use kv_disk::{KvDisk, KvDiskOptions};
+pub use monitor::{DiskStatistics, RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics};
 pub use queue::WaitingSet;
 pub use rank::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 pub use rank::{EpochError, LoadError, Rank, RankOptions};

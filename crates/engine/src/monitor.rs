@@ -42,6 +42,18 @@ pub struct SchedulerStatistics {
     pub chunk_pause_total: u64,
 }
 
+/// Of a node's KV pages on disk. The totals count one KV head of a page as one, over the life of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskStatistics {
+    pub byte_count: u64,
+    /// Writes or erasures are pending.
+    pub is_writing: bool,
+    pub written_page_total: u64,
+    pub read_page_total: u64,
+    /// Pages that were missing, or failed authentication.
+    pub damaged_page_total: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RankStatistics {
     pub weight_byte_count: usize,
@@ -49,6 +61,7 @@ pub struct RankStatistics {
     pub kv_page_count: usize,
     /// Pages that hold KV on this rank.
     pub used_page_count: usize,
+    pub disk: DiskStatistics,
     pub step_count: u64,
     pub times: StepTimes,
     /// Only on rank 0.

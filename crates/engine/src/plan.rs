@@ -9,6 +9,7 @@ use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{OwnerId, RequestTag};
+use crate::kv_disk::{DiskPlan, DiskReport};
 
 /// Identifies the content of a KV page: its cache scope and every token up to its end.
 pub type PageHash = [u8; 16];
@@ -39,6 +40,7 @@ pub struct StepPlan {
     pub step_id: u64,
     pub page_operations: Vec<PageOperation>,
     pub transfers: Vec<PageTransfer>,
+    pub disk: DiskPlan,
     pub segments: Vec<PlannedSegment>,
     /// `Some` if the only segment is a prefill chunk, which samples nothing and passes only these layers. It begins at
     /// layer 0 and replaces the previous chunk. Later plans repeat the segment with the next layers.
@@ -102,6 +104,7 @@ pub struct PlannedSegment {
 #[derive(Serialize, Deserialize)]
 pub struct StepReport {
     pub step_id: u64,
+    pub disk: DiskReport,
     pub hidden_state_checksum: u64,
     /// The time of the attention stages, without the waits for other ranks.
     pub attention_ns: u64,
@@ -114,6 +117,7 @@ pub struct StepReport {
 /// What the leader learns from a step.
 #[derive(Default)]
 pub struct StepOutcome {
+    pub disk_reports: Vec<(caldera_system::NodeId, DiskReport)>,
     pub segments: Vec<SegmentOutcome>,
     /// The `attention_ns` of each rank. Empty for a step without segments.
     pub attention_durations_ns: Vec<u64>,

@@ -61,6 +61,9 @@ pub struct GroupArguments {
     /// KV cache per rank, such as 2GiB [default: a share of the free memory]
     #[arg(long, value_name = "SIZE")]
     kv_memory: Option<ByteSize>,
+    /// KV pages on disk per rank, such as 20GiB, or 0 for none [default: an equal share of a quarter of the disk]
+    #[arg(long, value_name = "SIZE")]
+    kv_disk: Option<ByteSize>,
     #[command(flatten)]
     pub kernels: KernelArguments,
     /// Quantize a safetensors model at load, for example to q8_0
@@ -159,6 +162,7 @@ impl GroupArguments {
             precision: self.kernels.precision.map(|precision| precision.to_string()),
             kv_type: self.kernels.kv_type.map(|kv_type| kv_type.to_string()),
             kv_memory: self.kv_memory,
+            kv_disk: self.kv_disk,
             link_latency_us: self.link_latency_us,
             link_gbps: self.link_gbps,
             peak_sessions: self.peak_sessions,

@@ -12,10 +12,10 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use caldera_engine::compute_fingerprint;
+use caldera_engine::{KvDisk, KvDiskOptions, compute_fingerprint};
 use caldera_requests::{RequestOptions, RequestService};
 use caldera_text::{TextModel, TextOptions};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,10 +26,13 @@ use self::rank_thread::RankThread;
 use crate::config::ClusterConfig;
 use crate::network::{Credentials, Membership};
 use crate::panic_guard::exit_on_panic;
-use crate::resources::{get_available_disk, lock_directory};
+use crate::resources::{get_available_disk, get_default_kv_disk, lock_directory};
 
 /// How long `shutdown` waits for the compute thread and the store. Nothing acknowledged depends on them.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Eight times what the request store needs to accept requests, so that KV pages give way well before it refuses one.
+const KV_DISK_MIN_FREE_BYTE_COUNT: u64 = 2 << 30;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -84,15 +87,17 @@ impl Node {
         let observer = Arc::new(Observer::new(Arc::clone(&plan)));
         let (membership, sessions) =
             Membership::start(config.clone(), rank, credentials, model_info.name.clone(), observer.clone()).await?;
-        let rank_thread = RankThread::spawn(Arc::clone(&plan), Arc::clone(&observer))?;
+        let (kv_disk_sender, kv_disk) = oneshot::channel();
+        let rank_thread = RankThread::spawn(Arc::clone(&plan), Arc::clone(&observer), kv_disk)?;
         Ok((Arc::clone(&membership), async move {
-            let (text_model, requests) = match open_services(&config, Arc::clone(&plan), &membership).await {
-                Ok(services) => services,
-                Err(error) => {
-                    membership.shutdown().await;
-                    return Err(error);
-                }
-            };
+            let (text_model, requests) =
+                match open_services(&config, Arc::clone(&plan), &membership, kv_disk_sender).await {
+                    Ok(services) => services,
+                    Err(error) => {
+                        membership.shutdown().await;
+                        return Err(error);
+                    }
+                };
             observer.set_requests(requests.clone());
 
             let disk_monitor = monitor_disk_space(config.get_data_directory(rank), Arc::clone(&membership));
@@ -149,11 +154,12 @@ impl Node {
     }
 }
 
-/// Hashes the model, loads the tokenizer, reports this node's identity and opens the request store.
+/// Hashes the model, loads the tokenizer, reports this node's identity, and opens the request store and the KV pages on disk.
 async fn open_services(
     config: &ClusterConfig,
     plan: Arc<NodePlan>,
     membership: &Membership,
+    kv_disk_sender: oneshot::Sender<Option<KvDisk>>,
 ) -> Result<(Arc<TextModel>, RequestService)> {
     let (hash_plan, text_plan) = (Arc::clone(&plan), Arc::clone(&plan));
     let hash_task = spawn_blocking(move || -> Result<_> {
@@ -198,6 +204,21 @@ async fn open_services(
     let (data_directory, store_text_model) =
         (config.get_data_directory(plan.rank_options.rank), Arc::clone(&text_model));
     let fingerprint = compute_fingerprint(&content_hash, numerics);
+    let disk_options = KvDiskOptions {
+        capacity_byte_count: plan
+            .settings
+            .kv_disk
+            .map_or_else(|| get_default_kv_disk(&data_directory), |size| Ok(size.0))?,
+        data_directory: data_directory.clone(),
+        fingerprint,
+        min_free_byte_count: KV_DISK_MIN_FREE_BYTE_COUNT,
+    };
+    spawn_blocking(move || {
+        // KV can be recomputed, so the node serves without it.
+        let disk =
+            KvDisk::open(disk_options).inspect_err(|error| tracing::error!(%error, "cannot open the KV pages on disk"));
+        drop(kv_disk_sender.send(disk.ok().flatten()));
+    });
     let requests =
         spawn_blocking(move || RequestService::open(&data_directory, store_text_model, fingerprint, options));
     Ok((text_model, requests.await??))

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
 use caldera_collective::Communicator;
-use caldera_engine::{EpochError, LoadError, Rank};
+use caldera_engine::{EpochError, KvDisk, LoadError, Rank};
 use caldera_requests::LeaderScheduler;
 use tokio::sync::oneshot;
 
@@ -26,13 +26,19 @@ pub struct RankThread {
 }
 
 impl RankThread {
-    pub fn spawn(plan: Arc<NodePlan>, observer: Arc<Observer>) -> Result<Self> {
+    /// The rank runs no epoch before `kv_disk` has its value, which depends on the model's hash.
+    pub fn spawn(
+        plan: Arc<NodePlan>,
+        observer: Arc<Observer>,
+        kv_disk: oneshot::Receiver<Option<KvDisk>>,
+    ) -> Result<Self> {
         let ((jobs, job_receiver), (loaded_sender, loaded)) = (mpsc::channel(), oneshot::channel());
         let run = move || {
             let _guard = PanicGuard::new();
             let record_progress = |loaded_count, total_count| observer.set_load_progress(loaded_count, total_count);
             match Rank::load(&plan.checkpoint, plan.rank_options.clone(), &record_progress) {
                 Ok(mut rank) => {
+                    rank.set_kv_disk(kv_disk.blocking_recv().ok().flatten());
                     // Loading reuses large blocks, which the default thresholds keep mapped.
                     caldera_system::fix_allocator_thresholds();
                     if let Some(cores) = &plan.settings.service_cores {

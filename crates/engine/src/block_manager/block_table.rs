@@ -77,11 +77,14 @@ impl BlockTable {
         self.hash_chain.get(self.get_sealed_count() + 1)
     }
 
+    pub fn list_matchable_hashes(&self) -> &[PageHash] {
+        &self.hash_chain[1..=self.matchable_page_count]
+    }
+
     /// Returns the number of leading matchable pages that are cached and satisfy `is_counted`, which must hold for the
     /// ancestors of any page for which it holds.
     pub fn count_cached_pages(&self, pool: &PagePool, is_counted: impl Fn(PageId) -> bool) -> usize {
-        self.hash_chain[1..=self.matchable_page_count]
-            .partition_point(|hash| pool.find_page(hash).is_some_and(&is_counted))
+        self.list_matchable_hashes().partition_point(|hash| pool.find_page(hash).is_some_and(&is_counted))
     }
 
     /// Makes the request retain every cached page that it contains.
@@ -148,6 +151,20 @@ impl BlockTable {
             pool.retain_page(self.request_tag, self.pages[page_index]);
         }
         self.computed_count = computed_count;
+    }
+
+    /// Records that the first `page_count` pages have KV, some of it from disk.
+    pub fn commit_loaded_pages(&mut self, pool: &mut PagePool, token_ids: &[u32], page_count: usize) {
+        let loaded_token_count = (page_count * PAGE_TOKEN_COUNT).saturating_sub(self.computed_count);
+        self.matched_count += loaded_token_count;
+        self.commit_tokens(pool, token_ids, self.computed_count + loaded_token_count);
+    }
+
+    /// A load may have written to these pages, and to the slots after the last computed token.
+    pub fn free_uncomputed_pages(&mut self, pool: &mut PagePool) {
+        pool.dirty_pages.extend(self.pages.get(self.get_sealed_count()));
+        let page_count = self.computed_count.div_ceil(PAGE_TOKEN_COUNT);
+        self.pages.drain(page_count..).for_each(|page| pool.release_page(page, false));
     }
 
     /// Leaves the computed tokens in the prefix cache, and returns to the state of a waiting sequence.

@@ -18,11 +18,15 @@ impl BlockManager {
     pub fn erase_requests(&mut self, request_tags: &[RequestTag]) {
         // A request that waits, or is still in prefill, contains pages that it has not shared yet.
         self.tables.values().for_each(|table| table.retain_cached_pages(&mut self.pool));
-        request_tags.iter().for_each(|&request_tag| self.pool.release_request(request_tag));
+        for &request_tag in request_tags {
+            self.pool.release_request(request_tag);
+            self.disks.release_request(request_tag);
+        }
         self.erasure_queue.extend(std::mem::take(&mut self.pool.dirty_pages));
     }
 
     /// The unsealed pages of `chunk_id` stay in the queue, since its rows are valid in some layers and stale in others.
+    /// So do those that a load fills.
     pub(super) fn plan_erasures(&mut self, chunk_id: Option<GenerationId>) {
         if self.erasure_queue.is_empty() {
             return;
@@ -31,7 +35,7 @@ impl BlockManager {
         for (&id, table) in &self.tables {
             for (index, &page) in table.pages.iter().enumerate().skip(table.get_sealed_count()) {
                 computed_counts.insert(page, table.computed_count.saturating_sub(index * PAGE_TOKEN_COUNT));
-                pinned_pages.extend((chunk_id == Some(id)).then_some(page));
+                pinned_pages.extend((chunk_id == Some(id) || self.disks.is_loading(id)).then_some(page));
             }
         }
         let plan_erasure = |page| {

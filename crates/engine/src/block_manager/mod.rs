@@ -3,6 +3,7 @@
 //! Invariant: the pool has a page available for every page that is reserved and not yet allocated.
 
 mod block_table;
+mod disk;
 mod erasure;
 mod eviction;
 mod page_pool;
@@ -16,6 +17,9 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use self::block_table::BlockTable;
 #[cfg(test)]
 pub use self::block_table::{compute_page_hash, compute_root_hash};
+use self::disk::DiskCatalog;
+pub use self::disk::GroupDisks;
+pub use self::eviction::{EvictionQueue, PageUse};
 use self::page_pool::PagePool;
 pub use self::recovery::{RecoveredPage, ReportedPage, merge_reports};
 pub use self::retention::RetentionIndex;
@@ -32,10 +36,12 @@ pub struct GroupMemory {
     /// The most pages that one step copies between replicas, and the most stale pages that it erases.
     pub max_transfer_count: usize,
     pub recovered_pages: Vec<RecoveredPage>,
+    pub disks: GroupDisks,
 }
 
 pub struct BlockManager {
     pool: PagePool,
+    disks: DiskCatalog,
     /// Of all sequences, running or waiting.
     tables: BTreeMap<GenerationId, BlockTable>,
     /// Pages that an erasure still has to check for stale KV.
@@ -52,6 +58,7 @@ impl BlockManager {
         pool.dirty_pages.extend(0..memory.unused_start as PageId);
         Self {
             pool,
+            disks: DiskCatalog::new(&memory.disks, memory.recovered_pages.iter().map(|page| page.identity.hash)),
             tables: BTreeMap::new(),
             erasure_queue: BTreeSet::new(),
             transferred_pages: BTreeSet::new(),
@@ -69,7 +76,9 @@ impl BlockManager {
     }
 
     pub fn add_sequence(&mut self, generation: &Generation, token_ids: &[u32]) {
-        self.tables.insert(generation.id, BlockTable::new(generation, token_ids));
+        let table = BlockTable::new(generation, token_ids);
+        self.disks.retain_pages(generation.request_tag, table.list_matchable_hashes());
+        self.tables.insert(generation.id, table);
     }
 
     /// Its request retains the cached pages that it contains.
@@ -80,6 +89,7 @@ impl BlockManager {
 
     /// Leaves the computed tokens in the prefix cache, where they are evictable, and ends the reservation.
     pub fn release_pages(&mut self, id: GenerationId, token_ids: &[u32]) {
+        self.end_load(id);
         let (table, pool) = self.get_table_and_pool(id);
         table.release_pages(pool, token_ids);
     }
@@ -111,9 +121,11 @@ impl BlockManager {
         self.tables[&id].get_next_page_hash()
     }
 
-    /// Returns the tokens of the whole pages that `match_prefix` would share. It takes logarithmic time.
+    /// Returns the tokens of the whole pages that `match_prefix` would share or load. It takes logarithmic time.
     pub fn count_cached_tokens(&self, id: GenerationId) -> usize {
-        PAGE_TOKEN_COUNT * self.tables[&id].count_cached_pages(&self.pool, |_| true)
+        let (table, disks) = (&self.tables[&id], &self.disks);
+        let cached_count = table.count_cached_pages(&self.pool, |_| true);
+        PAGE_TOKEN_COUNT * (cached_count + disks.count_stored_pages(&table.list_matchable_hashes()[cached_count..]))
     }
 
     /// Returns whether a waiting sequence can reserve `page_count` pages. Pages that it shares with others cost nothing.
@@ -129,10 +141,18 @@ impl BlockManager {
 
     /// Skips every token whose KV is cached: whole pages are shared, and a partly matching page is copied. Returns the
     /// number of leading tokens that have KV. No rows of the sequence may be in progress.
+    ///
+    /// Pages on disk arrive in later calls, and the sequence is not ready until then.
     pub fn match_prefix(&mut self, id: GenerationId, token_ids: &[u32]) -> usize {
+        if !self.advance_load(id, token_ids) {
+            let (table, pool) = self.get_table_and_pool(id);
+            table.share_cached_pages(pool, token_ids);
+            self.start_load(id);
+        }
         let (table, pool) = (self.tables.get_mut(&id).expect("the sequence was added"), &mut self.pool);
-        table.share_cached_pages(pool, token_ids);
-        if let Some((source, match_length)) = table.find_partial_match(pool, token_ids) {
+        if let Some((source, match_length)) = table.find_partial_match(pool, token_ids)
+            && !self.disks.is_loading(id)
+        {
             // If the allocation evicts `source`, the page is reused with its content.
             let target = pool.allocate_page();
             pool.operations.extend((source != target).then_some(PageOperation::Copy { source, target }));
@@ -164,7 +184,7 @@ impl BlockManager {
 
     /// Returns whether every node has the sequence's pages, once the planned transfers are done.
     pub fn is_ready(&self, id: GenerationId) -> bool {
-        !self.tables[&id].needs_transfer
+        !self.tables[&id].needs_transfer && !self.is_loading(id)
     }
 
     /// Restores the pages of the shortest sequences first, so that most streams resume early.
@@ -204,9 +224,10 @@ impl BlockManager {
         std::mem::take(&mut self.pool.operations)
     }
 
-    /// Returns the requests that retain a page.
+    /// Returns the requests that retain a page in memory, or did on a disk when the epoch began.
     pub fn list_request_tags(&self) -> Vec<RequestTag> {
-        self.pool.list_request_tags()
+        let request_tags = self.pool.list_request_tags().into_iter().chain(self.disks.recovered_tags.iter().copied());
+        BTreeSet::from_iter(request_tags).into_iter().collect()
     }
 
     #[cfg(test)]

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::api::{GroupLimits, SchedulerPort};
-use crate::block_manager::{GroupMemory, RecoveredPage, ReportedPage, merge_reports};
+use crate::block_manager::{GroupDisks, GroupMemory, RecoveredPage, ReportedPage, merge_reports};
+use crate::kv_disk::DiskInventory;
 use crate::plan::LeaderMessage;
 use crate::scheduler::{CostModels, GroupShape, ReplicaBalancer, Scheduler};
 
@@ -28,6 +29,7 @@ struct RankReport {
     page_count: usize,
     unused_start: usize,
     sealed_pages: Vec<ReportedPage>,
+    disk: Option<DiskInventory>,
     has_diverged: bool,
 }
 
@@ -35,6 +37,7 @@ struct RankReport {
 struct EpochStart {
     limits: GroupLimits,
     recovered_pages: Vec<RecoveredPage>,
+    has_diverged: bool,
 }
 
 impl Rank {
@@ -46,6 +49,7 @@ impl Rank {
             page_count: self.page_table.get_page_count(),
             unused_start: self.page_table.find_unused_start(),
             sealed_pages: self.page_table.list_sealed_pages(get_monotonic_ns()),
+            disk: self.take_disk_inventory(),
             has_diverged: self.has_diverged,
         };
         communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
@@ -53,6 +57,10 @@ impl Rank {
         communicator.broadcast(&self.pool, &mut message)?;
         let start: EpochStart = decode_message(&message, 0)?;
         self.page_table.restore_pages(&start.recovered_pages, get_monotonic_ns());
+        if start.has_diverged {
+            self.clear_disk();
+        }
+        self.restore_disk_pages(&start.recovered_pages);
         self.has_diverged = false;
         Ok(start.limits)
     }
@@ -91,10 +99,20 @@ impl Rank {
             replica_ranks.map(|ranks| ReplicaBalancer::new(ranks, expected, min_kv_token_count)).collect();
         let max_transfer_count = (STEP_TRANSFER_BYTE_COUNT / head_page_byte_count).max(1);
         let unused_start = reports.iter().map(|report| report.unused_start).max().unwrap_or(0);
-        let memory =
-            GroupMemory { page_count, unused_start, max_transfer_count, recovered_pages: recovered_pages.clone() };
+        let get_inventory = |(node, report): (_, &RankReport)| {
+            report.disk.as_ref().map(|disk| (node, if has_diverged { DiskInventory::default() } else { disk.clone() }))
+        };
+        let inventories = reports.iter().enumerate().filter_map(get_inventory).collect();
+        let disks = GroupDisks { inventories, kv_holders, head_page_byte_count };
+        let memory = GroupMemory {
+            page_count,
+            unused_start,
+            max_transfer_count,
+            recovered_pages: recovered_pages.clone(),
+            disks,
+        };
         self.group_shape = Some(GroupShape { limits, layer_count: config.layer_count, memory, replica_balancers });
-        Ok(EpochStart { limits, recovered_pages })
+        Ok(EpochStart { limits, recovered_pages, has_diverged })
     }
 
     /// Executes steps until the epoch ends, and returns the cause. `port` is `Some` on rank 0 only.
@@ -117,6 +135,7 @@ impl Rank {
         }
         if matches!(error, EpochError::Diverged { .. }) {
             self.has_diverged = true;
+            self.clear_disk();
             if self.options.rank == 0 {
                 // If this fails, the leader's own report discards the KV at the next formation.
                 let _ = communicator.broadcast(&self.pool, &mut encode_message(&LeaderMessage::Diverged));

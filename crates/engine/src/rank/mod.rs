@@ -2,6 +2,7 @@
 
 mod benchmark;
 mod commitment;
+mod disk;
 mod epoch;
 pub(crate) mod page_table;
 mod pages;
@@ -24,6 +25,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::benchmark::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 use self::commitment::KvCommitment;
+use self::disk::DiskState;
 use self::page_table::PageTable;
 use self::sampling::SamplingWorker;
 use self::step_bound::StepBound;
@@ -79,6 +81,7 @@ pub struct Rank {
     kv_cache: KvCache,
     kv_commitment: KvCommitment,
     page_table: PageTable,
+    disk_state: DiskState,
     batch: BatchState,
     /// The prefill chunk, which stays between steps.
     chunk: BatchState,
@@ -151,6 +154,7 @@ impl Rank {
             pool,
             kv_cache,
             page_table: PageTable::new(options.rank, page_count),
+            disk_state: DiskState::default(),
             batch: BatchState::default(),
             chunk: BatchState::default(),
             mask_errors: Vec::new(),

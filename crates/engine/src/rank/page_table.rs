@@ -1,10 +1,12 @@
 //! A rank's replica of the block manager's sealed pages. It outlives the epoch, and the next leader recovers from it.
 
+use std::collections::HashMap;
+
 use caldera_kernels::{KvCache, PAGE_TOKEN_COUNT};
 use caldera_system::NodeId;
 
 use crate::block_manager::{RecoveredPage, ReportedPage, RetentionIndex};
-use crate::plan::{PageId, PageIdentity, PageOperation, PlannedSegment};
+use crate::plan::{PageHash, PageId, PageIdentity, PageOperation, PlannedSegment};
 
 /// The memory that a `PageTable` describes.
 pub trait PageMemory {
@@ -39,6 +41,7 @@ struct PageState {
 pub struct PageTable {
     node: NodeId,
     pages: Vec<PageState>,
+    pages_by_hash: HashMap<PageHash, PageId>,
     retention: RetentionIndex,
     used_count: usize,
 }
@@ -46,7 +49,7 @@ pub struct PageTable {
 impl PageTable {
     pub fn new(node: NodeId, page_count: usize) -> Self {
         let pages = vec![PageState::default(); page_count];
-        Self { node, pages, retention: RetentionIndex::default(), used_count: 0 }
+        Self { node, pages, pages_by_hash: HashMap::new(), retention: RetentionIndex::default(), used_count: 0 }
     }
 
     pub fn get_page_count(&self) -> usize {
@@ -61,6 +64,19 @@ impl PageTable {
     /// Returns the first page from which no page was ever written.
     pub fn find_unused_start(&self) -> usize {
         self.pages.iter().rposition(|state| state.is_used).map_or(0, |page| page + 1)
+    }
+
+    pub fn get_identity(&self, page: PageId) -> Option<PageIdentity> {
+        self.pages[page as usize].identity
+    }
+
+    pub fn find_page(&self, hash: &PageHash) -> Option<PageId> {
+        self.pages_by_hash.get(hash).copied()
+    }
+
+    /// Returns the sealed page with this hash, if this node's memory holds it.
+    pub fn find_present_page(&self, hash: &PageHash) -> Option<PageId> {
+        self.find_page(hash).filter(|&page| self.pages[page as usize].is_present)
     }
 
     /// Must precede every write to the memory of `page`.
@@ -87,10 +103,14 @@ impl PageTable {
             PageOperation::Seal { page, identity } => {
                 let state = &mut self.pages[page as usize];
                 (state.identity, state.is_present) = (Some(identity), true);
+                self.pages_by_hash.insert(identity.hash, page);
             }
             PageOperation::Evict { page, parent } => {
                 let state = &mut self.pages[page as usize];
-                (state.identity, state.is_present) = (None, false);
+                if let Some(identity) = state.identity.take() {
+                    self.pages_by_hash.remove(&identity.hash);
+                }
+                state.is_present = false;
                 let last_use_ns = state.last_use_ns;
                 if let Some(parent) = parent.map(|parent| &mut self.pages[parent as usize]) {
                     parent.last_use_ns = parent.last_use_ns.max(last_use_ns);
@@ -134,6 +154,7 @@ impl PageTable {
         let cleared_pages = self.pages.iter().map(clear_page).collect();
         let previous_pages = std::mem::replace(&mut self.pages, cleared_pages);
         self.retention = RetentionIndex::default();
+        self.pages_by_hash = recovered_pages.iter().map(|page| (page.identity.hash, page.page)).collect();
         for &RecoveredPage { page, identity, ref request_tags, idle_ns, .. } in recovered_pages {
             let previous = previous_pages[page as usize];
             self.pages[page as usize] = PageState {

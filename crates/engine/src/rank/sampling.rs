@@ -94,6 +94,7 @@ impl Rank {
             if report.hidden_state_checksum != checksum {
                 return Err(EpochError::Diverged { rank });
             }
+            outcome.disk_reports.push((rank, report.disk));
             outcome.attention_durations_ns.push(report.attention_ns);
             failed_rows.extend(report.failed_rows);
             tokens_by_rank.push(report.tokens.into_iter());

@@ -4,7 +4,7 @@ use caldera_collective::Communicator;
 use caldera_model::{AttentionSplit, Executor, Segment};
 use caldera_system::get_monotonic_ns;
 
-use super::{EpochError, Rank, encode_message};
+use super::{EpochError, Rank, decode_message, encode_message};
 use crate::plan::{PlannedSegment, StepOutcome, StepPlan, StepReport};
 
 impl Rank {
@@ -19,8 +19,11 @@ impl Rank {
         self.prepare_pages(communicator, plan)?;
         let outcome = if plan.segments.is_empty() {
             // Tells the leader that every rank has applied the page operations.
-            communicator.gather(&self.pool, &[], &mut self.incoming)?;
-            StepOutcome::default()
+            let report = encode_message(&self.take_disk_report());
+            communicator.gather(&self.pool, &report, &mut self.incoming)?;
+            let messages = self.incoming.iter().enumerate().filter(|_| self.options.rank == 0);
+            let disk_reports = messages.map(|(rank, message)| Ok((rank, decode_message(message, rank)?)));
+            StepOutcome { disk_reports: disk_reports.collect::<Result<_, EpochError>>()?, ..StepOutcome::default() }
         } else {
             self.run_segments(communicator, plan)?
         };
@@ -79,7 +82,9 @@ impl Rank {
             failed_rows.extend(failures.filter_map(|(row, has_failed)| has_failed.then_some(row)));
         }
         let attention_ns = self.timer.times.get_attention_stage_ns() - previous_attention_ns;
-        let report = StepReport { step_id: plan.step_id, hidden_state_checksum, attention_ns, failed_rows, tokens };
+        let disk = self.take_disk_report();
+        let report =
+            StepReport { step_id: plan.step_id, hidden_state_checksum, attention_ns, failed_rows, tokens, disk };
         communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
         if layers.len() == layer_count {

@@ -30,7 +30,21 @@ impl Rank {
         copies
     }
 
-    /// Each message is a sequence of head pages, followed by its BLAKE3 hash.
+    /// Exchanges `outgoing` for `incoming`. KV outlives the step that checks the hidden states, so it has its own checksum.
+    pub(super) fn exchange_with_checksums(&mut self, communicator: &mut Communicator) -> Result<(), EpochError> {
+        for message in self.outgoing.iter_mut().filter(|message| !message.is_empty()) {
+            let hash = blake3::hash(message);
+            message.extend_from_slice(hash.as_bytes());
+        }
+        communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?;
+        for (rank, message) in self.incoming.iter_mut().enumerate().filter(|(_, message)| !message.is_empty()) {
+            let parts = message.split_last_chunk().filter(|(bytes, hash)| blake3::hash(bytes) == **hash);
+            message.truncate(parts.ok_or(EpochError::InvalidMessage { rank })?.0.len());
+        }
+        Ok(())
+    }
+
+    /// Each message is a sequence of head pages.
     pub(super) fn transfer_pages(
         &mut self,
         communicator: &mut Communicator,
@@ -46,22 +60,14 @@ impl Rank {
                 let message = &mut self.outgoing[copy.target_rank];
                 self.kv_cache.export_head_page(copy.page, copy.kv_head - first_kv_head, message);
             }
-            for message in self.outgoing.iter_mut().filter(|message| !message.is_empty()) {
-                let hash = blake3::hash(message);
-                message.extend_from_slice(hash.as_bytes());
-            }
-            communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?;
+            self.exchange_with_checksums(communicator)?;
             for (source_rank, message) in self.incoming.iter().enumerate() {
                 let is_received = |copy: &&HeadCopy| (copy.source_rank, copy.target_rank) == (source_rank, own_rank);
                 let received_copies: Vec<_> = copies.iter().filter(is_received).collect();
-                if received_copies.is_empty() {
-                    continue;
+                if message.len() != received_copies.len() * head_page_byte_count {
+                    return Err(EpochError::InvalidMessage { rank: source_rank });
                 }
-                let (head_pages, _) = message
-                    .split_at_checked(received_copies.len() * head_page_byte_count)
-                    .filter(|(head_pages, hash)| blake3::hash(head_pages) == **hash)
-                    .ok_or(EpochError::InvalidMessage { rank: source_rank })?;
-                for (copy, head_page) in received_copies.iter().zip(head_pages.chunks(head_page_byte_count)) {
+                for (copy, head_page) in received_copies.iter().zip(message.chunks(head_page_byte_count)) {
                     self.page_table.begin_write(copy.page);
                     self.kv_cache
                         .import_head_page(copy.page, copy.kv_head - first_kv_head, head_page)

@@ -246,13 +246,14 @@ impl<'a> Scheduler<'a> {
         self.report_queue_positions(now_ns);
         let paused_chunk = self.chunk.as_ref().filter(|chunk| chunk.next_layer_index > 0);
         let page_operations = self.blocks.take_operations(paused_chunk.map(|chunk| chunk.id));
-        if page_operations.is_empty() && transfers.is_empty() && segments.is_empty() {
+        let disk = self.blocks.take_disk_plan(&page_operations);
+        if page_operations.is_empty() && !disk.is_active && transfers.is_empty() && segments.is_empty() {
             return None;
         }
         self.statistics.copied_page_total += transfers.len() as u64;
-        self.step = (!segments.is_empty()).then_some((work, transfers.is_empty()));
+        self.step = (!segments.is_empty()).then_some((work, transfers.is_empty() && !disk.has_load));
         self.last_step_id += 1;
-        Some(StepPlan { step_id: self.last_step_id, page_operations, transfers, segments, chunk_layers })
+        Some(StepPlan { step_id: self.last_step_id, page_operations, transfers, disk, segments, chunk_layers })
     }
 
     /// Lets the prompts use what other sequences have cached since the last step.
@@ -266,6 +267,9 @@ impl<'a> Scheduler<'a> {
                 let computed_count = self.blocks.match_prefix(id, &sequence.token_ids);
                 self.statistics.cached_token_total += (computed_count - sequence.computed_count) as u64;
                 sequence.record_match(computed_count);
+                // It got its slot for pages on disk, which could not all be read.
+                sequence.has_slot &=
+                    self.blocks.is_loading(id) || sequence.get_pending_count() <= MAX_SHORT_PROMPT_TOKEN_COUNT;
             }
         }
     }
@@ -274,6 +278,7 @@ impl<'a> Scheduler<'a> {
     pub fn complete_step(&mut self, outcome: StepOutcome, start_ns: u64, end_ns: u64) {
         self.blocks.set_time(end_ns);
         self.blocks.commit_transfers();
+        self.blocks.apply_disk_reports(&outcome.disk_reports);
         let Some((work, is_timed)) = self.step.take() else { return };
         let duration_ns = is_timed.then_some((end_ns - start_ns) as f64);
         self.was_chunk_step = matches!(work, StepWork::Chunk(_));

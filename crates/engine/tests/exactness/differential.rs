@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::constraints::{add_constraint, follow_cycle};
-use crate::group::{Client, Group};
+use crate::group::{Client, Group, list_page_files};
 use crate::model::{MODEL_NAMES, TestModel, Token, create_generation, create_token_ids};
 
 const DEFAULT_SEEDS: Range<u64> = 0..10;
@@ -214,7 +214,10 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
     let max_prefill_row_count = *[4, 4, 16, 1024].choose(rng).unwrap();
     // On a group that misses its rate floor, chunks pause between layers, and owners take slots from each other.
     let is_slow = rng.random_bool(0.4);
+    // The smaller disk holds about as much as the memory, so it evicts too.
+    let disk_byte_count = *[0, 100 << 10, 1 << 30, 1 << 30].choose(rng).unwrap();
     Group::load_edited(model, topology, page_count, |group| {
+        group.disk_byte_count = disk_byte_count;
         group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
         if is_slow {
             (group.scheduler_options.min_tokens_per_s, group.scheduler_options.peak_session_count) = (1e6, 3);
@@ -222,8 +225,24 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
     })
 }
 
-/// Returns the statistics of every epoch.
-fn run_seed(model: &TestModel, seed: u64) -> Vec<SchedulerStatistics> {
+/// Flips a bit in some page files of one disk.
+fn damage_disk(group: &Group, rng: &mut ChaCha8Rng) {
+    // The files differ between runs, so they must not affect `rng`.
+    let mut file_rng = ChaCha8Rng::seed_from_u64(rng.random());
+    let paths = list_page_files(&group.list_directories()[file_rng.random_range(0..group.epoch_errors.len())]);
+    for path in paths.into_iter().filter(|_| file_rng.random_bool(0.3)) {
+        // The rank may be writing or removing the file.
+        if let Ok(mut bytes) = std::fs::read(&path)
+            && let Some(byte) = bytes.get_mut(200)
+        {
+            *byte ^= 1;
+            drop(std::fs::write(path, bytes));
+        }
+    }
+}
+
+/// Returns the statistics of every epoch, each with the number of pages that were read from disk.
+fn run_seed(model: &TestModel, seed: u64) -> Vec<(SchedulerStatistics, u64)> {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     let page_count = rng.random_range(4..8);
     let (mut group, mut traffic) = (load_group(model, &mut rng, page_count), Traffic::new(seed, page_count));
@@ -244,10 +263,19 @@ fn run_seed(model: &TestModel, seed: u64) -> Vec<SchedulerStatistics> {
                 traffic.finish_requests(client);
             }
         });
-        statistics.push(group.get_statistics());
+        statistics.push((group.get_statistics(), group.sum_disk_statistics(|disk| disk.read_page_total)));
+        if rng.random_bool(0.2) {
+            damage_disk(&group, &mut rng);
+        }
         let rank_count = group.epoch_errors.len();
         match rng.random_range(0..10) {
-            0 => group = load_group(model, &mut rng, page_count),
+            0 => {
+                let previous = std::mem::replace(&mut group, load_group(model, &mut rng, page_count));
+                if rng.random_bool(0.7) {
+                    group.inherit_disks(model, previous);
+                }
+            }
+            4 => (0..rank_count).filter(|_| rng.random_bool(0.7)).for_each(|rank| group.restart_rank(model, rank)),
             1..4 => {
                 (0..rng.random_range(1..3)).for_each(|_| group.replace_rank(model, rng.random_range(0..rank_count)))
             }
@@ -276,7 +304,8 @@ fn random_traffic_and_faults_give_the_reference_output() {
         statistics.extend(run_seed(&models[seed as usize % models.len()], seed));
     }
     let has_occurred =
-        |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().map(get_total).any(|total| total > 0);
+        |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().any(|(epoch, _)| get_total(epoch) > 0);
+    assert!(statistics.iter().any(|&(_, read_page_count)| read_page_count > 0));
     assert!(has_occurred(|statistics| statistics.cached_token_total));
     assert!(has_occurred(|statistics| statistics.copied_page_total));
     assert!(has_occurred(|statistics| statistics.accepted_draft_token_total));

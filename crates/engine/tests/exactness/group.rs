@@ -1,18 +1,20 @@
 //! Real ranks as threads of the test process, joined by loopback sockets.
 
 use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use caldera_collective::{LinkEmulation, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{
-    EpochError, Generation, GenerationEvent, Numerics, Rank, RankOptions, Refusal, RequestTag, SchedulerHandle,
-    SchedulerOptions, SchedulerStatistics, create_scheduler,
+    DiskStatistics, EpochError, Generation, GenerationEvent, KvDisk, KvDiskOptions, Numerics, Rank, RankOptions,
+    Refusal, RequestTag, SchedulerHandle, SchedulerOptions, SchedulerStatistics, create_scheduler,
 };
 use caldera_kernels::{Kernels, KvType};
 use caldera_model::Partition;
 use caldera_system::{PoolOptions, WaitPolicy};
+use tempfile::{TempDir, tempdir};
 
 use crate::model::{TestModel, Token};
 
@@ -24,6 +26,7 @@ pub struct Stream {
     pub tokens: Vec<Token>,
     pub cached_token_count: u32,
     pub is_finished: bool,
+    pub finished_at: Option<Instant>,
     pub failure: Option<Refusal>,
 }
 
@@ -64,6 +67,7 @@ impl Client {
                     assert_eq!(index as usize, generation.generated.len() + stream.tokens.len());
                     stream.tokens.push((token_id, logprobs));
                     stream.is_finished = finish.is_some();
+                    stream.finished_at = finish.map(|_| Instant::now());
                 }
                 Some(GenerationEvent::Failed { id, cause }) => streams[find_index(id)].failure = Some(cause),
                 Some(GenerationEvent::Queued { .. }) => {}
@@ -98,6 +102,11 @@ pub fn assert_expected_tokens(streams: &[Stream], expected_tokens: &[Vec<Token>]
     }
 }
 
+pub fn list_page_files(data_directory: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(data_directory.join("kv-pages")).into_iter().flatten();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
 /// Ends the epoch on every rank, also when the test panics.
 struct EpochGuard(Vec<Arc<LinkMonitor>>);
 
@@ -105,6 +114,10 @@ impl Drop for EpochGuard {
     fn drop(&mut self) {
         self.0.iter().for_each(|monitor| monitor.abort());
     }
+}
+
+fn create_work_shares(topology: &Topology) -> Vec<usize> {
+    (0..topology.get_rank_count()).map(|rank| 4 - rank % 2).collect()
 }
 
 pub struct Group {
@@ -115,7 +128,12 @@ pub struct Group {
     pub work_shares: Vec<usize>,
     pub thread_count: usize,
     pub scheduler_options: SchedulerOptions,
+    /// 0 disables KV on disk.
+    pub disk_byte_count: u64,
+    pub fingerprint: [u8; 32],
     ranks: Vec<Rank>,
+    /// By rank. The disk of a rank that has left the group stays.
+    directories: Vec<TempDir>,
     /// Why the last epoch ended, by rank.
     pub epoch_errors: Vec<EpochError>,
 }
@@ -131,7 +149,7 @@ impl Group {
     }
 
     pub fn load_edited(model: &TestModel, topology: Topology, page_count: usize, edit: impl FnOnce(&mut Self)) -> Self {
-        let work_shares = (0..topology.get_rank_count()).map(|rank| 4 - rank % 2).collect();
+        let work_shares = create_work_shares(&topology);
         let (ranks, epoch_errors) = (Vec::new(), Vec::new());
         let mut group = Self {
             topology,
@@ -140,12 +158,44 @@ impl Group {
             thread_count: 1,
             // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.
             scheduler_options: SchedulerOptions { min_tokens_per_s: 0.001, ..SchedulerOptions::default() },
+            disk_byte_count: 0,
+            fingerprint: [0; 32],
             ranks,
+            directories: Vec::new(),
             epoch_errors,
         };
         edit(&mut group);
-        group.ranks = (0..group.topology.get_rank_count()).map(|rank| group.load_rank(model, rank)).collect();
+        group.load_all_ranks(model);
         group
+    }
+
+    fn load_all_ranks(&mut self, model: &TestModel) {
+        let rank_count = self.topology.get_rank_count();
+        self.ranks.clear();
+        self.directories.resize_with(rank_count.max(self.directories.len()), || tempdir().unwrap());
+        self.ranks = (0..rank_count).map(|rank| self.load_rank(model, rank)).collect();
+    }
+
+    /// The new ranks have empty memory, and the disks of the old ones.
+    pub fn restart_all_ranks(&mut self, model: &TestModel, topology: Topology) {
+        (self.work_shares, self.topology) = (create_work_shares(&topology), topology);
+        self.load_all_ranks(model);
+    }
+
+    /// Takes the scheduler options of `self`, and the disks of `previous`.
+    pub fn inherit_disks(&mut self, model: &TestModel, previous: Self) {
+        drop(previous.ranks);
+        self.ranks.clear();
+        (self.directories, self.disk_byte_count) = (previous.directories, previous.disk_byte_count);
+        self.load_all_ranks(model);
+    }
+
+    pub fn list_directories(&self) -> Vec<PathBuf> {
+        self.directories.iter().map(|directory| directory.path().to_owned()).collect()
+    }
+
+    pub fn sum_disk_statistics(&self, get_value: fn(DiskStatistics) -> u64) -> u64 {
+        self.ranks.iter().map(|rank| get_value(rank.get_monitor().get_statistics().disk)).sum()
     }
 
     fn load_rank(&self, model: &TestModel, rank: usize) -> Rank {
@@ -162,12 +212,30 @@ impl Group {
             cache_directory: None,
             scheduler: self.scheduler_options.clone(),
         };
-        Rank::load(&model.checkpoint, options, &|_, _| {}).unwrap()
+        let disk = KvDisk::open(KvDiskOptions {
+            data_directory: self.directories[rank].path().to_owned(),
+            fingerprint: self.fingerprint,
+            capacity_byte_count: self.disk_byte_count,
+            min_free_byte_count: 0,
+        });
+        let mut rank = Rank::load(&model.checkpoint, options, &|_, _| {}).unwrap();
+        rank.set_kv_disk(disk.unwrap());
+        rank
     }
 
-    /// The new rank has an empty KV cache.
+    /// The new rank has empty memory and an empty disk.
     pub fn replace_rank(&mut self, model: &TestModel, rank: usize) {
-        self.ranks[rank] = self.load_rank(model, rank);
+        self.ranks.remove(rank);
+        std::fs::remove_dir_all(&self.directories[rank])
+            .and_then(|()| std::fs::create_dir(&self.directories[rank]))
+            .unwrap();
+        self.ranks.insert(rank, self.load_rank(model, rank));
+    }
+
+    /// The new rank has empty memory, and the disk of the old one.
+    pub fn restart_rank(&mut self, model: &TestModel, rank: usize) {
+        self.ranks.remove(rank);
+        self.ranks.insert(rank, self.load_rank(model, rank));
     }
 
     /// Runs an epoch over new connections, and aborts it as soon as `run_client` returns.

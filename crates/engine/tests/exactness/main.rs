@@ -2,6 +2,7 @@
 
 mod constraints;
 mod differential;
+mod disk;
 mod float_control;
 mod generation;
 mod group;

@@ -66,7 +66,9 @@ fn a_diverged_rank_ends_the_epoch_before_any_token_and_cached_kv_is_discarded() 
     let changed_model =
         TestModel::generate_edited("tiny", "token_embd.weight", |rows| rows[changed_token_id as usize][2] ^= 1);
     for changed_rank in [6, 0] {
-        let mut group = Group::load_mesh(&model);
+        let mut group = Group::load_edited(&model, caldera_collective::Topology::mesh(8).unwrap(), 64, |group| {
+            group.disk_byte_count = 1 << 30
+        });
         group.replace_rank(&changed_model, changed_rank);
         let streams =
             group.run_epoch(|client| [&cached, &diverging].map(|generations| client.run_generations(generations)));

@@ -68,6 +68,8 @@ async fn random_bit_flip_in_one_of_three_stores_changes_no_answer() {
         let stopped_case = seed.is_multiple_of(2).then(|| flip_random_bit(damaged_directory, &mut random));
         let services = open_services(&directories);
         let mut epoch = RunningEpoch::start(&services).await;
+        // This waits for the writes of the formation, one of which could truncate the file that is being damaged.
+        services[0].submit(create_request(0, 1), Admission::Open).await.unwrap();
         let case =
             format!("seed {seed}, {}", stopped_case.unwrap_or_else(|| flip_random_bit(damaged_directory, &mut random)));
         let mut retry_count = 0;

@@ -123,7 +123,13 @@ fn form_epoch(
     let group = GroupShape {
         limits: GroupLimits { context_length: 65_536, vocabulary_size: 1000, kv_token_capacity, queue_limit: 128 },
         layer_count: LAYER_COUNT,
-        memory: GroupMemory { page_count, unused_start, max_transfer_count: 8, recovered_pages },
+        memory: GroupMemory {
+            page_count,
+            unused_start,
+            max_transfer_count: 8,
+            recovered_pages,
+            disks: Default::default(),
+        },
         replica_balancers: [0..2, 2..4].map(|ranks| ReplicaBalancer::new(ranks, &[1; NODE_COUNT], 0)).into(),
     };
     let cost_models = Box::leak(Box::new(CostModels::new(&MODEL_CONFIG, 32)));
@@ -211,7 +217,8 @@ impl Simulation {
             if self.is_checked() {
                 self.assert_tables_match();
             }
-            let outcome = StepOutcome { segments, attention_durations_ns: vec![1; NODE_COUNT] };
+            let outcome =
+                StepOutcome { segments, attention_durations_ns: vec![1; NODE_COUNT], disk_reports: Vec::new() };
             self.scheduler.complete_step(outcome, start_ns, self.now_ns);
         }
         self.scheduler.take_events().into_iter().for_each(|event| self.record_event(event));

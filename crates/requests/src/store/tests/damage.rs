@@ -112,12 +112,13 @@ pub(crate) fn get_flip_count(default_count: u64) -> u64 {
 /// Flips a bit in the database or its log. Most bytes are content or zeros, so half of the flips hit a page's header.
 pub(crate) fn flip_random_bit(directory: &Path, random: &mut ChaCha8Rng) -> String {
     let database_path = get_files(directory).get_database_path();
-    let wal_byte_count = fs::metadata(get_wal_path(&database_path)).map_or(0, |metadata| metadata.len());
-    let (path, first_offset, stride) = match wal_byte_count > 0 && random.random_ratio(1, 3) {
-        true => (get_wal_path(&database_path), 32, PAGE_BYTE_COUNT + 24),
-        false => (database_path, 0, PAGE_BYTE_COUNT),
+    let count_pages = |path: &Path| fs::metadata(path).map_or(0, |metadata| metadata.len() as usize / PAGE_BYTE_COUNT);
+    let frame_count =
+        count_pages(&get_wal_path(&database_path)).saturating_sub(1) * PAGE_BYTE_COUNT / (PAGE_BYTE_COUNT + 24);
+    let (page_count, path, first_offset, stride) = match frame_count > 0 && random.random_ratio(1, 3) {
+        true => (frame_count, get_wal_path(&database_path), 32, PAGE_BYTE_COUNT + 24),
+        false => (count_pages(&database_path), database_path, 0, PAGE_BYTE_COUNT),
     };
-    let page_count = (fs::metadata(&path).unwrap().len() as usize - first_offset) / stride;
     let byte_count = if random.random() { stride } else { 48 };
     let offset = first_offset + random.random_range(0..page_count) * stride + random.random_range(0..byte_count);
     let bit_index = random.random_range(0..8);

@@ -1,0 +1,327 @@
+//! The leader's view of the disks: which node has which file, the loads in progress, and the second copy of each page.
+//!
+//! Only reports add a file. The view may be out of date, which makes a read fail and the page come from elsewhere.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::{NodeId, NodeSet};
+
+use super::BlockManager;
+use crate::api::{GenerationId, RequestTag};
+use crate::kv_disk::{
+    DiskInventory, DiskOperation, DiskPlan, DiskReport, FileChange, HeadRead, KvHead, LoadId, PageBackup, PageLoad,
+    PageLocator,
+};
+use crate::plan::{PageHash, PageOperation};
+
+/// If no load advances for this time and `MIN_STALLED_STEP_COUNT` steps, the pages are read elsewhere or computed.
+const STALL_TIMEOUT_NS: u64 = 3_000_000_000;
+const MIN_STALLED_STEP_COUNT: usize = 8;
+/// The disks that such a load waited for are not read for this time.
+const SUSPENSION_NS: u64 = 60_000_000_000;
+/// Backups add an exchange to a step, so they are collected for this time.
+const BACKUP_INTERVAL_NS: u64 = 250_000_000;
+/// The most bytes of one KV head that a step sends as backups, unless one page is larger.
+const BACKUP_BYTE_COUNT: usize = 4 << 20;
+/// An idle group makes a step at this interval while a disk writes.
+const POLL_INTERVAL_NS: u64 = 10_000_000;
+
+/// The disks of a group at the start of an epoch.
+#[derive(Clone, Default)]
+pub struct GroupDisks {
+    /// Of the nodes that have a disk cache.
+    pub inventories: Vec<(NodeId, DiskInventory)>,
+    /// By KV head, the nodes that hold it in memory.
+    pub kv_holders: Vec<NodeSet>,
+    pub head_page_byte_count: usize,
+}
+
+struct Load {
+    id: LoadId,
+    /// The index in the block table of `pages[0]`.
+    first_page_index: usize,
+    pages: Vec<PageLoad>,
+    /// The index of the first page whose read has failed, or else the page count.
+    end_index: usize,
+    /// The leading pages that every node has.
+    loaded_count: usize,
+}
+
+#[derive(Default)]
+pub struct DiskCatalog {
+    kv_holders: Vec<NodeSet>,
+    disk_nodes: NodeSet,
+    /// By KV head, the nodes that have a file.
+    files: HashMap<PageLocator, Vec<NodeSet>>,
+    /// The requests that retained a page at the start of the epoch.
+    pub recovered_tags: Vec<RequestTag>,
+    loads: BTreeMap<GenerationId, Load>,
+    /// Sequences whose next page is part of another's load.
+    followers: BTreeSet<GenerationId>,
+    last_load_id: LoadId,
+    /// The time of the last progress of a load, and the number of steps since.
+    last_progress: (u64, usize),
+    suspended_nodes: NodeSet,
+    suspension_end_ns: u64,
+    /// Sealed pages that may need a backup.
+    backup_queue: VecDeque<PageHash>,
+    max_backup_count: usize,
+    next_backup_ns: u64,
+    next_poll_ns: u64,
+    is_writing: bool,
+    is_congested: bool,
+    operations: Vec<DiskOperation>,
+}
+
+impl DiskCatalog {
+    pub fn new(disks: &GroupDisks, sealed_hashes: impl Iterator<Item = PageHash>) -> Self {
+        let mut catalog = Self {
+            kv_holders: disks.kv_holders.clone(),
+            disk_nodes: disks.inventories.iter().map(|&(node, _)| node).collect(),
+            max_backup_count: (BACKUP_BYTE_COUNT / disks.head_page_byte_count.max(1)).max(1),
+            ..Self::default()
+        };
+        for (node, DiskInventory { files, request_tags }) in &disks.inventories {
+            files.iter().for_each(|&(locator, kv_head)| {
+                catalog.apply_change(*node, FileChange { locator, kv_head, is_stored: true })
+            });
+            catalog.recovered_tags.extend(request_tags);
+        }
+        for hash in sealed_hashes {
+            catalog.is_writing = !catalog.disk_nodes.is_empty();
+            catalog.queue_backup(hash);
+        }
+        catalog
+    }
+
+    fn apply_change(&mut self, node: NodeId, FileChange { locator, kv_head, is_stored }: FileChange) {
+        let holders = self.files.entry(locator).or_insert_with(|| vec![NodeSet::EMPTY; self.kv_holders.len()]);
+        if let Some(nodes) = holders.get_mut(usize::from(kv_head)) {
+            *nodes = if is_stored { nodes.with(node) } else { nodes.without(node) };
+        }
+        if holders.iter().all(|nodes| nodes.is_empty()) {
+            self.files.remove(&locator);
+        }
+    }
+
+    /// Returns the nodes with a file of each KV head, if every head has one that may be read.
+    fn find_sources(&self, hash: &PageHash) -> Option<impl Iterator<Item = NodeSet>> {
+        let holders = (!self.files.is_empty()).then(|| self.files.get(&PageLocator::from_hash(hash)))??;
+        let sources = holders.iter().map(|&nodes| nodes - self.suspended_nodes);
+        sources.clone().all(|nodes| !nodes.is_empty()).then_some(sources)
+    }
+
+    /// Returns the number of leading `hashes` that are on disk, if no page between them is missing.
+    pub fn count_stored_pages(&self, hashes: &[PageHash]) -> usize {
+        hashes.partition_point(|hash| self.find_sources(hash).is_some())
+    }
+
+    /// Makes a request retain the pages of its `hashes` that are on any disk.
+    pub fn retain_pages(&mut self, request_tag: RequestTag, hashes: &[PageHash]) {
+        if self.files.is_empty() {
+            return;
+        }
+        // The disks evict independently, so each can have another last page.
+        let mut remaining_nodes = self.disk_nodes;
+        for locator in hashes.iter().rev().map(PageLocator::from_hash) {
+            let nodes = self.files.get(&locator).into_iter().flatten().fold(NodeSet::EMPTY, |sum, &nodes| sum | nodes);
+            if !(nodes & remaining_nodes).is_empty() {
+                self.operations.push(DiskOperation::Retain { request_tag, locator });
+                remaining_nodes = remaining_nodes - nodes;
+            }
+            if remaining_nodes.is_empty() {
+                break;
+            }
+        }
+    }
+
+    pub fn release_request(&mut self, request_tag: RequestTag) {
+        self.operations.extend((!self.disk_nodes.is_empty()).then_some(DiskOperation::Release { request_tag }));
+    }
+
+    pub fn is_loading(&self, id: GenerationId) -> bool {
+        self.loads.contains_key(&id) || self.followers.contains(&id)
+    }
+
+    /// Each holder reads its own file if it has one. The others share one read, from each source in turn.
+    fn plan_reads(&self, hash: &PageHash, page_index: usize) -> Option<Vec<HeadRead>> {
+        let mut reads = Vec::new();
+        for ((kv_head, sources), &holders) in (0..).zip(self.find_sources(hash)?).zip(&self.kv_holders) {
+            let shared_source = sources.iter().nth(page_index % sources.len()).expect("a source exists");
+            for source in sources {
+                let own_target = holders & NodeSet::from_node(source);
+                let targets = if source == shared_source { own_target | (holders - sources) } else { own_target };
+                reads.extend((!targets.is_empty()).then_some(HeadRead { kv_head, source, targets }));
+            }
+        }
+        Some(reads)
+    }
+
+    /// Returns (KV head, its only holder in memory, the next node with a disk) for each such head.
+    fn list_backup_routes(&self) -> impl Iterator<Item = (KvHead, NodeId, NodeId)> {
+        (0..).zip(&self.kv_holders).filter(|(_, holders)| holders.len() == 1).filter_map(|(kv_head, holders)| {
+            let source = holders.first()?;
+            let targets = self.disk_nodes.without(source);
+            Some((kv_head, source, targets.iter().find(|&node| node > source).or(targets.first())?))
+        })
+    }
+
+    fn queue_backup(&mut self, hash: PageHash) {
+        if self.list_backup_routes().next().is_some() {
+            self.backup_queue.push_back(hash);
+        }
+    }
+}
+
+impl BlockManager {
+    /// Commits the pages that every node has loaded, and returns whether the sequence's load is still in progress.
+    pub(super) fn advance_load(&mut self, id: GenerationId, token_ids: &[u32]) -> bool {
+        let Some(&Load { first_page_index, loaded_count, end_index, .. }) = self.disks.loads.get(&id) else {
+            return false;
+        };
+        let (table, pool) = self.get_table_and_pool(id);
+        table.commit_loaded_pages(pool, token_ids, first_page_index + loaded_count);
+        if loaded_count >= end_index {
+            self.end_load(id);
+        }
+        loaded_count < end_index
+    }
+
+    /// Frees the pages of the sequence's load that are not committed.
+    pub(super) fn end_load(&mut self, id: GenerationId) {
+        self.disks.followers.remove(&id);
+        let Some(load) = self.disks.loads.remove(&id) else { return };
+        self.disks.operations.push(DiskOperation::EndLoad { id: load.id });
+        let (table, pool) = self.get_table_and_pool(id);
+        table.free_uncomputed_pages(pool);
+    }
+
+    /// Makes the sequence wait for its next pages if they are on disk. Its cached pages must be shared already.
+    pub(super) fn start_load(&mut self, id: GenerationId) {
+        let (table, disks) = (&self.tables[&id], &mut self.disks);
+        let first_page_index = table.get_sealed_count();
+        let hashes = table.list_matchable_hashes().get(first_page_index..).unwrap_or_default();
+        let has_first_page = |load: &Load| {
+            let page = first_page_index.checked_sub(load.first_page_index).and_then(|index| load.pages.get(index));
+            page.is_some_and(|page| Some(&page.hash) == hashes.first())
+        };
+        if disks.loads.values().any(has_first_page) {
+            disks.followers.insert(id);
+            return;
+        }
+        disks.followers.remove(&id);
+        let page_reads = (0..).zip(hashes).map_while(|(index, hash)| Some((*hash, disks.plan_reads(hash, index)?)));
+        let page_reads: Vec<_> = page_reads.collect();
+        if page_reads.is_empty() {
+            return;
+        }
+        let pages =
+            &self.allocate_slots(id, (first_page_index + page_reads.len()) * PAGE_TOKEN_COUNT)[first_page_index..];
+        let pages: Vec<_> =
+            pages.iter().zip(page_reads).map(|(&page, (hash, reads))| PageLoad { page, hash, reads }).collect();
+        let disks = &mut self.disks;
+        disks.last_load_id += 1;
+        disks.last_progress = if disks.loads.is_empty() { (self.pool.now_ns as u64, 0) } else { disks.last_progress };
+        disks.operations.push(DiskOperation::StartLoad { id: disks.last_load_id, pages: pages.clone() });
+        disks.loads.insert(
+            id,
+            Load { id: disks.last_load_id, first_page_index, end_index: pages.len(), pages, loaded_count: 0 },
+        );
+    }
+
+    /// `reports` must have one entry for each node of the epoch, or no load advances.
+    pub fn apply_disk_reports(&mut self, reports: &[(NodeId, DiskReport)]) {
+        let (disks, now_ns) = (&mut self.disks, self.pool.now_ns as u64);
+        disks.is_writing = reports.iter().any(|(_, report)| report.is_writing);
+        disks.is_congested = reports.iter().any(|(_, report)| report.is_congested);
+        disks.last_progress.1 += 1;
+        for (node, report) in reports {
+            report.changes.iter().for_each(|&change| disks.apply_change(*node, change));
+            for read in &report.failed_reads {
+                let Some(load) = disks.loads.values_mut().find(|load| load.id == read.load_id) else { continue };
+                let Some(page) = load.pages.get(read.page_index) else { continue };
+                load.end_index = load.end_index.min(read.page_index);
+                let locator = PageLocator::from_hash(&page.hash);
+                disks.apply_change(*node, FileChange { locator, kv_head: read.kv_head, is_stored: false });
+                disks.last_progress = (now_ns, 0);
+            }
+        }
+        let find_loaded_count = |node: NodeId, load: &Load| {
+            let (_, report) = reports.iter().find(|(reporter, _)| *reporter == node)?;
+            report.loaded_counts.iter().find(|(id, _)| *id == load.id).map(|&(_, count)| count.min(load.pages.len()))
+        };
+        let holders = disks.kv_holders.iter().fold(NodeSet::EMPTY, |sum, &nodes| sum | nodes);
+        for load in disks.loads.values_mut() {
+            let loaded_count = holders.iter().map(|node| find_loaded_count(node, load).unwrap_or(0)).min().unwrap_or(0);
+            if loaded_count > load.loaded_count {
+                (load.loaded_count, disks.last_progress) = (loaded_count, (now_ns, 0));
+            }
+        }
+
+        if now_ns >= disks.suspension_end_ns {
+            disks.suspended_nodes = NodeSet::EMPTY;
+        }
+        if now_ns - disks.last_progress.0 >= STALL_TIMEOUT_NS && disks.last_progress.1 >= MIN_STALLED_STEP_COUNT {
+            for load in disks.loads.values_mut().filter(|load| load.loaded_count < load.end_index) {
+                let is_waiting = |node| find_loaded_count(node, load).unwrap_or(0) <= load.loaded_count;
+                let reads =
+                    load.pages[load.loaded_count].reads.iter().filter(|read| read.targets.iter().any(is_waiting));
+                reads.for_each(|read| disks.suspended_nodes.insert(read.source));
+                (load.end_index, disks.suspension_end_ns) = (load.loaded_count, now_ns + SUSPENSION_NS);
+            }
+            disks.last_progress = (now_ns, 0);
+        }
+    }
+
+    /// It must follow `take_operations`, whose result `page_operations` is.
+    pub fn take_disk_plan(&mut self, page_operations: &[PageOperation]) -> DiskPlan {
+        let (disks, now_ns) = (&mut self.disks, self.pool.now_ns as u64);
+        for operation in page_operations {
+            if let PageOperation::Seal { identity, .. } = operation {
+                disks.queue_backup(identity.hash);
+            }
+        }
+        let mut backups = Vec::new();
+        if now_ns >= disks.next_backup_ns && !disks.is_congested {
+            let mut page_count = 0;
+            while page_count < disks.max_backup_count
+                && let Some(hash) = disks.backup_queue.pop_front()
+            {
+                let Some(page) = self.pool.find_page(&hash) else { continue };
+                let (files, backup_count) = (disks.files.get(&PageLocator::from_hash(&hash)), backups.len());
+                let routes = disks.list_backup_routes().filter(|&(kv_head, source, _)| {
+                    files.is_none_or(|files| files[usize::from(kv_head)].without(source).is_empty())
+                        && !self.pool.get_missing_nodes(page).contains(source)
+                });
+                backups.extend(routes.map(|(kv_head, source, target)| PageBackup {
+                    page,
+                    hash,
+                    kv_head,
+                    source,
+                    target,
+                }));
+                page_count += usize::from(backups.len() > backup_count);
+            }
+            if !backups.is_empty() {
+                disks.next_backup_ns = now_ns + BACKUP_INTERVAL_NS;
+            }
+        }
+        let has_remote_read = |load: &Load| {
+            let reads = load.pages[load.loaded_count..].iter().flat_map(|page| &page.reads);
+            reads.into_iter().any(|read| read.targets != NodeSet::from_node(read.source))
+        };
+        let has_exchange = !backups.is_empty() || disks.loads.values().any(has_remote_read);
+        let is_poll_due = disks.is_writing && now_ns >= disks.next_poll_ns;
+        if is_poll_due {
+            disks.next_poll_ns = now_ns + POLL_INTERVAL_NS;
+        }
+        let has_load = !disks.loads.is_empty();
+        let is_active = has_exchange || is_poll_due || has_load || !disks.operations.is_empty();
+        DiskPlan { operations: std::mem::take(&mut disks.operations), backups, has_exchange, has_load, is_active }
+    }
+
+    pub fn is_loading(&self, id: GenerationId) -> bool {
+        self.disks.is_loading(id)
+    }
+}

@@ -1,0 +1,220 @@
+//! One node's cache of sealed KV pages on disk. See journal/kv-disk.md.
+//!
+//! Each node decides alone what it keeps, and reports its files to the leader, which plans the loads. The rank's thread
+//! only changes the index in memory and copies pages from and to buffers, so no step waits for the disk.
+
+mod files;
+mod index;
+mod protocol;
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use caldera_system::panic_guard::PanicGuard;
+
+use self::files::DiskFiles;
+use self::index::{DiskIndex, Entry};
+pub use self::protocol::*;
+pub use self::reader::ReadJob;
+use self::reader::{READER_THREAD_COUNT, ReadQueue};
+use self::writer::{PageWrite, Writer};
+use crate::api::RequestTag;
+use crate::monitor::DiskStatistics;
+use crate::plan::{PageHash, PageIdentity};
+
+/// A node stops copying its own pages into the write queue at this size. Backups may double it.
+const WRITE_QUEUE_BYTE_COUNT: usize = 32 << 20;
+
+#[derive(Clone, Debug)]
+pub struct KvDiskOptions {
+    /// The node's data directory, which no other process may use.
+    pub data_directory: PathBuf,
+    /// From `compute_fingerprint`.
+    pub fingerprint: [u8; 32],
+    /// 0 erases the files of earlier runs.
+    pub capacity_byte_count: u64,
+    /// The cache shrinks if the disk has less free space than this, plus twice the size of the request store.
+    pub min_free_byte_count: u64,
+}
+
+#[derive(Default)]
+struct State {
+    index: DiskIndex,
+    writes: VecDeque<PageWrite>,
+    queued_byte_count: usize,
+    is_writer_busy: bool,
+    /// The erasure of a deleted request's secrets is synced, and that of evicted pages is not.
+    has_released_request: bool,
+    /// A write that began before `clear_pages` must not complete.
+    clear_count: u64,
+    statistics: DiskStatistics,
+    is_closed: bool,
+}
+
+/// No thread holds `state` during I/O.
+struct Shared {
+    options: KvDiskOptions,
+    files: DiskFiles,
+    state: Mutex<State>,
+    writer_wakeup: Condvar,
+    reads: ReadQueue,
+    /// The clock of evictions continues from the latest use in the index.
+    opened_at: (Instant, i64),
+}
+
+impl Shared {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        // A panic in one of these threads ends the process.
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn get_time_ns(&self) -> i64 {
+        self.opened_at.1 + self.opened_at.0.elapsed().as_nanos() as i64
+    }
+}
+
+/// Dropping it waits for the queued writes.
+pub struct KvDisk {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl KvDisk {
+    /// Returns `None` for a capacity of 0. It blocks. Its threads inherit the caller's cores, so the caller must not be pinned.
+    pub fn open(options: KvDiskOptions) -> io::Result<Option<Self>> {
+        if options.capacity_byte_count == 0 {
+            return files::erase_all_files(&options.data_directory).map(|()| None);
+        }
+        let (files, index) = DiskFiles::open(&options.data_directory, &options.fingerprint)?;
+        let shared = Arc::new(Shared {
+            options,
+            files,
+            opened_at: (Instant::now(), index.find_latest_use_ns()),
+            state: Mutex::new(State { index, is_writer_busy: true, ..State::default() }),
+            writer_wakeup: Condvar::new(),
+            reads: ReadQueue::default(),
+        });
+        let mut disk = Self { shared, threads: Vec::new() };
+        disk.spawn_thread("kv-writer", |shared| Writer::run_jobs(shared))?;
+        (0..READER_THREAD_COUNT).try_for_each(|_| disk.spawn_thread("kv-reader", reader::run_reads))?;
+        Ok(Some(disk))
+    }
+
+    fn spawn_thread(&mut self, name: &str, run: fn(&Shared)) -> io::Result<()> {
+        let shared = Arc::clone(&self.shared);
+        self.threads.push(std::thread::Builder::new().name(name.into()).spawn(move || {
+            let _guard = PanicGuard::new();
+            run(&shared);
+        })?);
+        Ok(())
+    }
+
+    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let result = update(&mut self.shared.lock_state());
+        self.shared.writer_wakeup.notify_one();
+        result
+    }
+
+    pub(crate) fn get_reads(&self) -> &ReadQueue {
+        &self.shared.reads
+    }
+
+    /// Ends all loads. Later reports are relative to the result.
+    pub(crate) fn take_inventory(&self) -> DiskInventory {
+        self.shared.reads.end_load(None);
+        self.shared.lock_state().index.take_inventory()
+    }
+
+    pub(crate) fn contains_page(&self, hash: &PageHash) -> bool {
+        self.shared.lock_state().index.contains_page(PageLocator::from_hash(hash))
+    }
+
+    /// Adds a page without files, which `request_tag` contains. Does nothing if it is known, or if its parent is not.
+    /// `retain_page` must follow for it or for a descendant.
+    pub(crate) fn add_page(&self, identity: &PageIdentity, request_tag: RequestTag) {
+        let (locator, parent) =
+            (PageLocator::from_hash(&identity.hash), identity.parent_hash.as_ref().map(PageLocator::from_hash));
+        let index = &mut self.shared.lock_state().index;
+        if !index.contains_page(locator) && parent.is_none_or(|parent| index.contains_page(parent)) {
+            index.add_entry(Entry::Page { locator, parent, owner: identity.owner, request_tag });
+        }
+    }
+
+    /// The request last used the page `idle_ns` ago.
+    pub(crate) fn retain_page(&self, request_tag: RequestTag, locator: PageLocator, idle_ns: u64) {
+        let time_ns = self.shared.get_time_ns() - idle_ns as i64;
+        self.update_state(|state| state.index.retain_page(request_tag, locator, time_ns));
+    }
+
+    pub(crate) fn release_request(&self, request_tag: RequestTag) {
+        self.update_state(|state| {
+            state.index.release_request(request_tag);
+            state.has_released_request = true;
+        });
+    }
+
+    /// Erases every page.
+    pub(crate) fn clear_pages(&self) {
+        self.update_state(|state| {
+            (state.writes, state.queued_byte_count, state.has_released_request) = (VecDeque::new(), 0, true);
+            state.clear_count += 1;
+            state.index.evict_pages(0, None, 0);
+        });
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.shared.lock_state().queued_byte_count >= WRITE_QUEUE_BYTE_COUNT
+    }
+
+    /// Calls `export_page` and queues the write, if the page is known and lacks this file. Returns the byte count.
+    pub(crate) fn save_page(&self, hash: PageHash, kv_head: KvHead, export_page: impl FnOnce() -> Vec<u8>) -> usize {
+        let (locator, state) = (PageLocator::from_hash(&hash), self.shared.lock_state());
+        let is_needed = state.index.contains_page(locator) && state.index.find_file(locator, kv_head).is_none();
+        if !is_needed || state.queued_byte_count >= 2 * WRITE_QUEUE_BYTE_COUNT {
+            return 0;
+        }
+        drop(state);
+        let bytes = export_page();
+        let byte_count = bytes.len();
+        self.update_state(|state| {
+            state.queued_byte_count += byte_count;
+            state.writes.push_back(PageWrite { hash, locator, kv_head, bytes });
+        });
+        byte_count
+    }
+
+    /// Returns a report without `loaded_counts`.
+    pub(crate) fn take_report(&self) -> DiskReport {
+        // A failed read has removed its file before it is listed, so the leader learns of both.
+        let failed_reads = self.shared.reads.take_failed_reads();
+        let mut state = self.shared.lock_state();
+        DiskReport {
+            changes: std::mem::take(&mut state.index.changes),
+            loaded_counts: Vec::new(),
+            failed_reads,
+            is_writing: state.is_writer_busy || !state.writes.is_empty() || !state.index.dirty_slots.is_empty(),
+            is_congested: state.queued_byte_count >= WRITE_QUEUE_BYTE_COUNT,
+        }
+    }
+
+    pub(crate) fn get_statistics(&self) -> DiskStatistics {
+        let state = self.shared.lock_state();
+        DiskStatistics { byte_count: state.index.get_byte_count(), ..state.statistics }
+    }
+}
+
+impl Drop for KvDisk {
+    fn drop(&mut self) {
+        self.shared.reads.stop_readers();
+        self.update_state(|state| state.is_closed = true);
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}

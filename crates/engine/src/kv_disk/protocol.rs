@@ -1,0 +1,120 @@
+//! What the leader and the nodes tell each other about their disks, as part of every plan and report.
+
+use caldera_system::{NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::api::RequestTag;
+use crate::plan::{PageHash, PageId};
+
+/// A one-way hash of a page hash. A page's encryption key needs the page hash itself, which no file holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PageLocator([u8; 16]);
+
+impl PageLocator {
+    pub const MIN: Self = Self([0; 16]);
+
+    pub fn from_hash(hash: &PageHash) -> Self {
+        let locator = blake3::keyed_hash(b"caldera locator of a KV page, v1", hash);
+        Self(*locator.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes"))
+    }
+}
+
+/// The index of a KV head in the whole model, so that it is the same in every partition.
+pub type KvHead = u16;
+
+/// Unique within an epoch.
+pub type LoadId = u64;
+
+/// Executed after the page operations of its plan.
+#[derive(Default, Serialize, Deserialize)]
+pub struct DiskPlan {
+    pub operations: Vec<DiskOperation>,
+    pub backups: Vec<PageBackup>,
+    /// The nodes exchange the backups, and the pages that they have read for each other.
+    pub has_exchange: bool,
+    pub has_load: bool,
+    /// A load or a write is in progress, which advances only in steps.
+    pub is_active: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum DiskOperation {
+    /// Keeps a page and its ancestors until the request is released, or until they are evicted.
+    Retain {
+        request_tag: RequestTag,
+        locator: PageLocator,
+    },
+    /// Erases the pages that no other request retains.
+    Release {
+        request_tag: RequestTag,
+    },
+    StartLoad {
+        id: LoadId,
+        pages: Vec<PageLoad>,
+    },
+    /// No page of the load is written to memory after it.
+    EndLoad {
+        id: LoadId,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PageLoad {
+    pub page: PageId,
+    pub hash: PageHash,
+    pub reads: Vec<HeadRead>,
+}
+
+/// `source` reads a file, and `targets` get it into their memory.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct HeadRead {
+    pub kv_head: KvHead,
+    pub source: NodeId,
+    pub targets: NodeSet,
+}
+
+/// Gives a KV head that only `source` has in memory a copy on the disk of `target`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PageBackup {
+    pub page: PageId,
+    pub hash: PageHash,
+    pub kv_head: KvHead,
+    pub source: NodeId,
+    pub target: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileChange {
+    pub locator: PageLocator,
+    pub kv_head: KvHead,
+    pub is_stored: bool,
+}
+
+/// Names one read of a load.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ReadId {
+    pub load_id: LoadId,
+    pub page_index: usize,
+    pub kv_head: KvHead,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// Since the last report.
+    pub changes: Vec<FileChange>,
+    /// For each load in progress, the leading pages that this node has in memory or does not need.
+    pub loaded_counts: Vec<(LoadId, usize)>,
+    /// Since the last report.
+    pub failed_reads: Vec<ReadId>,
+    /// Sealed pages remain to be written.
+    pub is_writing: bool,
+    /// The write queue has no room for backups.
+    pub is_congested: bool,
+}
+
+/// What a node has on its disk at the start of an epoch.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DiskInventory {
+    pub files: Vec<(PageLocator, KvHead)>,
+    pub request_tags: Vec<RequestTag>,
+}
