@@ -38,6 +38,13 @@ pub enum NodeState {
     Stopping,
 }
 
+impl ClusterStatus {
+    /// Returns the name of the node that the current epoch lacks.
+    pub fn get_excluded_name(&self) -> Option<&str> {
+        Some(&self.nodes.get(self.excluded_rank?)?.name)
+    }
+}
+
 impl GroupState {
     pub fn get_name(self) -> &'static str {
         match self {
@@ -69,7 +76,7 @@ pub struct ClusterStatus {
     pub state: GroupState,
     /// One sentence that names what prevents a group, or `None` while there is one.
     pub problem: Option<String>,
-    /// One sentence that says why the group is reduced.
+    /// One sentence that says why the group is reduced, or else which cables are slow.
     pub warning: Option<String>,
     /// The name of the node whose view this is.
     pub reporting_node: String,
@@ -168,4 +175,12 @@ pub struct LinkStatus {
     pub latency_us: Option<f64>,
     /// Of one connection, at formation. It understates a link whose latency exceeds the time to transfer 256 KiB.
     pub bandwidth_gbps: Option<f64>,
+}
+
+impl LinkStatus {
+    /// Both limits are far beyond any working cable, and beyond the noise of one measurement on a busy machine.
+    pub fn is_slow(&self) -> bool {
+        self.round_trip_us.is_some_and(|round_trip_us| round_trip_us > 20_000.0)
+            || self.bandwidth_gbps.is_some_and(|bandwidth_gbps| bandwidth_gbps < 0.01)
+    }
 }

@@ -91,5 +91,7 @@ pub async fn delete_requests(
     }
     let listings = apply_action(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;
     let render = |listing: &RequestListing| json!({"id": listing.id.to_string(), "object": "request", "deleted": true});
-    Ok(Json(json!({"object": "list", "data": listings.iter().map(render).collect::<Value>()})))
+    Ok(Json(
+        json!({"object": "list", "data": listings.iter().map(render).collect::<Value>(), "absent_nodes": state.list_absent_nodes()}),
+    ))
 }

@@ -107,10 +107,10 @@ impl SnapshotRegistry {
     }
 
     fn add_group(&mut self, status: &ClusterStatus, is_disk_full: bool) {
-        let state =
-            if is_disk_full && status.state == GroupState::Serving { "disk_full" } else { status.state.get_name() };
-        self.add_gauge("group_serving", "1 while this node accepts new requests", (state == "serving").into());
-        let samples = ["serving", "forming", "draining", "disk_full"]
+        let is_serving = matches!(status.state, GroupState::Serving | GroupState::Reduced);
+        let state = if is_disk_full && is_serving { "disk_full" } else { status.state.get_name() };
+        self.add_gauge("group_serving", "1 while this node accepts new requests", (is_serving && !is_disk_full).into());
+        let samples = ["serving", "reduced", "forming", "draining", "disk_full"]
             .map(|name| (vec![("state", name.to_owned())], Some((name == state).into())));
         self.add_gauges("group_state", "1 for the state of the group, as this node sees it", samples.into_iter());
         self.add_counter("ended_epochs", "Epochs that ended in the life of this process", status.ended_epoch_count);
@@ -129,8 +129,20 @@ impl SnapshotRegistry {
         add("node_serving", "1 if the node is in a serving group", &|node| {
             Some((node.state == NodeState::Serving).into())
         });
+        add("node_excluded", "1 if the group serves without the node", &|node| {
+            Some((status.excluded_rank == Some(node.rank)).into())
+        });
+        add("node_leader", "1 if the node leads the group", &|node| {
+            Some((status.leader_rank == Some(node.rank)).into())
+        });
+        add("node_covered", "1 if the other nodes could serve without this one now", &|node| {
+            Some(status.covered_ranks.contains(&node.rank).into())
+        });
         add("node_straggler", "1 if the node computes much longer than the median", &|node| {
             Some((status.straggler_rank == Some(node.rank)).into())
+        });
+        add("node_round_trip_seconds", "Of heartbeats on the control network, from this node", &|node| {
+            Some(node.control_round_trip_us? / 1e6)
         });
         add("step_compute_seconds", "Recent compute time per step", &|node| Some(node.compute_ms_per_step? / 1e3));
         add("step_wait_seconds", "Recent time in collectives per step", &|node| Some(node.wait_ms_per_step? / 1e3));
@@ -148,6 +160,9 @@ impl SnapshotRegistry {
         let mut add = |name, help, get_value: fn(&LinkStatus) -> Option<f64>| {
             self.add_gauges(name, help, links.iter().map(|link| (get_labels(link), get_value(link))));
         };
+        add("link_slow", "1 if the cable has over 10 ms of delay or under 10 Mbit/s", |link| {
+            Some(link.is_slow().into())
+        });
         add("link_up", "1 if the cable is connected", |link| Some((link.state == LinkState::Up).into()));
         add("link_latency_seconds", "One-way latency at formation", |link| Some(link.latency_us? / 1e6));
         add("link_round_trip_seconds", "Round-trip time of heartbeats", |link| Some(link.round_trip_us? / 1e6));

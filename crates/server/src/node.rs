@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use caldera_cluster::network::Membership;
+use caldera_cluster::network::{Membership, PeerApiKeys};
 use caldera_cluster::{ClusterStatus, Node};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 use crate::{GroupView, KeyRing, ServeError, Server, Services};
+
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The view of a node, whose membership answers while the rest of it is still starting.
 struct NodeView {
@@ -68,27 +71,47 @@ async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>,
 }
 
 async fn replicate_keys(membership: Arc<Membership>, ring: Arc<KeyRing>) {
-    let mut peer_lists = membership.subscribe_api_keys();
-    let (mut own_keys, mut published_keys, mut merged_lists) = (ring.subscribe_keys(), None, BTreeMap::new());
+    tokio::join!(merge_peer_keys(&membership, &ring), publish_keys(&membership, &ring), save_keys(&membership, &ring));
+}
+
+async fn merge_peer_keys(membership: &Membership, ring: &KeyRing) {
+    let (mut receiver, mut merged_lists) = (membership.subscribe_api_keys(), BTreeMap::new());
     loop {
-        let keys = Arc::clone(&own_keys.borrow_and_update());
-        if published_keys.as_ref() != Some(&keys) {
-            membership.publish_api_keys(keys.to_json());
-            published_keys = Some(keys);
-        }
-        let lists = peer_lists.borrow_and_update().clone();
-        if lists == merged_lists {
-            tokio::select! {
-                _ = peer_lists.changed() => {}
-                _ = own_keys.changed() => {}
-            }
-            continue;
-        }
-        for (_, json) in lists.iter().filter(|&(rank, json)| merged_lists.get(rank) != Some(json)) {
-            let (ring, json) = (Arc::clone(&ring), json.clone());
-            let _ = spawn_blocking(move || ring.merge_peer_keys(&json)).await;
-        }
-        ring.set_stale(lists.len() < membership.get_peer_count());
+        let PeerApiKeys { lists, has_agreed } = receiver.borrow_and_update().clone();
+        let new_lists = lists.iter().filter(|&(rank, json)| merged_lists.get(rank) != Some(json));
+        new_lists.for_each(|(_, json)| ring.merge_peer_keys(json));
+        ring.set_stale(!has_agreed && lists.len() < membership.get_peer_count());
         merged_lists = lists;
+        let Ok(()) = receiver.changed().await else { return };
+    }
+}
+
+async fn publish_keys(membership: &Membership, ring: &KeyRing) {
+    let mut receiver = ring.subscribe_keys();
+    loop {
+        let keys = Arc::clone(&receiver.borrow_and_update());
+        membership.publish_api_keys(keys.to_json(), keys.compute_digest());
+        let Ok(()) = receiver.changed().await else { return };
+    }
+}
+
+/// Keys take effect even while they cannot be saved, but no revocation is confirmed then.
+async fn save_keys(membership: &Membership, ring: &Arc<KeyRing>) {
+    let mut receiver = ring.subscribe_keys();
+    loop {
+        let (keys, ring) = (Arc::clone(&receiver.borrow_and_update()), Arc::clone(ring));
+        let Ok(result) = spawn_blocking(move || ring.save_keys(&keys).map(|()| keys.compute_digest())).await else {
+            return;
+        };
+        match result {
+            Ok(digest) => {
+                membership.report_saved_api_keys(digest);
+                let Ok(()) = receiver.changed().await else { return };
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot save the API keys");
+                tokio::time::sleep(SAVE_RETRY_INTERVAL).await;
+            }
+        }
     }
 }

@@ -55,6 +55,11 @@ pub struct ServerState {
 pub type SharedState = State<Arc<ServerState>>;
 
 impl ServerState {
+    /// Returns the nodes that a deletion has not reached. They erase their copies before they serve again.
+    pub fn list_absent_nodes(&self) -> Vec<String> {
+        Vec::from_iter(self.group.get_status().get_excluded_name().map(str::to_owned))
+    }
+
     pub fn new(
         options: &ServerOptions,
         keys: Arc<KeyRing>,
@@ -317,7 +322,9 @@ async fn cancel_request(State(state): SharedState, Target { owner, id }: Target)
 
 async fn delete_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Json<Value>, ApiError> {
     state.get_services()?.backend.delete_request(owner, id).await?;
-    Ok(Json(json!({"id": id.to_string(), "object": "request", "deleted": true})))
+    Ok(Json(
+        json!({"id": id.to_string(), "object": "request", "deleted": true, "absent_nodes": state.list_absent_nodes()}),
+    ))
 }
 
 /// Names what is missing only to a caller who may read `/v1/cluster`.

@@ -112,13 +112,13 @@ function renderSessions({ state, scheduler }) {
   getElement("sessions").replaceChildren(...(rows.length ? rows : [createElement("span", "muted wide", placeholder)]));
 }
 
-function showProblem(problem) {
-  Object.assign(getElement("outage"), { hidden: !problem, textContent: problem ?? "" });
+function showProblem(problem, severity = "bad") {
+  Object.assign(getElement("outage"), { hidden: !problem, textContent: problem ?? "", className: `card wide ${severity}` });
 }
 
 /** A full disk refuses every new request, although the group has all its nodes. */
 function markFullDisks(status) {
-  const fullNodes = status.nodes.filter((node) => node.is_disk_nearly_full);
+  const fullNodes = status.nodes.filter((node) => node.is_disk_nearly_full && node.rank !== status.excluded_rank);
   for (const node of fullNodes) node.state = "disk full";
   if (fullNodes.length === 0 || status.state === "forming") return;
   status.state = "disk full";
@@ -131,7 +131,7 @@ function renderStatus(status) {
   getElement("summary").textContent = [status.model, status.epoch && `epoch ${status.epoch}`, `seen from ${status.reporting_node}`].filter(Boolean).join(" · ");
   getElement("last-outage").textContent = epochEnd ? `Epoch ${epochEnd.epoch} ended ${formatNumber(epochEnd.age_s)} s ago: ${epochEnd.reason}` : "";
   getElement("ranks").replaceChildren(...status.nodes.map((node) => createRankRow(node, node.rank === status.straggler_rank)));
-  showProblem(status.problem);
+  showProblem(status.problem ?? status.warning, status.problem ? "bad" : "warning");
   renderTiles(status);
   renderGraph(status);
   renderSessions(status);

@@ -2,13 +2,20 @@
 
 use std::io::Write;
 use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use caldera_cluster::ClusterConfig;
+use caldera_cluster::network::operator::OperatorClient;
 use caldera_server::{KeyFile, KeyLimits, KeyList};
 use clap::{Args, Subcommand};
 
 use super::status::ClusterArguments;
+use crate::runtime::block_on;
 use crate::table::format_table;
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct KeysArguments {
@@ -42,7 +49,7 @@ enum KeysCommand {
     },
     /// List all keys, without their secrets
     List,
-    /// Revoke one key, or all keys of an owner, permanently
+    /// Revoke one key, or all keys of an owner, permanently. Exits with 1 unless a running group confirms it
     Revoke { id_or_owner: String },
 }
 
@@ -69,10 +76,33 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
         KeysCommand::List => write!(std::io::stdout(), "{}", format_keys(&file.read()?)?)?,
         KeysCommand::Revoke { id_or_owner } => {
             let revoked_count = file.update(|keys| keys.revoke_keys(&id_or_owner))?;
-            eprintln!("Revoked {revoked_count} key(s) {scope}.");
+            match block_on(confirm_revocation(config, &file))? {
+                true => eprintln!("Revoked {revoked_count} key(s) on every node of the group."),
+                false => eprintln!("No node answers. Revoked {revoked_count} key(s) {scope}."),
+            }
         }
     }
     Ok(())
+}
+
+/// Returns true once all members of a group have saved the list in `file`, and false if no node runs.
+async fn confirm_revocation(config: ClusterConfig, file: &KeyFile) -> Result<bool> {
+    let (client, start) = (OperatorClient::new(config)?, Instant::now());
+    let Ok(status) = client.get_any_status().await else { return Ok(false) };
+    let rank = client.get_config().get_rank(&status.reporting_node)?;
+    while client.get_confirmed_api_key_digest(rank).await.ok().flatten() != Some(file.read()?.compute_digest()) {
+        if start.elapsed() >= CONFIRMATION_TIMEOUT {
+            let cause = client.get_any_status().await.ok().and_then(|status| status.problem.or(status.warning));
+            bail!(
+                "the revocation is saved in {}, but no group has confirmed it ({}), so other nodes may still accept the \
+                 key; repeat this command on a node that serves",
+                file.get_path().display(),
+                cause.as_deref().unwrap_or("a node cannot save its keys")
+            );
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(true)
 }
 
 fn format_keys(keys: &KeyList) -> Result<String> {

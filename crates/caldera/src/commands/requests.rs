@@ -65,7 +65,8 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
     let filter =
         RequestFilter { ids, owner: None, identities: Vec::from_iter(owner), labels: labels.into_iter().collect() };
     ensure!(filter.labels.len() == label_count, "two --label options have the same name");
-    let listings = cluster.create_client()?.apply_request_action(action, &filter).await?;
+    let client = cluster.create_client()?;
+    let listings = client.apply_request_action(action, &filter).await?;
     match action {
         RequestAction::List => print!("{}", format_listings(&listings)),
         RequestAction::Cancel => println!("Cancelled {} request(s).", listings.len()),
@@ -73,7 +74,12 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
         RequestAction::Delete if listings.is_empty() && has_condition => {
             bail!("no saved request matches; labels and a gateway's users are case-sensitive")
         }
-        RequestAction::Delete => println!("Deleted {} request(s) on every node of the group.", listings.len()),
+        RequestAction::Delete => {
+            println!("Deleted {} request(s) on every node of the group.", listings.len());
+            if let Some(name) = client.get_any_status().await?.get_excluded_name() {
+                println!("{name} is absent, and keeps its copies until it rejoins.");
+            }
+        }
     }
     Ok(())
 }

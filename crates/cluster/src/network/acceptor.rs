@@ -78,6 +78,7 @@ async fn handle_connection(
             membership.set_draining(is_draining);
             write_message(&mut stream, &membership.get_status()).await?;
         }
+        Purpose::GetConfirmedApiKeys => write_message(&mut stream, &membership.get_confirmed_api_key_digest()).await?,
         Purpose::GrantWaiver(waiver) => write_message(&mut stream, &membership.grant_waiver(waiver)).await?,
         Purpose::Diagnose => write_message(&mut stream, &diagnose_node(&membership).await).await?,
         Purpose::SavedRequests => answer_action(&mut stream, membership.local.get_requests()).await?,
@@ -91,7 +92,7 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
     let (name, peer_name) = (&config.nodes[*rank].name, &hello.name);
     let kind = match hello.purpose {
         Purpose::GetStatus | Purpose::SetDraining(_) | Purpose::Diagnose | Purpose::SavedRequests => return Ok(()),
-        Purpose::GrantWaiver(_) => return Ok(()),
+        Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys => return Ok(()),
         Purpose::Channel(kind) => kind,
         Purpose::Data { .. } | Purpose::Probe => ChannelKind::Cable,
     };

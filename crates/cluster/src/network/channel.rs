@@ -168,7 +168,7 @@ async fn read_frames(
                 }
             }
             ChannelMessage::ApiKeys(api_keys) => {
-                membership.received_api_keys.send_modify(|lists| drop(lists.insert(id.peer_rank, api_keys)));
+                membership.received_api_keys.send_modify(|keys| drop(keys.lists.insert(id.peer_rank, api_keys)));
             }
         }
     }

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::acceptor::run_acceptor;
+use super::api_keys::PeerApiKeys;
 use super::channel::{ChannelHandle, run_dialer};
 use super::links::LinkInbox;
 use super::problem::describe_end;
@@ -105,7 +106,7 @@ pub struct Membership {
     pub(super) membership_entries: Vec<String>,
     pub(super) link_inbox: LinkInbox,
     pub(super) leader_tick: Notify,
-    pub(super) received_api_keys: watch::Sender<BTreeMap<usize, Vec<u8>>>,
+    pub(super) received_api_keys: watch::Sender<PeerApiKeys>,
     pub(super) local: Arc<dyn LocalNode>,
     sessions: mpsc::UnboundedSender<EpochSession>,
     state: Mutex<State>,
@@ -281,20 +282,6 @@ impl Membership {
         self.get_own_report(&mut self.lock_state()).is_draining = is_draining;
     }
 
-    /// Sends `api_keys` to every peer now, and to each peer that connects later.
-    pub fn publish_api_keys(&self, api_keys: Vec<u8>) {
-        let frame = encode_frame(&ChannelMessage::ApiKeys(api_keys));
-        let mut state = self.lock_state();
-        let control_channels = state.channels.iter().filter(|(id, _)| id.kind == ChannelKind::Control);
-        control_channels.for_each(|(_, channel)| channel.send_bulk(frame.clone()));
-        state.api_key_frame = Some(frame);
-    }
-
-    /// The value has, by rank, the latest keys of each peer that has sent any since this node started.
-    pub fn subscribe_api_keys(&self) -> watch::Receiver<BTreeMap<usize, Vec<u8>>> {
-        self.received_api_keys.subscribe()
-    }
-
     pub fn get_peer_count(&self) -> usize {
         self.config.nodes.len() - 1
     }
@@ -388,7 +375,7 @@ impl Membership {
             self.sessions.send(EpochSession { id, counter: epoch.counter, members: epoch.members, receiver, ended });
     }
 
-    fn get_own_report<'a>(&self, state: &'a mut State) -> &'a mut NodeReport {
+    pub(super) fn get_own_report<'a>(&self, state: &'a mut State) -> &'a mut NodeReport {
         state.reports[self.rank].get_or_insert_default()
     }
 

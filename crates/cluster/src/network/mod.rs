@@ -1,6 +1,7 @@
 //! The sockets of a node: authenticated connections, and the tasks that feed the formation state machine.
 
 mod acceptor;
+mod api_keys;
 mod channel;
 mod links;
 mod membership;
@@ -12,6 +13,7 @@ mod straggler;
 mod tls;
 mod wire;
 
+pub use api_keys::PeerApiKeys;
 pub use links::DataLink;
 pub use membership::{EpochSession, LocalNode, LocalProgress, Membership};
 pub use tls::Credentials;

@@ -103,6 +103,11 @@ impl OperatorClient {
         self.send_request(rank, Purpose::SetDraining(is_draining), STATUS_TIMEOUT).await
     }
 
+    /// Returns the digest of the API keys that all members of the group of `rank` have saved.
+    pub async fn get_confirmed_api_key_digest(&self, rank: usize) -> Result<Option<u64>> {
+        self.send_request(rank, Purpose::GetConfirmedApiKeys, STATUS_TIMEOUT).await
+    }
+
     pub async fn grant_waiver(&self, rank: usize, waiver: Waiver) -> Result<()> {
         let is_accepted: bool = self.send_request(rank, Purpose::GrantWaiver(waiver), STATUS_TIMEOUT).await?;
         is_accepted.then_some(()).with_context(|| format!("{} is in a full group", self.config.nodes[rank].name))

@@ -115,6 +115,17 @@ impl Membership {
     }
 }
 
+/// Names the node instead of its cables if it is at one end of several slow cables, and of all of them.
+pub fn describe_slow_links(links: &[LinkStatus]) -> Option<String> {
+    let slow_links: Vec<_> = links.iter().filter(|link| link.is_slow()).collect();
+    let is_common = |name: &&String| slow_links.len() > 1 && slow_links.iter().all(|link| link.nodes.contains(name));
+    if let Some(name) = slow_links.first()?.nodes.iter().find(is_common) {
+        return Some(format!("slow network: {name}, on {} cables", slow_links.len()));
+    }
+    let names: Vec<_> = slow_links.iter().map(|link| link.nodes.join(" to ")).collect();
+    Some(format!("slow cable: {}", names.join(", ")))
+}
+
 fn describe_node(config: &ClusterConfig, rank: usize) -> String {
     format!("{} (rank {rank})", config.nodes.get(rank).map_or("?", |node| &node.name))
 }

@@ -3,7 +3,7 @@
 use caldera_system::get_monotonic_ns;
 
 use super::membership::{Membership, State};
-use super::problem::describe_end;
+use super::problem::{describe_end, describe_slow_links};
 use super::wire::{LinkReport, NodeReport};
 use crate::config::CableConfig;
 use crate::formation::{ChannelId, Obstacle, Stage};
@@ -26,12 +26,15 @@ impl Membership {
         };
         let is_absent = |node: &&NodeStatus| matches!(node.state, NodeState::Missing | NodeState::Refused);
         let leader_statistics = leader_rank.and_then(|rank| state.reports[rank].as_ref()?.statistics.as_ref());
+        let links = self.list_link_statuses(&state);
         let can_be_lost =
             |&rank: &usize| matches!(state.formation.check_group_without(rank), Ok(()) | Err(Obstacle::NotPermitted));
         ClusterStatus {
             state: group_state,
             problem: (group_state == GroupState::Forming).then(|| self.describe_problem(&state)),
-            warning: excluded_rank.map(|rank| self.describe_exclusion(&state, rank)),
+            warning: excluded_rank
+                .map(|rank| self.describe_exclusion(&state, rank))
+                .or_else(|| describe_slow_links(&links)),
             reporting_node: self.credentials.name.clone(),
             model: self.model_name.clone(),
             epoch: own.epoch.as_ref().map(|epoch| epoch.counter),
@@ -49,7 +52,7 @@ impl Membership {
             covered_ranks: (0..nodes.len()).filter(can_be_lost).collect(),
             straggler_rank: (state.straggler_detector.get_straggler_rank())
                 .and_then(|index| state.formation.get_members().iter().nth(index)),
-            links: self.list_link_statuses(&state),
+            links,
             scheduler: leader_statistics.and_then(|statistics| statistics.scheduler.clone()),
             nodes,
         }

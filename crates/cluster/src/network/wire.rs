@@ -47,6 +47,8 @@ pub enum Purpose {
     SavedRequests,
     /// Answered with whether the node accepts it.
     GrantWaiver(Waiver),
+    /// Answered with the digest of the API keys that all members have saved, if they have saved the same.
+    GetConfirmedApiKeys,
 }
 
 /// The acceptor's incarnation, or the reason for its refusal.
@@ -78,6 +80,9 @@ pub struct NodeReport {
     pub thread_count: usize,
     /// The (name, value) pairs that must be equal on all nodes. Empty until the model is hashed.
     pub identity: Vec<(String, String)>,
+    /// Of the API keys that are in effect, and of those on disk.
+    pub api_key_digest: Option<u64>,
+    pub saved_api_key_digest: Option<u64>,
     pub is_draining: bool,
     pub is_disk_nearly_full: bool,
     pub load_progress: f64,

@@ -75,8 +75,10 @@ impl EpochRunner {
         let (joined, rank_ended) =
             rank_thread.start_epoch(communicator, members.first() == Some(self.plan.rank_options.rank));
         let run_requests = async {
-            if let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await {
-                self.observer.set_rank_joined();
+            let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await else { return };
+            self.observer.set_rank_joined();
+            // Before the merge, so that a node that is caught up also has every confirmed revocation.
+            if ended.run_until_cancelled(self.membership.wait_for_api_key_agreement()).await.is_some() {
                 end_epoch(EndCause::Failed(self.run_requests(session, scheduler).await.to_string()));
             }
         };

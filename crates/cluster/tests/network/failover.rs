@@ -1,9 +1,14 @@
-use caldera_cluster::formation::{EndCause, Waiver};
+use std::time::Duration;
+
+use caldera_cluster::formation::{EndCause, HEARTBEAT_INTERVAL_NS, Waiver};
 use caldera_cluster::network::operator::OperatorClient;
 use caldera_cluster::{CableConfig, ClusterConfig, GroupState, NodeState};
+use tokio::time::timeout;
 
 use crate::group::*;
 use crate::proxy::Proxy;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_nanos(HEARTBEAT_INTERVAL_NS);
 
 fn close_ring(config: &mut ClusterConfig) {
     config.cables.push(CableConfig { a: config.cables[0].a.clone(), b: config.cables.last().unwrap().b.clone() });
@@ -87,4 +92,25 @@ async fn failed_data_connection_yields_to_the_fault_that_caused_it() {
         nodes.iter().all(|node| get_reason(node).as_deref() == Some("node-1 (rank 1) failed: the store failed"))
     })
     .await;
+}
+
+#[tokio::test]
+async fn api_keys_are_agreed_when_all_members_have_them_and_confirmed_when_all_have_saved_them() {
+    let (config, _directory) = create_config(2);
+    let nodes = start_group(&config).await;
+    let client = OperatorClient::new(config).unwrap();
+    nodes.iter().zip([1, 2]).for_each(|(node, digest)| node.membership.publish_api_keys(Vec::new(), digest));
+    let agreement = || nodes[0].membership.wait_for_api_key_agreement();
+    assert!(timeout(3 * HEARTBEAT_INTERVAL, agreement()).await.is_err());
+    nodes[0].membership.publish_api_keys(Vec::new(), 2);
+    nodes[0].membership.report_saved_api_keys(2);
+    timeout(TIMEOUT, agreement()).await.unwrap();
+    assert_eq!(client.get_confirmed_api_key_digest(0).await.unwrap(), None);
+    nodes[1].membership.report_saved_api_keys(2);
+    let confirmation = async {
+        while client.get_confirmed_api_key_digest(0).await.unwrap() != Some(2) {
+            tokio::time::sleep(HEARTBEAT_INTERVAL / 4).await;
+        }
+    };
+    timeout(TIMEOUT, confirmation).await.unwrap();
 }

@@ -116,3 +116,19 @@ async fn busy_rank_and_slow_disk_end_no_epoch() {
     }
     assert!(nodes.iter().all(|node| node.get_status().ended_epoch_count == 0));
 }
+
+#[tokio::test]
+async fn node_whose_cables_become_slow_is_named() {
+    let (mut config, _directory) = create_config(3);
+    let mut proxies = Vec::new();
+    for cable in &mut config.cables {
+        proxies.push(Proxy::start(cable.a.address).await);
+        cable.a.dial = proxies.last().map(|proxy| proxy.address);
+    }
+    let nodes = start_group(&config).await;
+    for (proxy, expected) in proxies.iter().zip(["slow cable: node-0 to node-1", "slow network: node-1, on 2 cables"]) {
+        proxy.conditions.send_modify(|conditions| conditions.delay = Duration::from_millis(50));
+        wait_until(TIMEOUT, expected, || nodes[2].get_status().warning.as_deref() == Some(expected)).await;
+    }
+    assert_eq!(nodes[0].get_status().ended_epoch_count, 0);
+}

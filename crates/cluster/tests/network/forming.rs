@@ -77,14 +77,14 @@ async fn messages_arrive_whole_and_in_order_and_never_cross_epochs() {
 async fn api_keys_reach_present_and_later_peers() {
     let (config, _directory) = create_config(2);
     let first = TestNode::start(&config, 0).await;
-    first.membership.publish_api_keys(vec![1]);
+    first.membership.publish_api_keys(vec![1], 1);
     let nodes = [first, TestNode::start(&config, 1).await];
     wait_until_serving(&nodes).await;
     let mut receiver = nodes[1].membership.subscribe_api_keys();
     for expected in [1, 2] {
-        let reception = receiver.wait_for(|lists| lists.get(&0) == Some(&vec![expected]));
+        let reception = receiver.wait_for(|keys| keys.lists.get(&0) == Some(&vec![expected]));
         tokio::time::timeout(TIMEOUT, reception).await.unwrap().unwrap();
-        nodes[0].membership.publish_api_keys(vec![2]);
+        nodes[0].membership.publish_api_keys(vec![2], 2);
     }
 }
 

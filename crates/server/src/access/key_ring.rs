@@ -77,15 +77,17 @@ impl KeyRing {
         });
     }
 
-    /// Adds a list from `KeyList::to_json`. It takes effect even if it cannot be saved. Blocks on the disk.
+    /// Puts a list from `KeyList::to_json` into effect.
     pub fn merge_peer_keys(&self, json: &[u8]) {
-        let Ok(peer_keys) = serde_json::from_slice(json) else {
-            return tracing::warn!("ignoring a malformed API key list from a peer");
-        };
-        self.add_keys(&peer_keys);
-        if let Err(error) = self.file.merge_keys(&self.get_keys()) {
-            tracing::warn!(%error, "cannot save the API keys of a peer");
+        match serde_json::from_slice(json) {
+            Ok(peer_keys) => self.add_keys(&peer_keys),
+            Err(_) => tracing::warn!("ignoring a malformed API key list from a peer"),
         }
+    }
+
+    /// Adds `keys` to the file. Blocks on the disk.
+    pub fn save_keys(&self, keys: &KeyList) -> Result<(), KeyError> {
+        if keys.is_empty() { Ok(()) } else { self.file.merge_keys(keys) }
     }
 }
 

@@ -30,7 +30,7 @@ pub enum KeyError {
     InvalidName,
     #[error("the identity header is not a valid HTTP header name")]
     InvalidHeader,
-    #[error("no active key has this name or ID; `caldera keys list` shows them")]
+    #[error("no key has this name or ID; `caldera keys list` shows them")]
     NotFound,
 }
 
@@ -87,17 +87,20 @@ impl KeyList {
         Ok(key)
     }
 
-    /// Revokes the key with this ID, or every key with this name, and returns their number.
+    /// Revokes the key with this ID, or every key with this name, and returns how many of them were active.
     pub fn revoke_keys(&mut self, name_or_id: &str) -> Result<usize, KeyError> {
         let name_or_id = name_or_id.trim().to_ascii_lowercase();
-        let mut revoked_count = 0;
-        for (hash, record) in &mut self.0 {
-            if !record.is_revoked && (record.name == name_or_id || get_key_id(hash) == name_or_id) {
-                record.is_revoked = true;
-                revoked_count += 1;
-            }
-        }
-        if revoked_count == 0 { Err(KeyError::NotFound) } else { Ok(revoked_count) }
+        let matches =
+            self.0.iter_mut().filter(|(hash, record)| record.name == name_or_id || get_key_id(hash) == name_or_id);
+        let active_counts = matches.map(|(_, record)| usize::from(!std::mem::replace(&mut record.is_revoked, true)));
+        active_counts.reduce(|sum, count| sum + count).ok_or(KeyError::NotFound)
+    }
+
+    /// Returns a hash of what `merge` changes, which is equal for two lists that have merged each other.
+    pub fn compute_digest(&self) -> u64 {
+        let mut hasher = blake3::Hasher::new();
+        self.0.iter().for_each(|(hash, record)| _ = hasher.update(hash.as_bytes()).update(&[record.is_revoked.into()]));
+        u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes hold 8"))
     }
 
     /// Returns (ID, record) for each key, including revoked ones.

@@ -42,6 +42,11 @@ async fn keys_take_effect_without_a_restart() {
     fetch_error(server.get("/v1/models"), 401, "invalid_api_key").await;
 }
 
+fn merge_and_save(ring: &KeyRing, json: &[u8]) {
+    ring.merge_peer_keys(json);
+    ring.save_keys(&ring.get_keys()).unwrap();
+}
+
 #[test]
 fn damaged_key_file_requires_a_key_until_a_list_with_keys_replaces_it() {
     let directory = TempDir::new().unwrap();
@@ -50,10 +55,10 @@ fn damaged_key_file_requires_a_key_until_a_list_with_keys_replaces_it() {
     let json = fs::read(file.get_path()).unwrap();
     for damaged_json in [&[][..], &json[..json.len() / 2], &[0; 4096]] {
         fs::write(file.get_path(), damaged_json).unwrap();
-        KeyRing::open(file.clone()).unwrap().merge_peer_keys(b"{}");
+        merge_and_save(&KeyRing::open(file.clone()).unwrap(), b"{}");
         let ring = KeyRing::open(file.clone()).unwrap();
         assert!(ring.has_had_keys() && ring.get_keys().is_empty());
-        ring.merge_peer_keys(&json);
+        merge_and_save(&ring, &json);
         assert!(file.read().unwrap().find_active_record(&key).is_some());
     }
 }
@@ -65,13 +70,14 @@ fn revocation_wins_over_the_list_of_an_old_disk() {
     let rings = files.clone().map(|file| KeyRing::open(file).unwrap());
     let [old_key, new_key] = [(); 2].map(|()| files[0].update(|keys| keys.create_key("alice", None)).unwrap());
     rings[0].reload_file();
-    rings[1].merge_peer_keys(&rings[0].get_keys().to_json());
+    merge_and_save(&rings[1], &rings[0].get_keys().to_json());
     let old_key_id = blake3::hash(old_key.as_bytes()).to_hex()[..12].to_owned();
     assert_eq!(files[0].update(|keys| keys.revoke_keys(&old_key_id)).unwrap(), 1);
     rings[0].reload_file();
     for (target, source) in [(0, 1), (1, 0)] {
-        rings[target].merge_peer_keys(&rings[source].get_keys().to_json());
+        merge_and_save(&rings[target], &rings[source].get_keys().to_json());
         let keys = files[target].read().unwrap();
+        assert_eq!(keys.compute_digest(), rings[0].get_keys().compute_digest());
         assert!(keys.find_active_record(&old_key).is_none() && keys.find_active_record(&new_key).is_some());
     }
 }

@@ -1,0 +1,69 @@
+//! Carries the nodes' API key lists, which this crate does not interpret, and tells when the members agree on them.
+//!
+//! Lists only grow, and every node merges every list. So if all members of an epoch have one digest, each has every
+//! revocation that any of them had.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use caldera_system::NodeId;
+use tokio::sync::watch;
+
+use super::membership::{Membership, State};
+use super::wire::{ChannelMessage, NodeReport, encode_frame};
+use crate::formation::ChannelKind;
+
+/// The lists differ at formation only if a key has changed since the last heartbeat.
+const AGREEMENT_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Default)]
+pub struct PeerApiKeys {
+    /// The latest list of each peer that has sent one since this node started.
+    pub lists: BTreeMap<NodeId, Vec<u8>>,
+    /// This node has had the same list as all members of an epoch.
+    pub has_agreed: bool,
+}
+
+impl Membership {
+    /// Sends `api_keys`, which are in effect on this node, to every peer now and to each peer that connects later.
+    pub fn publish_api_keys(&self, api_keys: Vec<u8>, digest: u64) {
+        let frame = encode_frame(&ChannelMessage::ApiKeys(api_keys));
+        let mut state = self.lock_state();
+        let control_channels = state.channels.iter().filter(|(id, _)| id.kind == ChannelKind::Control);
+        control_channels.for_each(|(_, channel)| channel.send_bulk(frame.clone()));
+        state.api_key_frame = Some(frame);
+        self.get_own_report(&mut state).api_key_digest = Some(digest);
+    }
+
+    /// Reports that the list with `digest` is synced to this node's disk.
+    pub fn report_saved_api_keys(&self, digest: u64) {
+        self.get_own_report(&mut self.lock_state()).saved_api_key_digest = Some(digest);
+    }
+
+    pub fn subscribe_api_keys(&self) -> watch::Receiver<PeerApiKeys> {
+        self.received_api_keys.subscribe()
+    }
+
+    /// Returns once all members of the current epoch have the same list in effect. The caller ends it with the epoch.
+    pub async fn wait_for_api_key_agreement(&self) {
+        while self.lock_state().find_common_digest(|report| report.api_key_digest).is_none() {
+            tokio::time::sleep(AGREEMENT_POLL_INTERVAL).await;
+        }
+        self.received_api_keys.send_if_modified(|keys| !std::mem::replace(&mut keys.has_agreed, true));
+    }
+
+    /// Returns the digest of the list that all members of the current epoch have in effect and on disk.
+    pub(super) fn get_confirmed_api_key_digest(&self) -> Option<u64> {
+        let get_digest =
+            |report: &NodeReport| report.api_key_digest.filter(|&digest| report.saved_api_key_digest == Some(digest));
+        self.lock_state().find_common_digest(get_digest)
+    }
+}
+
+impl State {
+    fn find_common_digest(&self, get_digest: impl Fn(&NodeReport) -> Option<u64>) -> Option<u64> {
+        let mut digests = self.formation.get_members().iter().map(|node| get_digest(self.reports[node].as_ref()?));
+        let first_digest = digests.next()??;
+        digests.all(|digest| digest == Some(first_digest)).then_some(first_digest)
+    }
+}
