@@ -1,6 +1,8 @@
-//! Thin system wrappers: the compute thread pool, huge-page memory, the monotonic clock and cache prefetch.
+//! Thin system wrappers: the compute thread pool and its placement, huge-page memory, the monotonic clock and cache prefetch.
 
 mod affinity;
+mod aligned_buffer;
+mod barrier;
 mod clock;
 mod core_probe;
 #[cfg(target_os = "linux")]
@@ -10,15 +12,20 @@ mod interface;
 mod memory;
 mod node_set;
 pub mod panic_guard;
+mod placement;
 #[allow(unsafe_code)]
 mod pool;
 #[allow(unsafe_code)]
 mod shared_slice;
+mod sync;
+mod topology;
 mod wait;
 
 use std::ops::Range;
 
 pub use affinity::{SystemThread, restrict_unpinned_threads};
+pub use aligned_buffer::AlignedBuffer;
+pub use barrier::Barrier;
 pub use clock::get_monotonic_ns;
 pub use core_probe::CoreProbe;
 #[cfg(target_os = "linux")]
@@ -28,9 +35,11 @@ pub use memory::{
     release_free_memory,
 };
 pub use node_set::{NodeId, NodeSet, NodeSetIterator};
+pub use placement::Placement;
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
 pub use shared_slice::SharedSlice;
-pub use wait::{Backoff, Barrier, WaitPolicy};
+pub use topology::CpuTopology;
+pub use wait::{Backoff, WaitPolicy};
 
 /// The largest group.
 pub const MAX_RANK_COUNT: usize = 16;

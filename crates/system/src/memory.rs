@@ -75,6 +75,17 @@ impl Deref for AtomicWords {
     }
 }
 
+/// Sets the memory policy of the calling thread. It only affects speed, so a refusal leaves the policy as it was.
+pub(crate) fn set_interleave_policy(numa_nodes: &[usize]) {
+    let mut mask = [0u64; 16];
+    numa_nodes.iter().filter(|&&node| node < 1024).for_each(|&node| mask[node / 64] |= 1 << (node % 64));
+    // SAFETY: the call reads one bit less than its last argument, which is the size of `mask`.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::syscall(libc::SYS_set_mempolicy, libc::MPOL_INTERLEAVE, mask.as_ptr(), 8 * size_of_val(&mask) + 1);
+    }
+}
+
 /// Makes the allocator unmap a freed block of 256 KiB or more, and return that much at the end of a thread's heap.
 /// glibc otherwise raises both thresholds to the largest block that was freed, up to 32 and 64 MiB, and each thread's heap
 /// then stays at its highest size so far. Steps must keep their larger buffers, or each would take page faults.
@@ -134,5 +145,19 @@ fn prefetch_lines<const IS_L1: bool>(bytes: &[u8]) {
                 std::arch::asm!("prfm pldl2keep, [{0}]", in(reg) line, options(nostack, readonly, preserves_flags));
             }
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    #[test]
+    fn interleave_policy_applies_to_the_mappings_of_the_thread() {
+        let read_mappings = || std::fs::read_to_string("/proc/thread-self/numa_maps");
+        // A kernel without NUMA support has no such file, and a container's system call filter may refuse the policy.
+        let Ok(mappings) = read_mappings() else { return };
+        assert!(!mappings.contains("interleave"));
+        super::set_interleave_policy(&[0]);
+        let is_refused = std::io::Error::last_os_error().kind() == std::io::ErrorKind::PermissionDenied;
+        assert!(is_refused || read_mappings().unwrap().contains(" interleave:0"));
     }
 }

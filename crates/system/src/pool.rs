@@ -1,15 +1,16 @@
 //! A fork-join pool for parallel regions of a few microseconds.
 
-use std::cell::{Cell, UnsafeCell};
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::thread::JoinHandle;
 
 use crossbeam_utils::CachePadded;
 
 use crate::affinity::pin_current_thread;
-use crate::wait::{Backoff, Barrier, WaitPolicy};
+use crate::barrier::Barrier;
+use crate::sync::atomic::{AtomicU64, AtomicUsize, Ordering, fence};
+use crate::sync::{UnsafeCell, thread};
+use crate::wait::{Backoff, WaitPolicy};
 
 pub const MAX_THREAD_COUNT: usize = 256;
 /// Polls for the next task before a worker parks: a few milliseconds, which spans the gap between two steps.
@@ -59,7 +60,7 @@ struct SharedState {
 /// A panic in a task aborts the process, because other threads may still borrow from the driver's stack.
 pub struct ThreadPool {
     state: Arc<SharedState>,
-    workers: Vec<JoinHandle<()>>,
+    workers: Vec<thread::JoinHandle<()>>,
     options: PoolOptions,
     /// Also makes the pool `!Sync`, so only the driver can call `run`.
     generation: Cell<u64>,
@@ -84,7 +85,7 @@ impl ThreadPool {
                 pin_current_thread(core);
                 run_worker(&state, thread_index, policy);
             };
-            let builder = std::thread::Builder::new().name(format!("compute-{thread_index}"));
+            let builder = thread::Builder::new().name(format!("compute-{thread_index}"));
             builder.spawn(run).expect("cannot spawn a compute thread")
         };
         let workers = (1..options.thread_count).map(spawn_worker).collect();
@@ -169,10 +170,11 @@ impl ThreadPool {
         self.generation.set(generation);
         // SAFETY: the pool is `!Sync`, `is_running` excludes re-entry, and the previous `run_parallel` waited for all
         // workers, so none reads `task`.
-        unsafe { *self.state.dispatch.task.get() = task };
-        // Sequential consistency with `run_worker`: either the worker sees the generation or we see it as parked.
-        self.state.dispatch.generation.store(generation, Ordering::SeqCst);
-        if self.state.parked_count.load(Ordering::SeqCst) > 0 {
+        self.state.dispatch.task.with_mut(|slot| unsafe { *slot = task });
+        self.state.dispatch.generation.store(generation, Ordering::Release);
+        // With the fence in `run_worker`: either the worker sees the generation or we see it as parked.
+        fence(Ordering::SeqCst);
+        if self.state.parked_count.load(Ordering::Relaxed) > 0 {
             self.workers.iter().for_each(|worker| worker.thread().unpark());
         }
         generation
@@ -197,67 +199,23 @@ fn run_or_abort(task: Task<'_>, thread_index: usize) {
 fn run_worker(state: &SharedState, thread_index: usize, policy: WaitPolicy) {
     let poll_limit = if policy == WaitPolicy::Spin { SPIN_POLL_COUNT } else { PARK_POLL_COUNT };
     for generation in 1.. {
-        let is_published = || state.dispatch.generation.load(Ordering::SeqCst) == generation;
+        let is_published = || state.dispatch.generation.load(Ordering::Acquire) == generation;
         let mut backoff = Backoff::new(policy);
         while !is_published() {
             if backoff.get_wait_count() < poll_limit {
                 backoff.wait();
                 continue;
             }
-            state.parked_count.fetch_add(1, Ordering::SeqCst);
+            state.parked_count.fetch_add(1, Ordering::Relaxed);
+            fence(Ordering::SeqCst);
             while !is_published() {
-                std::thread::park();
+                thread::park();
             }
-            state.parked_count.fetch_sub(1, Ordering::SeqCst);
+            state.parked_count.fetch_sub(1, Ordering::Relaxed);
         }
         // SAFETY: the driver wrote `task` before `generation`, and does not write it again before the store below.
-        let Some(task) = (unsafe { *state.dispatch.task.get() }) else { return };
+        let Some(task) = state.dispatch.task.with(|slot| unsafe { *slot }) else { return };
         run_or_abort(task, thread_index);
         state.completed_generations[thread_index - 1].store(generation, Ordering::Release);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn run_with_gives_each_thread_its_item_also_after_parking() {
-        for wait_policy in [WaitPolicy::Spin, WaitPolicy::Park] {
-            let pool = ThreadPool::new(&PoolOptions { thread_count: 5, wait_policy, cores: Vec::new() });
-            let mut totals = [0; 4];
-            for round in 0..200 {
-                if round % 100 == 0 {
-                    std::thread::sleep(std::time::Duration::from_millis(30));
-                }
-                pool.run_with(&mut totals, |thread_index, total| *total += thread_index + 1);
-            }
-            assert_eq!(totals, [200, 400, 600, 800]);
-        }
-    }
-
-    #[test]
-    fn nested_run_panics_before_it_publishes_its_task() {
-        thread_local!(static POOL: ThreadPool = ThreadPool::new(&PoolOptions::with_parked_threads(2)));
-        let nested_call_count = AtomicUsize::new(0);
-        let run_nested = || POOL.with(|pool| pool.run(|_| _ = nested_call_count.fetch_add(1, Ordering::Relaxed)));
-        POOL.with(|pool| pool.run(|thread_index| assert!(thread_index > 0 || catch_unwind(run_nested).is_err())));
-        assert_eq!(nested_call_count.load(Ordering::Relaxed), 0);
-        run_nested();
-        assert_eq!(nested_call_count.load(Ordering::Relaxed), 2);
-    }
-
-    #[test]
-    fn barrier_separates_phases() {
-        let pool = ThreadPool::new(&PoolOptions::with_parked_threads(3));
-        let (barrier, counter) = (pool.get_barrier(), AtomicUsize::new(0));
-        pool.run(|_| {
-            for phase in 1..=200 {
-                counter.fetch_add(1, Ordering::Relaxed);
-                barrier.wait();
-                assert_eq!(counter.load(Ordering::Relaxed), 3 * phase);
-                barrier.wait();
-            }
-        });
     }
 }

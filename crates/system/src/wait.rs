@@ -1,10 +1,7 @@
 //! Waiting for another compute thread.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-
-use crossbeam_utils::CachePadded;
 
 use crate::clock::get_monotonic_ns;
 
@@ -39,13 +36,13 @@ thread_local! {
 pub struct Backoff {
     policy: WaitPolicy,
     wait_count: u32,
-    first_offer_ns: Option<u64>,
+    first_yield_ns: Option<u64>,
 }
 
 impl Backoff {
     #[inline]
     pub fn new(policy: WaitPolicy) -> Self {
-        Self { policy, wait_count: 0, first_offer_ns: None }
+        Self { policy, wait_count: 0, first_yield_ns: None }
     }
 
     #[inline]
@@ -53,7 +50,7 @@ impl Backoff {
         self.wait_count = self.wait_count.wrapping_add(1);
         match self.policy {
             WaitPolicy::Spin if !self.wait_count.is_multiple_of(SPINS_PER_YIELD) => std::hint::spin_loop(),
-            WaitPolicy::Spin => self.offer_core(),
+            WaitPolicy::Spin => self.yield_core(),
             WaitPolicy::Park if self.wait_count > YIELDS_BEFORE_SLEEP => std::thread::sleep(SLEEP_DURATION),
             WaitPolicy::Park => std::thread::yield_now(),
         }
@@ -61,9 +58,9 @@ impl Backoff {
 
     /// Yields, unless a recent yield gave the core to a CPU-bound thread for a whole time slice. Such a thread would
     /// take a slice in every wait, whatever its priority.
-    fn offer_core(&mut self) {
+    fn yield_core(&mut self) {
         let now_ns = get_monotonic_ns();
-        let wait_ns = now_ns - *self.first_offer_ns.get_or_insert(now_ns);
+        let wait_ns = now_ns - *self.first_yield_ns.get_or_insert(now_ns);
         if now_ns < YIELD_RESUME_NS.get() && wait_ns < MAX_UNYIELDING_WAIT_NS {
             return;
         }
@@ -77,31 +74,5 @@ impl Backoff {
     #[inline]
     pub(crate) fn get_wait_count(&self) -> u32 {
         self.wait_count
-    }
-}
-
-/// A reusable barrier for all threads of one `ThreadPool::run` call.
-pub struct Barrier {
-    arrival_count: CachePadded<AtomicUsize>,
-    thread_count: usize,
-    policy: WaitPolicy,
-}
-
-impl Barrier {
-    pub(crate) fn new(thread_count: usize, policy: WaitPolicy) -> Self {
-        Self { arrival_count: CachePadded::default(), thread_count, policy }
-    }
-
-    /// Returns when every thread has called it. Writes before the call are visible to all threads after it.
-    #[inline]
-    pub fn wait(&self) {
-        if self.thread_count == 1 {
-            return;
-        }
-        let target = (self.arrival_count.fetch_add(1, Ordering::AcqRel) + 1).next_multiple_of(self.thread_count);
-        let mut backoff = Backoff::new(self.policy);
-        while self.arrival_count.load(Ordering::Acquire) < target {
-            backoff.wait();
-        }
     }
 }

@@ -1,0 +1,95 @@
+//! Runs the source of the pool and the barrier under `loom`, which explores thread interleavings and the reorderings that
+//! the memory model allows. It reports a deadlock, or two accesses to a cell that are not ordered.
+#![allow(dead_code, unsafe_code)]
+
+#[path = "../src/barrier.rs"]
+mod barrier;
+#[path = "../src/pool.rs"]
+mod pool;
+
+mod sync {
+    pub use loom::cell::UnsafeCell;
+    pub use loom::sync::atomic;
+    pub use loom::thread;
+}
+
+mod affinity {
+    pub fn pin_current_thread(_core: Option<usize>) {}
+}
+
+mod wait {
+    pub use caldera_system::WaitPolicy;
+
+    /// With `WaitPolicy::Park`, an idle worker parks after its first poll.
+    pub struct Backoff(WaitPolicy);
+
+    impl Backoff {
+        pub fn new(policy: WaitPolicy) -> Self {
+            Self(policy)
+        }
+
+        pub fn wait(&mut self) {
+            loom::thread::yield_now();
+        }
+
+        pub fn get_wait_count(&self) -> u32 {
+            if self.0 == WaitPolicy::Park { u32::MAX } else { 0 }
+        }
+    }
+}
+
+use pool::{PoolOptions, ThreadPool};
+use wait::WaitPolicy;
+
+/// An element of a `SharedSlice`, whose accesses `loom` checks.
+#[derive(Default)]
+struct CheckedCell(sync::UnsafeCell<usize>);
+
+// SAFETY: `loom` panics before an access that would be a data race.
+unsafe impl Sync for CheckedCell {}
+
+impl CheckedCell {
+    fn read_value(&self) -> usize {
+        // SAFETY: see the type.
+        self.0.with(|value| unsafe { *value })
+    }
+
+    fn add_value(&self, addend: usize) {
+        // SAFETY: see the type.
+        self.0.with_mut(|value| unsafe { *value += addend });
+    }
+}
+
+fn check_model(thread_count: usize, wait_policy: WaitPolicy, test: fn(&ThreadPool, &[CheckedCell])) {
+    let mut builder = loom::model::Builder::new();
+    (builder.preemption_bound, builder.max_branches) = (Some(if thread_count == 2 { 4 } else { 1 }), 20_000);
+    builder.check(move || {
+        let cells: Vec<_> = (0..thread_count).map(|_| CheckedCell::default()).collect();
+        test(&ThreadPool::new(&PoolOptions { thread_count, wait_policy, cores: Vec::new() }), &cells);
+    });
+}
+
+#[test]
+fn fork_and_join_order_the_accesses_of_driver_and_workers_and_lose_no_wakeup() {
+    for (thread_count, wait_policy) in [(2, WaitPolicy::Spin), (2, WaitPolicy::Park), (3, WaitPolicy::Park)] {
+        check_model(thread_count, wait_policy, |pool, cells| {
+            cells.iter().for_each(|cell| cell.add_value(1));
+            pool.run(|thread_index| cells[thread_index].add_value(10));
+            assert!(cells.iter().all(|cell| cell.read_value() == 11));
+        });
+    }
+}
+
+#[test]
+fn barrier_hands_each_element_to_the_next_thread_and_back() {
+    check_model(2, WaitPolicy::Spin, |pool, cells| {
+        let barrier = pool.get_barrier();
+        pool.run(|thread_index| {
+            cells[thread_index].add_value(1);
+            barrier.wait();
+            cells[(thread_index + 1) % cells.len()].add_value(10);
+            barrier.wait();
+            assert_eq!(cells[thread_index].read_value(), 11);
+        });
+    });
+}

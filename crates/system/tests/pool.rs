@@ -1,0 +1,44 @@
+use std::panic::catch_unwind;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+
+#[test]
+fn run_with_gives_each_thread_its_item_also_after_parking() {
+    for wait_policy in [WaitPolicy::Spin, WaitPolicy::Park] {
+        let pool = ThreadPool::new(&PoolOptions { thread_count: 5, wait_policy, cores: Vec::new() });
+        let mut totals = [0; 4];
+        for round in 0..200 {
+            if round % 100 == 0 {
+                std::thread::sleep(std::time::Duration::from_millis(30));
+            }
+            pool.run_with(&mut totals, |thread_index, total| *total += thread_index + 1);
+        }
+        assert_eq!(totals, [200, 400, 600, 800]);
+    }
+}
+
+#[test]
+fn nested_run_panics_before_it_publishes_its_task() {
+    thread_local!(static POOL: ThreadPool = ThreadPool::new(&PoolOptions::with_parked_threads(2)));
+    let nested_call_count = AtomicUsize::new(0);
+    let run_nested = || POOL.with(|pool| pool.run(|_| _ = nested_call_count.fetch_add(1, Ordering::Relaxed)));
+    POOL.with(|pool| pool.run(|thread_index| assert!(thread_index > 0 || catch_unwind(run_nested).is_err())));
+    assert_eq!(nested_call_count.load(Ordering::Relaxed), 0);
+    run_nested();
+    assert_eq!(nested_call_count.load(Ordering::Relaxed), 2);
+}
+
+#[test]
+fn barrier_separates_phases() {
+    let pool = ThreadPool::new(&PoolOptions::with_parked_threads(3));
+    let (barrier, counter) = (pool.get_barrier(), AtomicUsize::new(0));
+    pool.run(|_| {
+        for phase in 1..=200 {
+            counter.fetch_add(1, Ordering::Relaxed);
+            barrier.wait();
+            assert_eq!(counter.load(Ordering::Relaxed), 3 * phase);
+            barrier.wait();
+        }
+    });
+}
