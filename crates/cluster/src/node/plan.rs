@@ -1,16 +1,19 @@
 //! Resolves a node's settings against its model and its machine, before any weight is read.
 
+mod threads;
+
 use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
 use caldera_checkpoint::{Checkpoint, OpenOptions};
 use caldera_engine::{Numerics, RankOptions, SchedulerOptions};
 use caldera_kernels::{Kernels, KvType, WeightType};
 use caldera_model::{Partition, RankWeights};
-use caldera_system::{PoolOptions, WaitPolicy};
+use caldera_system::CpuTopology;
 
+use self::threads::plan_threads;
 use crate::config::ClusterConfig;
-use crate::resources::{get_available_memory, get_core_count, get_default_thread_count, plan_kv_memory};
-use crate::settings::{Settings, WaitMode};
+use crate::resources::{get_available_memory, plan_kv_memory};
+use crate::settings::Settings;
 
 /// The memory besides weights and KV: the program, the tokenizer and link buffers, and the activations of the largest
 /// step and of a prefill chunk. Both are fitted to measured peaks; see journal/node-memory.md.
@@ -28,7 +31,7 @@ pub struct NodePlan {
 impl NodePlan {
     /// Reads only the model's headers. Returns an error if the model cannot be split or does not fit in memory.
     pub fn new(config: &ClusterConfig, rank: usize) -> Result<Self> {
-        let (settings, work_shares) = (config.get_settings(rank), config.list_work_shares());
+        let (mut settings, work_shares) = (config.get_settings(rank), config.list_work_shares());
         let quantize = settings.quantize.as_deref().map(parse_quantized_type).transpose()?;
         let checkpoint =
             Checkpoint::open(settings.model.as_ref().context("no model is set")?, OpenOptions { quantize })?;
@@ -42,17 +45,7 @@ impl NodePlan {
             available_memory,
         )?;
 
-        let (core_count, cores) = (get_core_count(), settings.cores.clone().unwrap_or_default());
-        let default_thread_count = if cores.is_empty() { get_default_thread_count(core_count, 1) } else { cores.len() };
-        let thread_count = settings.threads.unwrap_or(default_thread_count);
-        if settings.service_cores.is_some() && cores.len() < thread_count {
-            bail!("service_cores needs a core for each of the {thread_count} threads, but cores has {}", cores.len());
-        }
-        let wait_policy = match settings.wait {
-            Some(WaitMode::Spin) => WaitPolicy::Spin,
-            None if thread_count < core_count => WaitPolicy::Spin,
-            Some(WaitMode::Park) | None => WaitPolicy::Park,
-        };
+        let pool = plan_threads(&mut settings, CpuTopology::detect(), config.nodes[rank].control.ip().is_loopback())?;
         let defaults = SchedulerOptions::default();
         let precision = settings.precision.as_deref().map(str::parse).transpose()?;
         let kv_type = settings.kv_type.as_deref().map(str::parse::<KvType>).transpose();
@@ -60,7 +53,7 @@ impl NodePlan {
             rank,
             work_shares,
             kernels: settings.kernels.as_deref().map(Kernels::from_name).transpose()?.unwrap_or_else(Kernels::detect),
-            pool: PoolOptions { thread_count, wait_policy, cores },
+            pool,
             numerics: Numerics::resolve(&checkpoint, precision, kv_type.map_err(|error| anyhow!("kv_type: {error}"))?),
             kv_memory_byte_count: kv_memory.0.try_into()?,
             cache_directory: settings.cache_directory.clone(),
