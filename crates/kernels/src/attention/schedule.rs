@@ -14,6 +14,8 @@ use crate::activations::BLOCK_WIDTH;
 const SMALL_BLOCK_QUERY_COUNT: usize = 32;
 const LARGE_BLOCK_QUERY_COUNT: usize = 64;
 const LARGE_BLOCK_MIN_POSITION: usize = 4096;
+/// The fewest query heads of a block that has only part of them.
+const MIN_PART_HEAD_COUNT: usize = 4;
 
 // The cost model, in nanoseconds on one Zen 5 thread of a busy machine. Only the balance depends on it, never a result.
 /// Per KV byte: reading it from memory, which overlaps with the other costs, and prefetching and loading it.
@@ -150,6 +152,16 @@ impl Batch<'_> {
         pairs.take_while(|(left, right)| left == right).count() / SPAN_PAGE_COUNT
     }
 
+    /// Returns into how many blocks the query heads of a KV head are split, so that a few spans occupy more threads.
+    fn choose_head_part_count(&self, thread_count: usize) -> usize {
+        let count_spans = |sequence: &Sequence| {
+            (sequence.first_position + sequence.row_count).div_ceil(SPAN_TOKEN_COUNT) * sequence.row_count.div_ceil(2)
+        };
+        let computed_sequences = self.sequences.iter().filter(|sequence| !sequence.query_heads.is_empty());
+        let span_count = computed_sequences.map(count_spans).sum::<usize>() * self.head_groups.len();
+        (thread_count / span_count.max(1)).max(1)
+    }
+
     fn get_head_cost(&self) -> f64 {
         HEAD_COST * (self.layout.padded_size / BLOCK_WIDTH) as f64
     }
@@ -186,7 +198,7 @@ impl Schedule {
     }
 
     pub(super) fn assign_jobs(&mut self, batch: &Batch, thread_count: usize) {
-        self.create_span_jobs(batch);
+        self.create_span_jobs(batch, batch.choose_head_part_count(thread_count));
         let span_cost = self.cumulative_costs[self.span_jobs.len()];
         let row_count: usize = batch.sequences.iter().map(|sequence| sequence.row_count).sum();
         let store_cost = (row_count * batch.head_groups.len()) as f64 * batch.get_head_cost();
@@ -204,7 +216,7 @@ impl Schedule {
         self.assign_store_jobs(batch);
     }
 
-    fn create_span_jobs(&mut self, batch: &Batch) {
+    fn create_span_jobs(&mut self, batch: &Batch, head_part_count: usize) {
         self.queries.clear();
         self.blocks.clear();
         self.nodes.clear();
@@ -217,18 +229,24 @@ impl Schedule {
         self.sorted_sequences.sort_unstable_by_key(|&index| (batch.get_shareable_pages(index), index));
         for kv_head in 0..batch.head_groups.len() {
             // Sequences of one block come first, and share prefixes. Those of several blocks are bound by arithmetic.
-            let blocks = self.push_blocks(batch, kv_head, true);
+            let blocks = self.push_blocks(batch, kv_head, head_part_count, true);
             if !blocks.is_empty() {
                 self.push_prefix_tree(batch, kv_head, blocks, None);
             }
-            for index in self.push_blocks(batch, kv_head, false) {
+            for index in self.push_blocks(batch, kv_head, head_part_count, false) {
                 self.push_prefix_tree(batch, kv_head, index..index + 1, None);
             }
         }
     }
 
     /// Pushes the blocks of the sequences that have either one block or several, and returns their indexes.
-    fn push_blocks(&mut self, batch: &Batch, kv_head: usize, is_single_block: bool) -> Range<usize> {
+    fn push_blocks(
+        &mut self,
+        batch: &Batch,
+        kv_head: usize,
+        head_part_count: usize,
+        is_single_block: bool,
+    ) -> Range<usize> {
         let (first_block, head_group) = (self.blocks.len(), &batch.head_groups[kv_head]);
         for &sequence_index in &self.sorted_sequences {
             let sequence = &batch.sequences[sequence_index];
@@ -237,16 +255,20 @@ impl Schedule {
                 continue;
             }
             let block_row_count = get_block_row_count(sequence, heads.len());
-            if (sequence.row_count <= block_row_count) != is_single_block {
+            let part_head_count = heads.len().div_ceil(head_part_count).next_multiple_of(MIN_PART_HEAD_COUNT);
+            if (sequence.row_count <= block_row_count && heads.len() <= part_head_count) != is_single_block {
                 continue;
             }
             for first_row_index in (0..sequence.row_count).step_by(block_row_count) {
-                let first_query = self.queries.len();
-                for row_index in first_row_index..sequence.row_count.min(first_row_index + block_row_count) {
-                    let (row, position) = (sequence.first_row + row_index, sequence.first_position + row_index);
-                    self.queries.extend(heads.clone().map(|head| Query { row, head, position }));
+                for first_head in heads.clone().step_by(part_head_count) {
+                    let (first_query, heads) =
+                        (self.queries.len(), first_head..heads.end.min(first_head + part_head_count));
+                    for row_index in first_row_index..sequence.row_count.min(first_row_index + block_row_count) {
+                        let (row, position) = (sequence.first_row + row_index, sequence.first_position + row_index);
+                        self.queries.extend(heads.clone().map(|head| Query { row, head, position }));
+                    }
+                    self.blocks.push(Block { sequence_index, queries: first_query..self.queries.len() });
                 }
-                self.blocks.push(Block { sequence_index, queries: first_query..self.queries.len() });
             }
         }
         first_block..self.blocks.len()

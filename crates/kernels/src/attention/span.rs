@@ -67,9 +67,9 @@ fn add_products<S: Simd, const STRIDE: usize, const PAIR: usize>(
 ) {
     unroll!(QUERY in [0, 1, 2, 3, 4, 5, 6, 7] {
         if let Some(sums) = sums.get_mut(QUERY) {
-            // A memory operand saves the broadcast instruction, but loads once per column. Using it for every second
+            // A memory operand saves the broadcast instruction, but loads once per column. Using it for every fourth
             // query balances the vector dispatch slots against the load ports.
-            let is_operand = QUERY % 2 == 1 && vectors.len() <= 2;
+            let is_operand = QUERY % 4 == 1 && vectors.len() <= 2;
             let pair = simd.splat_i32(pairs[QUERY * STRIDE + PAIR]);
             for (sum, &vector) in sums[first_sum..].iter_mut().zip(vectors) {
                 *sum = match is_operand {
