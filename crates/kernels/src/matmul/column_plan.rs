@@ -5,10 +5,11 @@
 
 use std::ops::Range;
 
-use arrayvec::ArrayVec;
-
-use super::schedule::{BATCH_JOB_COUNT, Piece, Workload, estimate_panel_cost, get_chunk_row_count};
+use super::schedule::{Piece, Workload, estimate_panel_cost, get_chunk_row_count};
 use crate::matrix::{Matrix, PANEL_WIDTH, Panels};
+
+/// The most rows of a task.
+pub(super) const MAX_TASK_ROW_COUNT: usize = 48;
 
 /// `N` matrices of equal shape that multiply the same rows.
 pub(super) struct ColumnJob<'a, const N: usize> {
@@ -50,7 +51,7 @@ impl<'a, const N: usize> Task<'_, 'a, N> {
 
 #[derive(Default)]
 pub(super) struct ColumnPlan<'a, const N: usize> {
-    pub(super) jobs: ArrayVec<ColumnJob<'a, N>, BATCH_JOB_COUNT>,
+    pub(super) jobs: Vec<ColumnJob<'a, N>>,
     pub(super) workload: Workload,
 }
 
@@ -102,7 +103,8 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
             first_row_index,
             unit_row_count: unit_row_count as u32,
             unit_count: unit_count as u32,
-            chunk_unit_count: (get_chunk_row_count(matrices[0], rows.len()) / unit_row_count) as u32,
+            chunk_unit_count: (get_chunk_row_count(matrices[0], rows.len(), MAX_TASK_ROW_COUNT) / unit_row_count)
+                as u32,
             unit_cost: panel_cost / unit_count + 1,
             start_cost: self.workload.cost,
         };

@@ -2,7 +2,9 @@
 //! vector width, the tile height or the thread.
 
 mod block;
+mod buffered;
 mod column_plan;
+mod column_task;
 mod prefetch;
 mod project;
 mod reduce;

@@ -2,32 +2,31 @@
 
 use caldera_system::CACHE_LINE_BYTE_COUNT;
 
-use crate::matrix::Panels;
+use crate::matrix::Line;
 
 /// A cursor that a kernel advances once for each block that it multiplies.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Prefetcher {
     address: usize,
+    end_address: usize,
     step_byte_count: usize,
 }
 
 impl Prefetcher {
-    /// Returns a cursor that covers `next` while kernels make `pass_count` passes over `current`.
+    /// Returns a cursor that covers `lines` in `step_count` steps.
     #[inline(always)]
-    pub(super) fn new(current: Panels<'_>, pass_count: usize, next: Option<Panels<'_>>) -> Self {
-        let Some(next) = next else { return Self::default() };
-        let block_byte_count = current.weight_type.count_block_lines(2) * CACHE_LINE_BYTE_COUNT / 2;
-        Self { address: next.lines.as_ptr().addr(), step_byte_count: block_byte_count.div_ceil(pass_count) }
+    pub(super) fn new(lines: &[Line], step_count: usize) -> Self {
+        let step_byte_count = lines.len().div_ceil(step_count.max(1)) * CACHE_LINE_BYTE_COUNT;
+        Self { address: lines.as_ptr().addr(), end_address: lines.as_ptr_range().end.addr(), step_byte_count }
     }
 
     #[inline(always)]
     pub(super) fn advance(&mut self) {
-        let mut offset = 0;
-        while offset < self.step_byte_count {
-            prefetch_line(self.address + offset);
-            offset += CACHE_LINE_BYTE_COUNT;
+        let end_address = self.end_address.min(self.address + self.step_byte_count);
+        while self.address < end_address {
+            prefetch_line(self.address);
+            self.address += CACHE_LINE_BYTE_COUNT;
         }
-        self.address += self.step_byte_count;
     }
 }
 

@@ -1,15 +1,12 @@
 //! Products that are split by output column: plain and gated.
 
 use std::cell::RefCell;
-use std::ops::Range;
 
 use caldera_system::{SharedSlice, ThreadPool};
 
 use super::assert_readable;
-use super::column_plan::{ColumnJob, ColumnPlan, Task, TaskList};
-use super::prefetch::Prefetcher;
-use super::schedule::{Piece, split_into_batches};
-use super::tile::{MAX_TILE_HEIGHT, PanelProduct, PanelRow, get_tile_height, split_into_tiles};
+use super::column_plan::{ColumnJob, ColumnPlan};
+use super::column_task::multiply_tasks;
 use crate::activations::Activations;
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matrix::{Matrix, PANEL_WIDTH};
@@ -34,14 +31,18 @@ pub struct GatedProjection<'a> {
 }
 
 impl<'a> ColumnPlan<'a, 1> {
-    fn add_projections(&mut self, jobs: Range<usize>, get_job: &dyn Fn(usize) -> Projection<'a>) {
-        jobs.map(get_job).for_each(|job| self.add_job([job.matrix], job.rows, job.output_column));
+    fn from_projections(job_count: usize, get_job: &dyn Fn(usize) -> Projection<'a>) -> Self {
+        let mut plan = Self { jobs: Vec::with_capacity(job_count), ..Self::default() };
+        (0..job_count).map(get_job).for_each(|job| plan.add_job([job.matrix], job.rows, job.output_column));
+        plan
     }
 }
 
 impl<'a> ColumnPlan<'a, 2> {
-    fn add_gated_projections(&mut self, jobs: Range<usize>, get_job: &dyn Fn(usize) -> GatedProjection<'a>) {
-        jobs.map(get_job).for_each(|job| self.add_job([job.gate, job.up], job.rows, job.first_output_row));
+    fn from_gated_projections(job_count: usize, get_job: &dyn Fn(usize) -> GatedProjection<'a>) -> Self {
+        let mut plan = Self { jobs: Vec::with_capacity(job_count), ..Self::default() };
+        (0..job_count).map(get_job).for_each(|job| plan.add_job([job.gate, job.up], job.rows, job.first_output_row));
+        plan
     }
 }
 
@@ -58,11 +59,8 @@ impl Kernels {
         output: &mut [f32],
         output_stride: usize,
     ) {
-        for batch in split_into_batches(job_count) {
-            let mut plan = ColumnPlan::default();
-            plan.add_projections(batch, &get_job);
-            run_projections(self, pool, input, &plan, output, output_stride);
-        }
+        let plan = ColumnPlan::from_projections(job_count, &get_job);
+        run_projections(self, pool, input, &plan, output, output_stride);
     }
 
     /// Runs the jobs `get_job(0..job_count)`. A job writes the first `gate.output_count` columns of its output rows,
@@ -75,11 +73,8 @@ impl Kernels {
         get_job: impl Fn(usize) -> GatedProjection<'a>,
         output: &mut Activations,
     ) {
-        for batch in split_into_batches(job_count) {
-            let mut plan = ColumnPlan::default();
-            plan.add_gated_projections(batch, &get_job);
-            run_gated_projections(self, pool, input, &plan, output);
-        }
+        let plan = ColumnPlan::from_gated_projections(job_count, &get_job);
+        run_gated_projections(self, pool, input, &plan, output);
     }
 
     /// Visits the weights that thread `thread_index` reads in `project` with the same jobs, in order.
@@ -91,11 +86,8 @@ impl Kernels {
         thread_count: usize,
         mut visit: impl FnMut(&'a [u8]),
     ) {
-        for batch in split_into_batches(job_count) {
-            let mut plan = ColumnPlan::default();
-            plan.add_projections(batch, &get_job);
-            plan.visit_bytes(thread_index, thread_count, &mut visit);
-        }
+        let plan = ColumnPlan::from_projections(job_count, &get_job);
+        plan.visit_bytes(thread_index, thread_count, &mut visit);
     }
 
     /// Visits the weights that thread `thread_index` reads in `project_gated` with the same jobs, in order.
@@ -107,11 +99,8 @@ impl Kernels {
         thread_count: usize,
         mut visit: impl FnMut(&'a [u8]),
     ) {
-        for batch in split_into_batches(job_count) {
-            let mut plan = ColumnPlan::default();
-            plan.add_gated_projections(batch, &get_job);
-            plan.visit_bytes(thread_index, thread_count, &mut visit);
-        }
+        let plan = ColumnPlan::from_gated_projections(job_count, &get_job);
+        plan.visit_bytes(thread_index, thread_count, &mut visit);
     }
 }
 
@@ -229,65 +218,4 @@ fn assert_distinct_rows(
             panic!("the outputs of row {row} overlap");
         }
     });
-}
-
-/// Computes the tasks of `piece`, and calls `store(task, index in job.rows, products)` for each of their rows.
-#[inline(always)]
-fn multiply_tasks<'a, S: Simd, const N: usize>(
-    simd: S,
-    input: &Activations,
-    jobs: &[ColumnJob<'a, N>],
-    piece: Piece,
-    store: impl Fn(&Task<'_, 'a, N>, usize, [&PanelRow; N]),
-) {
-    let mut products = [[PanelRow::default(); MAX_TILE_HEIGHT]; N];
-    let mut row_plan = ColumnPlan::default();
-    let (jobs, costs, share_end) = if piece.rows.is_some() {
-        row_plan.add_selected_rows(jobs, &piece);
-        (row_plan.jobs.as_slice(), 0..row_plan.workload.cost, row_plan.workload.cost)
-    } else {
-        (jobs, piece.items.clone(), piece.share_end)
-    };
-    TaskList(jobs).visit_tasks(
-        costs,
-        share_end,
-        #[inline(always)]
-        |task, next| {
-            let (rows, next) = (&task.job.rows[task.rows.clone()], next.filter(|_| piece.is_prefetching));
-            let height = task
-                .job
-                .matrices
-                .iter()
-                .fold(MAX_TILE_HEIGHT, |height, &panels| height.min(get_tile_height::<S>(panels)));
-            let mut prefetchers: [Prefetcher; N] = std::array::from_fn(|index| {
-                let panel = task.get_panel(index);
-                let pass_count = rows.len().div_ceil(height) * input.list_part_offsets(panel.weight_type).len();
-                Prefetcher::new(panel, pass_count, next.map(|next| next.get_panel(index)))
-            });
-            for tile in split_into_tiles(rows.len(), height) {
-                for (matrix_index, (outputs, prefetcher)) in products.iter_mut().zip(&mut prefetchers).enumerate() {
-                    let panel = task.get_panel(matrix_index);
-                    let (blocks, rows) = (0..panel.block_count as usize, &rows[tile.clone()]);
-                    PanelProduct { panel, blocks, activations: input, rows, first_input_block: 0, prefetcher, outputs }
-                        .compute(simd);
-                    if let Some(first_input_block) = input.list_part_offsets(panel.weight_type).nth(1) {
-                        let blocks = 0..panel.block_count as usize;
-                        PanelProduct {
-                            panel,
-                            blocks,
-                            activations: input,
-                            rows,
-                            first_input_block,
-                            prefetcher,
-                            outputs,
-                        }
-                        .add_to_outputs(simd);
-                    }
-                }
-                for offset in 0..tile.len() {
-                    store(task, task.rows.start + tile.start + offset, products.each_ref().map(|rows| &rows[offset]));
-                }
-            }
-        },
-    );
 }

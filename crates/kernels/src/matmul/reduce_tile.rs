@@ -1,13 +1,16 @@
 //! The tile kernel of the reduced product, which rounds each slice's contribution to an integer.
 
 use std::ops::Range;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use caldera_system::SharedSlice;
+use caldera_system::{SharedSlice, prefetch_into_l1};
 
 use super::block::{Format, Tile};
-use super::prefetch::Prefetcher;
-use super::tile::{MAX_TILE_HEIGHT, PanelProduct, PanelRow, TileInputs, TileKernel};
+use super::prefetch::{Prefetcher, prefetch_line};
+use super::tile::{
+    MAX_TILE_HEIGHT, PanelProduct, PanelRow, TileInputs, TileKernel, get_tile_height, run_tile, split_into_tiles,
+};
 use crate::activations::Activations;
 use crate::matrix::{Line, PANEL_WIDTH, Panels};
 use crate::simd::{LANE_COUNT, Simd};
@@ -19,6 +22,8 @@ const CONTRIBUTION_LIMIT: f64 = (1u64 << 47) as f64;
 const WIDE_ROUNDING_BIAS: f64 = (3u64 << 51) as f64;
 /// The fast path handles contributions in `[-2^22, 2^22)`, and the sum of this many fits in `i32`.
 pub(super) const MAX_NARROW_SLICE_COUNT: usize = 512;
+/// The first blocks of each row that are prefetched before its tile. The hardware prefetcher follows longer rows.
+const PREFETCHED_BLOCK_COUNT: usize = 12;
 const SIGN_AND_EXPONENT_MASK: i32 = !0 << 23;
 
 /// The 32-bit sums of one panel and one row.
@@ -68,16 +73,89 @@ impl Output<'_> {
     }
 }
 
-/// One tile of rows and one group of panels, which the calling thread owns.
-pub(super) struct ReducedTile<'a> {
+/// A thread's 32-bit sums of a group of panels, which receive the results of the fast path.
+pub(super) struct NarrowTarget<'a> {
+    /// Indexed by `row * row_stride + panel offset`.
+    pub(super) sums: &'a mut [NarrowSums],
+    pub(super) row_stride: usize,
+    /// Guards the 64-bit sums of these panels.
+    pub(super) lock: &'a Mutex<()>,
+}
+
+/// The rows of a job and one group of panels. Without a `narrow_target`, the calling thread must own their sums.
+pub(super) struct ReducedProduct<'a> {
     pub(super) job: ReducedJob<'a>,
     pub(super) first_panel: usize,
     pub(super) input: &'a Activations,
     pub(super) output: &'a Output<'a>,
-    pub(super) prefetcher: &'a mut Prefetcher,
-    /// If not empty, it receives the fast path's results: element `panel offset * narrow_stride + row`.
-    pub(super) narrow_sums: &'a mut [NarrowSums],
-    pub(super) narrow_stride: usize,
+    pub(super) narrow_target: Option<NarrowTarget<'a>>,
+}
+
+impl ReducedProduct<'_> {
+    /// Requests the sums that a tile adds to once it has multiplied the panel `panel_offset`.
+    #[inline(always)]
+    fn prefetch_sums(&self, output_rows: &[u32], panel_offset: usize) {
+        for &row in output_rows {
+            let (address, line_count) = match &self.narrow_target {
+                Some(target) => {
+                    (target.sums.as_ptr().wrapping_add(row as usize * target.row_stride + panel_offset).addr(), 2)
+                }
+                None => {
+                    let index = row as usize * self.output.row_length + (self.first_panel + panel_offset) * PANEL_WIDTH;
+                    (self.output.sums.as_mut_ptr().wrapping_add(index).addr(), 4)
+                }
+            };
+            (0..line_count).for_each(|line_index| prefetch_line(address + line_index * size_of::<Line>()));
+        }
+    }
+
+    /// Meanwhile prefetches `next_lines`, and the first inputs of `next_job`.
+    #[inline(always)]
+    pub(super) fn compute_tiles<S: Simd>(mut self, simd: S, next_lines: &[Line], next_job: Option<&ReducedJob>) {
+        let (job, input) = (self.job, self.input);
+        let (row_count, height) = (job.input_rows.len(), get_tile_height::<S>(job.panels));
+        let part_offsets = input.list_part_offsets(job.panels.weight_type);
+        let pass_count = split_into_tiles(row_count, height).count() * part_offsets.len();
+        let block_count =
+            job.panels.lines.len() / job.panels.panel_line_count as usize * job.panels.block_count as usize;
+        let mut prefetcher = Prefetcher::new(next_lines, pass_count * block_count);
+        for part_offset in part_offsets {
+            for tile in split_into_tiles(row_count, height) {
+                match next_job {
+                    _ if tile.end < row_count => {
+                        prefetch_inputs(input, &job, tile.end..row_count.min(tile.end + height))
+                    }
+                    Some(next_job) => prefetch_inputs(input, next_job, 0..next_job.input_rows.len().min(height)),
+                    None => {}
+                }
+                let job = ReducedJob {
+                    first_input_block: job.first_input_block + part_offset,
+                    ..job.select_rows(tile.clone())
+                };
+                let mut kernel = ReducedTile { product: &mut self, job, prefetcher: &mut prefetcher };
+                run_tile(simd, job.panels.weight_type, tile.len(), &mut kernel);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn prefetch_inputs(input: &Activations, job: &ReducedJob, rows: Range<usize>) {
+    if job.panels.weight_type.is_quantized() {
+        for &row in &job.input_rows[rows] {
+            let blocks = &input.get_quantized_blocks()[row as usize * input.get_row_stride() + job.first_input_block..];
+            prefetch_into_l1(bytemuck::cast_slice(
+                &blocks[..PREFETCHED_BLOCK_COUNT.min(job.panels.block_count as usize)],
+            ));
+        }
+    }
+}
+
+/// One tile of the rows of `product`.
+struct ReducedTile<'a, 'p> {
+    product: &'a mut ReducedProduct<'p>,
+    job: ReducedJob<'a>,
+    prefetcher: &'a mut Prefetcher,
 }
 
 /// Splits `blocks` into parts of `length` blocks. The last part may be shorter.
@@ -104,22 +182,25 @@ fn split_panels(panels: Panels<'_>) -> impl Iterator<Item = &[Line]> {
 struct Rounder<S: Simd, const R: usize> {
     biased_totals: Tile<S::I32, R>,
     total_bias: i32,
-    changed_bits: S::I32,
+    /// One for each vector of a row, which halves the dependency chain.
+    changed_bits: [S::I32; 2],
 }
 
 impl<S: Simd, const R: usize> Rounder<S, R> {
     #[inline(always)]
     fn new(simd: S) -> Self {
-        Self { biased_totals: [[simd.splat_i32(0); 2]; R], total_bias: 0, changed_bits: simd.splat_i32(0) }
+        Self { biased_totals: [[simd.splat_i32(0); 2]; R], total_bias: 0, changed_bits: [simd.splat_i32(0); 2] }
     }
 
     #[inline(always)]
     fn add_slice(&mut self, simd: S, dots: Tile<S::F32, R>, multipliers: &[f32]) {
         let bias = simd.splat_f32(ROUNDING_BIAS);
         for row in 0..R {
-            for (total, dot) in self.biased_totals[row].iter_mut().zip(dots[row]) {
+            for ((total, dot), changed_bits) in
+                self.biased_totals[row].iter_mut().zip(dots[row]).zip(&mut self.changed_bits)
+            {
                 let biased = simd.to_bits(simd.fma_f32(dot, simd.splat_f32(multipliers[row]), bias));
-                self.changed_bits = simd.or_i32(self.changed_bits, simd.xor_i32(biased, simd.to_bits(bias)));
+                *changed_bits = simd.or_i32(*changed_bits, simd.xor_i32(biased, simd.to_bits(bias)));
                 *total = simd.add_i32(*total, biased);
             }
         }
@@ -132,34 +213,37 @@ impl<S: Simd, const R: usize> Rounder<S, R> {
         for total in self.biased_totals.as_flattened_mut() {
             *total = simd.sub_i32(*total, simd.splat_i32(self.total_bias));
         }
-        simd.is_zero(simd.and_i32(self.changed_bits, simd.splat_i32(SIGN_AND_EXPONENT_MASK)))
-            .then_some(self.biased_totals)
+        let changed_bits = simd.or_i32(self.changed_bits[0], self.changed_bits[1]);
+        simd.is_zero(simd.and_i32(changed_bits, simd.splat_i32(SIGN_AND_EXPONENT_MASK))).then_some(self.biased_totals)
     }
 }
 
-impl TileKernel for ReducedTile<'_> {
+impl TileKernel for ReducedTile<'_, '_> {
     #[inline(always)]
     fn run<S: Simd, F: Format, const R: usize>(&mut self, simd: S) {
         let ReducedJob { panels, slice_block_count, first_input_block, .. } = self.job;
         let (multipliers, output_rows) = (&self.job.multipliers[..R], &self.job.output_rows[..R]);
         let block_count = panels.block_count as usize;
-        let inputs = TileInputs::<F, R>::new(self.input, self.job.input_rows, first_input_block, block_count);
+        let inputs = TileInputs::<F, R>::new(self.product.input, self.job.input_rows, first_input_block, block_count);
         assert!(panels.weight_type == F::TYPE);
         let mut prefetcher = *self.prefetcher;
+        let zeros = [[simd.splat_f32(0.0); 2]; R];
         for (panel_offset, panel) in split_panels(panels).enumerate() {
+            self.product.prefetch_sums(output_rows, panel_offset);
             for blocks in split_blocks(0..block_count, slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT)) {
                 let mut rounder = Rounder::<S, R>::new(simd);
                 // Slices of one block need no inner loop, and no accumulator between blocks.
                 if const { F::TYPE.is_quantized() } && slice_block_count == 1 {
                     for block_index in blocks.clone() {
                         // SAFETY: the type is checked above, and the panel and `inputs` have `block_count` blocks.
-                        let dots = unsafe { inputs.multiply(simd, panels, panel, [block_index], &mut prefetcher) };
+                        let dots =
+                            unsafe { inputs.multiply(simd, panels, panel, [block_index], zeros, &mut prefetcher) };
                         rounder.add_slice(simd, dots, multipliers);
                     }
                 } else {
                     for slice in split_blocks(blocks.clone(), slice_block_count) {
                         // SAFETY: as above.
-                        let dots = unsafe { inputs.multiply(simd, panels, panel, slice, &mut prefetcher) };
+                        let dots = unsafe { inputs.multiply(simd, panels, panel, slice, zeros, &mut prefetcher) };
                         rounder.add_slice(simd, dots, multipliers);
                     }
                 }
@@ -167,9 +251,9 @@ impl TileKernel for ReducedTile<'_> {
                     self.run_wide(simd, panel_offset, blocks);
                     continue;
                 };
-                if !self.narrow_sums.is_empty() {
+                if let Some(target) = &mut self.product.narrow_target {
                     for row in 0..R {
-                        let sums = &mut self.narrow_sums[panel_offset * self.narrow_stride + output_rows[row] as usize];
+                        let sums = &mut target.sums[output_rows[row] as usize * target.row_stride + panel_offset];
                         for (sums, total) in sums.0.iter_mut().zip(totals[row]) {
                             *sums = simd.to_array_i32(simd.add_i32(simd.load_bytes(bytemuck::cast_slice(sums)), total));
                         }
@@ -178,7 +262,9 @@ impl TileKernel for ReducedTile<'_> {
                 }
                 for row in 0..R {
                     // SAFETY: this thread owns the tile, and the reference ends with this iteration.
-                    let sums = unsafe { self.output.get_sums(output_rows[row], self.first_panel + panel_offset) };
+                    let sums = unsafe {
+                        self.product.output.get_sums(output_rows[row], self.product.first_panel + panel_offset)
+                    };
                     for (sums, total) in sums.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(totals[row]) {
                         simd.add_to_i64(total, sums);
                     }
@@ -189,10 +275,11 @@ impl TileKernel for ReducedTile<'_> {
     }
 }
 
-impl ReducedTile<'_> {
+impl ReducedTile<'_, '_> {
     #[cold]
     #[inline(never)]
     fn run_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
+        let _guard = self.product.narrow_target.as_ref().map(|target| target.lock.lock());
         simd.vectorize(
             #[inline(always)]
             || self.reduce_wide(simd, panel_offset, blocks),
@@ -204,14 +291,24 @@ impl ReducedTile<'_> {
     fn reduce_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
         let ReducedJob { panels, slice_block_count, first_input_block, input_rows: rows, output_rows, multipliers } =
             self.job;
+        let ReducedProduct { input: activations, output, first_panel, .. } = *self.product;
         let panel = panels.select(panel_offset..panel_offset + 1);
         let (outputs, prefetcher) = (&mut [PanelRow::default(); MAX_TILE_HEIGHT], &mut Prefetcher::default());
         for blocks in split_blocks(blocks, slice_block_count) {
-            PanelProduct { panel, blocks, activations: self.input, rows, first_input_block, prefetcher, outputs }
-                .compute(simd);
+            PanelProduct {
+                panel,
+                blocks,
+                activations,
+                rows,
+                first_input_block,
+                prefetcher,
+                is_continued: false,
+                outputs,
+            }
+            .compute(simd);
             for ((dots, &output_row), &multiplier) in outputs.iter().zip(output_rows).zip(multipliers) {
-                // SAFETY: this thread owns the tile, and the reference ends with this iteration.
-                let sums = unsafe { self.output.get_sums(output_row, self.first_panel + panel_offset) };
+                // SAFETY: this thread owns the tile or holds its lock, and the reference ends with this iteration.
+                let sums = unsafe { output.get_sums(output_row, first_panel + panel_offset) };
                 let mut is_row_valid = true;
                 for (sum, dot) in sums.iter_mut().zip(dots.0) {
                     let contribution = f64::from(dot) * f64::from(multiplier);
@@ -222,7 +319,7 @@ impl ReducedTile<'_> {
                     is_row_valid &= is_valid;
                 }
                 if !is_row_valid {
-                    self.output.mark_failed(output_row);
+                    output.mark_failed(output_row);
                 }
             }
         }

@@ -9,8 +9,6 @@ use crossbeam_utils::CachePadded;
 
 use crate::matrix::Panels;
 
-/// Jobs are copied to the driver's stack and run in batches of at most this many.
-pub(super) const BATCH_JOB_COUNT: usize = 256;
 /// Costs are in units of about 0.15 ns. Below this cost, a fork-join and its cache misses take longer than they save.
 const MIN_COLUMN_SPLIT_COST: usize = 32_000;
 /// From this row count on, the residual step is split by row, so each row is already in the cache of one thread.
@@ -19,8 +17,9 @@ pub(crate) const MIN_ROW_SPLIT_ROW_COUNT: usize = 8;
 const MAX_ROW_SPLIT_LINE_COUNT: usize = 8192;
 /// A line of activations from another core costs about as much as this many lines of weights.
 const TRANSFER_LINE_WEIGHT: usize = 6;
-/// The least cost of a piece that another thread may steal.
-const MIN_PIECE_COST: usize = 200_000;
+/// The least cost of a piece that another thread may steal. Threads get unequal shares of the memory bandwidth, so even
+/// a few microseconds are worth balancing.
+const MIN_PIECE_COST: usize = 12_000;
 /// The least row count of such a piece in a split by row.
 const PIECE_ROW_COUNT: usize = 16;
 const MAX_PIECES_PER_THREAD: usize = 16;
@@ -35,13 +34,13 @@ pub(super) fn estimate_panel_cost(panels: Panels<'_>, row_count: usize) -> usize
     panels.panel_line_count as usize * LINE_COST + panels.block_count as usize * row_cost * row_count
 }
 
-/// Returns the row count of the equal chunks, each of which stays in the L2 cache, that cover `row_count` rows.
-pub(super) fn get_chunk_row_count(panels: Panels<'_>, row_count: usize) -> usize {
-    let row_byte_count = panels.block_count as usize * if panels.weight_type.is_quantized() { 64 } else { 128 };
-    if row_count <= 32 || row_count * row_byte_count <= CHUNK_BYTE_COUNT {
-        return row_count.next_multiple_of(8);
-    }
-    row_count.div_ceil(row_count.div_ceil((CHUNK_BYTE_COUNT / row_byte_count).max(32))).next_multiple_of(8)
+/// Returns the row count of the equal chunks, each of which stays in the L2 cache, that cover `row_count` rows. It is a
+/// multiple of 4 and of the tile height, and at most `max_row_count`, which must be a multiple of 24.
+pub(super) fn get_chunk_row_count(panels: Panels<'_>, row_count: usize, max_row_count: usize) -> usize {
+    let (block_byte_count, step) = if panels.weight_type.is_quantized() { (64, 12) } else { (128, 8) };
+    let cached_row_count = CHUNK_BYTE_COUNT / (panels.block_count as usize * block_byte_count).max(1);
+    let limit = cached_row_count.clamp(24, max_row_count) / step * step;
+    row_count.div_ceil(row_count.div_ceil(limit).max(1)).next_multiple_of(step)
 }
 
 /// The size of a batch of jobs, which decides how it is split over threads.
@@ -107,6 +106,11 @@ impl Workload {
         self.has_unsorted_rows |= !rows.is_sorted();
     }
 
+    /// Returns whether the work is worth a fork-join.
+    pub(super) fn is_parallel(&self) -> bool {
+        self.cost >= MIN_COLUMN_SPLIT_COST
+    }
+
     fn choose_split(&self, thread_count: usize) -> Split {
         let is_row_split_faster = self.row_count >= MIN_ROW_SPLIT_ROW_COUNT.max(thread_count)
             && self.weight_line_count
@@ -115,7 +119,7 @@ impl Workload {
             Split::None
         } else if is_row_split_faster && !self.has_unsorted_rows {
             Split::Rows
-        } else if self.cost >= MIN_COLUMN_SPLIT_COST {
+        } else if self.is_parallel() {
             Split::Columns
         } else {
             Split::None
@@ -129,7 +133,7 @@ impl Workload {
             Split::Rows => (0..item_count, Some(split_evenly(self.row_count, thread_count, thread_index))),
             Split::Columns => (split_evenly(item_count, thread_count, thread_index), None),
         };
-        let is_prefetching = rows.is_some() || self.cost >= MIN_COLUMN_SPLIT_COST;
+        let is_prefetching = rows.is_some() || self.is_parallel();
         Piece { share_end: items.end, items, rows, is_prefetching }
     }
 
@@ -153,18 +157,14 @@ impl Workload {
         cursors.extend((0..thread_count).map(|_| CachePadded::default()));
         pool.run(|thread_index| {
             for owner in (thread_index..thread_count).chain(0..thread_index) {
-                let share = self.get_share(item_count, owner, thread_count);
-                let claim_piece =
-                    || Some(cursors[owner].fetch_add(1, Ordering::Relaxed)).filter(|&index| index < piece_count);
-                while let Some(piece_index) = claim_piece() {
-                    task(share.select_part(piece_count, piece_index));
+                // Unlike an increment, a load does not take the line from the other threads that check it.
+                while cursors[owner].load(Ordering::Relaxed) < piece_count
+                    && let piece_index = cursors[owner].fetch_add(1, Ordering::Relaxed)
+                    && piece_index < piece_count
+                {
+                    task(self.get_share(item_count, owner, thread_count).select_part(piece_count, piece_index));
                 }
             }
         });
     }
-}
-
-/// Splits `0..job_count` into batches.
-pub(super) fn split_into_batches(job_count: usize) -> impl Iterator<Item = Range<usize>> {
-    (0..job_count).step_by(BATCH_JOB_COUNT).map(move |start| start..job_count.min(start + BATCH_JOB_COUNT))
 }

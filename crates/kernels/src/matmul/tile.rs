@@ -12,7 +12,7 @@ use crate::weight_type::{SUPER_BLOCK_LENGTH, WeightType};
 pub(super) const MAX_TILE_HEIGHT: usize = 8;
 
 /// The outputs of one panel for one row.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, bytemuck::Zeroable)]
 #[repr(C, align(64))]
 pub(super) struct PanelRow(pub(super) [f32; PANEL_WIDTH]);
 
@@ -116,7 +116,7 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
         Self(inputs)
     }
 
-    /// Returns the product of these rows and blocks `blocks` of `panel`, which is one of `panels`.
+    /// Adds the product of these rows and blocks `blocks` of `panel`, which is one of `panels`, to `sums`.
     ///
     /// # Safety
     /// `panels` must be of type `F::TYPE`, `panel` must be a whole panel, and `blocks` must be within it and the rows.
@@ -127,10 +127,10 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
         panels: Panels<'_>,
         panel: &[Line],
         blocks: impl IntoIterator<Item = usize>,
+        mut sums: Tile<S::F32, R>,
         prefetcher: &mut Prefetcher,
     ) -> Tile<S::F32, R> {
         let (block_line_count, header_line_count) = (F::TYPE.get_block_line_count(), F::TYPE.get_header_line_count());
-        let mut sums = [[simd.splat_f32(0.0); 2]; R];
         for block_index in blocks {
             prefetcher.advance();
             let header_start = (usize::from(panels.phase) + block_index) / SUPER_BLOCK_LENGTH * header_line_count;
@@ -168,30 +168,16 @@ pub(super) struct PanelProduct<'a> {
     /// The block of `activations` that block 0 of the panel reads.
     pub(super) first_input_block: usize,
     pub(super) prefetcher: &'a mut Prefetcher,
-    pub(super) outputs: &'a mut [PanelRow; MAX_TILE_HEIGHT],
+    /// Whether `outputs` has the product of the preceding blocks, which this one continues.
+    pub(super) is_continued: bool,
+    /// One for each row.
+    pub(super) outputs: &'a mut [PanelRow],
 }
 
 impl PanelProduct<'_> {
     #[inline(always)]
     pub(super) fn compute<S: Simd>(mut self, simd: S) {
         run_tile(simd, self.panel.weight_type, self.rows.len(), &mut self);
-    }
-
-    /// Runs in a function of its own, which keeps it out of the loops of inputs without a remainder.
-    #[inline(always)]
-    pub(super) fn add_to_outputs<S: Simd>(self, simd: S) {
-        simd.vectorize(
-            #[inline(always)]
-            move || {
-                let mut products = [PanelRow::default(); MAX_TILE_HEIGHT];
-                PanelProduct { outputs: &mut products, ..self }.compute(simd);
-                for (output, product) in self.outputs.iter_mut().zip(&products[..self.rows.len()]) {
-                    for (sum, value) in output.0.iter_mut().zip(product.0) {
-                        *sum += value;
-                    }
-                }
-            },
-        );
     }
 }
 
@@ -202,10 +188,16 @@ impl TileKernel for PanelProduct<'_> {
         let mut prefetcher = *self.prefetcher;
         let lines = &self.panel.lines[..self.panel.panel_line_count as usize];
         assert!(self.panel.weight_type == F::TYPE && self.blocks.end <= self.panel.block_count as usize);
+        let (outputs, mut sums) = (&mut self.outputs[..R], [[simd.splat_f32(0.0); 2]; R]);
+        if self.is_continued {
+            for (sums, output) in sums.iter_mut().zip(&*outputs) {
+                *sums = output.load(simd);
+            }
+        }
         // SAFETY: the lines above check every condition.
-        let sums = unsafe { inputs.multiply(simd, self.panel, lines, self.blocks.clone(), &mut prefetcher) };
+        let sums = unsafe { inputs.multiply(simd, self.panel, lines, self.blocks.clone(), sums, &mut prefetcher) };
         *self.prefetcher = prefetcher;
-        for (output, [low, high]) in self.outputs.iter_mut().zip(sums) {
+        for (output, [low, high]) in outputs.iter_mut().zip(sums) {
             simd.store_f32(low, &mut output.0);
             simd.store_f32(high, &mut output.0[LANE_COUNT..]);
         }

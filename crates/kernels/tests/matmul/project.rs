@@ -107,7 +107,7 @@ fn greatest_quants_do_not_overflow_in_any_tile() {
 fn gated_projections_are_near_the_f64_formula_and_confine_nan_to_its_row() {
     let (configurations, mut random) = (Configurations::new(), Random::new(4));
     let (width, capacity, nan_row) = (160, 12, 5);
-    // More jobs than fit in one batch, with mixed types, widths and row counts.
+    // Many jobs, with mixed types, widths and row counts.
     let experts: Vec<([Tensor; 2], [Matrix; 2])> = (0..16)
         .map(|index| {
             let types = [index, index + index / 8 * 3].map(|index| WeightType::ALL[index % WeightType::ALL.len()]);

@@ -44,6 +44,8 @@ fn sums_equal_the_specification_for_any_grouping_of_slices() {
         (all_types, (64, 192, 32, 7, false)),
         (all_types, (96, 352, 96, 13, false)),
         (all_types, (96, 96, 32, 41, true)),
+        // `project` cuts so long a panel into sections, and the reduced product does not.
+        (all_types, (32, 7168, 7168, 7, false)),
         (two_types, (64, 64, 32, 950, true)),
         (two_types, (256, 4096, 1024, 140, false)),
         (two_types, (1024, 64, 32, 700, false)),
@@ -98,6 +100,34 @@ fn sums_equal_the_specification_for_any_grouping_of_slices() {
             );
         }
     }
+}
+
+/// Threads share the stripes of these jobs, and the large multipliers take the 64-bit path while they do.
+#[test]
+fn experts_that_share_rows_add_each_contribution_once() {
+    let (configurations, mut random) = (Configurations::new(), Random::new(8));
+    let (output_count, width, row_count, job_count) = (1280, 192, 40, 300);
+    let tensor = Tensor::generate(&mut random, WeightType::Q4_0, output_count, width);
+    let (matrix, values) = (tensor.pack(0..width), random.draw_values(row_count * width));
+    let rows: Vec<_> = (0..job_count).map(|index| random.draw_rows(1 + index % 8, row_count)).collect();
+    let get_job = |index: usize| ReducedProjection {
+        matrix: &matrix,
+        slice_width: 96,
+        input_rows: &rows[index],
+        input_column: 0,
+        output_rows: &rows[index],
+        multipliers: &(if index.is_multiple_of(7) { &[1e8; 8] } else { &[100.0; 8] })[..rows[index].len()],
+    };
+    let mut expected = (vec![0; row_count * output_count], vec![0; row_count]);
+    let actual = configurations.compute_everywhere("experts", |kernels, pool| {
+        let (input, (mut sums, mut failures)) = (create_activations(kernels, &values, width), expected.clone());
+        kernels.project_reduced(pool, &input, job_count, get_job, &mut sums, &mut failures);
+        (sums, failures)
+    });
+    for index in 0..job_count {
+        add_expected_contributions(&tensor, &values, get_job(index), &mut expected.0, &mut expected.1);
+    }
+    assert!(actual == expected);
 }
 
 /// Returns the sum and the failure flag of `job_count` jobs of `slice_count` slices whose dot product is `dot`.

@@ -5,7 +5,8 @@ use caldera_kernels::{ActivationForms, Kernels, Projection, ReducedProjection, W
 use crate::support::{Configurations, REMAINDER_FORMS, Random, Tensor, create_activations_with_forms, to_bits};
 
 const OUTPUT_COUNT: usize = 64;
-const WIDTH: usize = 256;
+/// More than one section of a panel.
+const WIDTH: usize = 2048;
 const MULTIPLIER: f32 = 65536.0;
 
 fn compute_relative_error(actual: impl Iterator<Item = f64>, expected: &[f64]) -> f64 {

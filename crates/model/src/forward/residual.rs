@@ -1,6 +1,7 @@
 //! The residual stream of a micro-batch, and the integer sums that each stage adds to it.
 
 use caldera_kernels::ResidualUpdate;
+use caldera_system::AlignedBuffer;
 
 use super::Stage;
 use crate::ModelShard;
@@ -8,9 +9,9 @@ use crate::layers::{LayerContext, StageInput, StageOutput};
 
 pub struct Residual {
     hidden_size: usize,
-    values: Vec<f32>,
+    values: AlignedBuffer<f32>,
     /// Multiples of `quanta`. All are zero unless `has_sums`.
-    sums: Vec<i64>,
+    sums: AlignedBuffer<i64>,
     has_sums: bool,
     /// This field and the next two have one entry for each row.
     quanta: Vec<f32>,
@@ -25,8 +26,8 @@ impl Residual {
         let padded_capacity = row_capacity + 128;
         Self {
             hidden_size,
-            values: vec![0.0; row_capacity * hidden_size],
-            sums: vec![0; row_capacity * hidden_size],
+            values: AlignedBuffer::new(row_capacity * hidden_size),
+            sums: AlignedBuffer::new(row_capacity * hidden_size),
             has_sums: false,
             quanta: Vec::with_capacity(padded_capacity),
             non_finite_flags: Vec::with_capacity(padded_capacity),

@@ -4,6 +4,7 @@ use caldera_checkpoint::AttentionKind;
 use caldera_kernels::{
     Activations, AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, KvCache, Projection, TokenSequence,
 };
+use caldera_system::AlignedBuffer;
 
 use super::head_groups::HeadGroups;
 use super::{LayerContext, StageInput};
@@ -11,7 +12,7 @@ use crate::{LayerWeights, ModelShard};
 
 /// Rows of this rank's query heads, key heads and value heads.
 pub struct QkvBuffer {
-    pub values: Vec<f32>,
+    pub values: AlignedBuffer<f32>,
     pub row_width: usize,
     /// The columns at which the keys and the values start.
     pub kv_columns: [usize; 2],
@@ -24,7 +25,7 @@ impl QkvBuffer {
         let key_column = share.stored_heads.len() * config.head_size;
         let value_column = key_column + kv_head_count * config.head_size;
         let row_width = value_column + kv_head_count * config.value_size;
-        Self { values: vec![0.0; row_capacity * row_width], row_width, kv_columns: [key_column, value_column] }
+        Self { values: AlignedBuffer::new(row_capacity * row_width), row_width, kv_columns: [key_column, value_column] }
     }
 
     /// `rows` are all rows.
