@@ -176,6 +176,7 @@ impl ClusterConfig {
         settings.cache_directory = Some(self.get_cache_directory(rank));
         settings.certificate_directory = Some(self.get_certificate_directory(rank));
         settings.model = settings.model.map(|path| self.directory.join(path));
+        settings.draft_model = settings.draft_model.map(|path| self.directory.join(path));
         settings.chat_template = settings.chat_template.map(|path| self.directory.join(path));
         settings
     }

@@ -90,7 +90,10 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
     if settings.kv_memory.is_none() {
         settings.memory_limit.get_or_insert(ByteSize(get_available_memory() / rank_count as u64));
     }
-    for path in [&mut settings.model, &mut settings.chat_template, &mut settings.cache_directory].into_iter().flatten()
+    for path in
+        [&mut settings.model, &mut settings.draft_model, &mut settings.chat_template, &mut settings.cache_directory]
+            .into_iter()
+            .flatten()
     {
         *path = std::path::absolute(&path)?;
     }

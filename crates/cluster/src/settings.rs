@@ -107,8 +107,10 @@ define_settings! {
     queue_limit: usize,
     /// The largest prefill chunk, in tokens.
     max_prefill_tokens: usize,
-    /// Speculative decoding by prompt lookup.
+    /// Speculative decoding, by prompt lookup and with a draft model or the model's MTP layer.
     speculation: bool,
+    /// A small model with the same tokenizer, which proposes tokens. Default: the model's MTP layer, if it has one.
+    draft_model: PathBuf,
     /// 1 lets the other nodes serve while one is down. Must be equal on all nodes. Default: 0, so that no request is
     /// acknowledged unless every node has saved it. See journal/reduced-groups.md.
     max_missing_nodes: usize,

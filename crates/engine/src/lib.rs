@@ -2,6 +2,7 @@
 
 mod api;
 mod block_manager;
+mod draft;
 mod kv_disk;
 mod monitor;
 mod plan;
@@ -13,6 +14,7 @@ mod scheduler;
 pub use api::*;
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
+pub use draft::{DraftModelOptions, MAX_DRAFT_COUNT};
 pub use kv_disk::{KvDisk, KvDiskOptions};
 pub use monitor::{DiskStatistics, RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics};
 pub use queue::WaitingSet;

@@ -7,6 +7,7 @@ use caldera_model::StepTimes;
 use serde::{Deserialize, Serialize};
 
 use crate::api::GenerationId;
+use crate::draft::MAX_DRAFT_COUNT;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionStatistics {
@@ -35,6 +36,13 @@ pub struct SchedulerStatistics {
     pub cached_token_total: u64,
     pub drafted_token_total: u64,
     pub accepted_draft_token_total: u64,
+    /// The same two by depth, from the first draft of a step.
+    pub drafted_totals_by_depth: [u64; MAX_DRAFT_COUNT],
+    pub accepted_totals_by_depth: [u64; MAX_DRAFT_COUNT],
+    /// Steps that gave a request tokens, counted once for each such request.
+    pub session_step_total: u64,
+    /// The time by which draft models lengthened steps.
+    pub draft_ns_total: u64,
     /// Pages copied from a replica after a rank was replaced.
     pub copied_page_total: u64,
     pub preemption_total: u64,
@@ -52,6 +60,17 @@ pub struct DiskStatistics {
     pub read_page_total: u64,
     /// Pages that were missing, or failed authentication.
     pub damaged_page_total: u64,
+}
+
+impl SchedulerStatistics {
+    /// Records one request's part of a step.
+    pub(crate) fn record_drafts(&mut self, drafted_count: usize, accepted_count: usize) {
+        self.session_step_total += 1;
+        self.drafted_token_total += drafted_count as u64;
+        self.accepted_draft_token_total += accepted_count as u64;
+        self.drafted_totals_by_depth[..drafted_count].iter_mut().for_each(|total| *total += 1);
+        self.accepted_totals_by_depth[..accepted_count].iter_mut().for_each(|total| *total += 1);
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

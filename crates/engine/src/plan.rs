@@ -8,7 +8,8 @@ use caldera_sampling::{MaskError, SampledToken};
 use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{OwnerId, RequestTag};
+use crate::api::{GenerationId, OwnerId, RequestTag};
+use crate::draft::{DraftProposal, DraftRequest, DraftTimes};
 use crate::kv_disk::{DiskPlan, DiskReport};
 
 /// Identifies the content of a KV page: its cache scope and every token up to its end.
@@ -38,6 +39,8 @@ pub enum LeaderMessage {
 pub struct StepPlan {
     /// Increases with every plan of an epoch, from 1.
     pub step_id: u64,
+    /// The draft models erase these sequences' contexts.
+    pub released_draft_ids: Vec<GenerationId>,
     pub page_operations: Vec<PageOperation>,
     pub transfers: Vec<PageTransfer>,
     pub disk: DiskPlan,
@@ -90,7 +93,7 @@ pub struct PageTransfer {
 }
 
 /// Consecutive positions of one request.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PlannedSegment {
     pub token_ids: Vec<u32>,
     pub first_position: usize,
@@ -99,6 +102,18 @@ pub struct PlannedSegment {
     pub attention_splits: Vec<AttentionSplit>,
     /// One for each of the last rows.
     pub sampling: Vec<RowSampling>,
+    pub draft_request: Option<DraftRequest>,
+}
+
+impl StepPlan {
+    /// Returns the rank that samples each output row: the one that drafts for its sequence, or else each in turn.
+    pub fn list_sampling_ranks(&self, rank_count: usize) -> Vec<usize> {
+        let rows = self.segments.iter().flat_map(|segment| segment.sampling.iter().map(move |_| segment));
+        let get_rank = |(segment, row): (&PlannedSegment, usize)| {
+            segment.draft_request.as_ref().map_or(row % rank_count, |request| request.node)
+        };
+        rows.zip(0..).map(get_rank).collect()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,6 +127,9 @@ pub struct StepReport {
     pub failed_rows: Vec<usize>,
     /// For the output rows that this rank sampled. `None` if a logit is not finite.
     pub tokens: Vec<Option<SampledToken>>,
+    /// For the draft requests to this rank. `None` if it has no context for the sequence.
+    pub draft_proposals: Vec<Option<DraftProposal>>,
+    pub draft_times: DraftTimes,
 }
 
 /// What the leader learns from a step.
@@ -121,9 +139,11 @@ pub struct StepOutcome {
     pub segments: Vec<SegmentOutcome>,
     /// The `attention_ns` of each rank. Empty for a step without segments.
     pub attention_durations_ns: Vec<u64>,
+    pub draft_times: Vec<DraftTimes>,
 }
 
 /// What the leader learns about one segment.
+#[derive(Default)]
 pub struct SegmentOutcome {
     /// Whether a row that samples no token had a non-finite or out-of-range value.
     pub has_failed: bool,
@@ -131,4 +151,5 @@ pub struct SegmentOutcome {
     pub tokens: Vec<Option<SampledToken>>,
     /// (index in `tokens`, cause) of the first row that was sampled without its mask, so that its token is invalid.
     pub mask_error: Option<(usize, MaskError)>,
+    pub draft_proposal: Option<DraftProposal>,
 }

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use caldera_checkpoint::{Checkpoint, GeneratedShape, generate_model};
 use caldera_cluster::resources::get_core_count;
 use caldera_cluster::{
-    ByteSize, LocalCluster, LocalClusterOptions, Settings, WaitMode, create_private_directory, write_local_cluster,
+    ByteSize, LocalCluster, LocalClusterOptions, Settings, WaitMode, create_private_directory, open_draft_model,
+    write_local_cluster,
 };
 use caldera_collective::TopologyKind;
 use caldera_kernels::WeightType;
@@ -102,6 +103,9 @@ pub struct GroupArguments {
     /// Disable speculative decoding. The output is the same
     #[arg(long)]
     no_speculation: bool,
+    /// A small model with the same tokenizer, which proposes tokens. The output is the same
+    #[arg(long, value_name = "PATH|hf:REPO", conflicts_with = "no_speculation")]
+    draft_model: Option<String>,
     /// 1 lets the other nodes serve while one is down [default: 0]
     #[arg(long, value_name = "0|1")]
     max_missing_nodes: Option<usize>,
@@ -139,6 +143,8 @@ impl GroupArguments {
         };
         let checkpoint = open_checkpoint(&model_path, self.quantize)?;
         Partition::new(checkpoint.get_config(), rank_count)?;
+        let draft_model = self.draft_model.as_deref().map(resolve_model).transpose()?;
+        draft_model.as_ref().map(|path| open_draft_model(path, &checkpoint)).transpose()?;
         TextModel::load(
             &checkpoint,
             TextOptions { chat_template_override: self.chat_template.clone(), ..TextOptions::default() },
@@ -169,6 +175,7 @@ impl GroupArguments {
             min_tokens_per_s: self.min_tokens_per_s,
             queue_limit: self.queue_limit,
             max_prefill_tokens: self.max_prefill_tokens,
+            draft_model,
             speculation: self.no_speculation.then_some(false),
             max_missing_nodes: self.max_missing_nodes,
             request_retention_s: self.request_retention_s,

@@ -1,6 +1,7 @@
 //! One node: its rank, its request service and its membership, joined for one epoch after another.
 
 mod compute_meter;
+mod draft_plan;
 mod epochs;
 mod observer;
 mod plan;
@@ -19,6 +20,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::draft_plan::open_draft_model;
 use self::epochs::EpochRunner;
 use self::observer::Observer;
 pub use self::plan::NodePlan;

@@ -5,12 +5,13 @@ mod threads;
 use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
 use caldera_checkpoint::{Checkpoint, OpenOptions};
-use caldera_engine::{Numerics, RankOptions, SchedulerOptions};
+use caldera_engine::{DraftModelOptions, Numerics, RankOptions, SchedulerOptions};
 use caldera_kernels::{Kernels, KvType, WeightType};
 use caldera_model::{Partition, RankWeights};
 use caldera_system::CpuTopology;
 
 use self::threads::plan_threads;
+use super::draft_plan::plan_draft_model;
 use crate::config::ClusterConfig;
 use crate::resources::{get_available_memory, plan_kv_memory};
 use crate::settings::Settings;
@@ -26,6 +27,8 @@ pub struct NodePlan {
     pub rank_options: RankOptions,
     pub weight_byte_count: usize,
     pub buffer_byte_count: usize,
+    /// The draft model or MTP layer, with its KV.
+    pub draft_byte_count: usize,
 }
 
 impl NodePlan {
@@ -39,14 +42,25 @@ impl NodePlan {
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
         let buffer_byte_count = Self::predict_buffer_byte_count(checkpoint.get_config().hidden_size);
+        let defaults = SchedulerOptions::default();
+        let scheduler = SchedulerOptions {
+            peak_session_count: settings.peak_sessions.unwrap_or(defaults.peak_session_count),
+            min_tokens_per_s: settings.min_tokens_per_s.unwrap_or(defaults.min_tokens_per_s),
+            queue_limit: settings.queue_limit.unwrap_or(defaults.queue_limit),
+            max_prefill_row_count: settings.max_prefill_tokens.unwrap_or(defaults.max_prefill_row_count),
+            is_speculation_enabled: settings.speculation.unwrap_or(defaults.is_speculation_enabled),
+        };
+        let used_byte_count = weight_byte_count + buffer_byte_count + settings.kv_memory.unwrap_or_default().0 as usize;
+        let spare_byte_count = (available_memory.0 as usize).saturating_sub(used_byte_count);
+        let draft_model = plan_draft_model(&settings, &checkpoint, &scheduler, work_shares.len(), spare_byte_count)?;
+        let draft_byte_count = draft_model.as_ref().map_or(Ok(0), DraftModelOptions::predict_byte_count)?;
         let kv_memory = plan_kv_memory(
-            ByteSize((weight_byte_count + buffer_byte_count) as u64),
+            ByteSize((weight_byte_count + buffer_byte_count + draft_byte_count) as u64),
             settings.kv_memory,
             available_memory,
         )?;
 
         let pool = plan_threads(&mut settings, CpuTopology::detect(), config.nodes[rank].control.ip().is_loopback())?;
-        let defaults = SchedulerOptions::default();
         let precision = settings.precision.as_deref().map(str::parse).transpose()?;
         let kv_type = settings.kv_type.as_deref().map(str::parse::<KvType>).transpose();
         let rank_options = RankOptions {
@@ -57,15 +71,10 @@ impl NodePlan {
             numerics: Numerics::resolve(&checkpoint, precision, kv_type.map_err(|error| anyhow!("kv_type: {error}"))?),
             kv_memory_byte_count: kv_memory.0.try_into()?,
             cache_directory: settings.cache_directory.clone(),
-            scheduler: SchedulerOptions {
-                peak_session_count: settings.peak_sessions.unwrap_or(defaults.peak_session_count),
-                min_tokens_per_s: settings.min_tokens_per_s.unwrap_or(defaults.min_tokens_per_s),
-                queue_limit: settings.queue_limit.unwrap_or(defaults.queue_limit),
-                max_prefill_row_count: settings.max_prefill_tokens.unwrap_or(defaults.max_prefill_row_count),
-                is_speculation_enabled: settings.speculation.unwrap_or(defaults.is_speculation_enabled),
-            },
+            scheduler,
+            draft_model,
         };
-        Ok(Self { settings, checkpoint, rank_options, weight_byte_count, buffer_byte_count })
+        Ok(Self { settings, checkpoint, rank_options, weight_byte_count, buffer_byte_count, draft_byte_count })
     }
 
     /// Returns the memory that a node needs besides weights and KV.
@@ -76,9 +85,12 @@ impl NodePlan {
     pub fn describe(&self) -> String {
         let RankOptions { rank, work_shares, kernels, pool, numerics, kv_memory_byte_count, .. } = &self.rank_options;
         let rank_count = work_shares.len();
+        let drafter = self.rank_options.draft_model.as_ref().map_or_else(String::new, |draft| {
+            format!(", {} to draft with {}", ByteSize(self.draft_byte_count as u64), draft.checkpoint.get_name())
+        });
         format!(
             "rank {rank} of {rank_count}: {} of weights, about {} of buffers, up to {} of KV, {} threads, {} kernels, \
-             {} precision, KV type {}",
+             {} precision, KV type {}{drafter}",
             ByteSize(self.weight_byte_count as u64),
             ByteSize(self.buffer_byte_count as u64),
             ByteSize(*kv_memory_byte_count as u64),

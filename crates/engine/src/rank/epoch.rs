@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::api::{GroupLimits, SchedulerPort};
 use crate::block_manager::{GroupDisks, GroupMemory, RecoveredPage, ReportedPage, merge_reports};
+use crate::draft::DraftModel;
 use crate::kv_disk::DiskInventory;
 use crate::plan::LeaderMessage;
 use crate::scheduler::{CostModels, GroupShape, ReplicaBalancer, Scheduler};
@@ -28,6 +29,7 @@ struct RankReport {
     work_shares: Vec<usize>,
     page_count: usize,
     unused_start: usize,
+    draft_context_count: usize,
     sealed_pages: Vec<ReportedPage>,
     disk: Option<DiskInventory>,
     has_diverged: bool,
@@ -48,6 +50,7 @@ impl Rank {
             work_shares: self.options.work_shares.clone(),
             page_count: self.page_table.get_page_count(),
             unused_start: self.page_table.find_unused_start(),
+            draft_context_count: self.draft_model.as_ref().map_or(0, DraftModel::get_context_count),
             sealed_pages: self.page_table.list_sealed_pages(get_monotonic_ns()),
             disk: self.take_disk_inventory(),
             has_diverged: self.has_diverged,
@@ -111,7 +114,14 @@ impl Rank {
             recovered_pages: recovered_pages.clone(),
             disks,
         };
-        self.group_shape = Some(GroupShape { limits, layer_count: config.layer_count, memory, replica_balancers });
+        let draft_context_counts = reports.iter().map(|report| report.draft_context_count).collect();
+        self.group_shape = Some(GroupShape {
+            draft_context_counts,
+            limits,
+            layer_count: config.layer_count,
+            memory,
+            replica_balancers,
+        });
         Ok(EpochStart { limits, recovered_pages, has_diverged })
     }
 
@@ -130,6 +140,7 @@ impl Rank {
             None => self.run_follower(communicator),
         };
         self.monitor.set_in_step(false);
+        self.draft_model.iter_mut().for_each(DraftModel::release_all_contexts);
         if let Some(statistics) = &mut self.monitor.lock_statistics().scheduler {
             statistics.sessions.clear();
         }

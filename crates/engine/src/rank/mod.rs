@@ -3,6 +3,7 @@
 mod benchmark;
 mod commitment;
 mod disk;
+mod drafting;
 mod epoch;
 pub(crate) mod page_table;
 mod pages;
@@ -29,6 +30,7 @@ use self::disk::DiskState;
 use self::page_table::PageTable;
 use self::sampling::SamplingWorker;
 use self::step_bound::StepBound;
+use crate::draft::{DraftModel, DraftModelOptions};
 use crate::monitor::RankMonitor;
 use crate::scheduler::{CostModels, GroupShape, SchedulerOptions};
 
@@ -46,6 +48,7 @@ pub struct RankOptions {
     pub cache_directory: Option<PathBuf>,
     /// Used on rank 0.
     pub scheduler: SchedulerOptions,
+    pub draft_model: Option<DraftModelOptions>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -86,6 +89,7 @@ pub struct Rank {
     /// The prefill chunk, which stays between steps.
     chunk: BatchState,
     sampling_workers: Vec<SamplingWorker>,
+    draft_model: Option<DraftModel>,
     /// On the leader, for each output row of the current step.
     mask_errors: Vec<Option<caldera_sampling::MaskError>>,
     /// Message buffers, by rank.
@@ -147,6 +151,16 @@ impl Rank {
             sampler: Sampler::new(options.kernels),
             logits: vec![0.0; shard.config.vocabulary_size],
         };
+        let load_draft_model =
+            |draft| DraftModel::load(draft, options.kernels, shard.config.vocabulary_size, thread_count);
+        let draft_model = match options.draft_model.as_ref().map(|draft| (draft, load_draft_model(draft))) {
+            // Nobody asked for the MTP layer, so the model runs without it.
+            Some((draft, Err(error))) if draft.is_prediction_layer() => {
+                tracing::warn!("the MTP layer is not used: {error}");
+                None
+            }
+            other => other.map(|(_, result)| result).transpose()?,
+        };
         let pool = ThreadPool::new(&options.pool);
         pool.pin_driver_thread();
         Ok(Self {
@@ -157,6 +171,7 @@ impl Rank {
             disk_state: DiskState::default(),
             batch: BatchState::default(),
             chunk: BatchState::default(),
+            draft_model,
             mask_errors: Vec::new(),
             sampling_workers: (0..thread_count).map(create_worker).collect(),
             outgoing: vec![Vec::new(); partition.get_rank_count()],

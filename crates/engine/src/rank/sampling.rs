@@ -21,12 +21,13 @@ pub(super) struct SamplingWorker {
 }
 
 impl Rank {
-    /// Output row `i` is sampled by rank `i % rank_count`, which receives every rank's share of its logits, and the
+    /// Output row `i` is sampled by `sampling_ranks[i]`, which receives every rank's share of its logits, and the
     /// row's token sets from the leader.
     pub(super) fn sample_own_rows(
         &mut self,
         communicator: &mut Communicator,
         plan: &StepPlan,
+        sampling_ranks: &[usize],
     ) -> Result<Vec<Option<SampledToken>>, EpochError> {
         let samplings = plan.segments.iter().flat_map(|segment| &segment.sampling);
         if samplings.clone().next().is_none() {
@@ -35,7 +36,7 @@ impl Rank {
         let (own_rank, rank_count) = (self.options.rank, self.partition.get_rank_count());
         self.outgoing.iter_mut().for_each(Vec::clear);
         for (row, logits) in self.batch.list_logits().enumerate() {
-            self.outgoing[row % rank_count].extend_from_slice(bytemuck::cast_slice(logits));
+            self.outgoing[sampling_ranks[row]].extend_from_slice(bytemuck::cast_slice(logits));
         }
         let leader_rank = communicator.get_topology().get_leader();
         if own_rank == leader_rank {
@@ -44,7 +45,7 @@ impl Rank {
             for (row, sampling) in samplings.clone().enumerate() {
                 let result = sampling.wait_for_token_sets(Some(deadline));
                 self.mask_errors.push(result.as_ref().err().copied());
-                sets_by_rank[row % rank_count].push(result.unwrap_or_default());
+                sets_by_rank[sampling_ranks[row]].push(result.unwrap_or_default());
             }
             for (message, sets) in self.outgoing.iter_mut().zip(&sets_by_rank) {
                 message.extend(encode_message(sets));
@@ -54,7 +55,8 @@ impl Rank {
         communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
 
-        let own_rows: Vec<_> = samplings.skip(own_rank).step_by(rank_count).collect();
+        let own_rows: Vec<_> =
+            samplings.zip(sampling_ranks).filter(|&(_, &rank)| rank == own_rank).map(|(row, _)| row).collect();
         let shares: Vec<_> = (0..rank_count).map(|rank| self.partition.get_share(rank).vocabulary.clone()).collect();
         let get_logits_byte_count = |rank: usize| own_rows.len() * shares[rank].len() * size_of::<f32>();
         let encoded_sets = self.incoming[leader_rank].get(get_logits_byte_count(leader_rank)..).unwrap_or_default();
@@ -83,8 +85,13 @@ impl Rank {
     }
 
     /// No token leaves unless every rank reports the leader's hidden state.
-    pub(super) fn collect_outcomes(&self, plan: &StepPlan, checksum: u64) -> Result<StepOutcome, EpochError> {
-        let (mut tokens_by_rank, mut failed_rows) = (Vec::new(), BTreeSet::new());
+    pub(super) fn collect_outcomes(
+        &self,
+        plan: &StepPlan,
+        sampling_ranks: &[usize],
+        checksum: u64,
+    ) -> Result<StepOutcome, EpochError> {
+        let (mut tokens_by_rank, mut proposals_by_rank, mut failed_rows) = (Vec::new(), Vec::new(), BTreeSet::new());
         let mut outcome = StepOutcome::default();
         for (rank, message) in self.incoming.iter().enumerate() {
             let report: StepReport = decode_message(message, rank)?;
@@ -98,9 +105,11 @@ impl Rank {
             outcome.attention_durations_ns.push(report.attention_ns);
             failed_rows.extend(report.failed_rows);
             tokens_by_rank.push(report.tokens.into_iter());
+            proposals_by_rank.push(report.draft_proposals.into_iter());
+            outcome.draft_times.push(report.draft_times);
         }
         let mut row_failures = (0..).map(|row| failed_rows.contains(&row));
-        let mut sampling_ranks = (0..self.partition.get_rank_count()).cycle();
+        let mut sampling_ranks = sampling_ranks.iter().copied();
         let mut mask_errors = self.mask_errors.iter();
         for segment in &plan.segments {
             let output_row_count = segment.sampling.len();
@@ -118,7 +127,9 @@ impl Rank {
             let mask_errors: Vec<(usize, MaskError)> =
                 errors.filter_map(|(index, error)| Some((index, (*error)?))).collect();
             let mask_error = mask_errors.first().copied();
-            outcome.segments.push(SegmentOutcome { has_failed: failure_count > 0, tokens, mask_error });
+            let draft_proposal =
+                segment.draft_request.as_ref().and_then(|request| proposals_by_rank[request.node].next()?);
+            outcome.segments.push(SegmentOutcome { has_failed: failure_count > 0, tokens, mask_error, draft_proposal });
         }
         Ok(outcome)
     }

@@ -16,6 +16,9 @@ impl Rank {
     ) -> Result<StepOutcome, EpochError> {
         self.monitor.set_in_step(true);
         communicator.begin_step(plan.step_id)?;
+        if let Some(draft_model) = &mut self.draft_model {
+            plan.released_draft_ids.iter().for_each(|&id| draft_model.release_context(id));
+        }
         self.prepare_pages(communicator, plan)?;
         let outcome = if plan.segments.is_empty() {
             // Tells the leader that every rank has applied the page operations.
@@ -73,7 +76,9 @@ impl Rank {
             executor.run_batches(&mut [(&mut self.chunk, layers.clone())])?;
         }
 
-        let tokens = self.sample_own_rows(communicator, plan)?;
+        let sampling_ranks = plan.list_sampling_ranks(self.partition.get_rank_count());
+        let tokens = self.sample_own_rows(communicator, plan, &sampling_ranks)?;
+        let (draft_proposals, draft_times) = self.propose_drafts(plan, &sampling_ranks, &tokens);
         let (mut hidden_state_checksum, mut failed_rows) = (0, Vec::new());
         if layers.end == layer_count {
             let batch = if plan.chunk_layers.is_some() { &self.chunk } else { &self.batch };
@@ -83,15 +88,23 @@ impl Rank {
         }
         let attention_ns = self.timer.times.get_attention_stage_ns() - previous_attention_ns;
         let disk = self.take_disk_report();
-        let report =
-            StepReport { step_id: plan.step_id, hidden_state_checksum, attention_ns, failed_rows, tokens, disk };
+        let report = StepReport {
+            step_id: plan.step_id,
+            draft_proposals,
+            draft_times,
+            hidden_state_checksum,
+            attention_ns,
+            failed_rows,
+            tokens,
+            disk,
+        };
         communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
         if layers.len() == layer_count {
             self.step_bound.finish_step(get_monotonic_ns());
         }
         if self.options.rank == 0 {
-            self.collect_outcomes(plan, hidden_state_checksum)
+            self.collect_outcomes(plan, &sampling_ranks, hidden_state_checksum)
         } else {
             Ok(StepOutcome::default())
         }

@@ -48,7 +48,14 @@ mod tests {
 
     fn create_plan(first_position: usize, row_count: usize) -> StepPlan {
         let (token_ids, pages, attention_splits) = (vec![0; row_count], Vec::new(), Vec::new());
-        let segment = PlannedSegment { token_ids, first_position, pages, attention_splits, sampling: Vec::new() };
+        let segment = PlannedSegment {
+            token_ids,
+            first_position,
+            pages,
+            attention_splits,
+            sampling: Vec::new(),
+            draft_request: None,
+        };
         StepPlan { segments: vec![segment], ..StepPlan::default() }
     }
 

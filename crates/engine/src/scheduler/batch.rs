@@ -10,6 +10,7 @@ use super::sequence::Sequence;
 use super::time_share::{DecodeLoad, IDLE_STEP_NS};
 use crate::api::{GenerationEvent, Refusal};
 use crate::block_manager::BlockManager;
+use crate::draft::DraftPrices;
 use crate::plan::{PlannedSegment, SegmentOutcome, StepOutcome};
 
 /// While nothing decodes on a slow group, a step may take this multiple of the time of a step without rows.
@@ -40,6 +41,8 @@ pub(super) struct Batch {
     pub load: StepLoad,
     /// The load without prefill.
     decode_load: StepLoad,
+    /// For each decode entry, unless speculation is disabled.
+    pub draft_prices: Vec<DraftPrices>,
 }
 
 fn list_attention_work<'a>(
@@ -187,7 +190,7 @@ impl Scheduler<'_> {
                 sequence.logits_processor.plan_row(generation.get_sampling_context(), &entry.drafts[..draft_count])
             };
             let sampling = (0..if is_sampled { 1 + entry.drafts.len() } else { 0 }).map(plan_row).collect();
-            PlannedSegment { token_ids, first_position, pages, attention_splits, sampling }
+            PlannedSegment { token_ids, first_position, pages, attention_splits, sampling, draft_request: None }
         };
         batch.entries.iter().zip(splits).map(plan_segment).collect()
     }
@@ -200,7 +203,10 @@ impl Scheduler<'_> {
         duration_ns: Option<f64>,
         now_ns: u64,
     ) {
-        self.grant_prefill_time(batch, duration_ns);
+        let draft_ns = self.draft_nodes.record_times(&outcome.draft_times);
+        self.statistics.draft_ns_total += draft_ns as u64;
+        let duration_ns = duration_ns.map(|duration_ns| (duration_ns - draft_ns).max(1.0));
+        self.grant_prefill_time(batch, duration_ns, draft_ns);
         if let Some(duration_ns) = duration_ns {
             let is_outlier = self.cost_models.step.is_outlier(&batch.load, duration_ns);
             let prefill_row_count = batch.load.row_count - batch.decode_load.row_count;
@@ -220,14 +226,14 @@ impl Scheduler<'_> {
         ended_indexes.into_iter().rev().for_each(|index| self.remove_sequence(index));
     }
 
-    fn grant_prefill_time(&mut self, batch: &Batch, duration_ns: Option<f64>) {
+    fn grant_prefill_time(&mut self, batch: &Batch, duration_ns: Option<f64>, draft_ns: f64) {
         let predict_ns = |load| self.cost_models.step.predict_ns(load);
         let predicted_ns = predict_ns(&batch.load);
         // A step with a paused rank must not earn prefill a long pause of its own.
         let duration_ns = duration_ns.map_or(predicted_ns, |duration_ns| duration_ns.min(2.0 * predicted_ns));
         let decode_ns =
             if batch.load.has_prefill { predict_ns(&batch.decode_load).min(duration_ns) } else { duration_ns };
-        self.last_decode = self.describe_decode(batch, decode_ns);
+        self.last_decode = self.describe_decode(batch, decode_ns + draft_ns);
         match self.last_decode {
             Some(decode) => {
                 let granted_ns = self.get_granted_prefill_ns(&decode);
@@ -270,7 +276,7 @@ impl Scheduler<'_> {
             let (token_id, logprobs) = (token.token_id, token.logprobs);
             self.events.push(GenerationEvent::Token { id, index, token_id, logprobs, finish });
             if self.options.is_speculation_enabled {
-                sequence.draft_predictor.observe_token(&sequence.token_ids);
+                sequence.drafts.observe_token(&sequence.token_ids);
             }
             has_ended = finish.is_some();
             if has_ended {
@@ -283,6 +289,8 @@ impl Scheduler<'_> {
         }
         self.blocks.commit_tokens(id, &sequence.token_ids, sequence.computed_count);
 
+        self.draft_nodes.record_proposal(id, &mut sequence.drafts, outcome.draft_proposal);
+
         let token_count = sequence.token_ids.len() - previous_length;
         if sequence.last_token_ns.is_none() {
             self.statistics.prefill_token_total += entry.row_count as u64;
@@ -291,9 +299,8 @@ impl Scheduler<'_> {
             sequence.record_token_time(token_count, now_ns);
         }
         self.statistics.generated_token_total += token_count as u64;
-        if !has_forced_tokens {
-            self.statistics.drafted_token_total += entry.drafts.len() as u64;
-            self.statistics.accepted_draft_token_total += token_count.saturating_sub(1) as u64;
+        if !has_forced_tokens && token_count > 0 {
+            self.statistics.record_drafts(entry.drafts.len(), token_count - 1);
         }
         has_ended
     }

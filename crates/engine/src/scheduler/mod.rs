@@ -25,10 +25,12 @@ use caldera_checkpoint::ModelConfig;
 pub use self::assignment::{AttentionWork, ReplicaBalancer, assign_replicas};
 use self::batch::Batch;
 use self::cost_model::CostModel;
+pub use self::cost_model::StepLoad;
 use self::prefill::{Chunk, FIRST_CHUNK_ROW_COUNT};
 use self::prefill_queue::PrefillQueue;
 pub use self::sequence::MAX_SHORT_PROMPT_TOKEN_COUNT;
 use self::sequence::Sequence;
+use self::speculation::DraftNodes;
 pub use self::time_share::DecodeLoad;
 use self::time_share::TimeCredit;
 use self::wait_estimate::WaitEstimator;
@@ -47,7 +49,7 @@ const STEP_BUDGET_SHARE: f64 = 0.9;
 pub struct SchedulerOptions {
     /// This many requests decode whatever the predicted step time. Further ones join only if `min_tokens_per_s` holds.
     pub peak_session_count: usize,
-    /// The rate that prefill, speculation and admission leave to each decoding request.
+    /// The rate that prefill and admission leave to each decoding request.
     pub min_tokens_per_s: f64,
     /// Beyond this many waiting requests, new ones are refused, unless their owner has few.
     pub queue_limit: usize,
@@ -81,6 +83,8 @@ pub struct GroupShape {
     pub memory: GroupMemory,
     /// One for each KV head, or none if KV heads have no replicas.
     pub replica_balancers: Vec<ReplicaBalancer>,
+    /// The sequences that each node's draft model can serve.
+    pub draft_context_counts: Vec<usize>,
 }
 
 /// They outlive the epoch. Chunks have their own, since their rows cost much less than those of small steps.
@@ -117,6 +121,7 @@ pub struct Scheduler<'a> {
     /// The most rows of a chunk beside decode.
     chunk_row_limit: usize,
     time_credit: TimeCredit,
+    draft_nodes: DraftNodes,
     wait_estimator: WaitEstimator,
     /// The work of the step in progress, and whether its duration is a valid sample for the cost model.
     step: Option<(StepWork, bool)>,
@@ -156,6 +161,7 @@ impl<'a> Scheduler<'a> {
             chunk: None,
             chunk_row_limit: FIRST_CHUNK_ROW_COUNT,
             time_credit: TimeCredit::default(),
+            draft_nodes: DraftNodes::new(group.draft_context_counts),
             wait_estimator: WaitEstimator::default(),
             step: None,
             was_chunk_step: false,
@@ -210,8 +216,9 @@ impl<'a> Scheduler<'a> {
     }
 
     fn remove_sequence(&mut self, index: usize) {
-        let sequence = self.sequences.remove(index);
+        let mut sequence = self.sequences.remove(index);
         let id = sequence.generation.id;
+        self.draft_nodes.release_context(id, &mut sequence.drafts);
         self.chunk.take_if(|chunk| chunk.id == id);
         self.blocks.remove_sequence(id, &sequence.token_ids);
         self.waiting_set.remove_generation(id);
@@ -239,7 +246,8 @@ impl<'a> Scheduler<'a> {
             Some((segment, layers)) => (StepWork::Chunk(layers.clone()), vec![segment], Some(layers)),
             None => {
                 let batch = self.build_batch();
-                let segments = self.plan_segments(&batch);
+                let mut segments = self.plan_segments(&batch);
+                self.request_drafts(&batch, &mut segments);
                 (StepWork::Batch(batch), segments, None)
             }
         };
@@ -247,13 +255,27 @@ impl<'a> Scheduler<'a> {
         let paused_chunk = self.chunk.as_ref().filter(|chunk| chunk.next_layer_index > 0);
         let page_operations = self.blocks.take_operations(paused_chunk.map(|chunk| chunk.id));
         let disk = self.blocks.take_disk_plan(&page_operations);
-        if page_operations.is_empty() && !disk.is_active && transfers.is_empty() && segments.is_empty() {
+        let released_draft_ids = std::mem::take(&mut self.draft_nodes.released_ids);
+        if released_draft_ids.is_empty()
+            && page_operations.is_empty()
+            && !disk.is_active
+            && transfers.is_empty()
+            && segments.is_empty()
+        {
             return None;
         }
         self.statistics.copied_page_total += transfers.len() as u64;
         self.step = (!segments.is_empty()).then_some((work, transfers.is_empty() && !disk.has_load));
         self.last_step_id += 1;
-        Some(StepPlan { step_id: self.last_step_id, page_operations, transfers, disk, segments, chunk_layers })
+        Some(StepPlan {
+            step_id: self.last_step_id,
+            released_draft_ids,
+            page_operations,
+            transfers,
+            disk,
+            segments,
+            chunk_layers,
+        })
     }
 
     /// Lets the prompts use what other sequences have cached since the last step.

@@ -103,7 +103,14 @@ impl Scheduler<'_> {
         let pages = self.blocks.allocate_slots(id, first_position + row_count).to_vec();
         let work = AttentionWork { pages: &pages, context_length: first_position, row_count };
         let attention_splits = assign_replicas(&[work], &mut self.replica_balancers).swap_remove(0);
-        let segment = PlannedSegment { token_ids, first_position, pages, attention_splits, sampling: Vec::new() };
+        let segment = PlannedSegment {
+            token_ids,
+            first_position,
+            pages,
+            attention_splits,
+            sampling: Vec::new(),
+            draft_request: None,
+        };
         self.sequences[index].has_had_chunk = true;
         let has_idle_size = !has_streams;
         Some(Chunk { id, segment, load, next_layer_index: 0, layer_ns, elapsed_ns: 0.0, is_timed: true, has_idle_size })

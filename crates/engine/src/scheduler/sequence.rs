@@ -2,7 +2,7 @@
 
 use caldera_sampling::LogitsProcessor;
 
-use super::speculation::DraftPredictor;
+use super::speculation::SequenceDrafts;
 use crate::api::{Generation, GenerationEvent, ServiceClass};
 use crate::monitor::SessionStatistics;
 
@@ -38,7 +38,7 @@ pub struct Sequence {
     /// No step is planned while such a sequence is running.
     pub needs_permit: bool,
     pub logits_processor: LogitsProcessor,
-    pub draft_predictor: DraftPredictor,
+    pub drafts: SequenceDrafts,
     /// When the last `Progress` event was sent, and its cached token count.
     last_progress: Option<(u64, usize)>,
     /// `None` until its first token after it started.
@@ -57,6 +57,7 @@ impl Sequence {
     pub fn new(generation: Generation, queue_order: u64, needs_permit: bool) -> Self {
         Self {
             token_ids: [&generation.prompt[..], &generation.generated].concat(),
+            drafts: SequenceDrafts::new(generation.sampling.temperature),
             generation,
             computed_count: 0,
             start: None,
@@ -70,7 +71,6 @@ impl Sequence {
             has_started: false,
             needs_permit,
             logits_processor: LogitsProcessor::default(),
-            draft_predictor: DraftPredictor::default(),
             last_progress: None,
             last_token_ns: None,
             mean_token_interval_ns: 0.0,
@@ -135,6 +135,7 @@ impl Sequence {
     pub fn record_token_time(&mut self, token_count: usize, now_ns: u64) {
         self.mean_tokens_per_step += RATE_SMOOTHING * (token_count as f64 - self.mean_tokens_per_step);
         if let Some(last_token_ns) = self.last_token_ns.replace(now_ns) {
+            self.drafts.record_step(token_count, now_ns - last_token_ns);
             let smoothing = if self.mean_token_interval_ns == 0.0 { 1.0 } else { RATE_SMOOTHING * token_count as f64 };
             let interval_ns = (now_ns - last_token_ns) as f64 / token_count as f64;
             self.mean_token_interval_ns += smoothing.min(1.0) * (interval_ns - self.mean_token_interval_ns);

@@ -1,151 +1,221 @@
-//! Draft tokens by prompt lookup: the continuation of the longest earlier occurrence of the sequence's suffix.
+//! The leader's part of speculation: the drafts that a step verifies, and the nodes that propose the next ones.
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::NodeId;
 
+use super::Scheduler;
 use super::batch::Batch;
-use super::{MAX_STEP_ROW_COUNT, Scheduler};
+use crate::api::GenerationId;
+use crate::draft::{
+    Calibration, DraftChain, DraftPrices, DraftProposal, DraftRequest, DraftTimes, Drafter, MAX_DRAFT_COUNT,
+    ModelChain, PromptLookup, merge_drafts, select_drafts,
+};
+use crate::plan::PlannedSegment;
 
-const MAX_DRAFT_COUNT: usize = 16;
-/// A draft is verified if its expected gain exceeds its predicted cost by this factor, and is at least this likely.
-const DRAFT_COST_MARGIN: f64 = 1.5;
-const MIN_DRAFT_PROBABILITY: f32 = 0.1;
-const MIN_MATCH_LENGTH: usize = 2;
-/// Longer matches are equally reliable, and share one hit rate.
-const MAX_MATCH_LENGTH: usize = 12;
-/// The hit rate of a new request, for match lengths 2, 3, 4-5, 6-11 and 12.
-const INITIAL_HIT_RATES: [f32; 5] = [0.15, 0.3, 0.45, 0.65, 0.85];
-const HIT_RATE_SMOOTHING: f32 = 0.08;
-const SCAN_BLOCK_LENGTH: usize = 64;
+/// A token's weight is its sequence's time per token, relative to the mean, to this power. It favours the slowest.
+const WEIGHT_EXPONENT: f64 = 4.0;
+const MAX_WEIGHT_RATIO: f64 = 8.0;
+/// A sequence's time per token covers about its last 500 tokens, and starts with this many at the mean of the others.
+const RATE_DECAY: f64 = 0.998;
+const RATE_PRIOR_TOKEN_COUNT: f64 = 32.0;
+/// One step in this many verifies more drafts than are predicted to pay.
+const EXPLORATION_INTERVAL: u64 = 32;
+/// In the first steps of each interval the models draft even if that is predicted not to pay, which renews the measurements.
+const PROBE_INTERVAL: u64 = 1024;
+const PROBE_STEP_COUNT: u64 = 16;
+/// The prefill of the draft contexts may take the time of this many steps for a set of new requests.
+const WINDOW_STEP_COUNT: f64 = 4.0;
+const MIN_WINDOW_TOKEN_COUNT: usize = 64;
+const MAX_WINDOW_TOKEN_COUNT: usize = 1024;
+const MAX_PREFILL_NS: f64 = 30e6;
+/// The model proposes nothing while prompt lookup's next draft is at least this likely.
+const MIN_LOOKUP_ONLY_PROBABILITY: f32 = 0.8;
+const TIME_SMOOTHING: f64 = 0.1;
+
+struct DraftContext {
+    node: NodeId,
+    appended_count: usize,
+}
+
+/// The drafters of one sequence.
+pub struct SequenceDrafts {
+    lookup: PromptLookup,
+    model: ModelChain,
+    context: Option<DraftContext>,
+    /// Decaying sums over its steps.
+    token_count: f64,
+    elapsed_ns: f64,
+}
+
+impl SequenceDrafts {
+    pub fn new(temperature: f32) -> Self {
+        let (lookup, model) = (PromptLookup::default(), ModelChain::new(temperature));
+        Self { lookup, model, context: None, token_count: 0.0, elapsed_ns: 0.0 }
+    }
+
+    pub fn observe_token(&mut self, token_ids: &[u32]) {
+        let drafters: [&mut dyn Drafter; 2] = [&mut self.lookup, &mut self.model];
+        drafters.into_iter().for_each(|drafter| drafter.observe_token(token_ids));
+        self.context.iter_mut().for_each(|context| context.appended_count += 1);
+    }
+
+    pub fn record_step(&mut self, token_count: usize, elapsed_ns: u64) {
+        let decay = libm::pow(RATE_DECAY, token_count as f64);
+        self.token_count = decay * self.token_count + token_count as f64;
+        self.elapsed_ns = decay * self.elapsed_ns + elapsed_ns as f64;
+    }
+}
+
+/// The draft models of one epoch.
+#[derive(Default)]
+pub struct DraftNodes {
+    /// The sequences that each node can draft for.
+    context_counts: Vec<usize>,
+    calibration: Calibration,
+    /// Moving averages: of the slowest node's time for a pass, for all passes of a step, and for a row of prefill.
+    pass_ns: Option<f64>,
+    step_ns: Option<f64>,
+    prefill_row_ns: Option<f64>,
+    /// Steps with decode.
+    step_count: u64,
+    /// The contexts that the next plan erases.
+    pub released_ids: Vec<GenerationId>,
+}
+
+fn update_average(average: &mut Option<f64>, sample: f64) {
+    // A paused node must not turn drafting off.
+    *average = Some(average.map_or(sample, |mean| mean + TIME_SMOOTHING * (sample.min(3.0 * mean.max(1e5)) - mean)));
+}
+
+impl DraftNodes {
+    pub fn new(context_counts: Vec<usize>) -> Self {
+        Self { context_counts, ..Self::default() }
+    }
+
+    pub fn release_context(&mut self, id: GenerationId, drafts: &mut SequenceDrafts) {
+        self.released_ids.extend(drafts.context.take().map(|_| id));
+    }
+
+    /// Call it after `drafts` has observed the step's tokens.
+    pub fn record_proposal(&mut self, id: GenerationId, drafts: &mut SequenceDrafts, proposal: Option<DraftProposal>) {
+        let appended_count = drafts.context.as_ref().map(|context| context.appended_count);
+        let proposal = proposal.filter(|proposal| Some(proposal.appended_count) == appended_count);
+        if proposal.is_none() {
+            self.release_context(id, drafts);
+        }
+        drafts.model.replace_drafts(&proposal.unwrap_or_default().drafts, &mut self.calibration);
+    }
+
+    /// Returns the time by which drafting lengthened the step.
+    pub fn record_times(&mut self, times: &[DraftTimes]) -> f64 {
+        let slowest = times.iter().max_by_key(|times| times.pass_ns).copied().unwrap_or_default();
+        update_average(&mut self.step_ns, slowest.pass_ns as f64);
+        if slowest.pass_count > 0 {
+            update_average(&mut self.pass_ns, slowest.pass_ns as f64 / slowest.pass_count as f64);
+        }
+        for times in times.iter().filter(|times| 2 * times.prefill_row_count >= MIN_WINDOW_TOKEN_COUNT) {
+            update_average(&mut self.prefill_row_ns, times.prefill_ns as f64 / times.prefill_row_count as f64);
+        }
+        times.iter().map(|times| times.pass_ns + times.prefill_ns).max().unwrap_or(0) as f64
+    }
+}
 
 impl Scheduler<'_> {
-    /// Adds the most probable drafts while each raises the expected tokens per second of the whole step. `batch` has
-    /// only its decode rows.
+    /// Adds the drafts that maximize the expected rate. `batch` has only its decode rows and forced tokens.
     pub(super) fn add_drafts(&self, batch: &mut Batch) {
-        let mut candidates = Vec::new();
-        for (entry_index, entry) in batch.entries.iter().enumerate() {
-            let sequence = &self.sequences[entry.sequence_index];
-            if !sequence.generation.list_pending_forced_tokens().is_empty() {
-                continue;
-            }
-            let length_limit = sequence.generation.get_length_limit(self.limits.context_length) - 1;
-            let draft_limit = length_limit
-                .min(self.blocks.get_reserved_page_count(sequence.generation.id) * PAGE_TOKEN_COUNT)
-                - sequence.token_ids.len();
-            let drafts =
-                sequence.draft_predictor.list_drafts(&sequence.token_ids).take(draft_limit.min(MAX_DRAFT_COUNT));
-            let likely_drafts = drafts.take_while(|&(_, probability)| probability >= MIN_DRAFT_PROBABILITY);
-            candidates
-                .extend(likely_drafts.map(|(token_id, probability)| (f64::from(probability), entry_index, token_id)));
-        }
-        // The sort is stable and probabilities never increase along a draft, so each draft keeps its order.
-        candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
-        // The budget protects the other sequences. A sequence that runs alone only gains from its drafts.
-        let budget_ns = if batch.entries.len() == 1 { f64::INFINITY } else { self.options.get_step_budget_ns() };
-        let (mut step_ns, mut expected_token_count) =
-            (self.cost_models.step.predict_ns(&batch.load), batch.entries.len() as f64);
-        for (probability, entry_index, token_id) in candidates {
-            let entry = &mut batch.entries[entry_index];
-            let load = batch.load.add_sampled_row(self.sequences[entry.sequence_index].computed_count);
-            let extended_ns = self.cost_models.step.predict_ns(&load);
-            let is_profitable = probability / expected_token_count > DRAFT_COST_MARGIN * (extended_ns / step_ns - 1.0);
-            if !is_profitable || extended_ns > budget_ns || load.row_count > MAX_STEP_ROW_COUNT {
-                break;
-            }
-            entry.drafts.push(token_id);
-            (batch.load, step_ns) = (load, extended_ns);
-            expected_token_count += probability;
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-struct SuffixMatch {
-    /// The position of the predicted token.
-    position: usize,
-    length: usize,
-}
-
-/// Predicts a sequence's next tokens and learns how often it is right, also while no draft is verified.
-pub struct DraftPredictor {
-    suffix_match: Option<SuffixMatch>,
-    hit_rates: [f32; 5],
-}
-
-impl Default for DraftPredictor {
-    fn default() -> Self {
-        Self { suffix_match: None, hit_rates: INITIAL_HIT_RATES }
-    }
-}
-
-fn get_rate_index(match_length: usize) -> usize {
-    [3, 4, 6, MAX_MATCH_LENGTH].iter().filter(|&&bound| match_length >= bound).count()
-}
-
-impl DraftPredictor {
-    /// Scores the prediction against the token that was just appended to `token_ids`, and predicts the next one.
-    pub fn observe_token(&mut self, token_ids: &[u32]) {
-        let continued_match = self.suffix_match.and_then(|SuffixMatch { position, length }| {
-            let is_hit = token_ids[position] == token_ids[token_ids.len() - 1];
-            let hit_rate = &mut self.hit_rates[get_rate_index(length)];
-            *hit_rate += HIT_RATE_SMOOTHING * (f32::from(u8::from(is_hit)) - *hit_rate);
-            is_hit.then_some(SuffixMatch { position: position + 1, length: length + 1 })
+        let sequences: Vec<_> = batch.entries.iter().map(|entry| &self.sequences[entry.sequence_index]).collect();
+        let (token_count, elapsed_ns) = sequences.iter().fold((1.0, 1.0), |(token_count, elapsed_ns), sequence| {
+            (token_count + sequence.drafts.token_count, elapsed_ns + sequence.drafts.elapsed_ns)
         });
-        self.suffix_match = continued_match.or_else(|| find_suffix_match(token_ids));
-    }
-
-    /// Returns draft tokens, each with the estimated probability that it and all drafts before it are accepted.
-    pub fn list_drafts<'a>(&'a self, token_ids: &'a [u32]) -> impl Iterator<Item = (u32, f32)> + 'a {
-        self.suffix_match.into_iter().flat_map(move |SuffixMatch { position, length }| {
-            token_ids[position..].iter().cycle().zip(length..).scan(1.0, |probability, (&token_id, length)| {
-                *probability *= self.hit_rates[get_rate_index(length)];
-                Some((token_id, *probability))
-            })
-        })
-    }
-}
-
-/// Returns the longest earlier occurrence of a suffix of `token_ids`, and the most recent among equals.
-fn find_suffix_match(token_ids: &[u32]) -> Option<SuffixMatch> {
-    let (&last_token_id, history) = token_ids.split_last()?;
-    let mut best_match = SuffixMatch { position: 0, length: MIN_MATCH_LENGTH - 1 };
-    let blocks = history.chunks(SCAN_BLOCK_LENGTH).enumerate().rev();
-    for (block_index, block) in blocks.filter(|(_, block)| block.contains(&last_token_id)) {
-        for offset in (0..block.len()).rev().filter(|&offset| block[offset] == last_token_id) {
-            let position = block_index * SCAN_BLOCK_LENGTH + offset + 1;
-            let pairs = token_ids[..position].iter().rev().zip(token_ids.iter().rev()).take(MAX_MATCH_LENGTH);
-            let length = pairs.take_while(|(earlier, recent)| earlier == recent).count();
-            if length > best_match.length {
-                best_match = SuffixMatch { position, length };
-            }
-            if length == MAX_MATCH_LENGTH {
-                return Some(best_match);
+        let mut chains = Vec::new();
+        for sequence in sequences {
+            let (generation, token_ids, state) = (&sequence.generation, &sequence.token_ids, &sequence.drafts);
+            let reserved_count = self.blocks.get_reserved_page_count(generation.id) * PAGE_TOKEN_COUNT;
+            let length_limit = reserved_count.min(generation.get_length_limit(self.limits.context_length) - 1);
+            let mut drafts = merge_drafts(&state.lookup.list_drafts(token_ids), &state.model.list_drafts(token_ids));
+            let max_count = if generation.list_pending_forced_tokens().is_empty() { MAX_DRAFT_COUNT } else { 0 };
+            drafts.truncate(max_count.min(length_limit - token_ids.len()));
+            let relative_time = (state.elapsed_ns * token_count / elapsed_ns + RATE_PRIOR_TOKEN_COUNT)
+                / (state.token_count + RATE_PRIOR_TOKEN_COUNT);
+            let weight = libm::pow(relative_time, WEIGHT_EXPONENT).clamp(1.0 / MAX_WEIGHT_RATIO, MAX_WEIGHT_RATIO);
+            let weight = weight * generation.policy.class.get_weight();
+            chains.push(DraftChain { drafts, weight, context_length: sequence.computed_count });
+        }
+        let DraftNodes { step_ns, step_count, .. } = self.draft_nodes;
+        let predict_ns = |load: &_| self.cost_models.step.predict_ns(load) + step_ns.unwrap_or(0.0);
+        batch.draft_prices =
+            select_drafts(&mut chains, batch.load, predict_ns, step_count.is_multiple_of(EXPLORATION_INTERVAL));
+        for (entry, chain) in batch.entries.iter_mut().zip(chains) {
+            for draft in chain.drafts {
+                entry.drafts.push(draft.token_id);
+                batch.load = batch.load.add_sampled_row(chain.context_length);
             }
         }
     }
-    (best_match.length >= MIN_MATCH_LENGTH).then_some(best_match)
+
+    /// Asks the draft models for the drafts of the step after `batch`, whose `segments` these are.
+    pub(super) fn request_drafts(&mut self, batch: &Batch, segments: &mut [PlannedSegment]) {
+        let nodes = &mut self.draft_nodes;
+        let mut free_counts = nodes.context_counts.clone();
+        for sequence in &mut self.sequences {
+            match &sequence.drafts.context {
+                Some(context) if sequence.has_slot => free_counts[context.node] -= 1,
+                _ => nodes.release_context(sequence.generation.id, &mut sequence.drafts),
+            }
+        }
+        let decode_count = batch.draft_prices.len();
+        if decode_count == 0 {
+            return;
+        }
+        let predict_rate =
+            |index: usize| self.sequences[index].drafts.model.predict_acceptance_rate(&nodes.calibration);
+        let rates = batch.entries.iter().map(|entry| f64::from(predict_rate(entry.sequence_index)));
+        let prices: Vec<_> = batch.draft_prices.iter().copied().zip(rates).collect();
+        let (pass_ns, is_probe) = (nodes.pass_ns.unwrap_or(0.0), nodes.step_count % PROBE_INTERVAL < PROBE_STEP_COUNT);
+        let max_draft_count = DraftPrices::choose_draft_count(&prices, pass_ns).max(is_probe.into());
+        nodes.step_count += 1;
+
+        let step_ns = self.cost_models.step.predict_ns(&batch.load);
+        let window_ns = WINDOW_STEP_COUNT * step_ns / decode_count as f64;
+        let window_token_count =
+            nodes.prefill_row_ns.map_or(MAX_WINDOW_TOKEN_COUNT / 4, |row_ns| (window_ns / row_ns) as usize);
+        let window_token_count = window_token_count.clamp(MIN_WINDOW_TOKEN_COUNT, MAX_WINDOW_TOKEN_COUNT);
+        // The step of a prompt may yield its first token, which must not wait for a draft model's prefill.
+        let max_prefill_ns = if batch.load.has_prefill { 0 } else { step_ns.min(MAX_PREFILL_NS) as u64 };
+        for ((entry, segment), (prices, acceptance_rate)) in batch.entries.iter().zip(segments).zip(prices) {
+            let sequence = &mut self.sequences[entry.sequence_index];
+            let (token_ids, drafts, mut context) = (&sequence.token_ids, &mut sequence.drafts, None);
+            let is_generating =
+                sequence.last_token_ns.is_some() && sequence.generation.list_pending_forced_tokens().is_empty();
+            if drafts.context.is_none() && max_draft_count > 0 && is_generating {
+                // The last node wins a tie, since the leader has other work.
+                let node =
+                    (0..free_counts.len()).filter(|&node| free_counts[node] > 0).max_by_key(|&node| free_counts[node]);
+                let Some(node) = node else { continue };
+                free_counts[node] -= 1;
+                drafts.context = Some(DraftContext { node, appended_count: 0 });
+                context = Some(token_ids[token_ids.len().saturating_sub(window_token_count)..].to_vec());
+            }
+            let Some(DraftContext { node, .. }) = drafts.context else { continue };
+            segment.draft_request = Some(DraftRequest {
+                node,
+                id: sequence.generation.id,
+                context,
+                window_token_count,
+                max_prefill_ns,
+                max_draft_count,
+                min_probability: prices.get_min_probability(acceptance_rate, pass_ns / decode_count as f64) as f32,
+                acceptance_rates: drafts.model.get_acceptance_rates(&nodes.calibration),
+                lookup_token_id: find_lookup_continuation(&drafts.lookup, token_ids, &entry.drafts),
+            });
+        }
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn drafts_continue_the_longest_match() {
-        let token_ids = [1, 2, 3, 4, 5, 9, 2, 3, 7, 1, 2, 3];
-        let mut predictor = DraftPredictor::default();
-        predictor.observe_token(&token_ids);
-        let drafts: Vec<u32> = predictor.list_drafts(&token_ids).take(3).map(|(token_id, _)| token_id).collect();
-        assert_eq!(drafts, [4, 5, 9]);
-    }
-
-    #[test]
-    fn misses_lower_the_estimated_probability() {
-        let (mut predictor, mut token_ids) = (DraftPredictor::default(), Vec::new());
-        for token_id in (100..140).flat_map(|unique_token_id| [unique_token_id, 1, 2]) {
-            token_ids.push(token_id);
-            predictor.observe_token(&token_ids);
-        }
-        let (_, probability) = predictor.list_drafts(&token_ids).next().expect("the suffix 1, 2 occurred before");
-        assert!(probability < INITIAL_HIT_RATES[0] / 10.0, "{probability}");
-    }
+/// Returns the token that `lookup` expects after `verified_drafts`, if its draft after that token is very likely.
+fn find_lookup_continuation(lookup: &PromptLookup, token_ids: &[u32], verified_drafts: &[u32]) -> Option<u32> {
+    let drafts = lookup.list_drafts(token_ids);
+    let (leading, [next, following, ..]) = drafts.split_at_checked(verified_drafts.len())? else { return None };
+    let is_verified = leading.iter().map(|draft| &draft.token_id).eq(verified_drafts);
+    (is_verified && following.probability >= MIN_LOOKUP_ONLY_PROBABILITY).then_some(next.token_id)
 }

@@ -219,6 +219,7 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
     Group::load_edited(model, topology, page_count, |group| {
         group.disk_byte_count = disk_byte_count;
         group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
+        group.draft_model = rng.random_bool(0.5).then(|| model.create_draft_model(rng.random_range(1..3)));
         if is_slow {
             (group.scheduler_options.min_tokens_per_s, group.scheduler_options.peak_session_count) = (1e6, 3);
         }
@@ -297,7 +298,7 @@ fn read_seeds() -> Range<u64> {
 
 #[test]
 fn random_traffic_and_faults_give_the_reference_output() {
-    let models = MODEL_NAMES.map(TestModel::generate);
+    let models: Vec<_> = MODEL_NAMES.into_iter().chain(["tiny-mtp"]).map(TestModel::generate).collect();
     let mut statistics = Vec::new();
     for seed in read_seeds() {
         println!("seed {seed}");

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use caldera_collective::{LinkEmulation, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{
-    DiskStatistics, EpochError, Generation, GenerationEvent, KvDisk, KvDiskOptions, Numerics, Rank, RankOptions,
-    Refusal, RequestTag, SchedulerHandle, SchedulerOptions, SchedulerStatistics, create_scheduler,
+    DiskStatistics, DraftModelOptions, EpochError, Generation, GenerationEvent, KvDisk, KvDiskOptions, Numerics, Rank,
+    RankOptions, Refusal, RequestTag, SchedulerHandle, SchedulerOptions, SchedulerStatistics, create_scheduler,
 };
 use caldera_kernels::{Kernels, KvType};
 use caldera_model::Partition;
@@ -131,6 +131,7 @@ pub struct Group {
     /// 0 disables KV on disk.
     pub disk_byte_count: u64,
     pub fingerprint: [u8; 32],
+    pub draft_model: Option<DraftModelOptions>,
     ranks: Vec<Rank>,
     /// By rank. The disk of a rank that has left the group stays.
     directories: Vec<TempDir>,
@@ -160,6 +161,7 @@ impl Group {
             scheduler_options: SchedulerOptions { min_tokens_per_s: 0.001, ..SchedulerOptions::default() },
             disk_byte_count: 0,
             fingerprint: [0; 32],
+            draft_model: None,
             ranks,
             directories: Vec::new(),
             epoch_errors,
@@ -211,6 +213,7 @@ impl Group {
             kv_memory_byte_count: self.page_count * kv_shape.get_page_byte_count(),
             cache_directory: None,
             scheduler: self.scheduler_options.clone(),
+            draft_model: self.draft_model.clone(),
         };
         let disk = KvDisk::open(KvDiskOptions {
             data_directory: self.directories[rank].path().to_owned(),

@@ -3,6 +3,7 @@
 mod constraints;
 mod differential;
 mod disk;
+mod drafts;
 mod float_control;
 mod generation;
 mod group;

@@ -1,10 +1,11 @@
 //! Tiny generated models, requests for them, and the output that the reference gives.
 
 use std::io::BufReader;
+use std::sync::Arc;
 
 use caldera_checkpoint::gguf::parse_header;
 use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
-use caldera_engine::{Generation, Numerics, Reference, SamplingParameters, TokenLogprobs};
+use caldera_engine::{DraftModelOptions, Generation, Numerics, Reference, SamplingParameters, TokenLogprobs};
 use caldera_kernels::Kernels;
 use caldera_sampling::{LogitsProcessor, Sampler, SamplingContext};
 use rand::{RngExt, SeedableRng};
@@ -17,7 +18,7 @@ pub const VOCABULARY_SIZE: usize = 2048;
 pub type Token = (u32, Option<TokenLogprobs>);
 
 pub struct TestModel {
-    pub checkpoint: Checkpoint,
+    pub checkpoint: Arc<Checkpoint>,
     pub reference: Reference,
     _file: NamedTempFile,
 }
@@ -56,7 +57,7 @@ impl TestModel {
     fn open(file: NamedTempFile) -> Self {
         let checkpoint = Checkpoint::open(&file, OpenOptions::default()).unwrap();
         let reference = Reference::load(&checkpoint, Kernels::detect(), Numerics::default(), 1).unwrap();
-        Self { checkpoint, reference, _file: file }
+        Self { checkpoint: Arc::new(checkpoint), reference, _file: file }
     }
 
     /// Returns the reference's tokens for a new `generation`, with the log-probabilities of the reference's logits.
@@ -73,6 +74,12 @@ impl TestModel {
             (token.token_id, token.logprobs)
         };
         logits.chunks(VOCABULARY_SIZE).enumerate().map(add_logprobs).collect()
+    }
+
+    /// Returns the model's MTP layer if it has one, and otherwise the whole model, whose greedy drafts are all right.
+    pub fn create_draft_model(&self, context_count: usize) -> DraftModelOptions {
+        let checkpoint = self.checkpoint.get_prediction_model().map_or_else(|| Arc::clone(&self.checkpoint), Arc::new);
+        DraftModelOptions { checkpoint, context_count }
     }
 
     pub fn list_expected_tokens(&self, generations: &[Generation]) -> Vec<Vec<Token>> {

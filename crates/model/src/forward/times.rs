@@ -16,6 +16,8 @@ pub struct StepTimes {
     pub mlp_ns: u64,
     /// The output head and the sampler.
     pub sampling_ns: u64,
+    /// The draft model. It is no part of the compute time, because ranks draft for unequal numbers of sequences.
+    pub draft_ns: u64,
     /// Collectives, including the wait for slower ranks.
     pub wait_ns: u64,
     /// The part of `mlp_ns` that selects experts.

@@ -103,7 +103,10 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
     if let Some(cache_directory) = settings.cache_directory.filter(|path| !path.starts_with(&data_directory)) {
         check_directory(name, "cache", &cache_directory, findings);
     }
-    for path in [&settings.model, &settings.chat_template, &settings.data_directory].into_iter().flatten() {
+    for path in [&settings.model, &settings.draft_model, &settings.chat_template, &settings.data_directory]
+        .into_iter()
+        .flatten()
+    {
         if PRIVATE_DIRECTORIES.iter().any(|directory| path.starts_with(directory)) {
             let text = format_args!("the systemd unit hides {}", path.display());
             findings.add_warning(name, text, "move it out of /tmp and /var/tmp, unless another supervisor is used");

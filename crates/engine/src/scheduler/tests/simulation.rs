@@ -121,6 +121,7 @@ fn form_epoch(
     let unused_start = nodes.iter().map(|node| node.table.find_unused_start()).max().unwrap();
     let kv_token_capacity = page_count * PAGE_TOKEN_COUNT;
     let group = GroupShape {
+        draft_context_counts: Vec::new(),
         limits: GroupLimits { context_length: 65_536, vocabulary_size: 1000, kv_token_capacity, queue_limit: 128 },
         layer_count: LAYER_COUNT,
         memory: GroupMemory {
@@ -218,7 +219,7 @@ impl Simulation {
                 self.assert_tables_match();
             }
             let outcome =
-                StepOutcome { segments, attention_durations_ns: vec![1; NODE_COUNT], disk_reports: Vec::new() };
+                StepOutcome { segments, attention_durations_ns: vec![1; NODE_COUNT], ..StepOutcome::default() };
             self.scheduler.complete_step(outcome, start_ns, self.now_ns);
         }
         self.scheduler.take_events().into_iter().for_each(|event| self.record_event(event));
@@ -330,7 +331,7 @@ impl Simulation {
     fn compute_outcome(&self, segment: &PlannedSegment, is_complete: bool) -> SegmentOutcome {
         let has_failed = is_complete && segment.token_ids.contains(&FAILING_TOKEN_ID);
         if segment.sampling.is_empty() {
-            return SegmentOutcome { has_failed, tokens: Vec::new(), mask_error: None };
+            return SegmentOutcome { has_failed, ..SegmentOutcome::default() };
         }
         let context = self.nodes[0].read_context(segment, 0);
         for node in self.nodes.iter().filter(|_| self.is_checked()) {
@@ -338,6 +339,7 @@ impl Simulation {
         }
         let sample = |end: usize| Some(SampledToken { token_id: compute_next_token(&context[..=end]), logprobs: None });
         SegmentOutcome {
+            draft_proposal: None,
             mask_error: None,
             has_failed,
             tokens: (context.len() - segment.sampling.len()..context.len()).map(sample).collect(),

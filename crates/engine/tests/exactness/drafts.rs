@@ -1,0 +1,51 @@
+//! Every drafter gives the reference output, also across the crash of a rank that drafts.
+
+use caldera_collective::Topology;
+use caldera_engine::{Generation, SchedulerStatistics};
+
+use crate::group::{Group, assert_expected_tokens};
+use crate::model::{TestModel, create_generation};
+
+const RESUMED_TOKEN_COUNT: usize = 20;
+
+/// Returns the leader's totals. The last rank drafts for the first request, and is replaced.
+fn run_across_crash(model: &TestModel, drafter: &TestModel, mut generations: Vec<Generation>) -> SchedulerStatistics {
+    let mut expected_tokens = model.list_expected_tokens(&generations);
+    let mut group = Group::load_edited(model, Topology::mesh(4).unwrap(), 64, |group| {
+        group.draft_model = Some(drafter.create_draft_model(2));
+    });
+    let streams =
+        group.run_epoch(|client| client.run_until(&generations, |stream| stream.tokens.len() >= RESUMED_TOKEN_COUNT));
+    for ((generation, stream), tokens) in generations.iter_mut().zip(streams).zip(&mut expected_tokens) {
+        assert_eq!(stream.tokens[..RESUMED_TOKEN_COUNT], tokens[..RESUMED_TOKEN_COUNT]);
+        generation.generated = tokens.drain(..RESUMED_TOKEN_COUNT).map(|(token_id, _)| token_id).collect();
+    }
+    group.replace_rank(model, 3);
+    assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
+    group.get_statistics()
+}
+
+#[test]
+fn a_model_that_drafts_for_itself_has_its_greedy_drafts_accepted() {
+    let model = TestModel::generate("tiny-moe");
+    // These contexts fit the shortest window, so that the drafter sees what the model sees.
+    let generations = [2, 4, 6].map(|id| create_generation(id, 10, 50));
+    let statistics = run_across_crash(&model, &model, generations.into());
+    assert!(statistics.accepted_draft_token_total > 0, "{statistics:?}");
+    assert_eq!(statistics.accepted_draft_token_total, statistics.drafted_token_total);
+    assert_eq!(statistics.accepted_totals_by_depth.iter().sum::<u64>(), statistics.accepted_draft_token_total);
+}
+
+#[test]
+fn wrong_drafts_of_a_model_and_of_an_mtp_layer_change_no_greedy_seeded_or_penalized_output() {
+    let [model, with_prediction_layer] = ["tiny", "tiny-mtp"].map(TestModel::generate);
+    // More requests than draft contexts.
+    let mut generations: Vec<_> = (0..10).map(|id| create_generation(id, 1 + 30 * id as usize, 60)).collect();
+    generations[..2].iter_mut().for_each(|generation| generation.sampling.frequency_penalty = 2.0);
+    for drafter in [&model, &with_prediction_layer] {
+        let statistics = run_across_crash(&with_prediction_layer, drafter, generations.clone());
+        assert!(
+            statistics.draft_ns_total > 0 && statistics.drafted_token_total > statistics.accepted_draft_token_total
+        );
+    }
+}
