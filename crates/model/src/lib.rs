@@ -6,6 +6,7 @@ mod layers;
 mod local_group;
 mod numerics;
 mod partition;
+mod placement;
 mod shard;
 mod weights;
 
@@ -13,9 +14,10 @@ pub use error::ModelError;
 pub use forward::*;
 pub use local_group::LocalGroup;
 pub use numerics::{Numerics, Precision, PrecisionError};
-pub use partition::{MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
+pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_width};
+pub use placement::Assignment;
 pub use shard::ModelShard;
 pub use weights::{
     Embedding, HeadGroup, IndexerWeights, LatentWeights, LayerWeights, LoadOptions, Mlp, PredictionWeights,
-    RankWeights, Router,
+    RankWeights, Router, StandbyWeights,
 };

@@ -1,12 +1,14 @@
 //! Assigns query heads, MLP slices and vocabulary rows to ranks, in contiguous and possibly uneven runs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use caldera_checkpoint::ModelConfig;
 use caldera_kernels::{BLOCK_WIDTH, PANEL_WIDTH};
 pub use caldera_system::MAX_RANK_COUNT;
-use caldera_system::split_evenly;
+use caldera_system::{NodeSet, split_evenly};
 
+use crate::AttentionSplit;
 use crate::error::ModelError;
 
 const MIN_SLICE_COUNT: usize = 48;
@@ -40,29 +42,85 @@ fn apportion_slices(slice_count: usize, work_shares: &[usize]) -> Vec<usize> {
 pub struct RankShare {
     pub rank: usize,
     pub rank_count: usize,
+    /// Whether the rank can compute for any one absent rank, once it has loaded its `StandbyWeights`.
+    pub has_standby_copies: bool,
+    /// The consecutive ranks, this one included, that can compute each other's query heads.
+    pub replicas: NodeSet,
+    /// Whether `stored_heads` are the `owned_heads` of all `replicas`. Otherwise they are this rank's.
+    pub is_full_replica: bool,
     /// The query heads that this rank computes when attention is split by heads. May be empty.
     pub owned_heads: Range<usize>,
-    /// The query heads whose weights this rank stores: the whole query group of its KV head if
-    /// [`Partition::get_replica_count`] is `Some`, else `owned_heads`.
+    /// The query heads whose weights this rank stores.
     pub stored_heads: Range<usize>,
-    /// `stored_heads` in local indexes, cut at the bounds of every replica's `owned_heads`. No group is empty.
+    /// `stored_heads` in local indexes, cut at the bounds of every result of `get_query_heads`. No group is empty.
     pub head_groups: Vec<Range<usize>>,
     pub kv_heads: Range<usize>,
-    /// This rank's index among the replicas of its KV head, or 0 if [`Partition::get_replica_count`] is `None`.
-    pub replica_index: usize,
     /// The token IDs whose logits this rank computes. Never empty.
     pub vocabulary: Range<usize>,
+    vocabulary_size: usize,
     /// The relative speed of each rank.
     work_shares: Vec<usize>,
+}
+
+fn split_vocabulary(vocabulary_size: usize, rank_count: usize, rank: usize) -> Range<usize> {
+    let unit_length = if vocabulary_size >= PANEL_WIDTH * rank_count { PANEL_WIDTH } else { 1 };
+    let units = split_evenly(vocabulary_size.div_ceil(unit_length), rank_count, rank);
+    units.start * unit_length..vocabulary_size.min(units.end * unit_length)
 }
 
 impl RankShare {
     /// Returns the channels that this rank owns of an MLP of width `ffn_size`: a run of whole slices, possibly empty.
     pub fn get_ffn_channels(&self, ffn_size: usize) -> Range<usize> {
+        self.get_owner_channels(self.rank, ffn_size)
+    }
+
+    pub(crate) fn get_owner_channels(&self, owner: usize, ffn_size: usize) -> Range<usize> {
         let slice_width = get_slice_width(ffn_size);
         let slice_counts = apportion_slices(ffn_size.div_ceil(slice_width), &self.work_shares);
         let get_start = |rank: usize| ffn_size.min(slice_counts[..rank].iter().sum::<usize>() * slice_width);
-        get_start(self.rank)..get_start(self.rank + 1)
+        get_start(owner)..get_start(owner + 1)
+    }
+
+    pub(crate) fn get_owner_vocabulary(&self, owner: usize) -> Range<usize> {
+        split_vocabulary(self.vocabulary_size, self.rank_count, owner)
+    }
+
+    /// Returns the local query heads that this rank computes under `split`.
+    ///
+    /// Panics if `split` leaves a head to no rank, since no checksum would show that.
+    pub fn get_query_heads(&self, split: AttentionSplit) -> Range<usize> {
+        let nodes = split.select_nodes(self.replicas);
+        if nodes == self.replicas {
+            return self.owned_heads.start - self.stored_heads.start..self.owned_heads.end - self.stored_heads.start;
+        }
+        let is_valid_count = nodes.len() == 1 || nodes.len() + 1 == self.replicas.len() && !nodes.is_empty();
+        assert!(is_valid_count, "{nodes:?} cannot compute the query heads of {:?}", self.replicas);
+        let Some(position) = nodes.find_position(self.rank) else { return 0..0 };
+        assert!(self.is_full_replica, "rank {} lacks query heads of {:?}", self.rank, self.replicas);
+        split_evenly(self.stored_heads.len(), nodes.len(), position)
+    }
+}
+
+/// Consecutive ranks that can compute each other's query heads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaSet {
+    pub nodes: NodeSet,
+    /// Those of them that store the weights and the KV of all.
+    pub full_nodes: NodeSet,
+}
+
+impl ReplicaSet {
+    /// Returns the most nodes of `available_nodes` among which the set's query heads can be split. The result is empty
+    /// if they cannot compute them.
+    pub fn select_widest_split(&self, available_nodes: NodeSet) -> NodeSet {
+        let full_nodes = self.full_nodes & available_nodes;
+        if self.nodes.is_subset(available_nodes) {
+            self.nodes
+        } else if full_nodes.len() + 1 == self.nodes.len() {
+            full_nodes
+        } else {
+            full_nodes.first().into_iter().collect()
+        }
     }
 }
 
@@ -73,13 +131,22 @@ pub struct Partition {
 }
 
 impl Partition {
-    /// Splits the model evenly.
+    /// Splits the model evenly, without standby copies.
     pub fn new(config: &ModelConfig, rank_count: usize) -> Result<Self, ModelError> {
         Self::with_work_shares(config, &vec![1; rank_count])
     }
 
     /// Rank `r` owns MLP slices in proportion to `work_shares[r]`.
     pub fn with_work_shares(config: &ModelConfig, work_shares: &[usize]) -> Result<Self, ModelError> {
+        Self::with_standby_nodes(config, work_shares, NodeSet::EMPTY)
+    }
+
+    /// The ranks in `standby_nodes` also hold standby copies, which changes no other rank's share.
+    pub fn with_standby_nodes(
+        config: &ModelConfig,
+        work_shares: &[usize],
+        standby_nodes: NodeSet,
+    ) -> Result<Self, ModelError> {
         let (rank_count, vocabulary_size) = (work_shares.len(), config.vocabulary_size);
         let max_rank_count = MAX_RANK_COUNT.min(vocabulary_size);
         if !(1..=max_rank_count).contains(&rank_count) {
@@ -89,46 +156,51 @@ impl Partition {
             };
             return Err(ModelError::Partition { rank_count, max_rank_count, reason });
         }
-        let group_size = config.head_count / config.kv_head_count;
+        let (head_count, group_size) = (config.head_count, config.head_count / config.kv_head_count);
         // Every rank stores the one latent KV head, but the weights of all query heads would be too much to read.
         let is_latent = config.get_latent().is_some();
         let has_replicas =
             !is_latent && rank_count > config.kv_head_count && rank_count.is_multiple_of(config.kv_head_count);
-        let replica_count = if has_replicas { rank_count / config.kv_head_count } else { 1 };
-        let vocabulary_unit = if vocabulary_size >= PANEL_WIDTH * rank_count { PANEL_WIDTH } else { 1 };
+        let replica_count = has_replicas.then(|| rank_count / config.kv_head_count);
+        // Other ranks form pairs, since each further replica would store another KV head.
+        let set_size = replica_count.unwrap_or(if is_latent { rank_count } else { rank_count.min(2) });
         // Without whole-group replicas, ranks without heads come last, so the ranks of a KV head are consecutive.
-        let owner_count = if has_replicas { rank_count } else { rank_count.min(config.head_count) };
-        let get_owned_heads =
-            |rank| if rank < owner_count { split_evenly(config.head_count, owner_count, rank) } else { 0..0 };
+        let owner_count = if has_replicas { rank_count } else { rank_count.min(head_count) };
+        let get_first_head =
+            |rank| if rank < owner_count { split_evenly(head_count, owner_count, rank).start } else { head_count };
         let build_share = |rank: usize| {
-            let replica_index = rank % replica_count;
-            let replicas = rank - replica_index..rank - replica_index + replica_count;
-            let stored_heads = get_owned_heads(replicas.start).start..get_owned_heads(replicas.end - 1).end;
-            let head_groups = replicas
-                .map(get_owned_heads)
-                .filter(|heads| !heads.is_empty())
-                .map(|heads| heads.start - stored_heads.start..heads.end - stored_heads.start)
-                .collect();
+            // The last set also takes a rank that is left over.
+            let first_replica = (rank / set_size).min(rank_count / set_size - 1) * set_size;
+            let is_last_set = first_replica + 2 * set_size > rank_count;
+            let replicas = first_replica..if is_last_set { rank_count } else { first_replica + set_size };
+            let has_standby_copies = rank_count > 1 && standby_nodes.contains(rank);
+            let owned_heads = get_first_head(rank)..get_first_head(rank + 1);
+            let set_heads = get_first_head(replicas.start)..get_first_head(replicas.end);
+            let stored_heads = if has_replicas || has_standby_copies { set_heads.clone() } else { owned_heads.clone() };
+            let mut bounds = BTreeSet::from([0, stored_heads.len()]);
+            if stored_heads == set_heads {
+                let peer_count = replicas.len() - 1;
+                bounds.extend(replicas.clone().map(|replica| get_first_head(replica) - set_heads.start));
+                bounds.extend((0..peer_count).map(|index| split_evenly(set_heads.len(), peer_count, index).start));
+            }
             let kv_heads =
                 if is_latent { 0..1 } else { stored_heads.start / group_size..stored_heads.end.div_ceil(group_size) };
-            let units = split_evenly(vocabulary_size.div_ceil(vocabulary_unit), rank_count, rank);
-            let vocabulary = units.start * vocabulary_unit..vocabulary_size.min(units.end * vocabulary_unit);
             RankShare {
                 rank,
                 rank_count,
-                owned_heads: get_owned_heads(rank),
+                has_standby_copies,
+                replicas: replicas.collect(),
+                is_full_replica: stored_heads == set_heads,
+                owned_heads,
                 stored_heads,
-                head_groups,
+                head_groups: bounds.iter().zip(bounds.iter().skip(1)).map(|(&start, &end)| start..end).collect(),
                 kv_heads,
-                replica_index,
-                vocabulary,
+                vocabulary: split_vocabulary(vocabulary_size, rank_count, rank),
+                vocabulary_size,
                 work_shares: work_shares.to_vec(),
             }
         };
-        Ok(Self {
-            shares: (0..rank_count).map(build_share).collect(),
-            replica_count: has_replicas.then_some(replica_count),
-        })
+        Ok(Self { shares: (0..rank_count).map(build_share).collect(), replica_count })
     }
 
     pub fn get_rank_count(&self) -> usize {
@@ -139,16 +211,30 @@ impl Partition {
         &self.shares[rank]
     }
 
-    /// Returns the number of ranks that store each KV head, if each of them stores that head's whole query group. That
-    /// is so when the rank count is a proper multiple of the KV head count, except with latent attention.
+    /// Returns the number of ranks that store each KV head, if each of them stores that head's whole query group even
+    /// without standby copies. That is so when the rank count is a proper multiple of the KV head count, except with
+    /// latent attention.
     pub fn get_replica_count(&self) -> Option<usize> {
         self.replica_count
     }
 
     /// Returns the ranks that store `kv_head`.
+    pub fn get_kv_holders(&self, kv_head: usize) -> NodeSet {
+        self.shares.iter().filter(|share| share.kv_heads.contains(&kv_head)).map(|share| share.rank).collect()
+    }
+
     pub fn get_kv_replicas(&self, kv_head: usize) -> Range<usize> {
-        let mut replicas = self.shares.iter().filter(|share| share.kv_heads.contains(&kv_head));
-        let first_rank = replicas.next().expect("kv_head is below the KV head count").rank;
-        first_rank..first_rank + 1 + replicas.count()
+        let holders = self.get_kv_holders(kv_head);
+        holders.first().map_or(0..0, |first_rank| first_rank..first_rank + holders.len())
+    }
+
+    /// Every rank is in one set.
+    pub fn list_replica_sets(&self) -> Vec<ReplicaSet> {
+        let first_shares = self.shares.iter().filter(|share| share.replicas.first() == Some(share.rank));
+        let describe_set = |&RankShare { replicas: nodes, .. }: &RankShare| ReplicaSet {
+            nodes,
+            full_nodes: nodes.iter().filter(|&node| self.shares[node].is_full_replica).collect(),
+        };
+        first_shares.map(describe_set).collect()
     }
 }

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use caldera_checkpoint::{Checkpoint, GeneratedShape, ModelConfig, OpenOptions, generate_model};
-use caldera_model::{MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
+use caldera_model::{Assignment, AttentionSplit, MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
+use caldera_system::NodeSet;
 
 fn create_config(head_count: usize, kv_head_count: usize, vocabulary_size: usize) -> ModelConfig {
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -44,9 +45,43 @@ fn shares_cover_the_model_once() {
                 for kv_head in 0..kv_head_count {
                     let is_used = share.stored_heads.clone().any(|head| head / group_size == kv_head);
                     assert_eq!(share.kv_heads.contains(&kv_head), is_used);
-                    assert_eq!(partition.get_kv_replicas(kv_head).contains(&share.rank), is_used);
+                    assert_eq!(partition.get_kv_holders(kv_head).contains(share.rank), is_used);
                 }
             }
+        }
+    }
+}
+
+#[test]
+fn standby_copies_cover_any_absent_rank_once() {
+    for (head_count, kv_head_count, vocabulary_size) in
+        [(32, 4, 1003), (128, 8, 16), (9, 3, 49_155), (7, 1, 100), (5, 5, 100)]
+    {
+        let config = create_config(head_count, kv_head_count, vocabulary_size);
+        for (rank_count, absent_rank) in
+            (2..=MAX_RANK_COUNT).flat_map(|count| (0..count).map(move |rank| (count, rank)))
+        {
+            let (members, work_shares) = (NodeSet::from_count(rank_count).without(absent_rank), [4, 3, 3].repeat(6));
+            let partition = Partition::with_standby_nodes(&config, &work_shares[..rank_count], members).unwrap();
+            let assert_covered = |count: usize, list_ranges: &dyn Fn(&RankShare) -> Vec<Range<usize>>| {
+                let mut ranges: Vec<_> =
+                    members.iter().flat_map(|rank| list_ranges(partition.get_share(rank))).collect();
+                ranges.sort_by_key(|range| range.start);
+                assert_covered_once(count, ranges.into_iter());
+            };
+            assert_covered(head_count, &|share| {
+                let heads = share.get_query_heads(AttentionSplit::Nodes(members));
+                let groups = share.head_groups.iter().filter(|group| heads.contains(&group.start));
+                groups
+                    .map(|group| share.stored_heads.start + group.start..share.stored_heads.start + group.end)
+                    .collect()
+            });
+            let assignment = Assignment { absent_node: Some(absent_rank), ..Assignment::default() };
+            assert_covered(vocabulary_size, &|share| share.list_vocabulary(&assignment).into());
+            assert_covered(1536, &|share| {
+                vec![share.get_ffn_channels(1536), share.get_standby_channels(absent_rank, 1536)]
+            });
+            assert!((0..kv_head_count).all(|kv_head| !(partition.get_kv_holders(kv_head) & members).is_empty()));
         }
     }
 }
@@ -71,7 +106,10 @@ fn replicas_store_the_whole_query_group() {
         [1, 4, 7, 8, 12, 16].map(|rank_count| Partition::new(&config, rank_count).unwrap().get_replica_count());
     assert_eq!(replica_counts, [None, None, None, Some(2), Some(3), Some(4)]);
     let share = Partition::new(&config, 8).unwrap().get_share(3).clone();
-    assert_eq!((share.owned_heads, share.stored_heads, share.kv_heads, share.replica_index), (12..16, 8..16, 1..2, 1));
+    assert_eq!(
+        (share.owned_heads, share.stored_heads, share.kv_heads, share.replicas),
+        (12..16, 8..16, 1..2, (2..4).collect())
+    );
     assert_eq!(share.head_groups, [0..4, 4..8]);
 }
 

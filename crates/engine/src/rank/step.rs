@@ -63,6 +63,7 @@ impl Rank {
             kv_cache: &mut self.kv_cache,
             timer: &mut self.timer,
             communicator: Some(communicator),
+            assignment: Default::default(),
             on_progress: &|| self.monitor.record_progress(),
         };
         let layer_count = self.shard.config.layer_count;

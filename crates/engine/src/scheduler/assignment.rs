@@ -74,6 +74,10 @@ pub fn count_kv_reads(work: &[AttentionWork]) -> usize {
     group_by_prefix(work).iter().map(|group| group.read_cost as usize).sum()
 }
 
+fn select_replica(rank: usize) -> AttentionSplit {
+    AttentionSplit::Nodes(caldera_system::NodeSet::from_node(rank))
+}
+
 /// Returns the split of each sequence, and the cost for each replica.
 ///
 /// The first `split_count` groups are split by heads, so every replica reads them. Each other group goes to the replica
@@ -83,6 +87,7 @@ fn assign_groups(
     split_count: usize,
     speeds: &[f64],
     shared_cost: f64,
+    first_rank: usize,
 ) -> (Vec<AttentionSplit>, Vec<f64>) {
     let (split_groups, whole_groups) = groups.split_at(split_count);
     let get_split_cost = |group: &PrefixGroup| group.read_cost + group.arithmetic_cost / speeds.len() as f64;
@@ -93,7 +98,7 @@ fn assign_groups(
         let replica =
             (0..speeds.len()).min_by(|left, right| get_end_time(left).total_cmp(&get_end_time(right))).unwrap_or(0);
         costs[replica] += group.get_cost();
-        group.members.iter().for_each(|&index| splits[index] = AttentionSplit::Replica(replica));
+        group.members.iter().for_each(|&index| splits[index] = select_replica(first_rank + replica));
     }
     (splits, costs)
 }
@@ -109,7 +114,9 @@ impl ReplicaBalancer {
     /// Returns the split for each sequence of `groups` that minimizes the time of the slowest replica.
     fn assign_sequences(&mut self, groups: &[PrefixGroup], row_count: usize) -> Vec<AttentionSplit> {
         let speeds = &self.speeds;
-        let assign = |split_count| assign_groups(groups, split_count, speeds, SHARED_ROW_COST * row_count as f64);
+        let assign = |split_count| {
+            assign_groups(groups, split_count, speeds, SHARED_ROW_COST * row_count as f64, self.ranks.start)
+        };
         if groups.iter().map(|group| group.read_cost).sum::<f64>() < self.min_kv_token_count as f64 {
             let (splits, _) = assign(groups.len());
             self.costs.clear();
@@ -148,7 +155,7 @@ pub fn assign_replicas(work: &[AttentionWork], balancers: &mut [ReplicaBalancer]
 
 #[cfg(test)]
 mod tests {
-    use AttentionSplit::{Heads, Replica};
+    use AttentionSplit::Heads;
 
     use super::*;
 
@@ -179,7 +186,7 @@ mod tests {
             for _ in 0..30 {
                 let splits = assign_with_balancers(&mut balancers, &page_ranges);
                 let count_sequences =
-                    |rank: usize| splits.iter().filter(|splits| splits[rank / 2] == Replica(rank % 2)).count();
+                    |rank: usize| splits.iter().filter(|splits| splits[rank / 2] == select_replica(rank)).count();
                 sequence_counts = [0, 1, 2, 3].map(count_sequences);
                 let durations_ns = [0, 1, 2, 3].map(|rank| sequence_counts[rank] as u64 * sequence_durations_ns[rank]);
                 balancers.iter_mut().for_each(|balancer| balancer.record_durations(&durations_ns));
@@ -191,18 +198,21 @@ mod tests {
     #[test]
     fn short_contexts_and_a_dominant_context_are_split_by_heads() {
         assert_eq!(assign_page_ranges([1, 1], &[0..2, 2..4]), [Heads, Heads]);
-        assert_eq!(assign_page_ranges([1, 1], &[0..1000, 1000..1010, 1010..1019]), [Heads, Replica(0), Replica(1)]);
+        assert_eq!(
+            assign_page_ranges([1, 1], &[0..1000, 1000..1010, 1010..1019]),
+            [Heads, select_replica(0), select_replica(1)]
+        );
     }
 
     #[test]
     fn a_faster_replica_gets_more_sequences() {
         let splits = assign_page_ranges([1, 3], &[0..10, 10..20, 20..30, 30..40]);
-        assert_eq!(splits.iter().filter(|&&split| split == Replica(1)).count(), 3);
+        assert_eq!(splits.iter().filter(|&&split| split == select_replica(1)).count(), 3);
     }
 
     #[test]
     fn sequences_with_a_shared_prefix_stay_on_one_replica() {
         let splits = assign_page_ranges([1, 1], &[0..100, 200..270, 0..101, 300..360]);
-        assert_eq!(splits, [Replica(0), Replica(1), Replica(0), Replica(1)]);
+        assert_eq!(splits, [select_replica(0), select_replica(1), select_replica(0), select_replica(1)]);
     }
 }

@@ -7,10 +7,10 @@ use caldera_collective::{Communicator, LinkEmulation, Topology, connect_local_gr
 use caldera_engine::{Numerics, Precision, compute_fingerprint};
 use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Partition, RankWeights, Segment,
-    StepTimer,
+    Assignment, AttentionSplit, BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Partition, RankWeights,
+    Segment, StandbyWeights, StepTimer,
 };
-use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+use caldera_system::{MAX_RANK_COUNT, NodeSet, PoolOptions, ThreadPool, WaitPolicy};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -54,8 +54,10 @@ struct Scenario {
     is_prefix_cached: bool,
     /// Shuffles the segments of each step, and delays each rank's partial sums by a random time.
     shuffle_seed: Option<u64>,
-    /// Segments take these in turn, so a sequence changes its split between steps.
-    attention_splits: Vec<AttentionSplit>,
+    /// The ranks that may compute a segment's attention. Segments take these in turn.
+    attention_nodes: Vec<NodeSet>,
+    /// Its `standby_nodes` have standby copies.
+    assignment: Assignment,
     layout: BatchLayout,
     /// Whether each layer is a separate call, between which another batch runs.
     is_layer_wise: bool,
@@ -72,11 +74,21 @@ impl Default for Scenario {
             is_batched: true,
             is_prefix_cached: false,
             shuffle_seed: None,
-            attention_splits: vec![AttentionSplit::Heads],
+            attention_nodes: vec![select_nodes(1, 0)],
+            assignment: Assignment::default(),
             layout: BatchLayout::default(),
             is_layer_wise: false,
         }
     }
+}
+
+/// Returns every `stride`-th node from `first_node` on.
+fn select_nodes(stride: usize, first_node: usize) -> NodeSet {
+    (first_node..MAX_RANK_COUNT).step_by(stride).collect()
+}
+
+fn assign_to_standby_nodes(absent_node: Option<usize>, expert_costs: Option<[u16; MAX_RANK_COUNT]>) -> Assignment {
+    Assignment { absent_node, standby_nodes: select_nodes(1, 0), expert_costs }
 }
 
 struct Sequence {
@@ -103,16 +115,16 @@ fn create_sequences(is_prefix_cached: bool) -> [Sequence; 3] {
     sequences
 }
 
-fn plan_steps<'a>(model: &TestModel, scenario: &Scenario, sequences: &'a [Sequence; 3]) -> Vec<Step<'a>> {
+fn plan_steps<'a>(partition: &Partition, scenario: &Scenario, sequences: &'a [Sequence; 3]) -> Vec<Step<'a>> {
     let mut positions = sequences.each_ref().map(|sequence| sequence.cached_token_count);
     let mut rng = scenario.shuffle_seed.map(ChaCha8Rng::seed_from_u64);
-    // Latent attention is always split by heads.
-    let splits = if model.checkpoint.get_config().get_latent().is_some() {
-        &[AttentionSplit::Heads][..]
-    } else {
-        &scenario.attention_splits
-    };
-    let mut attention_splits = splits.iter().copied().cycle();
+    let (replica_sets, participants) =
+        (partition.list_replica_sets(), scenario.assignment.get_participants(scenario.rank_count));
+    let mut attention_splits = scenario.attention_nodes.iter().cycle().map(|&nodes| {
+        AttentionSplit::Nodes(
+            replica_sets.iter().flat_map(|set| set.select_widest_split(nodes & participants)).collect(),
+        )
+    });
     let plan_step = || {
         let is_ready = |&index: &usize| {
             positions[index] < SEQUENCE_LENGTHS[index] && positions[0] >= sequences[index].cached_token_count
@@ -153,14 +165,15 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
             .for_each(|rng| std::thread::sleep(Duration::from_micros(rng.random_range(0..3000))));
     };
     let (kv_cache, timer) = (&mut kv_cache, &mut StepTimer::default());
-    let mut executor = Executor { shard, pool: &pool, kv_cache, timer, communicator: Some(communicator), on_progress };
+    let (communicator, assignment) = (Some(communicator), scenario.assignment);
+    let mut executor = Executor { shard, pool: &pool, kv_cache, timer, communicator, assignment, on_progress };
     let (mut batch, mut other_batch, layer_count) =
         (BatchState::default(), BatchState::default(), shard.config.layer_count);
     let other_segment = Segment {
         token_ids: &[3, 4],
         first_position: 0,
         pages: &[page_count as u32],
-        attention_split: AttentionSplit::Heads,
+        attention_split: AttentionSplit::Nodes(assignment.get_participants(scenario.rank_count)),
         output_row_count: 1,
     };
     let mut rows_by_sequence = SEQUENCE_LENGTHS.map(|_| Vec::new());
@@ -188,14 +201,18 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
 
 fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
     let (config, sequences) = (model.checkpoint.get_config(), create_sequences(scenario.is_prefix_cached));
-    let (partition, steps) =
-        (Partition::new(config, scenario.rank_count).unwrap(), plan_steps(model, scenario, &sequences));
-    let topology = Topology::mesh(scenario.rank_count).unwrap();
+    let (rank_count, assignment) = (scenario.rank_count, scenario.assignment);
+    let partition = Partition::with_standby_nodes(config, &vec![1; rank_count], assignment.standby_nodes).unwrap();
+    let (steps, members) = (plan_steps(&partition, scenario, &sequences), assignment.get_participants(rank_count));
+    let topology = Topology::mesh(rank_count).unwrap().select_members(members).unwrap();
     let communicators = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);
     let load_and_run = |rank: usize, mut communicator| {
         let share = partition.get_share(rank).clone();
         let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
         let weights = RankWeights::load(&model.checkpoint, &share, options).unwrap();
+        if share.has_standby_copies {
+            weights.standby.get_or_init(|| StandbyWeights::load(&model.checkpoint, &share, 1, &|_| {}).unwrap());
+        }
         let kernels = Kernels::from_name(scenario.kernel_names[rank % scenario.kernel_names.len()]).unwrap();
         let numerics = Numerics::resolve(&model.checkpoint, Some(scenario.precision), None);
         let shard = ModelShard { config: config.clone(), share, weights, kernels, numerics };
@@ -204,11 +221,17 @@ fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
     };
     let results: Vec<_> = std::thread::scope(|scope| {
         let spawn_rank = |(rank, communicator)| scope.spawn(move || load_and_run(rank, communicator));
-        let threads: Vec<_> = communicators.into_iter().enumerate().map(spawn_rank).collect();
+        let threads: Vec<_> = members.iter().zip(communicators).map(spawn_rank).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     });
-    let row_indexes = 0..SEQUENCE_LENGTHS.len() * OUTPUT_ROW_COUNT;
-    row_indexes.flat_map(|row| results.iter().flat_map(move |(rows, _)| &rows[row])).copied().collect()
+    let mut logits = vec![f32::NAN; SEQUENCE_LENGTHS.len() * OUTPUT_ROW_COUNT * config.vocabulary_size];
+    for (rank, (rows, _)) in members.iter().zip(results) {
+        for (row, share) in logits.chunks_mut(config.vocabulary_size).zip(rows) {
+            let token_ids = partition.get_share(rank).list_vocabulary(&assignment).into_iter().flatten();
+            token_ids.zip(share).for_each(|(token_id, logit)| row[token_id] = logit);
+        }
+    }
+    logits
 }
 
 fn compute_hash(logits: &[f32]) -> String {
@@ -299,12 +322,34 @@ fn logits_do_not_depend_on_the_arrival_order() {
 
 #[test]
 fn logits_do_not_depend_on_the_attention_split() {
-    use AttentionSplit::{Heads, Replica};
-    let cases =
-        [(8, vec![Replica(1)]), (8, vec![Replica(0), Heads, Replica(1), Heads]), (16, (0..4).map(Replica).collect())];
-    assert_golden_logits(cases.map(|(rank_count, attention_splits)| Scenario {
+    let (all_nodes, even_nodes, odd_nodes) = (select_nodes(1, 0), select_nodes(2, 0), select_nodes(2, 1));
+    let cases = [
+        (8, vec![odd_nodes]),
+        (8, vec![even_nodes, all_nodes, odd_nodes, all_nodes.without(2)]),
+        (16, (0..4).map(|first_node| select_nodes(4, first_node)).chain([all_nodes.without(5)]).collect()),
+    ];
+    assert_golden_logits(cases.map(|(rank_count, attention_nodes)| Scenario {
         rank_count,
-        attention_splits,
+        attention_nodes,
+        assignment: assign_to_standby_nodes(None, None),
+        ..Scenario::default()
+    }));
+}
+
+/// On 4 ranks a KV head of the grouped models has one owner, and on 7 ranks some have parts of two.
+#[test]
+fn logits_do_not_depend_on_an_absent_rank() {
+    assert_golden_logits([(2, 1), (3, 1), (4, 0), (7, 5), (8, 0), (8, 7), (16, 9)].map(|(rank_count, absent_rank)| {
+        Scenario { rank_count, assignment: assign_to_standby_nodes(Some(absent_rank), None), ..Scenario::default() }
+    }));
+}
+
+#[test]
+fn logits_do_not_depend_on_the_expert_costs() {
+    let expert_costs = Some(std::array::from_fn(|node| [900, 100, 250][node % 3]));
+    assert_golden_logits([(2, None), (8, None), (8, Some(4))].map(|(rank_count, absent_rank)| Scenario {
+        rank_count,
+        assignment: assign_to_standby_nodes(absent_rank, expert_costs),
         ..Scenario::default()
     }));
 }
@@ -334,7 +379,8 @@ fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
         is_batched: true,
         is_prefix_cached: true,
         shuffle_seed: Some(4),
-        attention_splits: vec![AttentionSplit::Replica(0), AttentionSplit::Heads, AttentionSplit::Replica(1)],
+        attention_nodes: vec![select_nodes(2, 0), select_nodes(1, 0), select_nodes(2, 1)],
+        assignment: assign_to_standby_nodes(None, Some(std::array::from_fn(|node| 100 + 50 * node as u16))),
         layout: BatchLayout { split_row: Some(11) },
         is_layer_wise: true,
     }));

@@ -12,8 +12,8 @@ use caldera_system::ThreadPool;
 
 use super::micro_batch::MicroBatch;
 use super::{BatchLayout, BatchState, Segment, StepTimer, run_layers};
-use crate::ModelShard;
-use crate::layers::{GroupMember, LayerContext, project_prediction_input};
+use crate::layers::{LayerContext, project_prediction_input};
+use crate::{Assignment, ModelShard};
 
 /// What one step works with. All ranks call the same methods with equal arguments.
 pub struct Executor<'a> {
@@ -23,6 +23,8 @@ pub struct Executor<'a> {
     pub timer: &'a mut StepTimer,
     /// `None` if `shard` is the whole model. No method fails then.
     pub communicator: Option<&'a mut Communicator>,
+    /// Its participants are the ranks that `communicator` reduces over.
+    pub assignment: Assignment,
     /// Called before each collective.
     pub on_progress: &'a dyn Fn(),
 }
@@ -35,19 +37,23 @@ impl<'a> Executor<'a> {
         kv_cache: &'a mut KvCache,
         timer: &'a mut StepTimer,
     ) -> Self {
-        Self { shard, pool, kv_cache, timer, communicator: None, on_progress: &|| {} }
+        Self {
+            shard,
+            pool,
+            kv_cache,
+            timer,
+            communicator: None,
+            assignment: Assignment::default(),
+            on_progress: &|| {},
+        }
     }
 
     fn get_layer_context(&mut self) -> LayerContext<'_> {
-        LayerContext { shard: self.shard, pool: self.pool, member: self.get_member(), timer: RefCell::new(self.timer) }
-    }
-
-    fn get_member(&self) -> GroupMember {
-        let Some(communicator) = &self.communicator else { return GroupMember { index: 0, count: 1 } };
-        let members = communicator.get_topology().get_members();
-        GroupMember {
-            index: members.find_position(self.shard.share.rank).expect("this rank is a member"),
-            count: members.len(),
+        LayerContext {
+            shard: self.shard,
+            pool: self.pool,
+            assignment: self.assignment,
+            timer: RefCell::new(self.timer),
         }
     }
 
@@ -97,7 +103,7 @@ impl<'a> Executor<'a> {
             layer_context: LayerContext {
                 shard: self.shard,
                 pool: self.pool,
-                member: self.get_member(),
+                assignment: self.assignment,
                 timer: RefCell::new(self.timer),
             },
             kv_cache: RefCell::new(self.kv_cache),

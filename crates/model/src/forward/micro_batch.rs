@@ -114,10 +114,13 @@ impl MicroBatch {
     }
 
     pub fn compute_logits(&mut self, context: &LayerContext) {
-        let ModelShard { config, weights, kernels, share, .. } = context.shard;
-        self.logits.resize(self.input.rows.len() * share.vocabulary.len(), 0.0);
-        let get_job = |_| Projection { matrix: &weights.output, rows: &self.input.rows, output_column: 0 };
-        kernels.project(context.pool, &self.input.activations, 1, get_job, &mut self.logits, share.vocabulary.len());
+        let ModelShard { config, weights, share, .. } = context.shard;
+        let width = share.list_vocabulary(&context.assignment).iter().map(Range::len).sum();
+        self.logits.resize(self.input.rows.len() * width, 0.0);
+        let standby = context.assignment.absent_node.and_then(|owner| weights.get_standby().outputs[owner].as_ref());
+        let matrices = [(&weights.output, 0)].into_iter().chain(standby.map(|matrix| (matrix, share.vocabulary.len())));
+        let jobs = matrices.map(|(matrix, output_column)| Projection { matrix, rows: &self.input.rows, output_column });
+        context.project(&self.input.activations, &jobs.collect::<Vec<_>>(), &mut self.logits, width);
         if config.logit_multiplier != 1.0 {
             self.logits.iter_mut().for_each(|logit| *logit *= config.logit_multiplier);
         }

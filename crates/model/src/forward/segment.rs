@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
 /// Which ranks compute the attention of a segment. The choice never changes the result.
@@ -9,9 +10,19 @@ use serde::{Deserialize, Serialize};
 pub enum AttentionSplit {
     /// Each rank computes the query heads that it owns.
     Heads,
-    /// For each KV head, the replica with this index computes the whole query group.
-    /// Requires `Partition::get_replica_count`.
-    Replica(usize),
+    /// In each `ReplicaSet`, these ranks split the query heads evenly. They are all of the set, or else all but one or
+    /// exactly one, and then full replicas. The other ranks only store the new KV.
+    Nodes(NodeSet),
+}
+
+impl AttentionSplit {
+    /// Returns those of `nodes` that read the segment's KV.
+    pub fn select_nodes(self, nodes: NodeSet) -> NodeSet {
+        match self {
+            Self::Heads => nodes,
+            Self::Nodes(selected_nodes) => selected_nodes & nodes,
+        }
+    }
 }
 
 /// Consecutive positions of one sequence.

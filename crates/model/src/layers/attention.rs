@@ -42,7 +42,7 @@ impl Attention {
         match &mut self.kind {
             Kind::Grouped(attention) => attention.plan_rows(context, &sequences),
             Kind::Windowed(attention) => attention.plan_rows(sequences),
-            Kind::Latent(attention) => attention.plan_rows(context, &self.groups, sequences),
+            Kind::Latent(attention) => attention.plan_rows(context, &self.groups, segments, sequences),
         }
         context.record_part(|times| &mut times.attention_ns);
     }

@@ -1,12 +1,10 @@
 //! What all kinds of attention share: which query heads this rank computes for which rows, and the row-parallel output
 //! projection.
 
-use std::ops::Range;
-
 use caldera_kernels::{Activations, BLOCK_WIDTH, Projection, ReducedProjection, TokenSequence};
 
 use super::{LayerContext, StageOutput};
-use crate::{AttentionSplit, LayerWeights, ModelShard, Segment};
+use crate::{LayerWeights, ModelShard, Segment};
 
 /// The rows for which this rank computes one head group.
 #[derive(Default)]
@@ -29,18 +27,6 @@ pub fn get_padded_size(head_size: usize) -> usize {
     head_size.next_multiple_of(BLOCK_WIDTH)
 }
 
-/// Returns the local query heads that this rank computes for a segment.
-fn get_query_heads(shard: &ModelShard, split: AttentionSplit) -> Range<usize> {
-    let share = &shard.share;
-    match split {
-        AttentionSplit::Heads if !share.owned_heads.is_empty() => {
-            share.owned_heads.start - share.stored_heads.start..share.owned_heads.end - share.stored_heads.start
-        }
-        AttentionSplit::Replica(index) if index == share.replica_index => 0..share.stored_heads.len(),
-        _ => 0..0,
-    }
-}
-
 impl HeadGroups {
     pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
         let width = shard.share.stored_heads.len() * get_padded_size(shard.config.value_size);
@@ -61,7 +47,7 @@ impl HeadGroups {
             let rows = first_row..first_row + segment.token_ids.len();
             let query_rows = if is_output_only { rows.end - segment.output_row_count..rows.end } else { rows.clone() };
             let query_heads =
-                if query_rows.is_empty() { 0..0 } else { get_query_heads(shard, segment.attention_split) };
+                if query_rows.is_empty() { 0..0 } else { shard.share.get_query_heads(segment.attention_split) };
             for (group, heads) in self.groups.iter_mut().zip(&shard.share.head_groups) {
                 if query_heads.contains(&heads.start) {
                     group.rows.extend(query_rows.clone().map(|row| row as u32));

@@ -5,8 +5,7 @@ use std::cmp::Reverse;
 
 use caldera_checkpoint::IndexerConfig;
 use caldera_kernels::{TokenSelections, TokenSequence};
-
-use super::GroupMember;
+use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
 /// Two positions share one value of the all-reduce. No context is longer than 2^24 tokens.
 const POSITION_BIT_COUNT: u32 = 24;
@@ -40,25 +39,36 @@ impl Indexer {
     }
 
     /// Gives each run of rows, the most expensive first, to the rank with the least work. All ranks get the same result.
-    pub fn assign_rows(&mut self, sequences: &[TokenSequence], member: GroupMember) {
+    /// `readers` has, for each sequence, the ranks that may read its KV.
+    pub fn assign_rows(
+        &mut self,
+        sequences: &[TokenSequence],
+        readers: impl Iterator<Item = NodeSet> + Clone,
+        own_rank: NodeId,
+    ) {
         let list_rows = |sequence: &TokenSequence| -> Vec<(u32, usize)> {
             let rows = sequence.query_rows.clone().map(|row| (row as u32, sequence.get_position(row)));
             rows.filter(|&(_, position)| self.selections.is_sparse(position)).collect()
         };
         let sequence_rows: Vec<_> = sequences.iter().map(list_rows).collect();
         self.sparse_rows = sequence_rows.iter().flatten().map(|&(row, _)| row).collect();
-        let run_length = (self.sparse_rows.len() / (RUNS_PER_RANK * member.count)).clamp(1, MAX_RUN_ROW_COUNT);
+        let rank_count = readers.clone().map(NodeSet::len).max().unwrap_or(1);
+        let run_length = (self.sparse_rows.len() / (RUNS_PER_RANK * rank_count)).clamp(1, MAX_RUN_ROW_COUNT);
         let count_scores = |run: &[(u32, usize)]| run.iter().map(|&(_, position)| position + 1).sum::<usize>();
-        let mut runs: Vec<_> = sequence_rows.iter().flat_map(|rows| rows.chunks(run_length)).collect();
-        runs.sort_by_cached_key(|run| Reverse(count_scores(run)));
-        let mut score_counts = vec![0; member.count];
+        let mut runs = Vec::new();
+        for (rows, readers) in sequence_rows.iter().zip(readers) {
+            runs.extend(rows.chunks(run_length).map(|run| (run, readers)));
+        }
+        runs.sort_by_cached_key(|(run, _)| Reverse(count_scores(run)));
+        let mut score_counts = [0; MAX_RANK_COUNT];
         self.own_rows.clear();
         self.sums.clear();
-        for run in runs {
+        for (run, readers) in runs {
             // Of equal ranks the last wins, because the leader also runs the scheduler.
-            let index = (0..member.count).rev().min_by_key(|&index| score_counts[index]).expect("a group has a rank");
-            score_counts[index] += count_scores(run);
-            self.own_rows.extend(run.iter().filter(|_| index == member.index).map(|&(row, _)| row));
+            let rank =
+                readers.iter().min_by_key(|&rank| (score_counts[rank], Reverse(rank))).expect("a rank has the KV");
+            score_counts[rank] += count_scores(run);
+            self.own_rows.extend(run.iter().filter(|_| rank == own_rank).map(|&(row, _)| row));
         }
         self.own_rows.sort_unstable();
     }

@@ -10,7 +10,7 @@ use caldera_kernels::{
 use super::head_groups::{HeadGroups, get_padded_size, list_positions};
 use super::indexer::Indexer;
 use super::{LayerContext, StageInput};
-use crate::{LatentWeights, LayerWeights, ModelShard};
+use crate::{LatentWeights, LayerWeights, ModelShard, Segment};
 
 /// Where the projections of the hidden state start in a row of `LatentAttention::compressed`. The query's is first.
 #[derive(Clone, Copy)]
@@ -96,7 +96,13 @@ impl LatentAttention {
         }
     }
 
-    pub fn plan_rows(&mut self, context: &LayerContext, groups: &HeadGroups, sequences: Vec<TokenSequence>) {
+    pub fn plan_rows(
+        &mut self,
+        context: &LayerContext,
+        groups: &HeadGroups,
+        segments: &[Segment],
+        sequences: Vec<TokenSequence>,
+    ) {
         self.query_rows.clear();
         self.query_rows.extend(sequences.iter().flat_map(|sequence| sequence.query_rows.clone()).map(|row| row as u32));
         let head_count = self.head_rows.len() as u32;
@@ -107,7 +113,9 @@ impl LatentAttention {
             }
         }
         if let Some(indexer) = &mut self.indexer {
-            indexer.assign_rows(&sequences, context.member);
+            let participants = context.get_participants();
+            let readers = segments.iter().map(|segment| segment.attention_split.select_nodes(participants));
+            indexer.assign_rows(&sequences, readers, context.shard.share.rank);
         }
         self.rope_table.set_positions(list_positions(&sequences));
         self.batch.set_sequences(sequences);
@@ -207,7 +215,7 @@ impl LatentAttention {
             rows: &indexer.own_rows,
         };
         shard.kernels.select_tokens(pool, &mut self.batch, (kv_cache, layer_index), queries, &mut indexer.selections);
-        if context.member.count > 1 {
+        if shard.share.rank_count > 1 {
             indexer.encode_selections();
         }
     }

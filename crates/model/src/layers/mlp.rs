@@ -11,10 +11,12 @@ use crate::{Mlp, ModelShard};
 
 pub struct MlpStage {
     dense_channels: Activations,
-    /// One row for each (row, expert) pair.
+    /// One row for each (row, expert) pair, and with standby copies a second one.
     expert_channels: Activations,
-    /// `0..pair_capacity`.
-    pair_indexes: Vec<u32>,
+    /// Consecutive row indexes of either buffer, from 0.
+    channel_rows: Vec<u32>,
+    /// The width of each rank's part of an expert.
+    expert_channel_counts: Vec<usize>,
     router_logits: Vec<f32>,
     routes: Vec<Route>,
     expert_batches: ExpertBatches,
@@ -23,17 +25,41 @@ pub struct MlpStage {
 /// The part of one expert that this rank computes for the rows that selected it.
 struct ExpertJob<'a> {
     mlp: &'a Mlp,
-    /// Indexes into `ExpertBatches`, which are also the job's rows in `expert_channels`.
+    /// Indexes into `ExpertBatches`.
     pairs: Range<usize>,
+    /// The job's first row in `expert_channels`.
+    first_channel_row: usize,
 }
 
 /// Decides which expert weights this rank computes. The jobs of all ranks cover each slice of each batch once.
-fn list_expert_jobs<'a>(shard: &'a ModelShard, layer_index: usize, batches: &ExpertBatches) -> Vec<ExpertJob<'a>> {
-    let experts = &shard.weights.layers[layer_index].experts;
-    let create_job = |(expert_index, pairs): &(usize, Range<usize>)| {
-        Some(ExpertJob { mlp: experts.get(*expert_index)?, pairs: pairs.clone() })
-    };
-    batches.batches.iter().filter_map(create_job).collect()
+fn list_expert_jobs<'a>(
+    &LayerContext { shard, assignment, .. }: &LayerContext<'a>,
+    layer_index: usize,
+    batches: &ExpertBatches,
+    channel_counts: &[usize],
+) -> Vec<ExpertJob<'a>> {
+    let experts: Vec<_> = batches.batches.iter().map(|(expert_index, pairs)| (*expert_index, pairs.len())).collect();
+    let parts = assignment.assign_experts(shard.share.rank, channel_counts, &experts);
+    let (mut jobs, mut first_channel_row) = (Vec::with_capacity(parts.len()), 0);
+    for ((expert_index, pairs), parts) in batches.batches.iter().zip(parts) {
+        let own_part = shard.weights.layers[layer_index].experts.get(*expert_index).filter(|_| parts.has_own_part);
+        let get_standby_part = || &shard.weights.get_standby().layers[layer_index].experts[*expert_index];
+        for mlp in own_part.into_iter().chain(parts.has_standby_part.then(get_standby_part).into_iter().flatten()) {
+            jobs.push(ExpertJob { mlp, pairs: pairs.clone(), first_channel_row });
+            first_channel_row += pairs.len();
+        }
+    }
+    jobs
+}
+
+/// Returns this rank's parts of the layer's dense MLP or shared expert.
+fn list_dense_parts<'a>(
+    &LayerContext { shard, assignment, .. }: &LayerContext<'a>,
+    layer_index: usize,
+) -> Vec<&'a Mlp> {
+    let standby_part =
+        assignment.absent_node.map(|owner| &shard.weights.get_standby().layers[layer_index].dense[owner]);
+    shard.weights.layers[layer_index].dense.iter().chain(standby_part.into_iter().flatten()).collect()
 }
 
 fn describe_gated_job<'a>(mlp: &'a Mlp, rows: &'a [u32], first_output_row: usize) -> GatedProjection<'a> {
@@ -58,15 +84,25 @@ fn describe_down_job<'a>(
 
 impl MlpStage {
     pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
-        let (layers, forms) = (&shard.weights.layers, shard.get_activation_forms());
-        let get_width = |mlp: &Mlp| mlp.gate.get_layout().output_count;
-        let dense_width = layers.iter().flat_map(|layer| &layer.dense).map(get_width).max().unwrap_or(0);
-        let expert_width = layers.iter().flat_map(|layer| layer.experts.first()).map(get_width).max().unwrap_or(0);
-        let pair_capacity = row_capacity * shard.config.experts.as_ref().map_or(0, |experts| experts.active_count);
+        let ModelShard { config, share, .. } = shard;
+        let list_channel_counts = |ffn_size: usize| -> Vec<_> {
+            (0..share.rank_count).map(|owner| share.get_owner_channels(owner, ffn_size).len()).collect()
+        };
+        let create_buffer = |row_count: usize, ffn_sizes: &[usize]| {
+            let width = ffn_sizes.iter().flat_map(|&ffn_size| list_channel_counts(ffn_size)).max().unwrap_or(0);
+            let part_count = 1 + usize::from(share.has_standby_copies);
+            Activations::new(part_count * row_count, width, shard.get_activation_forms())
+        };
+        let (active_count, expert_size) =
+            config.experts.as_ref().map_or((0, 0), |experts| (experts.active_count, experts.ffn_size));
+        let mut dense_sizes: Vec<_> =
+            (0..config.layer_count).map(|layer_index| config.get_dense_ffn_size(layer_index)).collect();
+        dense_sizes.dedup();
         Self {
-            dense_channels: Activations::new(row_capacity, dense_width, forms),
-            expert_channels: Activations::new(pair_capacity, expert_width, forms),
-            pair_indexes: (0..pair_capacity as u32).collect(),
+            dense_channels: create_buffer(row_capacity, &dense_sizes),
+            expert_channels: create_buffer(row_capacity * active_count, &[expert_size]),
+            channel_rows: (0..(2 * row_capacity * active_count.max(1)) as u32).collect(),
+            expert_channel_counts: list_channel_counts(expert_size),
             router_logits: Vec::new(),
             routes: Vec::new(),
             expert_batches: ExpertBatches::default(),
@@ -108,27 +144,31 @@ impl MlpStage {
         let StageOutput { sums, overflow_counts } = output;
         let LayerContext { shard, pool, .. } = *context;
         let (kernels, layer) = (shard.kernels, &shard.weights.layers[layer_index]);
-        if let Some(mlp) = &layer.dense {
-            let get_job = |_| describe_gated_job(mlp, &input.rows, 0);
-            kernels.project_gated(pool, &input.activations, 1, get_job, &mut self.dense_channels);
-            let get_job = |_| describe_down_job(mlp, &input.rows, &input.rows, &input.multipliers);
-            kernels.project_reduced(pool, &self.dense_channels, 1, get_job, sums, overflow_counts);
+        let (parts, row_count) = (list_dense_parts(context, layer_index), input.rows.len());
+        if !parts.is_empty() {
+            let get_job = |index: usize| describe_gated_job(parts[index], &input.rows, index * row_count);
+            kernels.project_gated(pool, &input.activations, parts.len(), get_job, &mut self.dense_channels);
+            let get_job = |index: usize| {
+                let input_rows = &self.channel_rows[index * row_count..][..row_count];
+                describe_down_job(parts[index], input_rows, &input.rows, &input.multipliers)
+            };
+            kernels.project_reduced(pool, &self.dense_channels, parts.len(), get_job, sums, overflow_counts);
         }
         if let (Some(config), Some(_)) = (&shard.config.experts, &layer.router) {
             self.expert_batches.group_routes(config, &self.routes, &input.multipliers);
-            let jobs = list_expert_jobs(shard, layer_index, &self.expert_batches);
+            let jobs = list_expert_jobs(context, layer_index, &self.expert_batches, &self.expert_channel_counts);
             let matrices = jobs.iter().flat_map(|job| [&job.mlp.gate, &job.mlp.up, &job.mlp.down]);
             let byte_count: usize = matrices.map(|matrix| matrix.get_layout().get_byte_count()).sum();
             context.timer.borrow_mut().times.expert_byte_count += byte_count as u64;
             let ExpertBatches { rows, multipliers, .. } = &self.expert_batches;
             let get_job = |index: usize| {
-                let ExpertJob { mlp, ref pairs } = jobs[index];
-                describe_gated_job(mlp, &rows[pairs.clone()], pairs.start)
+                let ExpertJob { mlp, ref pairs, first_channel_row } = jobs[index];
+                describe_gated_job(mlp, &rows[pairs.clone()], first_channel_row)
             };
             kernels.project_gated(pool, &input.activations, jobs.len(), get_job, &mut self.expert_channels);
             let get_job = |index: usize| {
-                let ExpertJob { mlp, ref pairs } = jobs[index];
-                let input_rows = &self.pair_indexes[pairs.clone()];
+                let ExpertJob { mlp, ref pairs, first_channel_row } = jobs[index];
+                let input_rows = &self.channel_rows[first_channel_row..][..pairs.len()];
                 describe_down_job(mlp, input_rows, &rows[pairs.clone()], &multipliers[pairs.clone()])
             };
             kernels.project_reduced(pool, &self.expert_channels, jobs.len(), get_job, sums, overflow_counts);

@@ -14,29 +14,27 @@ mod windowed_attention;
 use std::cell::RefCell;
 
 use caldera_kernels::{Activations, Projection};
-use caldera_system::ThreadPool;
+use caldera_system::{NodeSet, ThreadPool};
 
 pub use self::attention::Attention;
 pub use self::mlp::MlpStage;
 pub use self::prediction::project_prediction_input;
-use crate::{ModelShard, StepTimer, StepTimes};
+use crate::{Assignment, ModelShard, StepTimer, StepTimes};
 
 /// What the stages of all micro-batches share.
 pub struct LayerContext<'a> {
     pub shard: &'a ModelShard,
     pub pool: &'a ThreadPool,
-    pub member: GroupMember,
+    pub assignment: Assignment,
     pub timer: RefCell<&'a mut StepTimer>,
 }
 
-/// This rank's index among the ranks that take part in the step, and their number.
-#[derive(Clone, Copy)]
-pub struct GroupMember {
-    pub index: usize,
-    pub count: usize,
-}
-
 impl LayerContext<'_> {
+    /// Returns the ranks that compute in this step.
+    pub fn get_participants(&self) -> NodeSet {
+        self.assignment.get_participants(self.shard.share.rank_count)
+    }
+
     /// See `Kernels::project`.
     pub fn project(&self, input: &Activations, jobs: &[Projection], output: &mut [f32], output_stride: usize) {
         self.shard.kernels.project(self.pool, input, jobs.len(), |index| jobs[index], output, output_stride);

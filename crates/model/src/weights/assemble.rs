@@ -14,7 +14,7 @@ use super::region::{Encoding, Region};
 use super::{Embedding, HeadGroup, IndexerWeights, LatentWeights, LayerWeights, Mlp, PredictionWeights, Router};
 use crate::partition::{RankShare, get_slice_width};
 
-trait WeightSink {
+pub(super) trait WeightSink {
     type Matrix;
     type Error;
 
@@ -67,13 +67,19 @@ fn add_latent<S: WeightSink>(sink: &mut S, tensors: &LatentTensors) -> Result<La
 }
 
 fn split_mlp<S: WeightSink>(sink: &mut S, tensors: &MlpTensors, share: &RankShare) -> Option<Mlp<S::Matrix>> {
-    let ffn_size = tensors.gate.row_count;
-    let channels = share.get_ffn_channels(ffn_size);
+    add_mlp_channels(sink, tensors, share.get_ffn_channels(tensors.gate.row_count))
+}
+
+pub(super) fn add_mlp_channels<S: WeightSink>(
+    sink: &mut S,
+    tensors: &MlpTensors,
+    channels: Range<usize>,
+) -> Option<Mlp<S::Matrix>> {
     (!channels.is_empty()).then(|| Mlp {
         gate: sink.add_outputs(&tensors.gate, channels.clone()),
         up: sink.add_outputs(&tensors.up, channels.clone()),
         down: sink.add_inputs(&tensors.down, channels, Encoding::Packed),
-        slice_width: get_slice_width(ffn_size),
+        slice_width: get_slice_width(tensors.gate.row_count),
     })
 }
 
@@ -174,6 +180,7 @@ fn get_embedding_region(checkpoint: &Checkpoint) -> Region {
 }
 
 /// The consecutive regions of the arena.
+#[derive(Default)]
 pub(super) struct ArenaPlan {
     pub regions: Vec<Region>,
     pub arena_byte_count: usize,
@@ -182,7 +189,7 @@ pub(super) struct ArenaPlan {
 
 impl ArenaPlan {
     pub fn new(checkpoint: &Checkpoint, share: &RankShare) -> Self {
-        let mut plan = Self { regions: Vec::new(), arena_byte_count: 0, vector_byte_count: 0 };
+        let mut plan = Self::default();
         plan.add_matrix(get_embedding_region(checkpoint));
         let Ok(_) = split_model(&mut plan, checkpoint, share);
         plan
@@ -192,8 +199,12 @@ impl ArenaPlan {
         self.arena_byte_count + self.vector_byte_count
     }
 
-    pub fn get_activation_forms(&self) -> ActivationForms {
-        let forms = self.regions[1..].iter().map(|region| region.get_layout().weight_type.get_activation_forms());
+    /// Includes the forms that the matrices of `standby` read.
+    pub fn get_activation_forms(&self, standby: &Self) -> ActivationForms {
+        let forms = self.regions[1..]
+            .iter()
+            .chain(&standby.regions)
+            .map(|region| region.get_layout().weight_type.get_activation_forms());
         forms.reduce(|left, right| left | right).expect("every rank has an output matrix")
     }
 }
@@ -213,9 +224,9 @@ impl WeightSink for ArenaPlan {
     }
 }
 
-struct ArenaViews<'a> {
-    arena: &'a Arc<HugeBuffer>,
-    next_offset: usize,
+pub(super) struct ArenaViews<'a> {
+    pub arena: &'a Arc<HugeBuffer>,
+    pub next_offset: usize,
 }
 
 impl WeightSink for ArenaViews<'_> {

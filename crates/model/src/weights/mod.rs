@@ -3,10 +3,11 @@
 mod assemble;
 mod cache;
 mod region;
+mod standby;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use caldera_checkpoint::Checkpoint;
 use caldera_kernels::{ActivationForms, Matrix, WeightType, dequantize_row};
@@ -16,6 +17,7 @@ use crate::error::ModelError;
 use crate::partition::RankShare;
 use assemble::{ArenaPlan, SplitModel, assemble_weights};
 use cache::{CacheWriter, ShardCache};
+pub use standby::StandbyWeights;
 
 pub struct LoadOptions<'a> {
     /// Holds the model's hash and this rank's packed weights. Each rank needs its own directory.
@@ -117,6 +119,8 @@ pub struct RankWeights {
     pub output_norm: Vec<f32>,
     /// The rows of the rank's vocabulary share.
     pub output: Matrix,
+    /// Set by another thread, while the rank serves.
+    pub standby: Arc<OnceLock<StandbyWeights>>,
     activation_forms: ActivationForms,
     byte_count: usize,
     is_from_cache: bool,
@@ -127,6 +131,11 @@ impl RankWeights {
     /// Returns the memory that holds all matrices.
     pub fn get_arena(&self) -> &[u8] {
         &self.embedding.arena
+    }
+
+    /// Panics if they are not loaded. A step that needs them must fail, since no checksum would show a missing slice.
+    pub(crate) fn get_standby(&self) -> &StandbyWeights {
+        self.standby.get().expect("the step's assignment needs standby copies that are not loaded")
     }
 
     /// Returns what [`Self::get_byte_count`] will return after loading, without reading any weight.
@@ -169,7 +178,8 @@ impl RankWeights {
             layers,
             output_norm,
             output,
-            activation_forms: plan.get_activation_forms(),
+            standby: Arc::default(),
+            activation_forms: plan.get_activation_forms(&standby::plan_standby_arena(checkpoint, share)),
             byte_count: plan.get_total_byte_count(),
             is_from_cache,
             cache_writer: cache.filter(|_| !is_from_cache).map(|cache| cache.start_writer(arena)),

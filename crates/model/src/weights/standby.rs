@@ -1,0 +1,83 @@
+//! Standby copies of other ranks' MLP slices and vocabulary rows. They have their own arena, so they can load while the
+//! rank serves, and they are not read unless a step's `Assignment` says so.
+
+use std::sync::Arc;
+
+use caldera_checkpoint::Checkpoint;
+use caldera_kernels::Matrix;
+use caldera_system::HugeBuffer;
+
+use super::assemble::{ArenaPlan, ArenaViews, WeightSink, add_mlp_channels};
+use super::{Mlp, region};
+use crate::error::ModelError;
+use crate::partition::RankShare;
+
+/// An entry is `None` if its part is empty.
+pub(crate) struct StandbyLayer<M = Matrix> {
+    /// For each owner, `RankShare::get_standby_channels` of the dense MLP or shared expert.
+    pub dense: Vec<Option<Mlp<M>>>,
+    /// For each expert, the part of `RankShare::get_standby_owner`.
+    pub experts: Vec<Option<Mlp<M>>>,
+}
+
+pub struct StandbyWeights<M = Matrix> {
+    pub(crate) layers: Vec<StandbyLayer<M>>,
+    /// For each owner, the rows of `RankShare::get_standby_vocabulary`.
+    pub(crate) outputs: Vec<Option<M>>,
+}
+
+fn split_standby<S: WeightSink>(sink: &mut S, checkpoint: &Checkpoint, share: &RankShare) -> StandbyWeights<S::Matrix> {
+    let (tensors, mut layers) = (checkpoint.get_tensors(), Vec::new());
+    for layer in &tensors.layers {
+        let dense = (0..share.rank_count).map(|owner| {
+            let mlp = layer.dense.as_ref()?;
+            add_mlp_channels(sink, mlp, share.get_standby_channels(owner, mlp.gate.row_count))
+        });
+        let dense = dense.collect();
+        let experts = layer.experts.iter().enumerate().map(|(expert_index, mlp)| {
+            let owner = share.get_standby_owner(expert_index);
+            add_mlp_channels(sink, mlp, share.get_owner_channels(owner, mlp.gate.row_count))
+        });
+        layers.push(StandbyLayer { dense, experts: experts.collect() });
+    }
+    let add_output = |owner| {
+        let rows = share.get_standby_vocabulary(owner);
+        (!rows.is_empty()).then(|| sink.add_outputs(&tensors.output, rows))
+    };
+    StandbyWeights { layers, outputs: (0..share.rank_count).map(add_output).collect() }
+}
+
+/// The plan is empty unless `share.has_standby_copies`.
+pub(super) fn plan_standby_arena(checkpoint: &Checkpoint, share: &RankShare) -> ArenaPlan {
+    let mut plan = ArenaPlan::default();
+    if share.has_standby_copies {
+        split_standby(&mut plan, checkpoint, share);
+    }
+    plan
+}
+
+impl StandbyWeights {
+    /// Returns the memory that `load` allocates, without reading any weight.
+    pub fn predict_byte_count(checkpoint: &Checkpoint, share: &RankShare) -> usize {
+        plan_standby_arena(checkpoint, share).arena_byte_count
+    }
+
+    /// Reads the copies from the model files. They are not cached, since nothing waits for them. `add_progress`
+    /// receives each newly loaded byte count.
+    ///
+    /// Panics unless `share.has_standby_copies`.
+    pub fn load(
+        checkpoint: &Checkpoint,
+        share: &RankShare,
+        thread_count: usize,
+        add_progress: &(dyn Fn(usize) + Sync),
+    ) -> Result<Self, ModelError> {
+        assert!(share.has_standby_copies, "rank {} has no standby copies", share.rank);
+        let plan = plan_standby_arena(checkpoint, share);
+        let byte_count = plan.arena_byte_count;
+        let mut arena = HugeBuffer::new(byte_count).map_err(|cause| ModelError::Allocation { byte_count, cause })?;
+        region::fill_arena(&plan.regions, &mut arena, thread_count, add_progress)?;
+        checkpoint.verify_unchanged()?;
+        Ok(split_standby(&mut ArenaViews { arena: &Arc::new(arena), next_offset: 0 }, checkpoint, share))
+    }
+}
