@@ -1,27 +1,43 @@
-"""Compare a real model's rate with and without speculation, for editing a given text and for writing from scratch.
+"""Compare a real model's rate without speculation, with prompt lookup, and with a draft model as well.
 
-Starts `caldera up` alternately with each setting, and fails if any text differs between them.
+Starts `caldera up` alternately with each drafter, and fails if any reply differs between them. Options that this
+program does not know go to `caldera up`.
 """
 
 import argparse
+import itertools
 import json
+import random
+import statistics
 import subprocess
 import tempfile
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 LICENCE_PATH = Path(__file__).parent.parent / "LICENSE"
-START_TIMEOUT_S = 120
+START_TIMEOUT_S = 300
+# A shorter reply has no meaningful rate.
+MIN_TOKEN_COUNT = 48
+PRODUCTS = "bicycle brake,heat pump,insulin pen,solar inverter,door hinge,water filter,hearing aid,wind turbine,printer"
+FEATURES = (
+    "a strain sensor,a ceramic coating,a magnetic coupling,a wireless controller,a replaceable cartridge,a damper"
+)
+SECTIONS = "background section,detailed description,summary of the invention,description of the embodiments"
+# The task and the temperature of each case.
+CASES = {"greedy": ("writing", 0.0), "sampled": ("writing", 0.7), "editing": ("editing", 0.0)}
 
 
-def create_prompts() -> dict[str, str]:
-    licence = " ".join(LICENCE_PATH.read_text().split())
-    clause = licence[licence.index("Subject to the terms") : licence.index("4. Redistribution")]
-    return {
-        "editing": f'Rewrite this text exactly, but replace "Contributor" with "Inventor".\n\n{clause}',
-        "writing": "Write a long essay on the history of the bicycle and its effect on cities.",
-    }
+def create_prompt(task: str, rng: random.Random) -> str:
+    if task == "writing":
+        product, feature, section = (rng.choice(choices.split(",")) for choices in (PRODUCTS, FEATURES, SECTIONS))
+        return (
+            f"Write the {section} of a patent application for a {product} with {feature}. Use several long paragraphs."
+        )
+    words = LICENCE_PATH.read_text().split()
+    start = rng.randrange(len(words) - 400)
+    return f'Rewrite this text exactly, but replace "Work" with "Invention".\n\n{" ".join(words[start : start + 200])}'
 
 
 def wait_until_serving(url: str) -> None:
@@ -36,52 +52,75 @@ def wait_until_serving(url: str) -> None:
             time.sleep(0.1)
 
 
-def stream_reply(url: str, prompt: str, temperature: float) -> tuple[list[int], float]:
-    """Return the token IDs, and the tokens/s from the first token to the last."""
+def stream_reply(url: str, prompt: str, temperature: float, max_token_count: int) -> tuple[list[int], float]:
+    """Return the token IDs, and the seconds from the first token to the last."""
     messages = [{"role": "user", "content": prompt}]
-    body = {"messages": messages, "max_tokens": 256, "temperature": temperature, "seed": 1, "stream": True}
-    headers = {"Content-Type": "application/json"}
-    request = urllib.request.Request(f"{url}/v1/chat/completions", json.dumps(body).encode(), headers)
+    body = {"messages": messages, "max_tokens": max_token_count, "temperature": temperature, "top_p": 0.95, "seed": 1}
+    data, headers = json.dumps(body | {"stream": True}).encode(), {"Content-Type": "application/json"}
     token_ids: list[int] = []
     times: list[float] = []
-    with urllib.request.urlopen(request) as response:
+    with urllib.request.urlopen(urllib.request.Request(f"{url}/v1/chat/completions", data, headers)) as response:
         for event in (json.loads(line[5:]) for line in response if line.startswith(b"data: {")):
             for choice in event["choices"]:
                 if choice.get("token_id") is not None:
                     token_ids.append(choice["token_id"])
                     times.append(time.monotonic())
-    return token_ids, (len(times) - 1) / (times[-1] - times[0])
+    return token_ids, times[-1] - times[0]
+
+
+def run_case(url: str, case: str, session_count: int, arguments: argparse.Namespace) -> tuple[list[list[int]], float]:
+    """Return the replies, and the tokens/s of one session over all of them."""
+    task, temperature = CASES[case]
+    rng = random.Random(f"{arguments.seed} {case} {session_count}")
+    prompts = [create_prompt(task, rng) for _ in range(max(session_count, arguments.min_requests))]
+    with ThreadPoolExecutor(session_count) as executor:
+        # The prompts are cached first, so that no request's rate includes the prefill of the others.
+        list(executor.map(lambda prompt: stream_reply(url, prompt, 0.0, 1), prompts))
+        replies = list(
+            executor.map(lambda prompt: stream_reply(url, prompt, temperature, arguments.max_tokens), prompts)
+        )
+    timed_replies = [(token_ids, seconds) for token_ids, seconds in replies if len(token_ids) >= MIN_TOKEN_COUNT]
+    rate = sum(len(token_ids) - 1 for token_ids, _ in timed_replies) / sum(seconds for _, seconds in timed_replies)
+    return [token_ids for token_ids, _ in replies], rate
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--caldera", default="target/release/caldera")
-    parser.add_argument("--model", required=True)
+    parser.add_argument("--draft-model", required=True)
     parser.add_argument("--port", type=int, default=8080)
+    parser.add_argument("--sessions", type=int, nargs="+", default=[1, 4, 16])
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--min-requests", type=int, default=2)
+    parser.add_argument("--max-tokens", type=int, default=192)
     parser.add_argument("--repeats", type=int, default=3)
-    arguments = parser.parse_args()
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 16), help="selects the prompts")
+    arguments, up_options = parser.parse_known_args()
     url = f"http://127.0.0.1:{arguments.port}"
-    command = [arguments.caldera, "up", "--model", arguments.model, "--port", str(arguments.port)]
-    command += ["--ranks", "8", "--link-latency-us", "50", "--link-gbps", "80", "--log-level", "error"]
-    expected_token_ids: dict[str, list[int]] = {}
-    rates: dict[str, list[float]] = {}
+    command = [arguments.caldera, "up", "--port", str(arguments.port), "--log-level", "error", *up_options]
+    drafters = {"none": ["--no-speculation"], "lookup": [], "model": ["--draft-model", arguments.draft_model]}
+    cases = list(itertools.product(arguments.sessions, arguments.cases))
+    expected_replies: dict[tuple[int, str], list[list[int]]] = {}
+    rates: dict[tuple[int, str, str], list[float]] = {}
     with tempfile.TemporaryDirectory() as directory:
-        for options in [["--no-speculation"], []] * arguments.repeats:
-            group = subprocess.Popen([*command, "--data-dir", directory, *options], stdout=subprocess.DEVNULL)
+        for drafter in list(drafters) * arguments.repeats:
+            group = subprocess.Popen([*command, "--data-dir", directory, *drafters[drafter]], stdout=subprocess.DEVNULL)
             try:
                 wait_until_serving(url)
-                stream_reply(url, "Name three rivers.", 0.0)
-                for (task, prompt), temperature in zip(create_prompts().items(), (0.0, 0.7), strict=True):
-                    token_ids, rate = stream_reply(url, prompt, temperature)
-                    if token_ids != expected_token_ids.setdefault(task, token_ids):
-                        raise SystemExit(f"the {task} reply differs between runs")
-                    label = f"{task}, {len(token_ids)} tokens, speculation {'off' if options else 'on'}"
-                    rates.setdefault(label, []).append(round(rate, 1))
+                stream_reply(url, "Describe three rivers.", 0.0, 64)
+                for session_count, case in cases:
+                    replies, rate = run_case(url, case, session_count, arguments)
+                    if replies != expected_replies.setdefault((session_count, case), replies):
+                        raise SystemExit(f"a {case} reply of {session_count} sessions differs with drafter {drafter}")
+                    rates.setdefault((session_count, case, drafter), []).append(rate)
             finally:
                 group.terminate()
                 group.wait()
-    for label, label_rates in sorted(rates.items()):
-        print(f"{label}: {label_rates} tokens/s")
+    print(f"Tokens/s of a session with seed {arguments.seed}, as median (worst-best):")
+    for session_count, case in cases:
+        runs = {drafter: rates[session_count, case, drafter] for drafter in drafters}
+        cells = (f"{name} {statistics.median(run):.1f} ({min(run):.1f}-{max(run):.1f})" for name, run in runs.items())
+        print(f"{session_count} {case}: {', '.join(cells)}")
 
 
 if __name__ == "__main__":
