@@ -1,7 +1,7 @@
 //! The figures of one run.
 
 use caldera_cluster::ClusterStatus;
-use caldera_engine::StepTimes;
+use caldera_engine::{SchedulerStatistics, StepTimes};
 use serde::Serialize;
 
 use super::record::RequestRecord;
@@ -32,7 +32,32 @@ pub struct Summary {
     pub median_tokens_per_s: Option<f64>,
     /// A request's rate is measured from its first token to its last.
     pub slowest_tokens_per_s: Option<f64>,
+    pub drafts: Option<DraftSummary>,
     pub ranks: Vec<RankStepTime>,
+}
+
+#[derive(Serialize)]
+pub struct DraftSummary {
+    /// Of one request in one step.
+    tokens_per_step: f64,
+    rows_per_step: f64,
+    /// The time by which draft models lengthened all steps.
+    drafter_s: f64,
+}
+
+impl DraftSummary {
+    /// Returns `None` if no step ran between the two states, or if the leader changed.
+    pub fn new(before: &ClusterStatus, after: &ClusterStatus) -> Option<Self> {
+        let (before, after) = (before.scheduler.as_ref()?, after.scheduler.as_ref()?);
+        let get_increase =
+            |select: fn(&SchedulerStatistics) -> u64| Some(select(after).checked_sub(select(before))? as f64);
+        let step_count = get_increase(|totals| totals.session_step_total).filter(|&count| count > 0.0)?;
+        Some(Self {
+            tokens_per_step: round_figure(1.0 + get_increase(|totals| totals.accepted_draft_token_total)? / step_count),
+            rows_per_step: round_figure(1.0 + get_increase(|totals| totals.drafted_token_total)? / step_count),
+            drafter_s: round_figure(get_increase(|totals| totals.draft_ns_total)? / 1e9),
+        })
+    }
 }
 
 /// Mean milliseconds per step on one rank.
@@ -122,6 +147,7 @@ impl Summary {
             prefill_tokens_per_s: prefill_tokens_per_s.map(round_figure),
             median_tokens_per_s: get_percentile(&rates, 0.5),
             slowest_tokens_per_s: get_percentile(&rates, 0.0),
+            drafts: None,
             ranks: Vec::new(),
         }
     }
@@ -155,6 +181,11 @@ impl Summary {
         print_row("gap, ms", &[("median", self.gap_p50_ms), ("p99", self.gap_p99_ms), ("max", self.gap_max_ms)]);
         print_row("first token, s", &[("median", self.ttft_p50_s), ("p99", self.ttft_p99_s), ("max", self.ttft_max_s)]);
         print_row("batch, s", &[("total", self.batch_s)]);
+        if let Some(DraftSummary { tokens_per_step, rows_per_step, drafter_s }) = self.drafts {
+            let figures =
+                [("tokens per step", tokens_per_step), ("rows per step", rows_per_step), ("drafter, s", drafter_s)];
+            print_row("drafts", &figures.map(|(name, value)| (name, Some(value))));
+        }
         if !self.ranks.is_empty() {
             println!("  ms per step       steps    norm  projection  attention      MLP  sampling     wait");
         }

@@ -15,7 +15,7 @@ use crate::text_file::read_text_file;
 use crate::verification::verify_records;
 use crate::workload::presets::{PRESET_NAMES, create_preset};
 use crate::workload::record::{RequestRecord, write_records};
-use crate::workload::summary::{Summary, compute_step_times};
+use crate::workload::summary::{DraftSummary, Summary, compute_step_times};
 use crate::workload::{DEFAULT_TOKEN_ID_LIMIT, OWNER_HEADER, Workload, WorkloadRunner};
 
 /// Other nodes' step times reach the queried node with their heartbeats.
@@ -137,6 +137,7 @@ async fn measure_workload(
     let mut summary = Summary::new(workload, &records, started_at.elapsed().as_secs_f64());
     summary.record_warmup(warmup_token_count, warmup_s);
     if let Some((before, after)) = status_before.zip(read_settled_status(client).await) {
+        summary.drafts = DraftSummary::new(&before, &after);
         summary.ranks = compute_step_times(&before, &after);
     }
     Ok((summary, records))
