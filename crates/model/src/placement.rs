@@ -85,8 +85,8 @@ impl Assignment {
     /// Returns the parts that `node` computes of each of `experts`, which are pairs of an expert index and a row count.
     /// `channel_counts` has the width of each owner's part.
     ///
-    /// The node that would finish last passes one part after another to the holder that would then finish first. The
-    /// arithmetic is on integers, so all nodes reach the same decisions.
+    /// Of the nodes that can gain, the slowest passes a part to the holder that would then finish first, until none can.
+    /// The arithmetic is on integers, so all nodes reach the same decisions.
     pub fn assign_experts(
         &self,
         node: NodeId,
@@ -121,14 +121,20 @@ impl Assignment {
         (0..).zip(experts).for_each(|(index, (expert_index, _))| classes[expert_index % (node_count - 1)].push(index));
         let mut moved_counts = [[0; MAX_RANK_COUNT]; MAX_RANK_COUNT];
         let holders = self.standby_nodes & participants;
-        while let Some(owner) = participants.iter().max_by_key(|&node| times[node]) {
-            let moves = classes.iter().enumerate().filter_map(|(class, indexes)| {
-                let index: usize = *indexes.get(moved_counts[owner][class])?;
-                let holder = get_standby_node(owner, class, node_count);
-                let end_time = times[holder] + get_time(get_work(experts[index].1), owner, holder);
-                (holders.contains(holder) && end_time < times[owner]).then_some((end_time, class, index, holder))
-            });
-            let Some((_, class, index, holder)) = moves.min() else { break };
+        let mut owners: Vec<_> = participants.iter().collect();
+        loop {
+            let find_move = |&owner: &NodeId| {
+                let moves = classes.iter().enumerate().filter_map(|(class, indexes)| {
+                    let index: usize = *indexes.get(moved_counts[owner][class])?;
+                    let holder = get_standby_node(owner, class, node_count);
+                    let end_time = times[holder] + get_time(get_work(experts[index].1), owner, holder);
+                    (holders.contains(holder) && end_time < times[owner])
+                        .then_some((end_time, owner, class, index, holder))
+                });
+                moves.min()
+            };
+            owners.sort_by_key(|&node| times[node]);
+            let Some((_, owner, class, index, holder)) = owners.iter().rev().find_map(find_move) else { break };
             moved_counts[owner][class] += 1;
             move_part(&mut times, index, owner, holder);
         }
