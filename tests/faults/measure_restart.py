@@ -1,0 +1,202 @@
+"""Measures how soon streams continue after SIGKILL, when their KV has to come from disk.
+
+It prefills the documents of a workload, runs one greedy request on each without a fault, and then repeats those
+requests for each case. Every token must equal that of the first run. Other options go to `caldera up`.
+"""
+
+import argparse
+import contextlib
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+# The documents of `patents-16`.
+CONTEXT_LENGTHS = "62000,9500,18000,4100,41000,30500,26000,22000,17500,15000,13000,11000,7700,6400,3000,1500"
+CASES = ["all", "all-cold", "one", "wiped", "seven"]
+TIMEOUT_S = 1800
+DISK_THREAD_NAMES = ["kv-writer", "request-store"]
+
+
+@dataclass
+class Stream:
+    body: dict[str, Any]
+    request_id: str = ""
+    token_ids: list[int] = field(default_factory=list)
+    token_times_s: list[float] = field(default_factory=list)
+
+
+@dataclass
+class Group:
+    arguments: argparse.Namespace
+    up_options: list[str]
+    supervisor: subprocess.Popen[bytes] | None = None
+
+    def start_nodes(self, rank_count: int) -> None:
+        command = [self.arguments.binary, "up", f"--ranks={rank_count}", f"--port={self.arguments.port}"]
+        command += [f"--data-dir={self.arguments.output_directory}/data", *self.up_options]
+        with open(self.arguments.output_directory / "up.log", "ab") as log:
+            self.supervisor = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def stop_nodes(self) -> None:
+        if self.supervisor:
+            self.supervisor.terminate()
+            self.supervisor.wait()
+
+    @contextlib.contextmanager
+    def open_response(self, path: str, body: Any = None) -> Iterator[http.client.HTTPResponse]:
+        connection = http.client.HTTPConnection("127.0.0.1", self.arguments.port, timeout=TIMEOUT_S)
+        with contextlib.closing(connection):
+            method, data = ("GET", None) if body is None else ("POST", json.dumps(body))
+            connection.request(method, path, data, {"Content-Type": "application/json"})
+            yield connection.getresponse()
+
+    def list_nodes(self) -> list[dict[str, Any]]:
+        with self.open_response("/v1/cluster") as response:
+            nodes: list[dict[str, Any]] = json.load(response)["nodes"]
+            return nodes
+
+    def wait_for_health(self, is_healthy: bool) -> float:
+        """Returns the time at which the state was seen."""
+        while self.supervisor and self.supervisor.poll() is None:
+            with contextlib.suppress(OSError), self.open_response("/health") as response:
+                if (response.status == 200) == is_healthy:
+                    return time.monotonic()
+            time.sleep(0.01)
+        raise ChildProcessError("caldera up has exited; see up.log")
+
+    def read_stream(self, stream: Stream) -> None:
+        """Starts or resumes `stream`, and returns when it or its connection ends."""
+        resume_path = f"/v1/requests/{stream.request_id}/stream?starting_after={len(stream.token_ids) - 1}"
+        path, body = (resume_path, None) if stream.request_id else ("/v1/completions", stream.body)
+        with contextlib.suppress(OSError, http.client.HTTPException), self.open_response(path, body) as response:
+            stream.request_id = response.headers["x-request-id"]
+            for line in response:
+                choices = json.loads(line[5:]).get("choices") if line.startswith(b"data: {") else None
+                if choices and choices[0].get("token_id") is not None:
+                    stream.token_ids.append(choices[0]["token_id"])
+                    stream.token_times_s.append(time.monotonic())
+
+    def run_streams(self, streams: list[Stream]) -> None:
+        with ThreadPoolExecutor(len(streams)) as executor:
+            list(executor.map(self.read_stream, streams))
+
+    def sum_disk_statistic(self, name: str) -> int:
+        return sum(node["statistics"]["disk"][name] for node in self.list_nodes())
+
+    def wait_until_saved(self) -> None:
+        time.sleep(1)
+        while self.sum_disk_statistic("is_writing"):
+            time.sleep(0.2)
+
+    def read_disk_thread_time_s(self) -> float:
+        tasks = [task for node in self.list_nodes() for task in Path(f"/proc/{node['pid']}/task").iterdir()]
+        disk_tasks = [task for task in tasks if (task / "comm").read_text().strip() in DISK_THREAD_NAMES]
+        return sum(int((task / "schedstat").read_text().split()[0]) for task in disk_tasks) / 1e9
+
+
+def evict_page_files(directory: Path) -> None:
+    """Removes the files from the operating system's cache, as a reboot does."""
+    os.sync()
+    for path in directory.glob("node-*/kv-pages/*"):
+        with open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
+    streams, directory = [Stream(stream.body) for stream in expected], group.arguments.output_directory / "data"
+    process_ids = [node["pid"] for node in group.list_nodes()]
+    with ThreadPoolExecutor(1) as executor:
+        reader = executor.submit(group.run_streams, streams)
+        while not reader.done() and min(len(stream.token_ids) for stream in streams) < group.arguments.tokens // 2:
+            time.sleep(0.002)
+        assert group.supervisor
+        victim_ids = process_ids[-1:] if case == "one" else [group.supervisor.pid, *process_ids]
+        # No node may outlive another, or it would save its tokens at the end of the epoch.
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for process_id in victim_ids:
+                os.kill(process_id, signal_number)
+        if case == "one":
+            group.wait_for_health(is_healthy=False)
+        else:
+            group.supervisor.wait()
+            reader.result()
+            while any(Path(f"/proc/{process_id}/fd/0").exists() for process_id in process_ids):
+                time.sleep(0.01)
+            time.sleep(1)
+            if case == "wiped":
+                shutil.rmtree(directory / "node-0")
+            if case == "all-cold":
+                evict_page_files(directory)
+            group.start_nodes(len(process_ids) - (case == "seven"))
+        delivered_counts = [len(stream.token_ids) for stream in streams]
+        formed_at_s = group.wait_for_health(is_healthy=True)
+        reader.result() if case == "one" else group.run_streams(streams)
+    assert [stream.token_ids for stream in streams] == [stream.token_ids for stream in expected], "tokens differ"
+    delays_s = sorted(
+        stream.token_times_s[count] - formed_at_s
+        for stream, count in zip(streams, delivered_counts, strict=True)
+        if count < len(stream.token_ids)
+    )
+    group.wait_until_saved()
+    return {
+        "case": case,
+        "streams": len(delays_s),
+        "median_s": round(delays_s[len(delays_s) // 2], 2),
+        "max_s": round(delays_s[-1], 2),
+        "read_pages": group.sum_disk_statistic("read_page_total"),
+    }
+
+
+def create_body(index: int, context_length: int, token_count: int) -> dict[str, Any]:
+    prompt = random.Random(index).choices(range(300, 2000), k=context_length)
+    return {"prompt": prompt, "max_tokens": token_count, "temperature": 0, "ignore_eos": True, "stream": True}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default="target/release/caldera")
+    parser.add_argument("--output-directory", type=Path, required=True, help="its documents are reused by a later run")
+    parser.add_argument("--port", type=int, default=8080)
+    parser.add_argument("--ranks", type=int, default=8)
+    parser.add_argument("--contexts", default=CONTEXT_LENGTHS, help="the prompt lengths, separated by commas")
+    parser.add_argument("--tokens", type=int, default=160, help="of each reply; the fault comes after half of them")
+    parser.add_argument("--cases", nargs="*", choices=CASES, default=CASES)
+    arguments, up_options = parser.parse_known_args()
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    lengths = [int(length) for length in arguments.contexts.split(",")]
+    group = Group(arguments, up_options)
+    try:
+        group.start_nodes(arguments.ranks)
+        group.wait_for_health(is_healthy=True)
+        group.run_streams([Stream(create_body(index, length, 1)) for index, length in enumerate(lengths)])
+        group.wait_until_saved()
+        expected = [Stream(create_body(index, length, arguments.tokens)) for index, length in enumerate(lengths)]
+        started_at_s, thread_time_s = time.monotonic(), group.read_disk_thread_time_s()
+        group.run_streams(expected)
+        duration_s, thread_time_s = time.monotonic() - started_at_s, group.read_disk_thread_time_s() - thread_time_s
+        summary = {
+            "tokens_per_s": round(arguments.tokens / duration_s, 1),
+            "disk_thread_cores": round(thread_time_s / duration_s, 4),
+            "disk_mb": group.sum_disk_statistic("byte_count") // 10**6,
+        }
+        print(json.dumps(summary), flush=True)
+        records = [json.dumps({"body": stream.body, "token_ids": stream.token_ids}) + "\n" for stream in expected]
+        (arguments.output_directory / "records.jsonl").write_text("".join(records))
+        for case in arguments.cases:
+            print(json.dumps(run_case(group, case, expected)), flush=True)
+    finally:
+        group.stop_nodes()
+
+
+if __name__ == "__main__":
+    main()
