@@ -11,6 +11,7 @@ use futures_util::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 use crate::listing::{RequestFilter, RequestListing};
+use crate::usage::{Usage, UsageFilter};
 
 /// 128 random bits, displayed as `req-` and 32 hexadecimal digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,6 +39,9 @@ impl FromStr for RequestId {
         u128::from_str_radix(digits, 16).map(|value| Self(value.to_be_bytes())).map_err(|_| RequestError::NotFound)
     }
 }
+
+/// The identity of every request while no API key is required. No key name contains a colon.
+pub const ANONYMOUS_OWNER: &str = ":anonymous";
 
 /// A hash of a client's identity. Requests, idempotency keys and cached KV never cross owners.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -298,6 +302,9 @@ pub trait RequestBackend: Send + Sync {
 
     /// Returns for how long this node has been outside a serving group, since it started.
     fn get_outage_duration(&self) -> Duration;
+
+    /// Returns the totals by day. Those of a running request can lag by its unsaved tokens.
+    async fn list_usage(&self, filter: UsageFilter) -> Result<Vec<Usage>, RequestError>;
 
     /// Returns the matching requests, the newest first.
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError>;

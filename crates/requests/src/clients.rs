@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::api::{Admission, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, StreamEvent, Token};
 use crate::listing::ListingPage;
 use crate::message::{Call, CallId, Event, Operation, Reply, TokenWindow};
+use crate::usage::Usage;
 
 /// A new epoch sends this many of a stream's latest tokens again, so that a divergence is detected. It covers the tokens
 /// that a crash can lose.
@@ -74,6 +75,7 @@ struct Client {
     /// A reply whose tokens are arriving.
     partial_snapshot: Option<RequestSnapshot>,
     unread_page: Option<ListingPage>,
+    unread_usage: Option<Vec<Usage>>,
     stream: Option<Stream>,
     subscription: Subscription,
     /// The latest `TokenWindow::end_index` that the leader was given.
@@ -206,6 +208,7 @@ impl Clients {
             unread_reply: None,
             partial_snapshot: None,
             unread_page: None,
+            unread_usage: None,
             window_end_index: self.window_token_count,
             subscription: if has_tokens { Subscription::Requested } else { Subscription::None },
             stream,
@@ -223,6 +226,11 @@ impl Clients {
         let client = self.clients.get_mut(&call_id).expect("the call is not closed");
         client.waker = Some(waker.clone());
         client.unread_reply.take().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Returns the result of a `ListUsage` call that has its reply.
+    pub fn take_usage(&mut self, call_id: CallId) -> Option<Vec<Usage>> {
+        self.clients.get_mut(&call_id)?.unread_usage.take()
     }
 
     /// Returns the result of a `List` call that has its reply.
@@ -331,6 +339,13 @@ impl Clients {
         }
         if client.is_closed {
             self.close_call(call_id);
+        }
+    }
+
+    pub fn handle_usage(&mut self, call_id: CallId, totals: Vec<Usage>) {
+        if let Some(client) = self.clients.get_mut(&call_id) {
+            client.unread_usage = Some(totals);
+            client.set_reply(Ok(None));
         }
     }
 

@@ -18,6 +18,7 @@ mod service;
 mod store;
 #[cfg(test)]
 mod tests;
+mod usage;
 
 pub use api::*;
 pub use epoch::*;
@@ -26,3 +27,4 @@ pub use options::RequestOptions;
 pub use service::RequestService;
 pub use store::StoreError;
 pub use store::sqlite::STORE_FORMAT_VERSION;
+pub use usage::{UnixDay, Usage, UsageAccount, UsageCounts, UsageFilter, format_day, parse_day};

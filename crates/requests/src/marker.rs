@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{NewRequest, Owner, RequestId};
 use crate::listing::RequestFilter;
 use crate::record::{Body, Phase, State, Update, Version, encode_value};
+use crate::usage::Usage;
 
 /// Bounds both lists of a marker, which must fit in a row.
 pub(crate) const MAX_MARKER_LIST_LENGTH: usize = 64;
@@ -22,7 +23,7 @@ pub(crate) type Condition = u64;
 /// The condition that every request meets.
 pub(crate) const ANY_REQUEST: Condition = 0;
 
-/// A marker never changes, and is replicated like a tombstone.
+/// A marker is replicated like a tombstone. Only `Usage` ever changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Marker {
     /// `parent_ids` are the epochs in the merged stores that no other epoch there follows.
@@ -30,6 +31,8 @@ pub(crate) enum Marker {
     /// Selects the requests of the epochs before `epoch_id` that meet all `conditions`, of which there is at least one,
     /// and whose `Body::get_binding_counter` is below `binding_limit`.
     Deletion { epoch_id: EpochId, conditions: Vec<Condition>, binding_limit: u64 },
+    /// The sum over the deleted requests of an account. See `crate::usage`.
+    Usage(Usage),
 }
 
 impl Marker {

@@ -10,6 +10,7 @@ use crate::listing::{ListingPage, RequestFilter};
 use crate::marker::Condition;
 use crate::record::{Update, Version};
 use crate::store::{StoreCommand, StoreReply};
+use crate::usage::{Usage, UsageFilter};
 
 pub(crate) const LEADER_RANK: usize = 0;
 
@@ -33,6 +34,8 @@ pub(crate) enum Operation {
     ExtendWindow {
         end_index: u32,
     },
+    /// Answered with `Message::Usage`. It ignores the call's request ID and owner.
+    ListUsage(UsageFilter),
     /// Answered with `Message::Listing`. It ignores the call's request ID and owner.
     List {
         filter: Arc<RequestFilter>,
@@ -99,6 +102,10 @@ pub(crate) enum Message {
     Listing {
         call_id: CallId,
         page: ListingPage,
+    },
+    Usage {
+        call_id: CallId,
+        totals: Vec<Usage>,
     },
     /// The events of one step for the streams of the destination node.
     Events(Vec<(CallId, Event)>),

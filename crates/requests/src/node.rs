@@ -197,6 +197,7 @@ impl Node {
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
             Message::Serve => self.clients.start_serving(self.now),
             Message::Reply { call_id, reply } => self.clients.handle_reply(call_id, reply),
+            Message::Usage { call_id, totals } => self.clients.handle_usage(call_id, totals),
             Message::Listing { call_id, page } => self.clients.handle_listing(call_id, page),
             Message::Events(events) => {
                 events.into_iter().for_each(|(call_id, event)| self.clients.handle_event(call_id, event));

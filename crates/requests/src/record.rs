@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{NewRequest, RequestError, RequestId, Token};
 use crate::marker::{EpochId, Marker};
+use crate::usage::Usage;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("postcard encodes every record and message type")
@@ -176,11 +177,13 @@ pub(crate) struct Update {
     /// The index of `tokens[0]`.
     pub first_index: u32,
     pub tokens: Vec<Token>,
+    /// With a tombstone from the leader, what the request has used. A merge copies the usage marker instead.
+    pub deleted_usage: Option<Box<Usage>>,
 }
 
 impl Update {
     pub fn from_state(id: RequestId, state: State) -> Self {
-        Self { id, state, age_ms: 0, body: None, first_index: 0, tokens: Vec::new() }
+        Self { id, state, age_ms: 0, body: None, first_index: 0, tokens: Vec::new(), deleted_usage: None }
     }
 
     pub fn get_end_index(&self) -> u32 {

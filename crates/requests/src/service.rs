@@ -29,6 +29,7 @@ use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
 use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
+use crate::usage::{Usage, UsageFilter};
 
 struct Connections {
     counter: u64,
@@ -345,6 +346,12 @@ impl RequestBackend for RequestService {
 
     fn get_outage_duration(&self) -> Duration {
         self.shared.lock_node().node.clients.get_outage_duration(self.shared.started_at.elapsed())
+    }
+
+    async fn list_usage(&self, filter: UsageFilter) -> Result<Vec<Usage>, RequestError> {
+        let operation = Operation::ListUsage(filter);
+        let (call, _) = self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await?;
+        self.shared.lock_node().node.clients.take_usage(call.call_id).ok_or(RequestError::Unavailable)
     }
 
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError> {

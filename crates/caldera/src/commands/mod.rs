@@ -16,6 +16,7 @@ mod requests;
 mod status;
 mod tokenize;
 mod up;
+mod usage;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -43,6 +44,8 @@ pub enum Command {
     /// List, cancel and delete saved requests by ID, owner or label. It shows no client text
     #[command(subcommand)]
     Requests(requests::RequestsCommand),
+    /// Show the requests and tokens of each owner and day
+    Usage(usage::UsageArguments),
     /// Write a cluster file and a bundle of certificates for each machine, and print the cabling list
     ///
     /// Without --node, it rebuilds the bundles from the cluster file in --output, which you may have edited.
@@ -82,6 +85,7 @@ impl Command {
             Self::Plan(arguments) => plan::run(&arguments),
             Self::Keys(arguments) => keys::run(arguments),
             Self::Requests(command) => block_on(requests::run(command)),
+            Self::Usage(arguments) => block_on(usage::run(arguments)),
             Self::Init(arguments) => init::run(arguments),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Doctor(arguments) => block_on(doctor::run(arguments)),

@@ -41,7 +41,7 @@ fn parse_id(text: &str) -> Result<RequestId> {
 }
 
 /// Key names are saved in lower case, and a gateway's users as they were sent.
-fn parse_owner(text: &str) -> Result<String> {
+pub(super) fn parse_owner(text: &str) -> Result<String> {
     let text = text.trim();
     ensure!(!text.is_empty(), "the owner is empty");
     let (key_name, user) = text.split_at(text.find('/').unwrap_or(text.len()));

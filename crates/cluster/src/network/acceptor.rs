@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::channel::run_channel;
 use super::membership::Membership;
 use super::operator::{answer_probe, diagnose_node};
-use super::saved_requests::answer_action;
+use super::saved_requests::{answer_action, answer_usage};
 use super::tls::{HANDSHAKE_TIMEOUT, leave_server_tls};
 use super::wire::{Hello, Purpose, Welcome, write_message};
 use crate::formation::{ChannelId, ChannelKind};
@@ -81,6 +81,7 @@ async fn handle_connection(
         Purpose::GetConfirmedApiKeys => write_message(&mut stream, &membership.get_confirmed_api_key_digest()).await?,
         Purpose::GrantWaiver(waiver) => write_message(&mut stream, &membership.grant_waiver(waiver)).await?,
         Purpose::Diagnose => write_message(&mut stream, &diagnose_node(&membership).await).await?,
+        Purpose::Usage => answer_usage(&mut stream, membership.local.get_requests()).await?,
         Purpose::SavedRequests => answer_action(&mut stream, membership.local.get_requests()).await?,
     }
     Ok(())
@@ -91,7 +92,9 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
     let Membership { config, rank, membership_entries, .. } = membership;
     let (name, peer_name) = (&config.nodes[*rank].name, &hello.name);
     let kind = match hello.purpose {
-        Purpose::GetStatus | Purpose::SetDraining(_) | Purpose::Diagnose | Purpose::SavedRequests => return Ok(()),
+        Purpose::GetStatus | Purpose::SetDraining(_) | Purpose::Diagnose | Purpose::SavedRequests | Purpose::Usage => {
+            return Ok(());
+        }
         Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys => return Ok(()),
         Purpose::Channel(kind) => kind,
         Purpose::Data { .. } | Purpose::Probe => ChannelKind::Cable,

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use caldera_requests::{RequestAction, RequestFilter, RequestListing};
+use caldera_requests::{RequestAction, RequestFilter, RequestListing, Usage, UsageFilter};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 pub use super::acceptor::describe_file_mismatch;
 use super::membership::Membership;
-use super::saved_requests::send_action;
+use super::saved_requests::send_query;
 pub use super::status_view::describe_identity_mismatch;
 use super::tls::{Credentials, Route, leave_client_tls};
 use super::wire::{Hello, NodeReport, Purpose, read_message};
@@ -126,7 +126,13 @@ impl OperatorClient {
         filter: &RequestFilter,
     ) -> Result<Vec<RequestListing>> {
         let rank = self.config.get_rank(&self.get_any_status().await?.reporting_node)?;
-        send_action(&mut self.connect_to_node(rank, Purpose::SavedRequests).await?, action, filter).await
+        send_query(&mut self.connect_to_node(rank, Purpose::SavedRequests).await?, &(action, filter)).await
+    }
+
+    /// It needs a serving group.
+    pub async fn list_usage(&self, filter: &UsageFilter) -> Result<Vec<Usage>> {
+        let rank = self.config.get_rank(&self.get_any_status().await?.reporting_node)?;
+        send_query(&mut self.connect_to_node(rank, Purpose::Usage).await?, filter).await
     }
 
     async fn send_request<T: DeserializeOwned>(

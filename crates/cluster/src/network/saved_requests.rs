@@ -1,29 +1,44 @@
 //! The operator's access to the saved requests of all owners. No answer has client text, or a label.
 
 use anyhow::{Result, anyhow};
-use caldera_requests::{RequestAction, RequestError, RequestFilter, RequestListing, RequestService, apply_action};
+use caldera_requests::{
+    RequestAction, RequestBackend, RequestError, RequestFilter, RequestListing, RequestService, Usage, UsageFilter,
+    apply_action,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::wire::{read_message, write_message};
 
-const LISTINGS_PER_MESSAGE: usize = 1024;
+const ITEMS_PER_MESSAGE: usize = 1024;
 
 /// An empty list follows the last part.
-type AnswerPart = Result<Vec<RequestListing>, RequestError>;
+type AnswerPart<T> = Result<Vec<T>, RequestError>;
 
-pub(super) async fn send_action(
+pub(super) async fn send_query<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    action: RequestAction,
-    filter: &RequestFilter,
-) -> Result<Vec<RequestListing>> {
-    write_message(stream, &(action, filter)).await?;
-    let mut listings = Vec::new();
+    query: &impl Serialize,
+) -> Result<Vec<T>> {
+    write_message(stream, query).await?;
+    let mut items = Vec::new();
     loop {
-        match read_message::<AnswerPart>(stream).await?.map_err(|error| anyhow!(error))? {
-            part if part.is_empty() => return Ok(listings),
-            part => listings.extend(part),
+        match read_message::<AnswerPart<T>>(stream).await?.map_err(|error| anyhow!(error))? {
+            part if part.is_empty() => return Ok(items),
+            part => items.extend(part),
         }
     }
+}
+
+async fn write_answer<T: Clone + Serialize>(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    answer: AnswerPart<T>,
+) -> Result<()> {
+    let Ok(items) = &answer else { return write_message(stream, &answer).await };
+    for part in items.chunks(ITEMS_PER_MESSAGE).chain([&[][..]]) {
+        write_message(stream, &AnswerPart::Ok(part.to_vec())).await?;
+    }
+    Ok(())
 }
 
 /// `requests` is `None` until the node has opened its store.
@@ -32,17 +47,22 @@ pub(super) async fn answer_action(
     requests: Option<RequestService>,
 ) -> Result<()> {
     let (action, filter): (RequestAction, RequestFilter) = read_message(stream).await?;
-    let result = async { apply_action(&requests.ok_or(RequestError::Unavailable)?, action, filter).await }.await;
-    let mut listings = match result {
-        Ok(listings) => listings,
-        Err(error) => return write_message(stream, &AnswerPart::Err(error)).await,
-    };
-    if action != RequestAction::List {
-        tracing::info!(?action, request_count = listings.len(), "the operator changed saved requests");
+    let mut answer: AnswerPart<RequestListing> =
+        async { apply_action(&requests.ok_or(RequestError::Unavailable)?, action, filter).await }.await;
+    if let Ok(listings) = &mut answer {
+        if action != RequestAction::List {
+            tracing::info!(?action, request_count = listings.len(), "the operator changed saved requests");
+        }
+        listings.iter_mut().for_each(|listing| listing.metadata.labels.clear());
     }
-    listings.iter_mut().for_each(|listing| listing.metadata.labels.clear());
-    for part in listings.chunks(LISTINGS_PER_MESSAGE).chain([&[][..]]) {
-        write_message(stream, &AnswerPart::Ok(part.to_vec())).await?;
-    }
-    Ok(())
+    write_answer(stream, answer).await
+}
+
+pub(super) async fn answer_usage(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    requests: Option<RequestService>,
+) -> Result<()> {
+    let filter: UsageFilter = read_message(stream).await?;
+    let answer: AnswerPart<Usage> = async { requests.ok_or(RequestError::Unavailable)?.list_usage(filter).await }.await;
+    write_answer(stream, answer).await
 }

@@ -45,6 +45,8 @@ pub enum Purpose {
     Diagnose,
     /// Continues as `saved_requests` defines.
     SavedRequests,
+    /// Likewise.
+    Usage,
     /// Answered with whether the node accepts it.
     GrantWaiver(Waiver),
     /// Answered with the digest of the API keys that all members have saved, if they have saved the same.

@@ -34,6 +34,10 @@ impl Leader {
     /// The call has passed the read barrier.
     pub(super) fn start_call(&mut self, call: RankCall) {
         match call.call.operation {
+            Operation::ListUsage(ref filter) => {
+                let command = StoreCommand::ListUsage(filter.clone());
+                self.query_store(Pending::ListUsage(call), command);
+            }
             Operation::Submit(_) => self.start_submission(call),
             Operation::List { .. } => self.start_listing(call),
             Operation::SaveDeletion(_) => self.save_deletion(call),
@@ -214,7 +218,10 @@ impl Leader {
                     self.write_phase(id, Phase::Interrupted { last_delivered_index: *last_delivered_index });
                 }
             }
-            Operation::List { .. } | Operation::ExtendWindow { .. } | Operation::SaveDeletion(_) => {
+            Operation::List { .. }
+            | Operation::ListUsage(_)
+            | Operation::ExtendWindow { .. }
+            | Operation::SaveDeletion(_) => {
                 unreachable!("these calls have no request")
             }
             Operation::Expire(version) if *version != entry.state.version => {}

@@ -11,6 +11,7 @@ use crate::api::{RequestError, RequestId, RequestInfo, RequestSnapshot, RequestS
 use crate::message::CallId;
 use crate::options::StopDetector;
 use crate::record::{Body, Phase, State, Update, Version};
+use crate::usage::{Usage, UsageAccount, UsageCounts};
 
 /// How a running request is treated in this epoch. See `isolation`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,6 +109,12 @@ impl Entry {
         let is_unfinished = matches!(self.state.phase, Phase::Running(_) | Phase::Interrupted { .. });
         let reason = self.tokens.last()?.finish.filter(|_| is_unfinished)?;
         Some(if self.state.is_cancelling { Phase::Failed(RequestError::Cancelled) } else { Phase::Completed(reason) })
+    }
+
+    pub fn get_usage(&self) -> Option<Usage> {
+        let request = &self.body.request;
+        let counts = UsageCounts::from_request(request.prompt.len() as u32, &self.state, self.tokens.len() as u32);
+        UsageAccount::from_request(request).map(|account| Usage { account, counts })
     }
 
     pub fn is_saved(&self) -> bool {

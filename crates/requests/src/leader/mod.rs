@@ -11,6 +11,7 @@ mod generation;
 mod isolation;
 mod read_barrier;
 mod release;
+mod saving;
 mod shortage;
 mod subscription;
 
@@ -34,10 +35,6 @@ use crate::store::{StoreCommand, StoreReply};
 /// Tokens are copied to the memory of the other nodes at this interval, which bounds the loss if the leader dies.
 const BACKUP_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Tokens are written to disk at this interval, which bounds the loss if all nodes die. It is long, and all nodes write
-/// at the same time, because disk work takes cores from the compute threads.
-const SAVE_INTERVAL: Duration = Duration::from_secs(10);
-
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 
 const MERGE_TICKET: u64 = 0;
@@ -58,6 +55,8 @@ enum Pending {
     FindKey([u8; 32]),
     FindDuplicate(RankCall),
     SaveDeletion { call: RankCall, awaited_count: usize },
+    SaveTokens { started_at: Duration, awaited_count: usize },
+    ListUsage(RankCall),
     InspectMarkers,
     ListExpired,
     ListErased,
@@ -136,7 +135,7 @@ impl Leader {
             full_rank: None,
             cached_ids: None,
             next_backup_at: now,
-            next_save_at: now + SAVE_INTERVAL,
+            next_save_at: now,
             next_expiry_at: now,
         };
         leader.apply_merge_action(action);
@@ -188,13 +187,7 @@ impl Leader {
         self.advance_trials();
         self.interrupt_overdue_requests();
         self.answer_cancel_calls();
-        if now >= self.next_save_at {
-            self.next_save_at = now + SAVE_INTERVAL;
-            let updates = self.take_unsaved_updates();
-            if !updates.is_empty() {
-                self.broadcast_command(BACKGROUND_TICKET, StoreCommand::Write(updates));
-            }
-        }
+        self.save_tokens_if_due();
         let entries = self.entries.values_mut().filter(|entry| !entry.is_backed_up());
         let backups: Vec<_> = entries.map(Entry::take_backup_update).collect();
         if !backups.is_empty() {
@@ -246,6 +239,15 @@ impl Leader {
             | (Pending::SaveDeletion { call, awaited_count: 1 }, StoreReply::Done) => self.send_reply(&call, Ok(None)),
             (Pending::SaveDeletion { call, awaited_count }, StoreReply::Done) => {
                 self.pending.insert(ticket, Pending::SaveDeletion { call, awaited_count: awaited_count - 1 });
+            }
+            (Pending::SaveTokens { started_at, awaited_count: 1 }, StoreReply::Done) => {
+                self.schedule_next_save(started_at)
+            }
+            (Pending::SaveTokens { started_at, awaited_count }, StoreReply::Done) => {
+                self.pending.insert(ticket, Pending::SaveTokens { started_at, awaited_count: awaited_count - 1 });
+            }
+            (Pending::ListUsage(RankCall { rank, call }), StoreReply::Usage(totals)) => {
+                self.outbox.push((rank, Message::Usage { call_id: call.call_id, totals }));
             }
             (Pending::InspectMarkers, StoreReply::Markers { deleted_ids, latest_epoch_ids }) => {
                 self.confirm_running_requests(&deleted_ids, latest_epoch_ids);
@@ -363,6 +365,7 @@ impl Leader {
         let (counter, retention, mut updates) = (self.counter, self.settings.options.retention, Vec::new());
         for (id, phase) in phases {
             let entry = self.get_entry(id);
+            let deleted_usage = (phase == Phase::Deleted).then(|| entry.get_usage()).flatten().map(Box::new);
             if phase == Phase::Deleted {
                 entry.deleted_binding_counter = entry.body.get_binding_counter(&entry.state);
                 entry.state = State::TOMBSTONE;
@@ -375,7 +378,7 @@ impl Leader {
                 entry.state.release_limit = entry.compute_release_limit();
                 entry.state.increment_version(counter);
             }
-            updates.push(entry.take_unsaved_update());
+            updates.push(Update { deleted_usage, ..entry.take_unsaved_update() });
             if !entry.state.is_running() {
                 self.stop_generation(id);
                 self.release_suspect(id);

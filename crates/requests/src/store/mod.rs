@@ -28,6 +28,7 @@ use self::markers::EpochGraph;
 use crate::api::{RequestId, Token};
 use crate::marker::{EpochId, Marker};
 use crate::record::{Body, Phase, Summary, Update, encode_value};
+use crate::usage::{Usage, UsageAccount, UsageCounts, UsageFilter, UsageTotals};
 
 /// Records are grouped by the leading bits of their IDs, and formation lists only buckets whose digests differ.
 pub(crate) const BUCKET_BIT_COUNT: u32 = 10;
@@ -106,6 +107,8 @@ pub(crate) enum StoreCommand {
     },
     /// Returns `Ids` with those that are deleted or unknown.
     ListErased(Vec<RequestId>),
+    /// Returns `Usage`.
+    ListUsage(UsageFilter),
     SaveClock,
     Image(ImageCommand),
 }
@@ -152,6 +155,7 @@ pub(crate) enum StoreReply {
     Records(Vec<Update>),
     Key(Option<RequestId>),
     Ids(Vec<RequestId>),
+    Usage(Vec<Usage>),
     Markers {
         /// The running requests that a saved deletion selects.
         deleted_ids: Vec<RequestId>,
@@ -174,11 +178,24 @@ pub(crate) struct Row {
     /// The number of frames that hold the body and the tokens in this store.
     part_count: u32,
     lookup_keys: Vec<LookupKey>,
+    /// With the prompt's token count, so that the totals need no body.
+    usage_account: Option<(UsageAccount, u32)>,
 }
 
 impl Row {
     fn from_summary(summary: Summary) -> Self {
-        Self { summary, ended_at_ms: None, part_count: 0, lookup_keys: Vec::new() }
+        Self { summary, ended_at_ms: None, part_count: 0, lookup_keys: Vec::new(), usage_account: None }
+    }
+
+    fn get_usage(&self) -> Option<Usage> {
+        if let Phase::Marker(Marker::Usage(usage)) = &self.summary.state.phase {
+            return Some(usage.clone());
+        }
+        let (account, prompt_token_count) = self.usage_account.clone()?;
+        Some(Usage {
+            account,
+            counts: UsageCounts::from_request(prompt_token_count, &self.summary.state, self.summary.token_count),
+        })
     }
 
     fn get_age_ms(&self, clock_ms: i64) -> u64 {
@@ -250,6 +267,7 @@ struct RowIndex {
     lookup_digests: LookupDigests,
     running_ids: BTreeSet<RequestId>,
     epochs: EpochGraph,
+    usage_totals: UsageTotals,
     /// By bucket, a lower bound of `Row::ended_at_ms`.
     earliest_ends_ms: BTreeMap<usize, i64>,
 }
@@ -259,6 +277,7 @@ impl RowIndex {
         let (id, bucket) = (row.summary.id, get_bucket(row.summary.id));
         self.digests[bucket] ^= hash_summary(&row.summary);
         self.lookup_digests.toggle_row(row);
+        row.get_usage().into_iter().for_each(|usage| self.usage_totals.update_total(usage, u64::wrapping_add));
         if row.summary.state.is_running() {
             self.running_ids.insert(id);
         }
@@ -275,6 +294,7 @@ impl RowIndex {
         self.digests[get_bucket(row.summary.id)] ^= hash_summary(&row.summary);
         self.lookup_digests.toggle_row(row);
         self.running_ids.remove(&row.summary.id);
+        row.get_usage().into_iter().for_each(|usage| self.usage_totals.update_total(usage, u64::wrapping_sub));
     }
 }
 
@@ -303,6 +323,7 @@ impl<D: Database> Store<D> {
             lookup_digests: LookupDigests::default(),
             running_ids: BTreeSet::new(),
             epochs: EpochGraph::default(),
+            usage_totals: UsageTotals::default(),
             earliest_ends_ms: BTreeMap::new(),
         };
         let (mut store, mut id_checksum) = (Self { database, metadata, index, is_dirty: false }, 0u64);
@@ -436,6 +457,9 @@ impl<D: Database> Store<D> {
                 }
                 return Ok(StoreReply::Ids(erased_ids));
             }
+            StoreCommand::ListUsage(filter) => {
+                return Ok(StoreReply::Usage(self.index.usage_totals.list_totals(filter)));
+            }
             StoreCommand::CheckSpace => {
                 return Ok(StoreReply::Space { is_nearly_full: self.database.is_nearly_full()? });
             }
@@ -485,20 +509,33 @@ impl<D: Database> Store<D> {
         if row.summary.state.is_deleted() {
             previous.iter().try_for_each(|previous| self.database.erase_content(previous))?;
             row.lookup_keys = list_marker_keys(&row.summary.state.phase);
+            update.deleted_usage.iter().try_for_each(|usage| self.add_deleted_usage(usage))?;
         } else {
             // The earlier part is missing only if this store has just replaced a corrupt one, which ends the epoch.
             let Some(known_count) = stored_count.checked_sub(update.first_index) else { return Ok(()) };
-            (row.part_count, row.lookup_keys) = match (&previous, &update.body) {
-                (Some(previous), _) => (previous.part_count, previous.lookup_keys.clone()),
-                (None, Some(body)) => (self.database.write_body(id, body)?, list_lookup_keys(body)),
+            match (&previous, &update.body) {
+                (Some(previous), _) => row = Row { summary: row.summary, ..previous.clone() },
+                (None, Some(body)) => {
+                    (row.part_count, row.lookup_keys) = (self.database.write_body(id, body)?, list_lookup_keys(body));
+                    row.usage_account =
+                        UsageAccount::from_request(&body.request).zip(Some(body.request.prompt.len() as u32));
+                }
                 (None, None) => return Ok(()),
-            };
+            }
             if row.summary.token_count > stored_count {
                 row.part_count +=
                     self.database.append_tokens(id, stored_count, &update.tokens[known_count as usize..])?;
             }
         }
         self.replace_row(previous.as_ref(), row, update.age_ms)
+    }
+
+    /// All stores of an epoch are equal, so each computes the same marker.
+    fn add_deleted_usage(&mut self, usage: &Usage) -> StoreResult<()> {
+        let previous = self.read_row(usage.account.get_marker_id())?.and_then(|row| row.get_usage());
+        let counts =
+            previous.map_or(usage.counts, |previous| previous.counts.combine_with(usage.counts, u64::wrapping_add));
+        self.apply_update(&Usage { account: usage.account.clone(), counts }.into_marker_update())
     }
 
     /// Sets `row.ended_at_ms`, and updates the index.

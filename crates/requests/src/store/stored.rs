@@ -20,6 +20,7 @@ use super::{Metadata, Row, StoreError, StoreResult};
 use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata, Token};
 use crate::marker::{Condition, EpochId, Marker};
 use crate::record::{Body, Fingerprint, Phase, State, Summary, Suspicion, Version};
+use crate::usage::{UnixDay, Usage, UsageAccount, UsageCounts};
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
@@ -48,6 +49,7 @@ macro_rules! define_optional {
 
 define_optional!(optional_idempotency, Idempotency, "StoredIdempotency");
 define_optional!(optional_finish_reason, FinishReason, "StoredFinishReason");
+define_optional!(optional_account, UsageAccount, "StoredUsageAccount");
 define_optional!(optional_logprobs, TokenLogprobs, "StoredLogprobs");
 
 #[derive(Serialize, Deserialize)]
@@ -271,6 +273,34 @@ enum StoredPhase {
 enum StoredMarker {
     Epoch { id: EpochId, parent_ids: Vec<EpochId> },
     Deletion { epoch_id: EpochId, conditions: Vec<Condition>, binding_limit: u64 },
+    Usage(#[serde(with = "StoredUsage")] Usage),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Usage", deny_unknown_fields)]
+struct StoredUsage {
+    #[serde(with = "StoredUsageAccount")]
+    account: UsageAccount,
+    #[serde(with = "StoredUsageCounts")]
+    counts: UsageCounts,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "UsageAccount", deny_unknown_fields)]
+struct StoredUsageAccount {
+    day: UnixDay,
+    key_name: String,
+    #[serde(with = "serde_bytes")]
+    owner_hash: [u8; 32],
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "UsageCounts", deny_unknown_fields)]
+struct StoredUsageCounts {
+    request_count: u64,
+    prompt_token_count: u64,
+    cached_token_count: u64,
+    output_token_count: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -302,6 +332,10 @@ struct StoredRow<'a> {
     part_count: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     lookup_keys: Cow<'a, [LookupKey]>,
+    #[serde(with = "optional_account", default, skip_serializing_if = "is_default")]
+    account: Option<UsageAccount>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    prompt_token_count: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -351,17 +385,20 @@ pub fn decode_tokens(id: RequestId, bytes: &[u8]) -> StoreResult<Vec<Token>> {
 
 /// Returns the `data` column.
 pub fn encode_row(
-    Row { summary: Summary { id, state, token_count }, ended_at_ms, part_count, lookup_keys }: &Row,
+    Row { summary: Summary { id, state, token_count }, ended_at_ms, part_count, lookup_keys, usage_account }: &Row,
 ) -> Vec<u8> {
     if state.phase == Phase::Deleted {
         return Frame { kind: FrameKind::Tombstone, key: &id.0, payload: &[] }.encode_data();
     }
+    let (account, prompt_token_count) = usage_account.clone().unzip();
     let payload = encode_named(&StoredRow {
         state: state.clone(),
         token_count: *token_count,
         ended_at_ms: *ended_at_ms,
         part_count: *part_count,
         lookup_keys: lookup_keys.into(),
+        account,
+        prompt_token_count: prompt_token_count.unwrap_or(0),
     });
     debug_assert!(payload.len() <= MAX_ROW_BYTE_COUNT, "a scan cannot find a row of {} bytes", payload.len());
     Frame { kind: FrameKind::Row, key: &id.0, payload: &payload }.encode_data()
@@ -372,10 +409,16 @@ pub fn decode_row(frame: Frame) -> StoreResult<Row> {
     match frame.kind {
         FrameKind::Tombstone => Ok(Row::from_summary(Summary { id, state: State::TOMBSTONE, token_count: 0 })),
         FrameKind::Row => {
-            let StoredRow { state, token_count, ended_at_ms, part_count, lookup_keys } =
+            let StoredRow { state, token_count, ended_at_ms, part_count, lookup_keys, account, prompt_token_count } =
                 decode_named(frame.payload, || format!("the state of {id}"))?;
             let summary = Summary { id, state, token_count };
-            Ok(Row { summary, ended_at_ms, part_count, lookup_keys: lookup_keys.into_owned() })
+            Ok(Row {
+                summary,
+                ended_at_ms,
+                part_count,
+                lookup_keys: lookup_keys.into_owned(),
+                usage_account: account.zip(Some(prompt_token_count)),
+            })
         }
         _ => Err(StoreError::Corrupt(format!("the row of {id} holds a value of another table"))),
     }

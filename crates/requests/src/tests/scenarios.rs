@@ -170,16 +170,22 @@ fn regenerated_token_that_differs_ends_the_stream() {
 
 #[test]
 fn tokens_survive_the_leader_in_memory_and_all_nodes_on_disk() {
-    let mut group = Group::start(3);
-    let (id, _) = group.submit_request(0, create_request(1, 2000)).unwrap();
-    group.run_steps(100);
-    assert!(group.get_disk(1).tokens.is_empty(), "tokens in progress are written before the save interval");
-    group.restart_node(0, Some(Disk::default()));
-    group.form_epoch();
-    assert!(group.get_snapshot(id).unwrap().tokens.len() >= 90);
-    group.run_steps(450);
-    restart_all_nodes(&mut group);
-    assert!(group.get_snapshot(id).unwrap().tokens.len() >= 490);
+    // Backups are 13 steps apart, and saves 26.
+    for step_count in 100..126 {
+        for (has_all_nodes_failed, max_lost_count) in [(false, 13), (true, 26)] {
+            let mut group = Group::start(3);
+            let (id, _) = group.submit_request(0, create_request(1, 2000)).unwrap();
+            group.run_steps(step_count);
+            if has_all_nodes_failed {
+                restart_all_nodes(&mut group);
+            } else {
+                group.restart_node(0, Some(Disk::default()));
+                group.form_epoch();
+            }
+            let token_count = group.get_snapshot(id).unwrap().tokens.len() as u32;
+            assert!(token_count + max_lost_count >= step_count, "{token_count} tokens after {step_count} steps");
+        }
+    }
 }
 
 #[test]
@@ -495,7 +501,10 @@ fn cancellation_keeps_every_delivered_token_after_crashes() {
             }
             group.form_epoch();
             let call = group.start_call(1, id, OWNER, Operation::Cancel, None).unwrap();
-            group.run_steps(95);
+            // At least 64 tokens remain below the release limit, and the reply is due after 2 s.
+            group.run_steps(55);
+            group.advance_clock(Duration::from_secs(1));
+            group.deliver_all();
             assert_eq!(group.poll_reply(call).unwrap().unwrap().unwrap().status, RequestStatus::Cancelling);
             restart_all_nodes(&mut group);
             group.run_steps(3000);

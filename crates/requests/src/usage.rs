@@ -1,0 +1,126 @@
+//! Tokens for each owner and day. See journal/usage.md.
+//!
+//! A total is the sum over the saved requests, plus one marker for the deleted ones. The write that deletes a request
+//! moves its counts into the marker, so no crash, retry or replay counts a token twice.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use jiff::Span;
+use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{NewRequest, Owner, RequestId};
+use crate::marker::Marker;
+use crate::record::{Phase, State, Update, Version};
+
+const SECONDS_PER_DAY: u64 = 86_400;
+
+/// Days since 1970-01-01, in UTC.
+pub type UnixDay = u32;
+
+const FIRST_DATE: Date = Date::constant(1970, 1, 1);
+
+/// Returns `None` unless `text` is a date from 1970 on, as YYYY-MM-DD.
+pub fn parse_day(text: &str) -> Option<UnixDay> {
+    (Date::strptime("%F", text.trim()).ok()? - FIRST_DATE).get_days().try_into().ok()
+}
+
+pub fn format_day(day: UnixDay) -> String {
+    Span::new().try_days(day).map_or(Date::MAX, |span| FIRST_DATE.saturating_add(span)).to_string()
+}
+
+/// A request counts on the day on which it was created.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UsageAccount {
+    pub day: UnixDay,
+    /// Empty for requests without a key.
+    pub key_name: String,
+    pub owner_hash: [u8; 32],
+}
+
+impl UsageAccount {
+    /// Returns `None` for a request of store format 1 or 2, which has no creation time.
+    pub(crate) fn from_request(request: &NewRequest) -> Option<Self> {
+        let (day, key_name) = (request.metadata.created_unix_s / SECONDS_PER_DAY, request.metadata.key_name.clone());
+        (day > 0).then_some(Self { day: day as UnixDay, key_name, owner_hash: request.owner.0 })
+    }
+
+    pub(crate) fn get_marker_id(&self) -> RequestId {
+        let hash = blake3::keyed_hash(&self.owner_hash, &[&self.day.to_le_bytes(), self.key_name.as_bytes()].concat());
+        RequestId(*hash.as_bytes().first_chunk().expect("32 bytes hold 16"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsageCounts {
+    pub request_count: u64,
+    pub prompt_token_count: u64,
+    /// The part of the prompts that the prefix cache supplied.
+    pub cached_token_count: u64,
+    pub output_token_count: u64,
+}
+
+impl UsageCounts {
+    pub(crate) fn from_request(prompt_token_count: u32, state: &State, output_token_count: u32) -> Self {
+        Self {
+            request_count: 1,
+            prompt_token_count: prompt_token_count.into(),
+            cached_token_count: state.cached_token_count.unwrap_or(0).into(),
+            output_token_count: output_token_count.into(),
+        }
+    }
+
+    /// Applies `operator` to each pair of counts.
+    pub(crate) fn combine_with(self, other: Self, operator: fn(u64, u64) -> u64) -> Self {
+        Self {
+            request_count: operator(self.request_count, other.request_count),
+            prompt_token_count: operator(self.prompt_token_count, other.prompt_token_count),
+            cached_token_count: operator(self.cached_token_count, other.cached_token_count),
+            output_token_count: operator(self.output_token_count, other.output_token_count),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub account: UsageAccount,
+    pub counts: UsageCounts,
+}
+
+impl Usage {
+    /// Returns the marker of an account's deleted requests. Its counts only grow, so they are its version.
+    pub(crate) fn into_marker_update(self) -> Update {
+        let UsageCounts { request_count, prompt_token_count, output_token_count, .. } = self.counts;
+        let version = Version { epoch_counter: request_count, sequence: prompt_token_count + output_token_count };
+        Update::from_state(self.account.get_marker_id(), State::new(version, Phase::Marker(Marker::Usage(self))))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct UsageFilter {
+    pub owner: Option<Owner>,
+    pub days: RangeInclusive<UnixDay>,
+}
+
+/// The totals of one store.
+#[derive(Default)]
+#[cfg_attr(test, derive(Clone, Serialize))]
+pub(crate) struct UsageTotals(BTreeMap<UsageAccount, UsageCounts>);
+
+impl UsageTotals {
+    /// `operator` adds or subtracts.
+    pub fn update_total(&mut self, Usage { account, counts }: Usage, operator: fn(u64, u64) -> u64) {
+        let total = self.0.entry(account).or_default();
+        *total = total.combine_with(counts, operator);
+    }
+
+    /// Returns the totals by day, and then by key name.
+    pub fn list_totals(&self, filter: &UsageFilter) -> Vec<Usage> {
+        let is_selected = |(account, counts): &(&UsageAccount, &UsageCounts)| {
+            let has_owner = filter.owner.is_none_or(|owner| owner.0 == account.owner_hash);
+            has_owner && filter.days.contains(&account.day) && counts.request_count > 0
+        };
+        self.0.iter().filter(is_selected).map(|(account, &counts)| Usage { account: account.clone(), counts }).collect()
+    }
+}
