@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from history import Call, Fault, History
-from measurements import Timeline, group_calls, merge_tokens
+from measurements import Timeline, group_calls, list_unaffected_ranks, merge_tokens
 from node_group import RANKS
 from resources import measure_parts
 
@@ -12,6 +12,8 @@ HALT_LIMIT_S = 2.0
 SHORT_PAUSE_S = 0.2
 PAUSE_GAP_LIMIT_S = 0.3
 RESTART_LIMIT_S = 3.0
+FAILOVER_LIMIT_S = 3.0
+REJOIN_LIMIT_S = 1.0
 # A process that lives this long is checked for growth, from the third sixth of its life to the last.
 SOAK_DURATION_S = 1750.0
 MEMORY_GROWTH_LIMIT_BYTES = 512 << 10
@@ -19,6 +21,8 @@ DESCRIPTOR_GROWTH_LIMIT = 2
 # Besides the tombstones. The file keeps the size of its fullest moment, so a peak of live requests raises it.
 STORE_GROWTH_LIMIT_BYTES = 256 << 10
 TOMBSTONE_LIMIT_BYTES = 32
+# Each epoch leaves a marker, and so does each deletion of a request that has an idempotency key.
+MARKER_LIMIT_BYTES = 256
 
 
 class Violation(NamedTuple):
@@ -117,6 +121,22 @@ def check_outage(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
             yield Violation("late_refusal", f"{describe_call(call)} received {call.status} during {name}")
 
 
+def check_failover(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
+    """All unaffected nodes serve by the end of the fault. Of the affected nodes, at least one refuses or is down."""
+    name = describe_fault(fault)
+    for rank in list_unaffected_ranks(fault):
+        probes = timeline.list_probes(fault, rank)
+        if not any(call.status == 200 and call.sent_at > fault.started_at + HALT_LIMIT_S for call in probes):
+            yield Violation("no_failover", f"rank {rank} accepted no request during {name}")
+    answering_ranks = {
+        call.rank
+        for call in timeline.calls
+        if call.status != 503 and fault.started_at + HALT_LIMIT_S < (call.answered_at or 0) < fault.healed_at
+    }
+    if answering_ranks >= set(fault.affected_ranks):
+        yield Violation("split_group", f"ranks {fault.affected_ranks} all answered calls during {name}")
+
+
 def check_harmless_fault(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
     name = describe_fault(fault)
     if fault.epoch_after != fault.epoch_before:
@@ -133,6 +153,11 @@ def check_speed(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
         gap_s = SHORT_PAUSE_S + timeline.get_pause_overhead_s(fault)
         if gap_s > PAUSE_GAP_LIMIT_S:
             yield Violation("long_gap", f"{describe_fault(fault)} caused a gap of {gap_s:.3f} s")
+    elif fault.effect == "failover":
+        if (gap_s := timeline.get_failover_s(fault)) > FAILOVER_LIMIT_S:
+            yield Violation("slow_failover", f"{describe_fault(fault)} caused a gap of {gap_s:.3f} s")
+        if (gap_s := timeline.get_rejoin_s(fault)) > REJOIN_LIMIT_S:
+            yield Violation("slow_rejoin", f"the end of {describe_fault(fault)} caused a gap of {gap_s:.3f} s")
     elif fault.effect == "restart" and fault.settled_at:
         resume_s = fault.healed_at - fault.started_at + timeline.get_resume_s(fault)
         if resume_s > RESTART_LIMIT_S:
@@ -147,6 +172,7 @@ def check_growth(history: History) -> Iterator[Violation]:
         return
     first, last = parts[2], parts[-1]
     store_limit = STORE_GROWTH_LIMIT_BYTES + TOMBSTONE_LIMIT_BYTES * (last.request_count - first.request_count)
+    store_limit += MARKER_LIMIT_BYTES * (last.marker_count - first.marker_count)
     for rule, growth, limit in [
         ("memory_growth", last.resident_bytes.floor - first.resident_bytes.floor, MEMORY_GROWTH_LIMIT_BYTES),
         ("descriptor_growth", last.descriptors.floor - first.descriptors.floor, DESCRIPTOR_GROWTH_LIMIT),
@@ -167,6 +193,8 @@ def check_history(history: History, has_speed_limits: bool = True) -> list[Viola
     for fault in history.faults:
         if fault.effect == "outage":
             violations += check_outage(fault, timeline)
+        elif fault.effect == "failover":
+            violations += check_failover(fault, timeline)
         elif fault.effect == "harmless":
             violations += check_harmless_fault(fault, timeline)
         if has_speed_limits:

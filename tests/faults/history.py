@@ -39,11 +39,15 @@ class Call:
     request_status: str | None = None
 
 
+# `outage`: lasts beyond the halt limit. `restart`: the node restarts at once. `harmless`: must end no epoch.
+# `failover`: the other nodes must serve without one of `Fault.affected_ranks`.
+Effect = Literal["outage", "restart", "harmless", "failover"]
+
+
 @dataclass
 class Fault:
     kind: str
-    # `outage`: lasts beyond the halt limit. `restart`: the node restarts at once. `harmless`: must end no epoch.
-    effect: Literal["outage", "restart", "harmless"]
+    effect: Effect
     description: str
     started_at: float
     healed_at: float = 0.0
@@ -55,6 +59,8 @@ class Fault:
     settled_at: float | None = None
     epoch_before: int | None = None
     epoch_after: int | None = None
+    # The node that failed, or the two ends of a connection that failed.
+    affected_ranks: list[int] = field(default_factory=list)
 
 
 @dataclass

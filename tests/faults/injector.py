@@ -6,30 +6,31 @@ import functools
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from typing import Literal
 
-from checker import HALT_LIMIT_S, SHORT_PAUSE_S
+from checker import FAILOVER_LIMIT_S, HALT_LIMIT_S, SHORT_PAUSE_S
 from client import Client
-from history import Fault, write_entry
+from history import Effect, Fault, write_entry
 from load import TOKEN_IDS, Load, Request, create_body
 from node_group import RANKS, NodeGroup, kill_processes
 from proxy import Link
 
 # An outage lasts beyond the halt limit, so that a late token or acknowledgement would be recorded.
 OUTAGE_S = HALT_LIMIT_S + 0.4
+FAILOVER_S = FAILOVER_LIMIT_S + 0.4
 LONG_PAUSE_S = 10.0
+MAX_READMISSION_DELAY_S = 300.0
 RECOVERY_TIMEOUT_S = 60.0
 LONG_PROMPT_TOKEN_COUNT = 4000
 CANCELLED_REQUEST_COUNT = 3
 
 
 @contextlib.asynccontextmanager
-async def limit_time(description: str) -> AsyncIterator[None]:
+async def limit_time(description: str, timeout_s: float = RECOVERY_TIMEOUT_S) -> AsyncIterator[None]:
     try:
-        async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             yield
     except TimeoutError:
-        raise TimeoutError(f"waited {RECOVERY_TIMEOUT_S} s until {description}") from None
+        raise TimeoutError(f"waited {timeout_s} s until {description}") from None
 
 
 class Injector:
@@ -66,14 +67,32 @@ class Injector:
             "empty_disk": self.inject_empty_disk,
             "seven_empty_disks": self.inject_seven_empty_disks,
             "old_disk": self.inject_old_disk,
+            "seven_stale_disks_without_eighth": self.inject_stale_disks_without_eighth,
             "duplicate_process": self.inject_duplicate_process,
+            "isolate_leader": functools.partial(self.inject_partition, [0]),
+            "isolate_worker": lambda: self.inject_partition([self.generator.choice(RANKS[1:])]),
+            "partition_4_4": lambda: self.inject_partition(self.generator.sample(RANKS, len(RANKS) // 2)),
+            "kill_in_turn": self.inject_kills_in_turn,
         }
+        # The outcome of the first two depends on timing, and in the others the heartbeats keep the full group valid.
+        unpredictable_kinds = [
+            "kill_during_recovery",
+            "kill_during_catch_up",
+            "stall_inside_frame",
+            "close_inside_frame",
+        ]
+        for kind in unpredictable_kinds if group.permits_reduced_groups() else ["kill_in_turn"]:
+            del self.methods[kind]
         if surviving_rank == 0:
             del self.methods["kill_leader"]
+        if surviving_rank is not None:
+            del self.methods["seven_stale_disks_without_eighth"]
 
     async def inject_fault(self, kind: str, seed: float) -> None:
         self.kind, self.generator = kind, random.Random(seed)
         await asyncio.sleep(self.generator.uniform(0.1, 0.7))
+        if self.group.permits_reduced_groups():
+            await self.wait_until_covered()
         self.epoch = await self.fetch_epoch()
         try:
             await self.methods[kind]()
@@ -89,8 +108,14 @@ class Injector:
         return epoch
 
     async def wait_until_serving(self) -> None:
-        async with limit_time("all nodes serve"):
+        delay_s = MAX_READMISSION_DELAY_S if self.group.permits_reduced_groups() else 0.0
+        async with limit_time("all nodes serve", RECOVERY_TIMEOUT_S + delay_s):
             while not all(await asyncio.gather(*map(self.client.is_healthy, RANKS))):
+                await asyncio.sleep(0.02)
+
+    async def wait_until_covered(self) -> None:
+        async with limit_time("any node can be lost"):
+            while (await self.client.fetch_cluster_status(0)).get("covered_ranks") != list(RANKS):
                 await asyncio.sleep(0.02)
 
     async def wait_until_requests_advance(self) -> None:
@@ -110,14 +135,22 @@ class Injector:
     @contextlib.asynccontextmanager
     async def record_fault(
         self,
-        effect: Literal["outage", "restart", "harmless"],
+        effect: Effect,
         description: str,
         killed_ranks: Iterable[int] = (),
         paused_ranks: Iterable[int] = (),
+        cut_ranks: Iterable[int] = (),
     ) -> AsyncIterator[None]:
-        """The body starts the fault and waits. The caller must heal it directly after the body."""
+        """The body starts the fault and waits. The caller must heal it directly after the body.
+
+        The others can serve without any one of `cut_ranks`.
+        """
         fault = Fault(self.kind, effect, description, time.monotonic(), epoch_before=self.epoch)
         fault.killed_ranks, fault.paused_ranks = list(killed_ranks), list(paused_ranks)
+        down_ranks = fault.killed_ranks + fault.paused_ranks
+        fault.affected_ranks = down_ranks if len(down_ranks) == 1 else list(cut_ranks)
+        if effect == "outage" and fault.affected_ranks and self.group.permits_reduced_groups():
+            fault.effect = "failover"
         self.faults.append(fault)
         try:
             yield
@@ -126,7 +159,7 @@ class Injector:
 
     async def probe_outage(self, duration_s: float = OUTAGE_S) -> None:
         fault = self.faults[-1]
-        deadline = fault.started_at + duration_s
+        deadline = fault.started_at + max(duration_s, FAILOVER_S if fault.effect == "failover" else 0.0)
         ranks = [rank for rank in RANKS if rank not in fault.killed_ranks + fault.paused_ranks]
         probes = [self.load.probe_node(rank, deadline) for rank in ranks]
         await asyncio.gather(asyncio.sleep(deadline - time.monotonic()), *probes)
@@ -230,7 +263,9 @@ class Injector:
 
     async def cut_links(self, links: list[Link], source_ranks: Iterable[int]) -> None:
         source_ranks = sorted(source_ranks)
-        async with self.record_fault("outage", f"from ranks {source_ranks} on {[link.ranks for link in links]}"):
+        description = f"from ranks {source_ranks} on {[link.ranks for link in links]}"
+        cut_ranks = set.intersection(*(set(link.ranks) for link in links))
+        async with self.record_fault("outage", description, cut_ranks=cut_ranks):
             for link in links:
                 link.cut(source_ranks)
             await self.probe_outage()
@@ -247,6 +282,45 @@ class Injector:
         sides = self.generator.choice([(ranks[:1], ranks[1:2]), (ranks[:1], ranks[1:]), (ranks[:4], ranks[4:])])
         links = [link for link in self.group.control_links if all(set(link.ranks) & set(side) for side in sides)]
         await self.cut_links(links, [rank for side in self.generator.sample(sides, direction_count) for rank in side])
+
+    async def inject_partition(self, side: list[int]) -> None:
+        """Cuts every cable and control connection between `side` and the other nodes."""
+        links = self.group.cables + self.group.control_links
+        await self.cut_links([link for link in links if len(set(link.ranks) & set(side)) == 1], RANKS)
+
+    async def inject_failover_command(self) -> None:
+        rank = self.choose_rank()
+        await self.wait_until_covered()
+        async with self.record_fault("outage", f"rank {rank}", killed_ranks=[rank]):
+            await asyncio.gather(self.group.kill_nodes([rank]), self.probe_outage())
+        # The node stays dead. The gaps of the last part must not include the outage.
+        async with self.record_fault("restart", f"rank {rank}", killed_ranks=[rank]):
+            await self.group.run_failover(rank)
+            await self.wait_until_requests_advance()
+        async with self.record_fault("failover", f"rank {rank}", killed_ranks=[rank]):
+            await self.probe_outage()
+        self.group.start_nodes([rank])
+
+    async def inject_kills_in_turn(self) -> None:
+        """A second node dies as soon as the first has returned, so consecutive groups lack different nodes."""
+        first_rank, second_rank = self.generator.sample(self.killable_ranks, 2)
+        await self.inject_kill([first_rank])
+        await self.wait_until_serving()
+        self.faults[-1].serving_at = time.monotonic()
+        await self.wait_until_covered()
+        await self.inject_kill([second_rank])
+
+    async def inject_stale_disks_without_eighth(self) -> None:
+        """All nodes die. Seven return on empty or old disks, and must refuse until the eighth has returned too."""
+        *ranks, eighth_rank = self.generator.sample(RANKS, len(RANKS))
+        async with self.record_fault("outage", "all ranks", killed_ranks=RANKS):
+            await self.group.kill_nodes(RANKS)
+            for rank in ranks:
+                has_snapshot = self.group.get_snapshot_directory(rank).exists()
+                await (self.group.restore_snapshot if has_snapshot else self.group.erase_disk)(rank)
+            self.group.start_nodes(ranks)
+            await asyncio.sleep(2 * OUTAGE_S)
+        self.group.start_nodes([eighth_rank])
 
     async def inject_frame_cut(self, closes_connection: bool) -> None:
         # A schedule need not use every cable.

@@ -6,8 +6,15 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from history import Call, Fault, History, Token
+from node_group import RANKS
 
 REPLAY_DURATION_S = 0.05
+# An epoch has ended by this time after a fault.
+DETECTION_S = 2.0
+
+
+def list_unaffected_ranks(fault: Fault) -> list[int]:
+    return [rank for rank in RANKS if rank not in fault.affected_ranks]
 
 
 def group_calls(history: History) -> dict[str, list[Call]]:
@@ -28,8 +35,8 @@ def merge_tokens(calls: list[Call]) -> list[Token]:
     return sorted(tokens.values())
 
 
-def list_stream_gaps(calls: list[Call]) -> Iterator[tuple[float, float]]:
-    """Yields the intervals between the tokens of each connection of one request.
+def list_stream_gaps(calls: list[Call]) -> Iterator[tuple[int, float, float]]:
+    """Yields the rank and the intervals between the tokens of each connection of one request.
 
     A request that its client interrupted is replayed and then queued again. That wait is a first-token time, not a gap.
     """
@@ -38,7 +45,7 @@ def list_stream_gaps(calls: list[Call]) -> Iterator[tuple[float, float]]:
         times = [token.received_at for token in call.tokens]
         if is_interrupted and call.answered_at:
             times = [time for time in times if time > call.answered_at + REPLAY_DURATION_S]
-        yield from itertools.pairwise(times)
+        yield from ((call.rank, start, end) for start, end in itertools.pairwise(times))
         is_interrupted = call.ending == "closed"
 
 
@@ -84,13 +91,26 @@ class Timeline:
                 resumed_at = max(resumed_at, gap_end)
         return resumed_at - fault.healed_at
 
+    def get_longest_gap_s(self, start: float, end: float, ranks: list[int]) -> float:
+        """The longest gap that overlaps the interval, in the tokens of one connection to one of `ranks`."""
+        gaps = [
+            gap_end - gap_start
+            for calls in self.requests
+            if calls[0].sent_at < end and calls[-1].ended_at > start
+            for rank, gap_start, gap_end in list_stream_gaps(calls)
+            if gap_start < end and gap_end > start and rank in ranks
+        ]
+        return max(gaps, default=0.0)
+
     def get_pause_overhead_s(self, fault: Fault) -> float:
         """The longest gap in one connection's tokens during a pause, less the measured length of the pause."""
-        gaps = [
-            end - start
-            for calls in self.requests
-            if calls[0].sent_at < fault.healed_at and calls[-1].ended_at > fault.started_at
-            for start, end in list_stream_gaps(calls)
-            if start < fault.healed_at and end > fault.started_at
-        ]
-        return max(gaps, default=0.0) - (fault.healed_at - fault.started_at)
+        gap_s = self.get_longest_gap_s(fault.started_at, fault.healed_at, list(RANKS))
+        return gap_s - (fault.healed_at - fault.started_at)
+
+    def get_failover_s(self, fault: Fault) -> float:
+        """The longest gap that the fault caused for the clients of the nodes that it did not affect."""
+        return self.get_longest_gap_s(fault.started_at, fault.started_at + DETECTION_S, list_unaffected_ranks(fault))
+
+    def get_rejoin_s(self, fault: Fault) -> float:
+        """The longest gap that the node's return caused for those clients."""
+        return self.get_longest_gap_s(fault.healed_at, fault.serving_at or 0.0, list_unaffected_ranks(fault))

@@ -106,6 +106,16 @@ class NodeGroup:
             cluster_file = self.render_cluster_file(rank, self.get_data_directory(rank), *ports)
             self.processes[rank] = self.spawn_process(rank, f"node-{rank}", cluster_file)
 
+    def permits_reduced_groups(self) -> bool:
+        return self.settings.get("max_missing_nodes") == "1"
+
+    async def run_failover(self, absent_rank: int) -> None:
+        cluster_file = self.directory / f"node-{(absent_rank + 1) % len(RANKS)}.toml"
+        options = [f"--config={cluster_file}", f"--without=node-{absent_rank}"]
+        process = await asyncio.create_subprocess_exec(self.binary, "failover", *options, stdout=subprocess.DEVNULL)
+        if status := await process.wait():
+            raise ChildProcessError(f"caldera failover exited with status {status}")
+
     def start_duplicates(self, rank: int) -> list[subprocess.Popen[bytes]]:
         """Starts two more processes with the name and certificate of `rank`: with its files, and with other ones."""
         directory, port = self.get_data_directory(rank), self.first_port + 2 * len(RANKS)

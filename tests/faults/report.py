@@ -11,7 +11,7 @@ from history import Fault, History, read_history
 from measurements import Timeline, group_calls
 from resources import Level, Part, measure_parts
 
-TIME_COLUMNS = ["Last token", "Refusal", "Serving after healing", "Streams after healing", "Gap"]
+TIME_COLUMNS = ["Last token", "Refusal", "Serving after healing", "Streams after healing", "Gap", "Rejoin gap"]
 
 
 def measure_fault(fault: Fault, timeline: Timeline) -> Iterator[tuple[str, float]]:
@@ -21,7 +21,10 @@ def measure_fault(fault: Fault, timeline: Timeline) -> Iterator[tuple[str, float
         yield "Last token", timeline.get_halt_s(fault)
         if ranks := list_live_ranks(fault):
             yield "Refusal", timeline.get_refusal_s(fault, ranks)
-    if fault.effect != "harmless" and fault.serving_at:
+    if fault.effect == "failover":
+        yield "Gap", timeline.get_failover_s(fault)
+        yield "Rejoin gap", timeline.get_rejoin_s(fault)
+    elif fault.effect != "harmless" and fault.serving_at:
         yield "Serving after healing", fault.serving_at - fault.healed_at
         yield "Streams after healing", timeline.get_resume_s(fault)
 

@@ -23,6 +23,8 @@ class Part(NamedTuple):
     elapsed_s: float
     # The requests that were acknowledged by then, probes included. Each leaves a tombstone.
     request_count: int
+    # The confirmed deletions and the epochs by then.
+    marker_count: int
     resident_bytes: Level
     descriptors: Level
     store_bytes: Level
@@ -46,6 +48,8 @@ def measure_parts(history: History) -> list[Part]:
             samples[0].rank,
             ended_at - samples[0].sampled_at,
             len({call.request_id for call in history.calls if call.request_id and call.sent_at <= ended_at}),
+            sum(call.purpose == "delete" and call.status == 200 and call.sent_at <= ended_at for call in history.calls)
+            + max((fault.epoch_after or 0 for fault in history.faults if fault.started_at <= ended_at), default=0),
             measure_level(part, lambda sample: sample.resident_byte_count),
             # Peers are disconnected in about a tenth of the samples, so the 10th percentile jumps between two levels.
             measure_level(part, lambda sample: sample.descriptor_count, floor_quantile=0),

@@ -42,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--no-speed-limits",
         action="store_true",
-        help="only report the 300 ms and 3 s gaps; the 2 s limit still applies",
+        help="only report the 300 ms, 1 s and 3 s gaps; the 2 s limit still applies",
     )
     return parser.parse_args()
 

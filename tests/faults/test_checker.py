@@ -176,6 +176,48 @@ def test_planted_defect_is_reported(plant_defect: Callable[[History], None], exp
     assert expected_rule in {violation.rule for violation in check_history(history)}
 
 
+def create_failover_history() -> History:
+    """Rank 7 is cut off from second 10 to 14. A stream on rank 1 pauses for 1.2 s then, and for 0.4 s at its return."""
+    stream = Call("submit", "key", 1, 9.8, {}, -1, 200, 9.85, "req-1", finish_reason="length", ending="done")
+    times = [9.9, 11.1, 12.0, 13.0, 13.9, 14.3, 14.4]
+    stream.tokens, stream.ended_at = [Token(index, 500, "x", time) for index, time in enumerate(times)], 14.4
+    probes = [Call("probe", "probe", rank, 13.2, {}, -1, 200, 13.2) for rank in range(7)]
+    refusal = Call("probe", "probe", 7, 13.2, {}, -1, 503, 13.2, None, True, [], None, REFUSAL, "error", 13.2)
+    fault = Fault("isolate_worker", "failover", "", 10.0, 14.0, [], [], 14.3, 14.4, 1, 3, [7])
+    return History([stream, *probes, refusal], [fault])
+
+
+def plant_refusing_member(history: History) -> None:
+    history.calls[3] = dataclasses.replace(history.calls[-1], rank=2)
+
+
+def plant_answering_isolated_node(history: History) -> None:
+    history.calls[-1] = dataclasses.replace(history.calls[1], rank=7)
+
+
+def delay_tokens(history: History, indexes: range, time: float) -> None:
+    for index in indexes:
+        history.calls[0].tokens[index] = history.calls[0].tokens[index]._replace(received_at=time)
+
+
+@pytest.mark.parametrize(
+    ("plant_defect", "expected_rules"),
+    [
+        (lambda _: None, []),
+        (plant_refusing_member, ["no_failover"]),
+        (plant_answering_isolated_node, ["split_group"]),
+        (lambda history: delay_tokens(history, range(1, 3), 13.0), ["slow_failover"]),
+        (lambda history: delay_tokens(history, range(5, 7), 15.0), ["slow_rejoin"]),
+    ],
+)
+def test_planted_failover_defect_is_reported(
+    plant_defect: Callable[[History], None], expected_rules: list[str]
+) -> None:
+    history = create_failover_history()
+    plant_defect(history)
+    assert [violation.rule for violation in check_history(history)] == expected_rules
+
+
 @pytest.mark.parametrize(
     ("growth_per_s", "expected_rules"),
     [

@@ -16,6 +16,10 @@ use crate::topology::{RankSet, Topology};
 use crate::wait::{WaitContext, Waiter};
 
 const LARGE_BYTE_COUNT: usize = 48 << 10;
+/// A link that needs over `SLOW_SWAP_NS` for this many bytes is measured with no more. Larger frames would take minutes
+/// at 1 Mbit/s, and delay the heartbeats that share the link.
+const TRIAL_BYTE_COUNT: usize = 4 << 10;
+const SLOW_SWAP_NS: f64 = 1e7;
 /// The largest frame with which a link's reported throughput is measured.
 const MAX_PROBE_BYTE_COUNT: usize = 256 << 10;
 /// A slow link gets a smaller probe, which takes about this long.
@@ -71,10 +75,11 @@ fn time_swaps(
     context: WaitContext<'_>,
     id: FrameId,
     payload: &[u8],
+    round_trip_count: usize,
 ) -> Result<Timing, CollectiveError> {
     let mut timing = Timing { one_way_ns: f64::MAX, encrypt_ns: f64::MAX, send_ns: f64::MAX, byte_count: 0.0 };
     let mut frame = Frame::default();
-    for round_trip in 0..ROUND_TRIP_COUNT {
+    for round_trip in 0..round_trip_count {
         let round_trip_start_ns = get_monotonic_ns();
         for round in 2 * round_trip..2 * round_trip + 2 {
             let (id, start_ns) = (id.with_round(round), get_monotonic_ns());
@@ -134,18 +139,21 @@ pub(crate) fn measure_links(
     for peer_rank in order_peers(topology, rank) {
         let connection = connections.iter_mut().find(|connection| connection.peer_rank == peer_rank);
         let connection = connection.expect("every neighbor has a connection");
-        let small = time_swaps(connection, context, id, &[])?;
-        let large = time_swaps(connection, context, id, &payload[..LARGE_BYTE_COUNT])?;
+        let small = time_swaps(connection, context, id, &[], ROUND_TRIP_COUNT)?;
+        let trial = time_swaps(connection, context, id, &payload[..TRIAL_BYTE_COUNT], 1)?;
+        let large_byte_count =
+            if compute_wire_ns(&small, &trial) > SLOW_SWAP_NS { TRIAL_BYTE_COUNT } else { LARGE_BYTE_COUNT };
+        let large = time_swaps(connection, context, id, &payload[..large_byte_count], ROUND_TRIP_COUNT)?;
         // Only the median over all links is used, which discards a difference that jitter has erased.
         let wire_ns = compute_wire_ns(&small, &large).max(1e3);
-        let probe_byte_count = (LARGE_BYTE_COUNT as f64 * PROBE_DURATION_NS / wire_ns) as usize;
+        let probe_byte_count = (large.byte_count * PROBE_DURATION_NS / wire_ns) as usize;
         let probe_payload = &payload[..probe_byte_count.min(MAX_PROBE_BYTE_COUNT)];
-        let probe = time_swaps(connection, context, id, probe_payload)?;
+        let probe = time_swaps(connection, context, id, probe_payload, ROUND_TRIP_COUNT)?;
         let link = LinkModel {
             latency_us: small.one_way_ns / 1e3,
-            gbps: LARGE_BYTE_COUNT as f64 * 8.0 / wire_ns,
+            gbps: large.byte_count * 8.0 / wire_ns,
             message_cpu_us: small.send_ns / 1e3,
-            byte_cpu_ns: (large.send_ns - small.send_ns).max(0.0) / LARGE_BYTE_COUNT as f64,
+            byte_cpu_ns: (large.send_ns - small.send_ns).max(0.0) / large_byte_count as f64,
             value_cpu_ns,
             thread_count,
             shared_core_count,
