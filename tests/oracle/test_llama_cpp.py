@@ -72,7 +72,8 @@ def float_model_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
     sizes = {"hidden_size": 256, "moe_intermediate_size": 96, "num_hidden_layers": 8, "num_experts": 3}
     path = save_model(create_model("qwen3_moe", query_key_gain=LOW_QUERY_KEY_GAIN, **sizes), "gguf", directory)
     (directory / "text.txt").write_text(TEXT)
-    options = ("--ctx-size", 64, "--threads", 1, "--no-ppl", "--output", directory / "imatrix.gguf")
+    options: tuple[str | Path, ...] = ("--ctx-size", "64", "--threads", "1", "--no-ppl")
+    options += ("--output", directory / "imatrix.gguf")
     run_program("llama-imatrix", "--model", path, "--file", directory / "text.txt", *options)
     return path
 

@@ -91,9 +91,11 @@ def generate_texts() -> list[str]:
 
 @pytest.fixture(scope="module", params=REPOSITORIES)
 def directory(request: pytest.FixtureRequest) -> Path:
-    file_names = ("tokenizer.json", "tokenizer_config.json", "config.json", "generation_config.json")
-    paths = [huggingface_hub.hf_hub_download(request.param, file_name) for file_name in file_names]
-    return Path(paths[0]).parent
+    """Let Caldera download the tokenizer and configuration files."""
+    subprocess.run([CALDERA, "tokenize", "--model", f"hf:{request.param}"], stdin=subprocess.DEVNULL, check=True)
+    config_path = huggingface_hub.try_to_load_from_cache(request.param, "config.json")
+    assert isinstance(config_path, str)
+    return Path(config_path).parent
 
 
 @pytest.fixture(scope="module")

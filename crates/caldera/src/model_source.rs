@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
 use caldera_checkpoint::{Checkpoint, OpenOptions};
+use caldera_hub::Content;
 use caldera_kernels::{Kernels, KvType, WeightType};
 use caldera_model::{Numerics, Precision};
+use caldera_text::{TextModel, TextOptions};
 use clap::Args;
 
 #[derive(Args, Clone)]
@@ -25,8 +27,21 @@ impl ModelArguments {
     }
 }
 
+/// Returns a local path. Before it downloads any weight, it checks that the model and its tokenizer are supported.
 pub fn resolve_model(source: &str) -> Result<PathBuf> {
-    Ok(caldera_hub::resolve_model(source)?)
+    if source.starts_with("hf:") && !caldera_hub::is_cached(source)? {
+        TextModel::load(&open_headers(source, None)?, TextOptions::default())?;
+    }
+    Ok(caldera_hub::resolve_model(source, Content::Weights)?)
+}
+
+/// Describes a model, and downloads none of its weights.
+pub fn open_headers(source: &str, quantize: Option<WeightType>) -> Result<Checkpoint> {
+    let path = caldera_hub::resolve_model(source, Content::Tokenizer)?;
+    if path.is_dir() {
+        Checkpoint::validate_config(&path)?;
+    }
+    Ok(Checkpoint::open_headers(caldera_hub::resolve_model(source, Content::Headers)?, OpenOptions { quantize })?)
 }
 
 pub fn open_checkpoint(path: &Path, quantize: Option<WeightType>) -> Result<Checkpoint> {

@@ -4,16 +4,16 @@
 //! outbound connections, and makes none for a local path or a complete cached copy.
 
 mod client;
+mod download;
+mod header;
 mod reference;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
-
-use crate::client::HubClient;
+use crate::download::{RepositoryCache, download_model};
 use crate::reference::ModelReference;
 
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +23,8 @@ pub enum HubError {
     /// A failure that a retry can overcome.
     #[error("cannot download {url}: {message}")]
     Transfer { url: String, message: String },
+    #[error("cannot download {url}: HTTP 429, too many requests; a token in HF_TOKEN has higher limits")]
+    RateLimited { url: String },
     #[error("{0}")]
     Refused(String),
 }
@@ -66,79 +68,52 @@ impl HubOptions {
     }
 }
 
+/// How much of a model to download. Each includes the previous ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// The configuration and the tokenizer. A GGUF file has those in its header.
+    Tokenizer,
+    /// For `Checkpoint::open_headers`.
+    Headers,
+    Weights,
+}
+
 /// Returns `model` unchanged unless it starts with `hf:`. Blocks during a download, and draws progress on stderr.
-pub fn resolve_model(model: &str) -> Result<PathBuf> {
+pub fn resolve_model(model: &str, content: Content) -> Result<PathBuf> {
     match model.strip_prefix("hf:") {
-        Some(reference) => fetch_model(reference, &HubOptions::from_environment()?),
+        Some(reference) => fetch_model(reference, content, &HubOptions::from_environment()?),
         None => Ok(PathBuf::from(model)),
     }
 }
 
+/// Returns whether the cache has the weights of `model`, which starts with `hf:`.
+pub fn is_cached(model: &str) -> Result<bool> {
+    let reference = ModelReference::parse(model.trim_start_matches("hf:"))?;
+    let cache = RepositoryCache::new(&HubOptions::from_environment()?.cache_directory, &reference.repository);
+    Ok(cache.find_model(&reference, Content::Weights).is_some())
+}
+
 /// Returns the directory of the safetensors model `OWNER/NAME`, or the GGUF file `OWNER/NAME:FILE`.
-pub fn fetch_model(reference: &str, options: &HubOptions) -> Result<PathBuf> {
+pub fn fetch_model(reference: &str, content: Content, options: &HubOptions) -> Result<PathBuf> {
     let reference = ModelReference::parse(reference)?;
-    let directory = options.cache_directory.join(format!("models--{}", reference.repository.replace('/', "--")));
-    if let Some(path) = find_cached_model(&reference, &directory) {
-        return Ok(path);
-    }
-    if options.is_offline {
-        return Err(HubError::Refused(format!(
-            "HF_HUB_OFFLINE is set, and {} has no complete copy",
-            directory.display()
-        )));
+    let cache = RepositoryCache::new(&options.cache_directory, &reference.repository);
+    let cached_model = cache.find_model(&reference, content);
+    match cached_model {
+        Some((path, has_companion_files)) if has_companion_files || options.is_offline => return Ok(path),
+        None if options.is_offline => {
+            let directory = cache.directory.display();
+            return Err(HubError::Refused(format!("HF_HUB_OFFLINE is set, and {directory} has no complete copy")));
+        }
+        _ => {}
     }
     // The blocking HTTP client must not run on a thread of an asynchronous runtime.
-    std::thread::scope(|scope| scope.spawn(|| download_model(&reference, &directory, options)).join())
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-fn find_cached_model(reference: &ModelReference, directory: &Path) -> Option<PathBuf> {
-    let commit = fs::read_to_string(directory.join("refs/main")).ok()?;
-    let snapshot = directory.join("snapshots").join(commit.trim());
-    reference.is_complete(&snapshot).then(|| reference.get_model_path(&snapshot))
-}
-
-fn download_model(reference: &ModelReference, directory: &Path, options: &HubOptions) -> Result<PathBuf> {
-    let client = HubClient::new(&reference.repository, options)?;
-    let commit = client.get_commit()?;
-    let files = reference.select_files(client.list_files(&commit)?)?;
-
-    for name in ["blobs", "refs"] {
-        fs::create_dir_all(directory.join(name)).map_err(convert_io_error(directory))?;
-    }
-    // Serializes the nodes that share a cache. Each later one finds the blobs present.
-    let lock_path = directory.join("caldera.lock");
-    let _lock =
-        File::create(&lock_path).and_then(|file| file.lock().map(|()| file)).map_err(convert_io_error(&lock_path))?;
-
-    let byte_count = files.iter().map(|file| file.size).sum();
-    eprintln!("Downloading {} ({}) to {}", reference.repository, HumanBytes(byte_count), directory.display());
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}");
-    let progress = ProgressBar::new(byte_count).with_style(style.expect("the template is valid"));
-    let snapshot = directory.join("snapshots").join(&commit);
-    for file in &files {
-        let (blob_path, link_path) = (directory.join("blobs").join(file.get_blob_name()), snapshot.join(&file.path));
-        let end_position = progress.position() + file.size;
-        progress.set_message(file.path.clone());
-        if !link_path.exists() {
-            if !blob_path.exists() {
-                client.download_file(&commit, file, &blob_path, &progress)?;
-            }
-            let target = "../".repeat(1 + file.path.split('/').count()) + "blobs/" + file.get_blob_name();
-            create_link(&target, &link_path).map_err(convert_io_error(&link_path))?;
+    let outcome =
+        std::thread::scope(|scope| scope.spawn(|| download_model(&reference, content, &cache, options)).join());
+    match (outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic)), cached_model) {
+        (Err(error), Some((path, _))) => {
+            eprintln!("Using {}, which may lack a chat template or sampling defaults: {error}", path.display());
+            Ok(path)
         }
-        progress.set_position(end_position);
+        (outcome, _) => outcome,
     }
-    progress.finish_and_clear();
-    let reference_path = directory.join("refs/main");
-    fs::write(&reference_path, &commit).map_err(convert_io_error(&reference_path))?;
-    Ok(reference.get_model_path(&snapshot))
-}
-
-fn create_link(target: &str, link_path: &Path) -> io::Result<()> {
-    link_path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    if link_path.is_symlink() {
-        fs::remove_file(link_path)?;
-    }
-    std::os::unix::fs::symlink(target, link_path)
 }

@@ -1,23 +1,26 @@
 //! Which files of a repository make up a model.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
+use serde_json::Value;
+
 use crate::client::RemoteFile;
-use crate::{HubError, Result};
+use crate::{Content, HubError, Result};
 
 const SINGLE_WEIGHT_NAME: &str = "model.safetensors";
 const INDEX_NAME: &str = "model.safetensors.index.json";
+const INDEX_SUFFIX: &str = ".safetensors.index.json";
 const REQUIRED_NAMES: [&str; 2] = ["config.json", "tokenizer.json"];
-const OPTIONAL_NAMES: [&str; 9] = [
-    "tokenizer_config.json",
-    "generation_config.json",
+/// Most repositories have these, and a model without them behaves differently.
+pub(crate) const COMPANION_NAMES: [&str; 3] =
+    ["tokenizer_config.json", "generation_config.json", "chat_template.jinja"];
+const OTHER_OPTIONAL_NAMES: [&str; 5] = [
     "special_tokens_map.json",
-    "chat_template.jinja",
     "chat_template.json",
     "added_tokens.json",
     "additional_chat_templates/default.jinja",
     "additional_chat_templates/tool_use.jinja",
-    INDEX_NAME,
 ];
 
 pub(crate) struct ModelReference {
@@ -44,6 +47,35 @@ fn list_gguf_parts(path: &str) -> Vec<String> {
     list_parts().unwrap_or_else(|| vec![path.to_owned()])
 }
 
+fn read_json(path: &Path) -> Option<Value> {
+    let text = std::fs::read_to_string(path).ok()?;
+    serde_json::from_str(text.trim_start_matches('\u{feff}')).ok()
+}
+
+/// Returns the name of the weight file or index that Transformers opens.
+fn find_entry_name(snapshot: &Path, has_file: impl Fn(&str) -> bool) -> String {
+    let config = read_json(&snapshot.join("config.json")).unwrap_or_default();
+    let default_name =
+        if !has_file(SINGLE_WEIGHT_NAME) && has_file(INDEX_NAME) { INDEX_NAME } else { SINGLE_WEIGHT_NAME };
+    config["transformers_weights"].as_str().unwrap_or(default_name).to_owned()
+}
+
+/// Returns `None` if an index is unreadable, or if a name would leave the snapshot.
+fn list_shards(snapshot: &Path, entry_name: &str) -> Option<Vec<String>> {
+    let names = match entry_name.ends_with(INDEX_SUFFIX) {
+        true => {
+            let index = read_json(&snapshot.join(entry_name))?;
+            index["weight_map"]
+                .as_object()?
+                .values()
+                .map(|name| name.as_str().map(str::to_owned))
+                .collect::<Option<_>>()?
+        }
+        false => BTreeSet::from([entry_name.to_owned()]),
+    };
+    names.iter().all(|name| is_plain_path(name)).then(|| names.into_iter().collect())
+}
+
 impl ModelReference {
     pub fn parse(text: &str) -> Result<Self> {
         let text = text.trim();
@@ -61,43 +93,60 @@ impl ModelReference {
         self.gguf_path.as_ref().map_or_else(|| snapshot.to_owned(), |path| snapshot.join(path))
     }
 
-    pub fn is_complete(&self, snapshot: &Path) -> bool {
+    pub fn has_required_files(&self, snapshot: &Path, content: Content) -> bool {
         let is_present = |name: &str| snapshot.join(name).exists();
         if let Some(path) = &self.gguf_path {
             return list_gguf_parts(path).iter().all(|name| is_present(name));
         }
-        let has_all_shards = || {
-            let index: serde_json::Value =
-                serde_json::from_slice(&std::fs::read(snapshot.join(INDEX_NAME)).ok()?).ok()?;
-            Some(index["weight_map"].as_object()?.values().all(|name| name.as_str().is_some_and(is_present)))
+        let has_weight_files = || {
+            let entry_name = find_entry_name(snapshot, is_present);
+            list_shards(snapshot, &entry_name).is_some_and(|names| names.iter().all(|name| is_present(name)))
         };
-        REQUIRED_NAMES.into_iter().all(is_present) && (is_present(SINGLE_WEIGHT_NAME) || has_all_shards() == Some(true))
+        REQUIRED_NAMES.into_iter().all(is_present) && (content == Content::Tokenizer || has_weight_files())
     }
 
-    /// Returns the files to download. Weights come last, so that a snapshot with all its weights is complete.
-    pub fn select_files(&self, files: Vec<RemoteFile>) -> Result<Vec<RemoteFile>> {
-        let find_file = |name: &str| files.iter().find(|file| file.path == name);
-        let names = match &self.gguf_path {
-            Some(path) => list_gguf_parts(path),
-            None => {
-                let is_shard = |name: &&str| {
-                    name.starts_with("model-")
-                        && name.ends_with(".safetensors")
-                        && is_plain_path(name)
-                        && !name.contains('/')
-                };
-                let mut weight_names: Vec<_> = files.iter().map(|file| file.path.as_str()).filter(is_shard).collect();
-                if weight_names.is_empty() || find_file(SINGLE_WEIGHT_NAME).is_some() {
-                    weight_names = vec![SINGLE_WEIGHT_NAME];
-                }
-                let optional_names = OPTIONAL_NAMES.into_iter().filter(|name| find_file(name).is_some());
-                REQUIRED_NAMES.into_iter().chain(optional_names).chain(weight_names).map(str::to_owned).collect()
-            }
+    /// Another program that shares the cache may have fetched only the files that it needs.
+    pub fn has_companion_files(&self, snapshot: &Path, absence_directory: &Path) -> bool {
+        let is_known = |name: &str| snapshot.join(name).exists() || absence_directory.join(name).exists();
+        let has_inline_template =
+            || read_json(&snapshot.join(COMPANION_NAMES[0])).is_some_and(|json| !json["chat_template"].is_null());
+        let [tokenizer_config, generation_config, template] = COMPANION_NAMES.map(is_known);
+        self.gguf_path.is_some() || (tokenizer_config && generation_config && (template || has_inline_template()))
+    }
+
+    /// Returns the files to download before the weights. The required ones come last, so that a snapshot with those has
+    /// the others too.
+    pub fn select_small_files(&self, files: &[RemoteFile]) -> Result<Vec<RemoteFile>> {
+        if let Some(path) = &self.gguf_path {
+            return self.find_files(list_gguf_parts(path), files).map(|_| Vec::new());
+        }
+        let is_index = |name: &&str| name.ends_with(INDEX_SUFFIX) && is_plain_path(name) && !name.contains('/');
+        let is_selected =
+            |name: &&str| COMPANION_NAMES.contains(name) || OTHER_OPTIONAL_NAMES.contains(name) || is_index(name);
+        let optional_names = files.iter().map(|file| file.path.as_str()).filter(is_selected);
+        self.find_files(optional_names.chain(REQUIRED_NAMES).map(str::to_owned).collect(), files)
+    }
+
+    /// `snapshot` has the small files.
+    pub fn select_weight_files(&self, files: &[RemoteFile], snapshot: &Path) -> Result<Vec<RemoteFile>> {
+        if let Some(path) = &self.gguf_path {
+            return self.find_files(list_gguf_parts(path), files);
+        }
+        let entry_name = find_entry_name(snapshot, |name| files.iter().any(|file| file.path == name));
+        let names = list_shards(snapshot, &entry_name).ok_or_else(|| {
+            HubError::Refused(format!(
+                "{entry_name} of repository {} is missing or names no valid weight files",
+                self.repository
+            ))
+        })?;
+        self.find_files(names, files)
+    }
+
+    fn find_files(&self, names: Vec<String>, files: &[RemoteFile]) -> Result<Vec<RemoteFile>> {
+        let find_file = |name: &String| {
+            files.iter().find(|file| file.path == *name).cloned().ok_or_else(|| self.describe_missing_file(name, files))
         };
-        names
-            .iter()
-            .map(|name| find_file(name).cloned().ok_or_else(|| self.describe_missing_file(name, &files)))
-            .collect()
+        names.iter().map(find_file).collect()
     }
 
     fn describe_missing_file(&self, name: &str, files: &[RemoteFile]) -> HubError {

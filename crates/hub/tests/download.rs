@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use caldera_hub::{HubOptions, fetch_model, resolve_model};
+use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
+use caldera_hub::{Content, HubOptions, fetch_model, resolve_model};
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
@@ -18,6 +19,10 @@ struct HubState {
     body_limit: Option<usize>,
     ignores_ranges: bool,
     corrupts_bodies: bool,
+    is_gated: bool,
+    /// The next requests get HTTP 429, each with one of these header lines.
+    rate_limit_headers: Vec<&'static str>,
+    sent_byte_count: usize,
     /// The request line and headers of each request, in lower case.
     requests: Vec<String>,
 }
@@ -41,29 +46,36 @@ fn serve_request(mut stream: TcpStream, state: &mut HubState) {
         BufReader::new(&stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
     let path = lines[0].split(' ').nth(1).unwrap();
     state.requests.push(lines.join("\n").to_lowercase());
-    let range_start = lines.iter().find_map(|line| line.strip_prefix("range: bytes=")?.strip_suffix('-')?.parse().ok());
+    let range = lines.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
+    let range = range.filter(|_| !state.ignores_ranges);
     let (mut status, mut link, mut body_limit) = (200, "", usize::MAX);
-    let body = if path == "/api/models/owner/model/revision/main" {
+    let body = if let Some(header) = state.rate_limit_headers.pop() {
+        (status, link) = (429, header);
+        Vec::new()
+    } else if path == "/api/models/owner/model/revision/main" {
         json!({"sha": "c0ffee"}).to_string().into_bytes()
     } else if let Some(query) = path.strip_prefix("/api/models/owner/model/tree/c0ffee?") {
         let (first_page, second_page) = state.files.split_at(1);
         let page = if query == "cursor=1" { second_page } else { first_page };
         link = if query == "cursor=1" { "" } else { "link: </tree?cursor=1>; rel=\"next\"\r\n" };
-        let describe_file = |(name, content): &(String, Vec<u8>)| json!({"path": name, "size": content.len(), "oid": "00", "lfs": {"oid": compute_digest(content)}});
+        let describe_file = |(name, content): &(String, Vec<u8>)| json!({"path": name, "size": content.len(), "oid": "00", "lfs": {"oid": if state.is_gated { "*".repeat(64) } else { compute_digest(content) }}});
         json!(page.iter().map(describe_file).collect::<Vec<_>>()).to_string().into_bytes()
     } else if let Some((_, content)) =
         state.files.iter().find(|(name, _)| path == format!("/owner/model/resolve/c0ffee/{name}"))
     {
-        let start = range_start.filter(|_| !state.ignores_ranges).unwrap_or(0);
-        (status, body_limit) = (if start > 0 { 206 } else { 200 }, state.body_limit.unwrap_or(usize::MAX));
-        content[start..].iter().map(|byte| byte ^ u8::from(state.corrupts_bodies)).collect()
+        let start = range.map_or(0, |(start, _)| start.parse().unwrap());
+        let last = range.and_then(|(_, last)| last.parse().ok()).unwrap_or(content.len() - 1);
+        (status, body_limit) = (if range.is_some() { 206 } else { 200 }, state.body_limit.unwrap_or(usize::MAX));
+        content[start..=last].iter().map(|byte| byte ^ u8::from(state.corrupts_bodies)).collect()
     } else {
         status = 404;
         Vec::new()
     };
     write!(stream, "HTTP/1.1 {status} Status\r\nconnection: close\r\n{link}content-length: {}\r\n\r\n", body.len())
         .unwrap();
-    stream.write_all(&body[..body.len().min(body_limit)]).unwrap();
+    state.sent_byte_count += body.len();
+    // The client closes the connection once it has a header.
+    let _ = stream.write_all(&body[..body.len().min(body_limit)]);
 }
 
 impl MockHub {
@@ -86,7 +98,7 @@ impl MockHub {
     }
 
     fn fetch_model(&self, reference: &str) -> Result<PathBuf, String> {
-        fetch_model(reference, &self.options).map_err(|error| error.to_string())
+        fetch_model(reference, Content::Weights, &self.options).map_err(|error| error.to_string())
     }
 
     fn take_requests(&self) -> Vec<String> {
@@ -102,7 +114,7 @@ fn assert_content(snapshot: &Path, names: &[&str]) {
 
 #[test]
 fn local_path_is_unchanged() {
-    assert_eq!(resolve_model("models/a.gguf").unwrap(), Path::new("models/a.gguf"));
+    assert_eq!(resolve_model("models/a.gguf", Content::Weights).unwrap(), Path::new("models/a.gguf"));
 }
 
 #[test]
@@ -119,8 +131,7 @@ fn safetensors_model_is_downloaded_once() {
 
 #[test]
 fn missing_shard_is_downloaded_again() {
-    let names =
-        ["config.json", "tokenizer.json", "model-00001-of-00002.safetensors", "model-00002-of-00002.safetensors"];
+    let names = ["config.json", "tokenizer.json", "model_pp0_ep0.safetensors", "model_mtp.safetensors"];
     let mut hub = MockHub::start(&names);
     let index = json!({"weight_map": {"a": names[2], "b": names[3]}}).to_string().into_bytes();
     hub.state.lock().unwrap().files.push(("model.safetensors.index.json".to_owned(), index));
@@ -179,5 +190,70 @@ fn errors_name_the_cause() {
     ] {
         let message = hub.fetch_model(reference).unwrap_err();
         assert!(message.contains(expected), "{reference}: {message}");
+    }
+}
+
+#[test]
+fn gated_repository_names_the_token_variable() {
+    let hub = MockHub::start(&["config.json", "tokenizer.json", "model.safetensors", "m.gguf"]);
+    hub.state.lock().unwrap().is_gated = true;
+    for reference in ["owner/model", "owner/model:m.gguf"] {
+        assert!(hub.fetch_model(reference).unwrap_err().contains("HF_TOKEN"));
+    }
+}
+
+#[test]
+fn rate_limit_is_waited_out() {
+    let hub = MockHub::start(&["m.gguf"]);
+    hub.state.lock().unwrap().rate_limit_headers = vec!["retry-after: 1\r\n", "ratelimit: \"api\";r=0;t=2\r\n"];
+    let start = std::time::Instant::now();
+    assert_eq!(fs::read(hub.fetch_model("owner/model:m.gguf").unwrap()).unwrap(), create_content("m.gguf"));
+    assert!(start.elapsed() >= Duration::from_secs(3));
+    hub.state.lock().unwrap().rate_limit_headers = vec!["retry-after: 86400\r\n"];
+    assert!(hub.fetch_model("owner/other").unwrap_err().contains("HTTP 429"));
+}
+
+#[test]
+fn copy_without_its_companion_files_is_completed() {
+    let names = ["config.json", "tokenizer.json", "model.safetensors", "chat_template.jinja", "generation_config.json"];
+    let mut hub = MockHub::start(&names);
+    let snapshot = hub.fetch_model("owner/model").unwrap();
+    names[3..].iter().for_each(|name| fs::remove_file(snapshot.join(name).canonicalize().unwrap()).unwrap());
+    hub.options.is_offline = true;
+    assert_eq!(hub.fetch_model("owner/model").unwrap(), snapshot);
+    hub.options.is_offline = false;
+    hub.take_requests();
+    assert_content(&hub.fetch_model("owner/model").unwrap(), &names);
+    assert!(hub.take_requests().iter().all(|request| !request.contains("model.safetensors")));
+}
+
+#[test]
+fn tokenizer_is_fetched_without_weights() {
+    let hub = MockHub::start(&["config.json", "tokenizer.json", "model.safetensors"]);
+    let snapshot = fetch_model("owner/model", Content::Tokenizer, &hub.options).unwrap();
+    assert_content(&snapshot, &["config.json", "tokenizer.json"]);
+    assert!(hub.take_requests().iter().all(|request| !request.contains("model.safetensors")));
+    assert_content(&hub.fetch_model("owner/model").unwrap(), &["model.safetensors"]);
+}
+
+#[test]
+fn headers_describe_the_model_without_its_weights() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    generate_model(&file, &GeneratedShape::from_name("tiny-moe").unwrap(), 1).unwrap();
+    let expected = Checkpoint::open(&file, OpenOptions::default()).unwrap();
+    for ignores_ranges in [false, true] {
+        let hub = MockHub::start(&["README.md"]);
+        hub.state.lock().unwrap().files.push(("m.gguf".to_owned(), fs::read(&file).unwrap()));
+        hub.state.lock().unwrap().ignores_ranges = ignores_ranges;
+        let path = fetch_model("owner/model:m.gguf", Content::Headers, &hub.options).unwrap();
+        assert_eq!(
+            Checkpoint::open_headers(&path, OpenOptions::default()).unwrap().get_config(),
+            expected.get_config()
+        );
+        assert!(ignores_ranges || hub.state.lock().unwrap().sent_byte_count < 100_000);
+        hub.take_requests();
+        assert_eq!(fetch_model("owner/model:m.gguf", Content::Tokenizer, &hub.options).unwrap(), path);
+        assert_eq!(hub.take_requests(), [""; 0]);
+        assert!(fs::read(hub.fetch_model("owner/model:m.gguf").unwrap()).unwrap() == fs::read(&file).unwrap());
     }
 }

@@ -21,7 +21,7 @@ pub use definition::plain::{
 pub use error::{LoadError, TextError};
 pub use model::{TextModel, TextOptions};
 pub use output::{
-    ChatOutputOptions, DecodingVersion, OutputDecoder, OutputDelta, OutputOptions, REASONING_END, REASONING_START,
-    ToolCall, ToolCallFormat, ToolTypes,
+    CallMarkers, ChatOutputOptions, DEEPSEEK_MARKERS, DecodingVersion, KIMI_MARKERS, OutputDecoder, OutputDelta,
+    OutputOptions, REASONING_END, REASONING_START, ToolCall, ToolCallFormat, ToolTypes,
 };
 pub use sampling::SamplingDefaults;

@@ -13,11 +13,44 @@ const QWEN_CODER_BODY: &str = "<tool_call>\n<function={{ call.name }}>\n{% for k
     <parameter={{ key }}>\n{{ value | tojson if value is mapping else value | string }}\n</parameter>\n\
     {% endfor %}</function>\n</tool_call>";
 const LLAMA3_BODY: &str = r#"{# ipython #}{"name": "{{ call.name }}", "parameters": {{ call.arguments | tojson }}}"#;
+/// Each of these has the markers of its section, and the text of one call.
+const SECTION_FORMATS: [[&str; 3]; 4] = [
+    [
+        "<|tool_calls_section_begin|>",
+        "<|tool_call_begin|>{{ call.id }}<|tool_call_argument_begin|>{{ call.function.arguments }}<|tool_call_end|>",
+        "<|tool_calls_section_end|>",
+    ],
+    [
+        "<｜tool▁calls▁begin｜>",
+        "<｜tool▁call▁begin｜>{{ call.function.name + '<｜tool▁sep｜>' + call.function.arguments }}<｜tool▁call▁end｜>",
+        "<｜tool▁calls▁end｜>",
+    ],
+    [
+        "<｜tool▁calls▁begin｜>",
+        "<｜tool▁call▁begin｜>function<｜tool▁sep｜>{{ call.function.name }}\n```json\n{{ call.function.arguments }}\n```<｜tool▁call▁end｜>\n",
+        "<｜tool▁calls▁end｜>",
+    ],
+    [
+        "<｜DSML｜function_calls>\n",
+        "<｜DSML｜invoke name=\"{{ call.function.name }}\">\n{% for key, value in call.function.arguments.items() %}\
+         <｜DSML｜parameter name=\"{{ key }}\" string=\"{{ value is string | tojson }}\">\
+         {{ value if value is string else value | tojson }}</｜DSML｜parameter>\n{% endfor %}</｜DSML｜invoke>\n",
+        "</｜DSML｜function_calls>",
+    ],
+];
 const GRANITE_TEMPLATE: &str = "{# <|tool_call|> #}{{ messages[0].content }}";
 
 fn create_model(call_body: &str) -> TextModel {
     let template =
         format!("{{% for call in messages[0].tool_calls | map(attribute='function') %}}{call_body}{{% endfor %}}");
+    TextModel::from_plain_vocabulary(&[], Some(&template))
+}
+
+fn create_section_model([start, call, end]: [&str; 3]) -> TextModel {
+    let calls = format!("{{% for call in message.tool_calls %}}{call}{{% endfor %}}");
+    let template = format!(
+        "{{% for message in messages if message.tool_calls %}}{start}{calls}{end}{{% endfor %}}{{{{ '' if tools }}}}"
+    );
     TextModel::from_plain_vocabulary(&[], Some(&template))
 }
 
@@ -75,7 +108,7 @@ fn unquoted_values_are_typed_by_the_resolved_schema() {
 /// Generates (schema type, compact JSON).
 fn generate_value() -> impl Strategy<Value = (&'static str, String)> {
     // A tagged format cannot write a value that has its end tag directly before another tag.
-    let text = "(</?tool_call>|</parameter>x|</arg_value>x|</function>|</?think>|<\\|im_end\\|>|True|null|1\\.10|7|[ \n\"'\\\\{}\\[;é]){0,5}";
+    let text = "(</?tool_call>|</parameter>x|</arg_value>x|</function>|</?think>|<\\|tool_call(s_section)?_end\\|>|<｜tool▁calls?▁end｜>|</｜DSML｜(parameter>x|function_calls>)|```|<\\|im_end\\|>|True|null|1\\.10|7|[ \n\"'\\\\{}\\[;é]){0,5}";
     let leaves = prop_oneof![
         4 => text.prop_map(|text| ("string", json!(text).to_string())),
         1 => "true|false".prop_map(|json| ("boolean", json)),
@@ -105,7 +138,7 @@ proptest! {
         let properties: Value = values.iter().enumerate().map(|(index, (name, _))| (format!("k{index}"), json!({"type": name}))).collect();
         let call = json!({"function": {"name": "f", "arguments": arguments}});
         let models = [HERMES_BODY, GLM_BODY, QWEN_CODER_BODY, LLAMA3_BODY].map(create_model);
-        for model in models.into_iter().chain([TextModel::from_plain_vocabulary(&[], Some(GRANITE_TEMPLATE))]) {
+        for model in models.into_iter().chain(SECTION_FORMATS.map(create_section_model)).chain([TextModel::from_plain_vocabulary(&[], Some(GRANITE_TEMPLATE))]) {
             let message = json!({"role": "assistant", "tool_calls": vec![&call; call_count]});
             let prompt = encode_message(&model, message, json!({"properties": properties}));
             prop_assert_eq!(decode_arguments(&model, &prompt.output_options, &prompt.token_ids), vec![arguments.clone(); call_count]);

@@ -15,7 +15,7 @@ use crate::capacity::{
     measure_link_costs,
 };
 use crate::group::choose_placement;
-use crate::model_source::{KernelArguments, open_checkpoint, parse_weight_type, resolve_model};
+use crate::model_source::{KernelArguments, open_headers, parse_weight_type};
 use crate::table::format_table;
 
 const DEFAULT_CONTEXT_LENGTH: usize = 4096;
@@ -199,7 +199,7 @@ impl HardwareArguments {
 
 pub fn run(arguments: &PlanArguments) -> Result<()> {
     let checkpoint = match (&arguments.model, &arguments.shape) {
-        (Some(model), _) => open_checkpoint(&resolve_model(model)?, arguments.quantize)?,
+        (Some(model), _) => open_headers(model, arguments.quantize)?,
         (None, name) => {
             let preset = GeneratedShape::from_name(&name.as_deref().unwrap_or_default().to_lowercase())?;
             Checkpoint::from_shape(&arguments.dimensions.override_shape(preset)?)?

@@ -9,7 +9,7 @@ use caldera_text::{TextModel, TextOptions};
 use clap::Args;
 use serde_json::json;
 
-use crate::model_source::{open_checkpoint, resolve_model};
+use crate::model_source::open_headers;
 
 /// Reads one request body per line from standard input, with `prompt`, or with `messages` and optionally `tools` and
 /// `chat_template_kwargs`. Prints `{"token_ids": [...], "text": "..."}` for each.
@@ -24,11 +24,11 @@ pub struct TokenizeArguments {
 }
 
 pub fn run(arguments: TokenizeArguments) -> Result<()> {
-    let path = resolve_model(&arguments.model)?;
+    let path = caldera_hub::resolve_model(&arguments.model, caldera_hub::Content::Tokenizer)?;
     let options = TextOptions { chat_template_override: arguments.chat_template, ..TextOptions::default() };
     let model = match path.is_dir() {
         true => TextModel::load_directory(&path, options)?,
-        false => TextModel::load(&open_checkpoint(&path, None)?, options)?,
+        false => TextModel::load(&open_headers(&arguments.model, None)?, options)?,
     };
     for (line_number, line) in (1..).zip(std::io::stdin().lock().lines()) {
         let line = line?;

@@ -185,7 +185,10 @@ pub(super) fn read_rope(keys: &Hyperparameters, head_size: usize, table: &mut Te
     };
     let rotary_size = keys.get_count("rope.dimension_count")?.unwrap_or(head_size);
     let divisors = match table.get_shape("rope_freqs.weight") {
-        Some(_) => Some(table.take("rope_freqs.weight", &[rotary_size.min(head_size) / 2])?.read_values()?),
+        Some(_) => {
+            let tensor = table.take("rope_freqs.weight", &[rotary_size.min(head_size) / 2])?;
+            tensor.file.has_weights().then(|| tensor.read_values()).transpose()?
+        }
         None => None,
     };
     let layout = keys.architecture.get_description().gguf_rope_layout;

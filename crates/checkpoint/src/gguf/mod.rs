@@ -20,11 +20,11 @@ pub use writer::encode_header;
 use crate::binding::bind_tensors;
 use crate::checkpoint::ModelFiles;
 use crate::error::Result;
-use crate::file::SourceFile;
+use crate::file::{Content, SourceFile};
 pub use crate::tensor::TensorEntry;
 
-pub(crate) fn open_model(path: &Path) -> Result<ModelFiles> {
-    bind_model(split::open_parts(path)?).map_err(|error| error.add_path(path))
+pub(crate) fn open_model(path: &Path, content: Content) -> Result<ModelFiles> {
+    bind_model(split::open_parts(path, content)?).map_err(|error| error.add_path(path))
 }
 
 /// Binds the tensors of `header` to `file`, without checking that the file contains them.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::header::{Header, parse_part_header};
 use super::metadata::Metadata;
 use crate::error::{Result, ensure, refusal};
-use crate::file::SourceFile;
+use crate::file::{Content, SourceFile};
 use crate::tensor::TensorTable;
 
 #[derive(Default)]
@@ -21,15 +21,15 @@ pub(super) struct Parts {
     pub is_realigned: bool,
 }
 
-fn open_part(path: &Path, first_metadata: &Metadata) -> Result<(Arc<SourceFile>, Header, bool)> {
-    let file = SourceFile::open(path)?;
-    let (header, is_realigned) = parse_part_header(file.create_reader(), file.identity.byte_count, first_metadata)
+fn open_part(path: &Path, content: Content, first_metadata: &Metadata) -> Result<(Arc<SourceFile>, Header, bool)> {
+    let file = SourceFile::open(path, content)?;
+    let (header, is_realigned) = parse_part_header(file.create_reader(), file.declared_byte_count, first_metadata)
         .map_err(|error| error.add_path(path))?;
     Ok((file, header, is_realigned))
 }
 
-pub(super) fn open_parts(path: &Path) -> Result<Parts> {
-    let (file, header, _) = open_part(path, &Metadata::default())?;
+pub(super) fn open_parts(path: &Path, content: Content) -> Result<Parts> {
+    let (file, header, _) = open_part(path, content, &Metadata::default())?;
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let part_count = header.metadata.get_count("split.count").map_err(|error| error.add_path(path))?.unwrap_or(1);
     if part_count <= 1 {
@@ -47,7 +47,7 @@ pub(super) fn open_parts(path: &Path) -> Result<Parts> {
     let mut tensor_counts = Vec::new();
     for part_index in 0..part_count {
         let part_path = path.with_file_name(format!("{stem}-{:05}{suffix}.gguf", part_index + 1));
-        let (file, header, is_realigned) = open_part(&part_path, &parts.metadata)?;
+        let (file, header, is_realigned) = open_part(&part_path, content, &parts.metadata)?;
         parts.is_realigned |= is_realigned;
         validate_part(&header.metadata, part_index, &parts.metadata).map_err(|error| error.add_path(&part_path))?;
         tensor_counts.push(format!("{} has {}", part_path.display(), header.tensors.len()));

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::binding::bind_tensors;
 use crate::checkpoint::ModelFiles;
 use crate::error::{CheckpointError, Result, ensure, refusal};
-use crate::file::SourceFile;
+use crate::file::{Content, SourceFile};
 use crate::tensor::TensorTable;
 
 /// The limit that the safetensors format sets for its header. It also applies to the other JSON documents.
@@ -23,8 +23,14 @@ const MAX_JSON_BYTE_COUNT: u64 = 100_000_000;
 /// Bounds the memory of a parsed document. A header has about 8 values per tensor, and an index has 1.
 const MAX_JSON_VALUE_COUNT: usize = 1 << 20;
 
-pub(crate) fn open_model(directory: &Path) -> Result<ModelFiles> {
-    let config_file = SourceFile::open(&directory.join("config.json"))?;
+pub(crate) fn validate_config(directory: &Path) -> Result<()> {
+    let file = SourceFile::open(&directory.join("config.json"), Content::Weights)?;
+    let json = read_json(&file, 0, file.identity.byte_count)?;
+    config::read_config(&json).map(|_| ()).map_err(|error| error.add_path(&file.path))
+}
+
+pub(crate) fn open_model(directory: &Path, content: Content) -> Result<ModelFiles> {
+    let config_file = SourceFile::open(&directory.join("config.json"), content)?;
     let json = read_json(&config_file, 0, config_file.identity.byte_count)?;
     let add_path = |error: CheckpointError| error.add_path(&config_file.path);
     let (config, mut schema, is_reinterpreted) = config::read_config(&json).map_err(add_path)?;
@@ -33,7 +39,7 @@ pub(crate) fn open_model(directory: &Path) -> Result<ModelFiles> {
     let mut table = TensorTable::default();
     let mut files = vec![config_file];
     for path in list_weight_files(directory, weight_file_name.as_deref())? {
-        let file = SourceFile::open(&path)?;
+        let file = SourceFile::open(&path, content)?;
         safetensors::read_entries(&file)?.into_iter().try_for_each(|entry| table.insert(entry, &file))?;
         files.push(file);
     }
@@ -81,7 +87,7 @@ fn list_weight_files(directory: &Path, explicit_name: Option<&str>) -> Result<Ve
     if !name.ends_with(".safetensors.index.json") {
         return Ok(vec![index_path]);
     }
-    let index_file = SourceFile::open(&index_path)?;
+    let index_file = SourceFile::open(&index_path, Content::Weights)?;
     let index: Index = read_json(&index_file, 0, index_file.identity.byte_count)?;
     let names: BTreeSet<String> = index.weight_map.into_values().collect();
     if let Some(name) = names.iter().find(|name| name.contains('/')) {

@@ -26,7 +26,7 @@ pub(super) fn read_entries(file: &SourceFile) -> Result<Vec<TensorEntry>> {
     members
         .into_iter()
         .filter(|(name, _)| name != "__metadata__")
-        .map(|(name, member)| convert_member(name, member, 8 + header_byte_count, file.identity.byte_count))
+        .map(|(name, member)| convert_member(name, member, 8 + header_byte_count, file.declared_byte_count))
         .collect::<Result<Vec<_>>>()
         .and_then(|entries| validate_disjoint(&entries).map(|()| entries))
         .map_err(|error| error.add_path(&file.path))

@@ -5,7 +5,7 @@ use std::io;
 
 use minijinja::{Error, ErrorKind, Value as TemplateValue};
 
-use super::messages::{CallConvention, Message, convert_messages, parse_messages};
+use super::messages::{CallConvention, Message, convert_messages, describe_tools, parse_messages};
 use super::values::ValueConverter;
 use super::{ChatInput, ChatTemplate, TEMPLATE_NAME};
 use crate::error::TextError;
@@ -87,8 +87,12 @@ impl<'a> Conversation<'a> {
             variables.push((name, converter.convert_value(value)));
         }
         let tools: Vec<_> = input.tools.iter().map(|tool| converter.convert_value(tool)).collect();
-        variables.push(("tools", if tools.is_empty() { ().into() } else { tools.into() }));
         let mut messages = parse_messages(input.messages, template, &converter)?;
+        if !tools.is_empty() && template.needs_tool_description {
+            describe_tools(&mut messages, &tools, template);
+        }
+        let tools = if tools.is_empty() { ().into() } else { TemplateValue::from(tools) };
+        variables.push((template.tool_variable, tools));
         if input.continues_final_message {
             let problem = "needs a last message from the assistant, without tool calls";
             let message = messages.last_mut().filter(|message| message.role == "assistant" && message.calls.is_empty());
@@ -137,7 +141,8 @@ impl<'a> Conversation<'a> {
             format!("{nonce}{:08}", paths.len() - 1)
         };
         let mut messages = self.messages.clone();
-        for (index, message) in messages.iter_mut().enumerate() {
+        for message in &mut messages {
+            let index = message.index;
             if message.role != "assistant" && !message.content.trim().is_empty() {
                 let marker = create_marker(format!("messages[{index}]"));
                 message.content = format!("{marker}{}{marker}", message.content);

@@ -1,6 +1,7 @@
 //! Validates OpenAI messages and tools, and converts them to the form that templates expect.
 
 use std::borrow::Cow;
+use std::collections::HashMap;
 
 use minijinja::Value as TemplateValue;
 use minijinja::value::ValueKind;
@@ -10,7 +11,7 @@ use super::ChatTemplate;
 use super::json::format_json;
 use super::values::ValueConverter;
 use crate::error::TextError;
-use crate::output::{REASONING_END, REASONING_START, ToolCallFormat};
+use crate::output::{CallMarkers, DEEPSEEK_MARKERS, REASONING_END, REASONING_START, ToolCallFormat};
 
 const PART_SEPARATOR: &str = "\n";
 
@@ -21,11 +22,24 @@ pub(super) struct CallConvention {
     pub needs_null_content: bool,
     /// The template expects `arguments` as encoded JSON, not as an object.
     pub needs_encoded_arguments: bool,
+    /// The model learns a call's function only from its ID, which must be `functions.NAME:INDEX`.
+    pub needs_names_in_ids: bool,
+}
+
+/// Which system messages are joined into one at the start, because the template cannot render them separately.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum SystemMerge {
+    #[default]
+    None,
+    Leading,
+    All,
 }
 
 /// A validated message whose text is escaped.
 #[derive(Clone)]
 pub(super) struct Message<'a> {
+    /// In the request.
+    pub index: usize,
     pub role: &'a str,
     pub content: String,
     /// `name`, `tool_call_id` and `reasoning_content`.
@@ -81,24 +95,75 @@ pub(super) fn parse_messages<'a>(
         }
         let mut calls = parse_tool_calls(&message["tool_calls"], &path, converter)?;
         if !calls.is_empty() && !renders_tool_calls {
-            if template.tool_call_format != Some(ToolCallFormat::Granite) {
-                let problem = "is not supported by the model's chat template";
-                return Err(TextError::for_parameter(format!("{path}.tool_calls"), problem));
-            }
-            // Granite's template expects the calls in the content, as the model wrote them.
+            // These templates expect the calls in the content, as the model wrote them.
             let functions: Vec<_> = calls.drain(..).map(|call| call.convert_function(false)).collect();
-            content += ToolCallFormat::Granite.get_start_markers()[0];
-            content += &format_json(&functions.into());
+            match template.tool_call_format {
+                Some(ToolCallFormat::Granite) => {
+                    content += ToolCallFormat::Granite.get_start_markers()[0];
+                    content += &format_json(&functions.into());
+                }
+                Some(ToolCallFormat::Hermes) => {
+                    for function in &functions {
+                        let separator = if content.is_empty() { "" } else { "\n" };
+                        content += &format!("{separator}<tool_call>\n{}\n</tool_call>", format_json(function));
+                    }
+                }
+                _ => {
+                    let problem = "is not supported by the model's chat template";
+                    return Err(TextError::for_parameter(format!("{path}.tool_calls"), problem));
+                }
+            }
         }
-        Ok(Message { role, content, optional_fields, calls })
+        Ok(Message { index, role, content, optional_fields, calls })
     };
-    messages.iter().enumerate().map(parse_message).collect()
+    let messages = messages.iter().enumerate().map(parse_message).collect::<Result<_, _>>()?;
+    Ok(merge_system_messages(messages, template.system_merge))
+}
+
+fn merge_system_messages(messages: Vec<Message>, merge: SystemMerge) -> Vec<Message> {
+    let leading_count = messages.iter().take_while(|message| message.role == "system").count();
+    let (merged, others): (Vec<_>, Vec<_>) = messages.into_iter().partition(|message| match merge {
+        SystemMerge::None => false,
+        SystemMerge::Leading => message.index < leading_count,
+        SystemMerge::All => message.role == "system",
+    });
+    let joined = merged.into_iter().reduce(|mut first, next| {
+        first.content.extend(["\n\n", &next.content]);
+        first
+    });
+    joined.into_iter().chain(others).collect()
+}
+
+/// Describes `tools` in the first system message, for DeepSeek's templates, which leave that to the caller.
+pub(super) fn describe_tools(messages: &mut Vec<Message>, tools: &[TemplateValue], template: &ChatTemplate) {
+    let CallMarkers { start, separator, end } = DEEPSEEK_MARKERS;
+    let call = match template.source.contains("```json") {
+        true => format!("{start}function{separator}NAME\n```json\nARGUMENTS\n```{end}"),
+        false => format!("{start}NAME{separator}ARGUMENTS{end}"),
+    };
+    let format = ToolCallFormat::DeepSeek;
+    let (section_start, section_end) = (format.get_start_markers()[0], format.get_end_marker().unwrap_or_default());
+    let definitions: Vec<_> = tools.iter().map(format_json).collect();
+    let description = format!(
+        "## Tools\nYou can call these tools:\n{}\n\nWrite calls in exactly this form, with the ARGUMENTS as a JSON \
+         object:\n{section_start}{call}{section_end}",
+        definitions.join("\n")
+    );
+    match messages.first_mut().filter(|message| message.role == "system") {
+        Some(message) => message.content.extend(["\n\n", &description]),
+        None => messages.insert(
+            0,
+            Message { index: 0, role: "system", content: description, optional_fields: Vec::new(), calls: Vec::new() },
+        ),
+    }
 }
 
 /// Returns the template variable `messages`.
 pub(super) fn convert_messages(messages: &[Message], convention: CallConvention) -> TemplateValue {
     let mut values = Vec::with_capacity(messages.len());
-    for Message { role, content, optional_fields, calls } in messages {
+    // The ID that the template gets for each ID of the client. A client may use one ID for several calls in turn.
+    let (mut named_ids, mut call_count) = (HashMap::<String, TemplateValue>::new(), 0);
+    for Message { role, content, optional_fields, calls, .. } in messages {
         let mut fields = vec![("role", TemplateValue::from(*role))];
         let mut content_value = TemplateValue::from(content.as_str());
         if !calls.is_empty() && convention.needs_null_content {
@@ -107,15 +172,20 @@ pub(super) fn convert_messages(messages: &[Message], convention: CallConvention)
             }
             content_value = ().into();
         }
-        fields.extend_from_slice(optional_fields);
+        for (name, value) in optional_fields {
+            let named_id = value.as_str().filter(|_| *name == "tool_call_id").and_then(|id| named_ids.get(id));
+            fields.push((name, named_id.unwrap_or(value).clone()));
+        }
         if !calls.is_empty() {
             let convert_call = |call: &Call| {
                 let function = call.convert_function(convention.needs_encoded_arguments);
-                TemplateValue::from_pairs([
-                    ("id", call.id.clone()),
-                    ("type", "function".into()),
-                    ("function", function),
-                ])
+                let mut id = call.id.clone();
+                if convention.needs_names_in_ids {
+                    id = format!("functions.{}:{call_count}", call.name).into();
+                    named_ids.insert(call.id.to_string(), id.clone());
+                    call_count += 1;
+                }
+                TemplateValue::from_pairs([("id", id), ("type", "function".into()), ("function", function)])
             };
             fields.push(("tool_calls", calls.iter().map(convert_call).collect::<Vec<_>>().into()));
         }

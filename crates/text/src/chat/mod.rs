@@ -18,7 +18,7 @@ use crate::escape::{Escaper, is_word_character, unescape_text};
 use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_START, ToolCallFormat, ToolTypes};
 pub use clock::TemplateClock;
 use conversation::{Conversation, cut_at_continuation, is_limit_error};
-use messages::{CallConvention, validate_tools};
+use messages::{CallConvention, SystemMerge, validate_tools};
 
 const TEMPLATE_NAME: &str = "chat";
 
@@ -49,6 +49,11 @@ pub(crate) struct ChatTemplate {
     /// Variables such as `bos_token`.
     token_spellings: BTreeMap<String, String>,
     call_convention: CallConvention,
+    system_merge: SystemMerge,
+    /// The variable from which the template reads the tools.
+    tool_variable: &'static str,
+    /// The template renders calls, but not the tools.
+    needs_tool_description: bool,
     tool_call_format: Option<ToolCallFormat>,
 }
 
@@ -77,16 +82,52 @@ impl ChatTemplate {
                 .map_err(|_| Error::new(ErrorKind::InvalidOperation, "invalid date format"))
         });
         environment.add_template_owned(TEMPLATE_NAME, source.clone()).map_err(|error| error.to_string())?;
+        let variables =
+            environment.get_template(TEMPLATE_NAME).map_err(|error| error.to_string())?.undeclared_variables(false);
+        let tool_call_format = ToolCallFormat::detect(&source);
         let mut template = Self {
             environment,
             source_words: source.split(|next| !is_word_character(next)).map(str::to_ascii_lowercase).collect(),
             token_spellings: token_spellings.clone(),
             call_convention: CallConvention::default(),
-            tool_call_format: ToolCallFormat::detect(&source),
+            system_merge: SystemMerge::None,
+            tool_variable: if !variables.contains("tools") && variables.contains("xml_tools") {
+                "xml_tools"
+            } else {
+                "tools"
+            },
+            needs_tool_description: tool_call_format == Some(ToolCallFormat::DeepSeek) && !variables.contains("tools"),
+            tool_call_format,
             source,
         };
         template.call_convention = template.detect_call_convention(escaper).unwrap_or_default();
+        template.system_merge = template.detect_system_merge(escaper);
         Ok(template)
+    }
+
+    /// A later system message that the template skips without an error is not moved, but refused in `render`.
+    fn detect_system_merge(&self, escaper: &Escaper) -> SystemMerge {
+        // Returns whether the template renders every message, or `None` if it fails.
+        let render_roles = |roles: &[&str]| {
+            let messages: Vec<_> = (0..)
+                .zip(roles)
+                .map(|(index, role)| json!({"role": role, "content": format!("sample_{index}")}))
+                .collect();
+            let input = ChatInput { messages: &messages, ..ChatInput::default() };
+            let text = Conversation::new(self, &input, escaper, &HashSet::new())
+                .ok()?
+                .render_text(self.call_convention)
+                .ok()?;
+            Some((0..roles.len()).all(|index| text.contains(&format!("sample_{index}"))))
+        };
+        if render_roles(&["system", "user"]) != Some(true) {
+            return SystemMerge::None;
+        }
+        match (render_roles(&["system", "system", "user"]), render_roles(&["user", "assistant", "system", "user"])) {
+            (_, None) => SystemMerge::All,
+            (Some(true), _) => SystemMerge::None,
+            _ => SystemMerge::Leading,
+        }
     }
 
     /// Returns the first convention with which the template renders a sample tool call.
@@ -103,11 +144,12 @@ impl ChatTemplate {
             |(needs_null_content, needs_encoded_arguments)| CallConvention {
                 needs_null_content,
                 needs_encoded_arguments,
+                needs_names_in_ids: self.tool_call_format == Some(ToolCallFormat::Kimi),
             },
         );
-        conventions
-            .into_iter()
-            .find(|&convention| conversation.render_text(convention).is_ok_and(|text| text.contains("sample_value")))
+        // A template that prints the arguments unchanged writes an object with Python's quotes.
+        let is_rendered = |text: String| text.contains("sample_value") && !text.contains("{'key': 'sample_value'}");
+        conventions.into_iter().find(|&convention| conversation.render_text(convention).is_ok_and(is_rendered))
     }
 
     /// Returns the prompt, with client text still escaped, and how to parse the reply.

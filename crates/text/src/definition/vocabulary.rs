@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use bitcannon::regexes::{CL100K, KIMI_K2, O200K, QWEN35, TEKKEN};
+use bitcannon::regexes::{CL100K, DEEPSEEK, KIMI_K2, O200K, QWEN35, TEKKEN};
 use serde_json::{Map, Value, json};
 
 use crate::error::LoadError;
@@ -18,6 +18,8 @@ enum Splitting {
     Gpt2,
     DigitsThenGpt2,
     Pattern(&'static str),
+    /// Each splits the pieces of the previous one.
+    Patterns(&'static [&'static str]),
 }
 
 struct PreTokenizer {
@@ -42,8 +44,12 @@ const PRE_TOKENIZERS: &[PreTokenizer] = &[
     PreTokenizer::new(&["smollm", "starcoder", "refact"], Splitting::DigitsThenGpt2),
     PreTokenizer::new(&["dbrx", "smaug-bpe"], Splitting::Pattern(CL100K)),
     PreTokenizer::new(&["kimi-k2"], Splitting::Pattern(KIMI_K2)),
+    PreTokenizer::new(&["deepseek-v3"], Splitting::Patterns(DEEPSEEK)),
     PreTokenizer { ignores_merges: true, ..PreTokenizer::new(LLAMA3_NAMES, Splitting::Pattern(CL100K)) },
-    PreTokenizer { ignores_merges: true, ..PreTokenizer::new(&["glm4", "chatglm-bpe"], Splitting::Pattern(CL100K)) },
+    PreTokenizer {
+        ignores_merges: true,
+        ..PreTokenizer::new(&["glm4", "glm5", "chatglm-bpe"], Splitting::Pattern(CL100K))
+    },
     PreTokenizer { ignores_merges: true, ..PreTokenizer::new(&["tekken"], Splitting::Pattern(TEKKEN)) },
     PreTokenizer { ignores_merges: true, ..PreTokenizer::new(&["gpt-4o"], Splitting::Pattern(O200K)) },
     PreTokenizer {
@@ -113,13 +119,14 @@ impl Vocabulary<'_> {
             self.refuse_pre_tokenizer(names.join(", "))
         })?;
         let describe_bytes = |use_regex: bool| json!({"type": "ByteLevel", "add_prefix_space": false, "trim_offsets": false, "use_regex": use_regex});
+        let describe_split = |pattern: &str| json!({"type": "Split", "pattern": {"Regex": pattern}, "behavior": "Isolated", "invert": false});
         let stages = match rules.splitting {
             Splitting::Gpt2 => json!([describe_bytes(true)]),
             Splitting::DigitsThenGpt2 => json!([{"type": "Digits", "individual_digits": true}, describe_bytes(true)]),
-            Splitting::Pattern(pattern) => json!([
-                {"type": "Split", "pattern": {"Regex": pattern}, "behavior": "Isolated", "invert": false},
-                describe_bytes(false),
-            ]),
+            Splitting::Pattern(pattern) => json!([describe_split(pattern), describe_bytes(false)]),
+            Splitting::Patterns(patterns) => {
+                patterns.iter().copied().map(describe_split).chain([describe_bytes(false)]).collect()
+            }
         };
         let merges: Option<Vec<_>> = self.merges.iter().map(|merge| merge.split_once(' ')).collect();
         let merges = merges.ok_or(LoadError::InvalidTokenizer("a merge is not a pair of pieces".into()))?;

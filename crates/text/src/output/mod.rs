@@ -1,5 +1,6 @@
 //! Turns generated tokens into text, reasoning and tool calls, one token at a time.
 
+mod call_sections;
 mod literal;
 mod reply;
 mod scanner;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::TextModel;
 use crate::token_table::TokenTable;
+pub use call_sections::{CallMarkers, DEEPSEEK_MARKERS, KIMI_MARKERS};
 use reply::ReplyParser;
 use scanner::MarkerScanner;
 pub use schema::ToolTypes;

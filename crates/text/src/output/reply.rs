@@ -61,6 +61,7 @@ impl ReplyParser {
             Section::CallInReasoning(_) | Section::ToolCall { .. } => return true,
         };
         markers.iter().any(|marker| marker.as_bytes() == bytes)
+            || self.options.tool_call_format.is_some_and(|format| format.is_marker_part(bytes))
     }
 
     fn get_start_markers(&self) -> &'static [&'static str] {

@@ -6,6 +6,9 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use super::call_sections::{
+    DSML_TOKEN, ends_inside_dsml_value, parse_deepseek_calls, parse_dsml_calls, parse_kimi_calls,
+};
 use super::literal::{QuoteTracker, normalize_literal};
 use super::schema::ToolTypes;
 
@@ -25,6 +28,13 @@ pub enum ToolCallFormat {
     Granite,
     /// `{"name": "f", "parameters": {"k": "v"}}` as the whole reply, optionally after `<|python_tag|>`.
     Llama3,
+    /// `<|tool_call_begin|>functions.f:0<|tool_call_argument_begin|>{"k": "v"}<|tool_call_end|>`. This format and the
+    /// next two have one pair of further markers around all calls.
+    Kimi,
+    /// `<｜tool▁call▁begin｜>f<｜tool▁sep｜>{"k": "v"}<｜tool▁call▁end｜>`
+    DeepSeek,
+    /// `<｜DSML｜invoke name="f"><｜DSML｜parameter name="k" string="true">v</｜DSML｜parameter></｜DSML｜invoke>`
+    Dsml,
 }
 
 /// A function name, and its arguments as JSON.
@@ -60,6 +70,9 @@ impl ToolCallFormat {
     /// Recognizes the format by the markup that a chat template teaches the model.
     pub(crate) fn detect(template_source: &str) -> Option<Self> {
         let signatures = [
+            ("<|tool_calls_section_begin|>", Self::Kimi),
+            (DSML_TOKEN, Self::Dsml),
+            ("<｜tool▁calls▁begin｜>", Self::DeepSeek),
             ("<arg_key>", Self::Glm),
             ("<parameter=", Self::QwenCoder),
             ("<tool_call>", Self::Hermes),
@@ -84,11 +97,25 @@ impl ToolCallFormat {
             Self::Glm | Self::QwenCoder => &["<tool_call>"],
             Self::Granite => &["<|tool_call|>"],
             Self::Llama3 => &["<|python_tag|>"],
+            Self::Kimi => &["<|tool_calls_section_begin|>"],
+            Self::DeepSeek => &["<｜tool▁calls▁begin｜>"],
+            Self::Dsml => &["<｜DSML｜function_calls>"],
         }
     }
 
     pub fn get_end_marker(self) -> Option<&'static str> {
-        matches!(self, Self::Hermes | Self::Glm | Self::QwenCoder).then_some("</tool_call>")
+        match self {
+            Self::Hermes | Self::Glm | Self::QwenCoder => Some("</tool_call>"),
+            Self::Granite | Self::Llama3 => None,
+            Self::Kimi => Some("<|tool_calls_section_end|>"),
+            Self::DeepSeek => Some("<｜tool▁calls▁end｜>"),
+            Self::Dsml => Some("</｜DSML｜function_calls>"),
+        }
+    }
+
+    /// Returns whether a special token with these bytes is only a part of the start marker.
+    pub(super) fn is_marker_part(self, bytes: &[u8]) -> bool {
+        self == Self::Dsml && bytes == DSML_TOKEN.as_bytes()
     }
 
     pub(crate) fn has_unquoted_values(self) -> bool {
@@ -101,6 +128,8 @@ impl ToolCallFormat {
         let (arguments, tags) = match self {
             Self::Glm => (body.trim_end(), GLM_TAGS),
             Self::QwenCoder => (body.trim_end().strip_suffix(FUNCTION_END).unwrap_or(body).trim_end(), QWEN_CODER_TAGS),
+            Self::Kimi | Self::DeepSeek => return quotes.ends_inside_string(body),
+            Self::Dsml => return ends_inside_dsml_value(body),
             _ => return body.trim_start().starts_with(['{', '[']) && quotes.ends_inside_string(body),
         };
         let is_closed =
@@ -137,6 +166,9 @@ impl ToolCallFormat {
         let body = body.trim();
         let ((name, arguments), tags) = match self {
             Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(body, has_marker),
+            Self::Kimi => return parse_kimi_calls(body),
+            Self::DeepSeek => return parse_deepseek_calls(body),
+            Self::Dsml => return parse_dsml_calls(body),
             Self::Glm => (body.split_at(body.find('<').unwrap_or(body.len())), GLM_TAGS),
             Self::QwenCoder => {
                 (body.strip_prefix(FUNCTION_START)?.strip_suffix(FUNCTION_END)?.split_once('>')?, QWEN_CODER_TAGS)

@@ -1,0 +1,129 @@
+//! The cache of one repository, and the order in which it is filled.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+
+use crate::client::{HubClient, RemoteFile};
+use crate::header::download_header;
+use crate::reference::{COMPANION_NAMES, ModelReference};
+use crate::{Content, HubOptions, Result, convert_io_error};
+
+pub(crate) struct RepositoryCache {
+    pub directory: PathBuf,
+}
+
+impl RepositoryCache {
+    pub fn new(cache_directory: &Path, repository: &str) -> Self {
+        Self { directory: cache_directory.join(format!("models--{}", repository.replace('/', "--"))) }
+    }
+
+    fn read_commit(&self) -> Option<String> {
+        Some(fs::read_to_string(self.directory.join("refs/main")).ok()?.trim().to_owned())
+    }
+
+    fn get_snapshot(&self, commit: &str) -> PathBuf {
+        self.directory.join("snapshots").join(commit)
+    }
+
+    /// It is like a snapshot, but its weight files end after their headers, so other programs must not see it.
+    fn get_header_snapshot(&self, commit: &str) -> PathBuf {
+        self.directory.join("caldera-headers").join(commit)
+    }
+
+    /// An empty file in it records that the repository has no file of that name, as in `huggingface_hub`.
+    fn get_absence_directory(&self, commit: &str) -> PathBuf {
+        self.directory.join(".no_exist").join(commit)
+    }
+
+    /// Returns the path of a cached copy that has every required file, and whether it is known to lack no other file.
+    pub fn find_model(&self, reference: &ModelReference, content: Content) -> Option<(PathBuf, bool)> {
+        let commit = self.read_commit()?;
+        let header_snapshot = (content != Content::Weights).then(|| self.get_header_snapshot(&commit));
+        let mut snapshots = [self.get_snapshot(&commit)].into_iter().chain(header_snapshot);
+        let snapshot = snapshots.find(|snapshot| reference.has_required_files(snapshot, content))?;
+        let has_companion_files = reference.has_companion_files(&snapshot, &self.get_absence_directory(&commit));
+        Some((reference.get_model_path(&snapshot), has_companion_files))
+    }
+
+    /// Downloads those of `files` that are missing, and links all into `snapshot`.
+    fn add_files(&self, client: &HubClient, commit: &str, files: &[RemoteFile], snapshot: &Path) -> Result<()> {
+        let get_blob_path =
+            |file: &RemoteFile| file.get_blob_name().map(|name| self.directory.join("blobs").join(name));
+        let files: Vec<_> = files.iter().filter(|file| !snapshot.join(&file.path).exists()).collect();
+        let is_missing = |file: &&&RemoteFile| !get_blob_path(file).is_ok_and(|path| path.exists());
+        let byte_count = files.iter().filter(is_missing).map(|file| file.size).sum();
+        if byte_count > 0 {
+            eprintln!("Downloading {} to {}", HumanBytes(byte_count), self.directory.display());
+        }
+        let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}");
+        let progress = ProgressBar::new(byte_count).with_style(style.expect("the template is valid"));
+        for file in files {
+            let (blob_path, link_path) = (get_blob_path(file)?, snapshot.join(&file.path));
+            if !blob_path.exists() {
+                progress.set_message(file.path.clone());
+                client.download_file(commit, file, &blob_path, &progress)?;
+            }
+            let target = "../".repeat(1 + file.path.split('/').count()) + "blobs/" + file.get_blob_name()?;
+            create_link(&target, &link_path).map_err(convert_io_error(&link_path))?;
+        }
+        progress.finish_and_clear();
+        Ok(())
+    }
+}
+
+pub(crate) fn download_model(
+    reference: &ModelReference,
+    content: Content,
+    cache: &RepositoryCache,
+    options: &HubOptions,
+) -> Result<PathBuf> {
+    let client = HubClient::new(&reference.repository, options)?;
+    let commit = cache.read_commit().map_or_else(|| client.get_commit(), Ok)?;
+    let files = client.list_files(&commit)?;
+    let small_files = reference.select_small_files(&files)?;
+
+    let (directory, absence_directory) = (&cache.directory, cache.get_absence_directory(&commit));
+    for path in [&directory.join("blobs"), &directory.join("refs"), &absence_directory] {
+        fs::create_dir_all(path).map_err(convert_io_error(path))?;
+    }
+    // Serializes the nodes that share a cache. Each later one finds the blobs present.
+    let lock_path = directory.join("caldera.lock");
+    let _lock =
+        File::create(&lock_path).and_then(|file| file.lock().map(|()| file)).map_err(convert_io_error(&lock_path))?;
+
+    let mut snapshot = cache.get_snapshot(&commit);
+    cache.add_files(&client, &commit, &small_files, &snapshot)?;
+    for name in COMPANION_NAMES.into_iter().filter(|&name| files.iter().all(|file| file.path != name)) {
+        write_file(&absence_directory.join(name), &[])?;
+    }
+    if content == Content::Weights {
+        cache.add_files(&client, &commit, &reference.select_weight_files(&files, &snapshot)?, &snapshot)?;
+    } else if !reference.has_required_files(&snapshot, content) {
+        let weight_files = reference.select_weight_files(&files, &snapshot)?;
+        snapshot = cache.get_header_snapshot(&commit);
+        cache.add_files(&client, &commit, &small_files, &snapshot)?;
+        for file in weight_files.iter().filter(|file| !snapshot.join(&file.path).exists()) {
+            write_file(&snapshot.join(&file.path), &download_header(&client, &commit, file)?)?;
+        }
+    }
+    write_file(&directory.join("refs/main"), commit.as_bytes())?;
+    Ok(reference.get_model_path(&snapshot))
+}
+
+/// `path` never holds a part of `bytes`.
+fn write_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let partial_path = path.with_added_extension("incomplete");
+    let outcome = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(&partial_path, bytes));
+    outcome.and_then(|()| fs::rename(&partial_path, path)).map_err(convert_io_error(path))
+}
+
+fn create_link(target: &str, link_path: &Path) -> io::Result<()> {
+    link_path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    if link_path.is_symlink() {
+        fs::remove_file(link_path)?;
+    }
+    std::os::unix::fs::symlink(target, link_path)
+}

@@ -1,0 +1,103 @@
+//! The formats that write all calls of a reply between one pair of markers, each call with markers of its own.
+
+use indexmap::IndexMap;
+use serde_json::value::{RawValue, to_raw_value};
+
+use super::literal::{QuoteTracker, normalize_literal};
+use super::tool_call::ParsedCall;
+
+/// The markers of a call whose arguments are JSON.
+pub struct CallMarkers {
+    pub start: &'static str,
+    pub separator: &'static str,
+    pub end: &'static str,
+}
+
+pub const KIMI_MARKERS: CallMarkers =
+    CallMarkers { start: "<|tool_call_begin|>", separator: "<|tool_call_argument_begin|>", end: "<|tool_call_end|>" };
+pub const DEEPSEEK_MARKERS: CallMarkers =
+    CallMarkers {
+        start: "<｜tool▁call▁begin｜>", separator: "<｜tool▁sep｜>", end: "<｜tool▁call▁end｜>"
+    };
+
+/// The one token that all DSML tags contain.
+pub(super) const DSML_TOKEN: &str = "｜DSML｜";
+const INVOKE_START: &str = "<｜DSML｜invoke name=\"";
+const INVOKE_END: &str = "</｜DSML｜invoke>";
+const PARAMETER_START: &str = "<｜DSML｜parameter name=\"";
+const PARAMETER_END: &str = "</｜DSML｜parameter>";
+
+fn validate_name(name: &str) -> Option<String> {
+    (!name.is_empty() && !name.contains(char::is_whitespace)).then(|| name.to_owned())
+}
+
+/// Returns `None` unless all of `body` is one or more valid calls. `split_call` receives the texts before and after the
+/// separator, and returns the name and the arguments.
+fn parse_json_section(
+    body: &str,
+    markers: &CallMarkers,
+    split_call: for<'a> fn(&'a str, &'a str) -> Option<(&'a str, &'a str)>,
+) -> Option<Vec<ParsedCall>> {
+    let (mut calls, mut remainder) = (Vec::new(), body.trim_start());
+    while !remainder.is_empty() {
+        let (head, rest) = remainder.strip_prefix(markers.start)?.split_once(markers.separator)?;
+        let mut quotes = QuoteTracker::default();
+        let (length, _) =
+            rest.match_indices(markers.end).find(|&(offset, _)| !quotes.ends_inside_string(&rest[..offset]))?;
+        let (name, arguments) = split_call(head.trim(), rest[..length].trim())?;
+        let arguments = normalize_literal(if arguments.is_empty() { "{}" } else { arguments }, true)?;
+        let arguments = RawValue::from_string(arguments).ok().filter(|value| value.get().starts_with('{'))?;
+        calls.push((validate_name(name)?, arguments.get().to_owned()));
+        remainder = rest[length + markers.end.len()..].trim_start();
+    }
+    (!calls.is_empty()).then_some(calls)
+}
+
+/// A call starts with its ID, `functions.NAME:INDEX`.
+pub(super) fn parse_kimi_calls(body: &str) -> Option<Vec<ParsedCall>> {
+    parse_json_section(body, &KIMI_MARKERS, |id, arguments| {
+        let name = id.rsplit_once(':').filter(|(_, index)| index.parse::<u64>().is_ok()).map_or(id, |(name, _)| name);
+        Some((name.strip_prefix("functions.").unwrap_or(name), arguments))
+    })
+}
+
+/// A call starts with its name. Before V3.1 it starts with `function`, and the name and a code block follow the separator.
+pub(super) fn parse_deepseek_calls(body: &str) -> Option<Vec<ParsedCall>> {
+    parse_json_section(body, &DEEPSEEK_MARKERS, |head, rest| match head == "function" && !rest.starts_with('{') {
+        true => {
+            rest.strip_suffix("```")?.split_once("```json").map(|(name, arguments)| (name.trim(), arguments.trim()))
+        }
+        false => Some((head, rest)),
+    })
+}
+
+pub(super) fn ends_inside_dsml_value(body: &str) -> bool {
+    !body.trim_end().ends_with(INVOKE_END) && body.contains(PARAMETER_START)
+}
+
+/// Each parameter says itself whether its value is a string or JSON.
+pub(super) fn parse_dsml_calls(body: &str) -> Option<Vec<ParsedCall>> {
+    let (mut calls, mut remainder) = (Vec::new(), body.trim_start());
+    while !remainder.is_empty() {
+        let (name, rest) = remainder.strip_prefix(INVOKE_START)?.split_once("\">")?;
+        let mut fields = IndexMap::new();
+        remainder = rest.trim_start();
+        while let Some(parameter) = remainder.strip_prefix(PARAMETER_START) {
+            let (key, rest) = parameter.split_once("\" string=\"")?;
+            let (is_string, rest) = rest.split_once("\">")?;
+            // A value may contain its end tag, so the tag counts only before the next parameter or the end of the call.
+            let text;
+            (text, remainder) = (rest.match_indices(PARAMETER_END))
+                .map(|(offset, tag)| (&rest[..offset], rest[offset + tag.len()..].trim_start()))
+                .find(|(_, rest)| rest.starts_with(PARAMETER_START) || rest.starts_with(INVOKE_END))?;
+            let json = normalize_literal(text, true).filter(|_| is_string != "true");
+            fields.insert(
+                key,
+                json.and_then(|json| RawValue::from_string(json).ok()).or_else(|| to_raw_value(text).ok())?,
+            );
+        }
+        remainder = remainder.strip_prefix(INVOKE_END)?.trim_start();
+        calls.push((validate_name(name)?, serde_json::to_string(&fields).ok()?));
+    }
+    (!calls.is_empty()).then_some(calls)
+}
