@@ -262,8 +262,10 @@ fn message_that_the_template_omits_is_refused() {
         render_request(template, json!({"messages": messages}))
     };
     assert_eq!(render_second_message("user").unwrap(), r#""a\nb""c\nd""#);
-    for role in ["system", "developer", "tool"] {
-        assert_eq!(render_second_message(role).unwrap_err().get_parameter(), "messages[1]");
+    assert_eq!(render_second_message("tool").unwrap_err().get_parameter(), "messages[1]");
+    // The template renders one system message, so the two are merged.
+    for role in ["system", "developer"] {
+        assert_eq!(render_second_message(role).unwrap(), r#""a\nb\n\nc\nd""#);
     }
 }
 
