@@ -28,6 +28,8 @@ use crate::wait::{WaitContext, Waiter};
 
 /// Sums that are packed but not stored pass through a stack buffer of this many blocks.
 const TILE_BLOCK_COUNT: usize = 16;
+/// A reduce-scatter packs and then zeroes this many blocks at a time, which stay in the L2 cache.
+const ZEROED_RUN_BLOCK_COUNT: usize = 256;
 /// A barrier and a copy between cores cost as much as packing this many blocks.
 const SHARING_COST_BLOCK_COUNT: usize = 64;
 
@@ -78,6 +80,8 @@ pub(crate) struct Reducer {
 /// stores the result.
 pub(crate) struct ReduceCall<'a> {
     pub(crate) plan: &'a RankPlan,
+    /// The first value of each chunk of a reduce-scatter, and the value count. An all-reduce has even chunks.
+    pub(crate) chunk_bounds: &'a [usize],
     pub(crate) phases: Range<usize>,
     pub(crate) id: FrameId,
     pub(crate) context: WaitContext<'a>,
@@ -242,12 +246,13 @@ impl Execution<'_> {
     /// Returns the blocks whose final value `thread_index` stores. They are contiguous, like the rows that the thread
     /// processes next.
     fn get_result_blocks(&self, thread_index: usize) -> Range<usize> {
-        let block_count = self.values.len().div_ceil(BLOCK_VALUE_COUNT);
+        let blocks = match &self.call.plan.final_sums[..] {
+            [sum] if self.call.plan.is_scattered => self.get_chunk_blocks(sum.partial.chunk),
+            _ => 0..self.values.len().div_ceil(BLOCK_VALUE_COUNT),
+        };
         match thread_index {
-            _ if self.values.len() > MAX_DRIVER_VALUE_COUNT => {
-                split_evenly(block_count, self.get_thread_count(), thread_index)
-            }
-            0 => 0..block_count,
+            _ if self.values.len() > MAX_DRIVER_VALUE_COUNT => self.select_thread_part(blocks, thread_index),
+            0 => blocks,
             _ => 0..0,
         }
     }
@@ -268,12 +273,18 @@ impl Execution<'_> {
     }
 
     fn get_chunk_blocks(&self, chunk: usize) -> Range<usize> {
+        if let Some(&[start, end]) = self.call.chunk_bounds.get(chunk..chunk + 2) {
+            return start / BLOCK_VALUE_COUNT..end / BLOCK_VALUE_COUNT;
+        }
         split_evenly(self.values.len().div_ceil(BLOCK_VALUE_COUNT), self.call.plan.chunk_count, chunk)
     }
 
     /// Returns the blocks of `chunk` on which `thread_index` does shared arithmetic.
     fn get_thread_blocks(&self, chunk: usize, thread_index: usize) -> Range<usize> {
-        let blocks = self.get_chunk_blocks(chunk);
+        self.select_thread_part(self.get_chunk_blocks(chunk), thread_index)
+    }
+
+    fn select_thread_part(&self, blocks: Range<usize>, thread_index: usize) -> Range<usize> {
         let part = split_evenly(blocks.len(), self.get_thread_count(), thread_index);
         blocks.start + part.start..blocks.start + part.end
     }
@@ -319,7 +330,7 @@ impl Execution<'_> {
                 .map(|&index| get_work(&round.sums[index]))
                 .sum::<usize>()
         };
-        let block_count = self.get_chunk_blocks(0).len();
+        let block_count = self.values.len().div_ceil(BLOCK_VALUE_COUNT) / self.call.plan.chunk_count;
         let unshared_cost = block_count * (0..self.get_thread_count()).map(get_thread_work).max().unwrap_or(0);
         let shared_cost = block_count * round.sums.iter().map(get_work).sum::<usize>() / self.get_thread_count();
         round.sums.iter().any(|sum| sum.is_stored)
@@ -381,6 +392,9 @@ impl Execution<'_> {
 
     /// Packs `blocks` of `sum`, and returns the size written to `output`.
     fn pack_sum(&self, sum: &Sum, blocks: Range<usize>, widths: &mut [u8], output: &mut [u8]) -> usize {
+        if self.call.plan.is_scattered {
+            return self.move_sum(sum, blocks, widths, output);
+        }
         // SAFETY: in a shared round `blocks` belong to this thread, and in any other round no thread writes values.
         let values = unsafe { self.values.get(self.get_value_range(&blocks)) };
         if sum.is_stored || sum.segments.is_empty() {
@@ -394,6 +408,24 @@ impl Execution<'_> {
             tile.copy_from_slice(values);
             self.packer.sum_values(tile, true, &mut readers[..reader_count]);
             byte_count += self.packer.pack_values(tile, widths, &mut output[byte_count..]);
+        }
+        byte_count
+    }
+
+    /// Like `pack_sum`, but zeroes the values while they are in the cache.
+    fn move_sum(&self, sum: &Sum, blocks: Range<usize>, widths: &mut [u8], output: &mut [u8]) -> usize {
+        // SAFETY: in a shared round `blocks` belong to this thread. In any other round this thread packs the whole
+        // chunk, which a reduce-scatter sends on one link only.
+        let values = unsafe { self.values.get_mut(self.get_value_range(&blocks)) };
+        let (mut readers, reader_count) = self.create_readers(sum, blocks.start, |_| true);
+        let mut byte_count = 0;
+        let runs = values.chunks_mut(ZEROED_RUN_BLOCK_COUNT * BLOCK_VALUE_COUNT);
+        for (values, widths) in runs.zip(widths.chunks_mut(ZEROED_RUN_BLOCK_COUNT)) {
+            if reader_count > 0 {
+                self.packer.sum_values(values, true, &mut readers[..reader_count]);
+            }
+            byte_count += self.packer.pack_values(values, widths, &mut output[byte_count..]);
+            values.fill(0);
         }
         byte_count
     }

@@ -18,8 +18,11 @@ use crate::connection::{Connection, LinkEmulation};
 use crate::error::{CollectiveError, LinkError};
 use crate::frame::{FrameId, LinkKeys, MAX_PAYLOAD_BYTE_COUNT, Operation};
 use crate::monitor::LinkMonitor;
+use crate::packing::BLOCK_VALUE_COUNT;
 use crate::routing::Router;
-use crate::schedule::{LinkModel, RankPlan, ScheduleCost, ScheduleTable, generate_schedules};
+use crate::schedule::{
+    BYTES_PER_VALUE, CostEstimate, LinkModel, RankPlan, Schedule, ScheduleCost, ScheduleTable, generate_schedules,
+};
 use crate::times::{CollectiveTimes, OperationTimer};
 use crate::topology::Topology;
 use crate::wait::WaitContext;
@@ -56,8 +59,10 @@ pub struct Communicator {
     times: CollectiveTimes,
     /// The total of the links at the last `take_times`.
     sent_byte_count: u64,
+    /// One for each of `costs`, and then that of the reduce-scatter.
     plans: Vec<RankPlan>,
     costs: Vec<ScheduleCost>,
+    scatter_cost: ScheduleCost,
     link_model: LinkModel,
     schedule_table: ScheduleTable,
     forced_plan_index: Option<usize>,
@@ -65,6 +70,7 @@ pub struct Communicator {
     broadcast_router: Router,
     exchange_router: Router,
     gather_router: Router,
+    all_gather_routers: [Router; CHANNEL_COUNT],
 }
 
 fn replace_bytes(target: &mut Vec<u8>, bytes: &[u8]) {
@@ -89,7 +95,7 @@ impl Communicator {
         links.sort_by_key(|link| link_order.iter().position(|&peer| peer == link.peer_rank));
         let connections = links.into_iter().map(|link| Connection::new(link, &options).map(CachePadded::new));
         let connections = connections.collect::<Result<Vec<_>, _>>()?;
-        let schedules = generate_schedules(topology);
+        let (schedules, scatter) = (generate_schedules(topology), Schedule::create_reduce_scatter(topology));
         let costs: Vec<_> = schedules.iter().map(|schedule| ScheduleCost::new(schedule, topology)).collect();
         Ok(Self {
             monitor: Arc::new(LinkMonitor::new(connections.iter().map(|link| link.create_monitored_link()).collect())),
@@ -98,7 +104,8 @@ impl Communicator {
             channels: Default::default(),
             times: CollectiveTimes::default(),
             sent_byte_count: 0,
-            plans: schedules.iter().map(|schedule| RankPlan::new(schedule, topology, rank)).collect(),
+            scatter_cost: ScheduleCost::new(&scatter, topology),
+            plans: schedules.iter().chain([&scatter]).map(|schedule| RankPlan::new(schedule, topology, rank)).collect(),
             schedule_table: ScheduleTable::new(&costs, &LinkModel::default()),
             costs,
             link_model: LinkModel::default(),
@@ -107,6 +114,7 @@ impl Communicator {
             broadcast_router: Router::new(Operation::Broadcast, topology, rank),
             exchange_router: Router::new(Operation::Exchange, topology, rank),
             gather_router: Router::new(Operation::Gather, topology, rank),
+            all_gather_routers: std::array::from_fn(|_| Router::new(Operation::AllGather, topology, rank)),
             options,
         })
     }
@@ -160,7 +168,7 @@ impl Communicator {
 
     /// Returns the names of the all-reduce schedules for this topology.
     pub fn list_schedules(&self) -> Vec<String> {
-        self.plans.iter().map(|plan| plan.name.clone()).collect()
+        self.plans[..self.costs.len()].iter().map(|plan| plan.name.clone()).collect()
     }
 
     /// Overrides the cost model, for tests and benchmarks. All ranks must pass the same `name`.
@@ -168,7 +176,7 @@ impl Communicator {
         let find_plan = |name| {
             let create_error =
                 || format!("unknown schedule {name:?}, expected one of {}", self.list_schedules().join(", "));
-            self.plans
+            self.plans[..self.costs.len()]
                 .iter()
                 .position(|plan| plan.name == name)
                 .ok_or_else(|| CollectiveError::InvalidArgument(create_error()))
@@ -182,12 +190,21 @@ impl Communicator {
         &self.plans[self.select_plan(value_count)].name
     }
 
-    /// Returns the cost model's duration of `all_reduce` for `value_count` values.
-    pub fn estimate_all_reduce_us(&self, value_count: usize) -> f64 {
+    /// Returns the cost model's prediction, which is equal on all ranks.
+    pub fn estimate_all_reduce(&self, value_count: usize) -> CostEstimate {
         if self.connections.is_empty() {
-            return 0.0;
+            return CostEstimate::default();
         }
-        self.costs[self.select_plan(value_count)].estimate_us(&self.link_model, value_count)
+        self.costs[self.select_plan(value_count)].estimate_cost(&self.link_model, value_count)
+    }
+
+    pub fn estimate_reduce_scatter(&self, value_count: usize) -> CostEstimate {
+        self.scatter_cost.estimate_cost(&self.link_model, value_count)
+    }
+
+    /// `byte_count` is the total of all messages. They take the paths of a reduce-scatter in reverse.
+    pub fn estimate_all_gather(&self, byte_count: usize) -> CostEstimate {
+        self.estimate_reduce_scatter((byte_count as f64 / BYTES_PER_VALUE) as usize)
     }
 
     /// Starts a step, whose ID must exceed that of the last one and be equal on all ranks. Unfinished operations are
@@ -209,7 +226,7 @@ impl Communicator {
 
     /// Replaces `values` by their wrapping sum over all ranks.
     pub fn all_reduce(&mut self, pool: &ThreadPool, values: &mut [i64]) -> Result<(), CollectiveError> {
-        self.advance_all_reduce(pool, BLOCKING_CHANNEL, values, Wait::BLOCKING).map(drop)
+        self.advance_reduction(pool, BLOCKING_CHANNEL, values, &[], Wait::BLOCKING).map(drop)
     }
 
     /// Starts or continues an all-reduce on `channel`. Until it is ready, the caller passes the same `values` and does
@@ -222,7 +239,58 @@ impl Communicator {
         wait: Wait<'_>,
     ) -> Poll<Result<(), CollectiveError>> {
         self.check_channel(channel)?;
-        self.advance_all_reduce(pool, channel, values, wait)?.map(Ok)
+        self.advance_reduction(pool, channel, values, &[], wait)?.map(Ok)
+    }
+
+    /// Like `poll_all_reduce`, but member `i` gets only the sums from `bounds[i]` to `bounds[i + 1]`, and its other
+    /// values become 0. `bounds` are multiples of 32 that ascend from 0 to the value count.
+    pub fn poll_reduce_scatter(
+        &mut self,
+        pool: &ThreadPool,
+        channel: usize,
+        values: &mut [i64],
+        bounds: &[usize],
+        wait: Wait<'_>,
+    ) -> Poll<Result<(), CollectiveError>> {
+        self.check_channel(channel)?;
+        let member_count = self.options.topology.get_members().len();
+        let is_valid = bounds.len() == member_count + 1
+            && (bounds[0], bounds[member_count]) == (0, values.len())
+            && bounds.is_sorted()
+            && bounds.iter().all(|bound| bound.is_multiple_of(BLOCK_VALUE_COUNT));
+        self.check_argument(is_valid, || {
+            format!("bounds {bounds:?} do not divide {} values among {member_count} members", values.len())
+        })?;
+        self.advance_reduction(pool, channel, values, bounds, wait)?.map(Ok)
+    }
+
+    /// Starts or continues to send `message` to every member on `channel`. When it is ready, `get_gathered_message`
+    /// has the messages of the others.
+    pub fn poll_all_gather(
+        &mut self,
+        pool: &ThreadPool,
+        channel: usize,
+        message: &[u8],
+        wait: Wait<'_>,
+    ) -> Poll<Result<(), CollectiveError>> {
+        self.check_channel(channel)?;
+        self.check_message(message)?;
+        let round_count = self.all_gather_routers[channel].get_round_count();
+        let shape = OperationShape { operation: Operation::AllGather, plan_index: 0, round_count, size: message.len() };
+        let count_frames =
+            |this: &Self, round, link| this.all_gather_routers[channel].count_received_frames(round, link);
+        let run_phases = |this: &mut Self, id, phases| {
+            let context = WaitContext { monitor: &this.monitor, policy: this.options.wait_policy };
+            let router = &mut this.all_gather_routers[channel];
+            router.route_messages(Some(pool), context, (id, phases), &mut this.connections, |_| message)
+        };
+        self.advance_operation(channel, shape, wait, count_frames, run_phases)?.map(Ok)
+    }
+
+    /// Returns the message of `source` in the last all-gather on `channel`, or `None` unless it is another member.
+    /// Panics if that all-gather has not completed.
+    pub fn get_gathered_message(&self, channel: usize, source: usize) -> Option<&[u8]> {
+        self.all_gather_routers[channel].find_gathered_message(source)
     }
 
     /// Writes and reads the frames of all unfinished operations. If it waits, it returns once one of them can continue.
@@ -329,34 +397,39 @@ impl Communicator {
         forced_index.unwrap_or_else(|| self.schedule_table.select_schedule(value_count))
     }
 
-    fn advance_all_reduce(
+    /// Runs a reduce-scatter, or an all-reduce if `chunk_bounds` is empty.
+    fn advance_reduction(
         &mut self,
         pool: &ThreadPool,
         channel: usize,
         values: &mut [i64],
+        chunk_bounds: &[usize],
         wait: Wait<'_>,
     ) -> Result<Poll<()>, CollectiveError> {
         let value_count = values.len();
-        let describe = || format!("an all-reduce of {value_count} values exceeds the limit of {MAX_VALUE_COUNT}");
+        let describe = || format!("a reduction of {value_count} values exceeds the limit of {MAX_VALUE_COUNT}");
         self.check_argument(value_count <= MAX_VALUE_COUNT, describe)?;
-        let plan_index = self.channels[channel].pending.as_ref().map(|pending| pending.shape.plan_index);
-        let plan_index = plan_index.unwrap_or_else(|| self.select_plan(value_count));
+        let (operation, plan_index) = match chunk_bounds {
+            [] => (Operation::AllReduce, self.select_plan(value_count)),
+            _ => (Operation::ReduceScatter, self.costs.len()),
+        };
         let plan = &mut self.plans[plan_index];
         if plan.thread_links.len() != pool.get_thread_count() {
             plan.assign_links(pool.get_thread_count());
         }
-        let shape = OperationShape {
-            operation: Operation::AllReduce,
-            plan_index,
-            round_count: plan.rounds.len(),
-            size: value_count,
-        };
+        let shape = OperationShape { operation, plan_index, round_count: plan.rounds.len(), size: value_count };
         let count_frames =
             |this: &Self, round: usize, link: usize| this.plans[plan_index].rounds[round].receives[link].len().min(1);
         self.advance_operation(channel, shape, wait, count_frames, |this, id, phases| {
             let context = WaitContext { monitor: &this.monitor, policy: this.options.wait_policy };
-            let call =
-                ReduceCall { plan: &this.plans[plan_index], phases, id, context, idle: wait.get_idle_callback() };
+            let call = ReduceCall {
+                plan: &this.plans[plan_index],
+                chunk_bounds,
+                phases,
+                id,
+                context,
+                idle: wait.get_idle_callback(),
+            };
             this.reducer.run_phases(pool, call, &mut this.connections, &mut this.channels[channel].buffers, values)
         })
     }

@@ -66,6 +66,8 @@ pub(crate) enum Operation {
     Exchange,
     Gather,
     Calibration,
+    ReduceScatter,
+    AllGather,
 }
 
 impl FrameId {

@@ -1,4 +1,4 @@
-//! Broadcast, exchange and gather: byte messages forwarded along shortest paths, one hop per round.
+//! Broadcast, exchange, gather and all-gather: byte messages forwarded along shortest paths, one hop per round.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,7 +12,7 @@ use crate::frame::{Frame, FrameId, Operation};
 use crate::topology::{MAX_RANK_COUNT, Topology};
 use crate::wait::{WaitContext, Waiter};
 
-/// A message is named by its source and destination. A broadcast is one message from the leader to the leader.
+/// A message is named by its source and destination. One that goes to all ranks has its source as its destination.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct MessageId {
     source: usize,
@@ -47,15 +47,14 @@ pub(crate) fn split_links<'a, T>(mut links: &'a mut [T], pool: &ThreadPool) -> i
 
 impl Router {
     pub(crate) fn new(operation: Operation, topology: &Topology, rank: usize) -> Self {
+        let has_one_root = matches!(operation, Operation::Broadcast | Operation::Gather);
         // (round, message, sender, receiver)
         let mut hops = BTreeSet::new();
-        for destination in
-            topology.iterate_members().take(if operation == Operation::Exchange { usize::MAX } else { 1 })
-        {
+        for destination in topology.iterate_members().take(if has_one_root { 1 } else { usize::MAX }) {
             let next_hops = topology.compute_next_hops(1 << destination);
             for source in topology.iterate_members() {
                 let mut path: Vec<_> = std::iter::successors(Some(source), |&rank| next_hops[rank]).collect();
-                if operation == Operation::Broadcast {
+                if matches!(operation, Operation::Broadcast | Operation::AllGather) {
                     path.reverse();
                 }
                 let message = MessageId { source: path[0], destination };
@@ -79,6 +78,15 @@ impl Router {
 
     pub(crate) fn get_round_count(&self) -> usize {
         self.rounds.len()
+    }
+
+    pub(crate) fn count_received_frames(&self, round: usize, link: usize) -> usize {
+        self.rounds[round][link].receives.len()
+    }
+
+    /// Returns the message of the last all-gather from another rank, `source`.
+    pub(crate) fn find_gathered_message(&self, source: usize) -> Option<&[u8]> {
+        find_payload(&self.rounds, MessageId { source, destination: source })
     }
 
     /// Sends `get_outgoing(destination)` for each message of this rank, and forwards the others. Phase `2 * r` sends

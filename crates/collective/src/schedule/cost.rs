@@ -12,7 +12,7 @@ use crate::segment::SegmentHeader;
 use crate::topology::Topology;
 
 /// The typical packed size of a partial sum.
-const BYTES_PER_VALUE: f64 = 1.75;
+pub(crate) const BYTES_PER_VALUE: f64 = 1.75;
 /// Barriers, and the skew between ranks that each round adds.
 const ROUND_OVERHEAD_US: f64 = 1.0;
 /// Receiving a small frame costs less than sending it, because the sender runs most of the TCP stack.
@@ -54,6 +54,14 @@ impl Default for LinkModel {
             shared_core_count: None,
         }
     }
+}
+
+/// The predicted cost of an operation that all ranks start at the same time.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CostEstimate {
+    pub duration_us: f64,
+    /// The part of `duration_us` that no other computation can hide.
+    pub cpu_us: f64,
 }
 
 /// The load of one rank in one round. Sizes are in multiples of the whole message.
@@ -109,6 +117,14 @@ impl ScheduleCost {
         let blocks = 0..value_count.div_ceil(BLOCK_VALUE_COUNT).div_ceil(self.chunk_count);
         let segment = SegmentHeader { value_count, blocks, coverage: 0 };
         segment.get_max_byte_count() * self.max_frame_segment_count <= MAX_PAYLOAD_BYTE_COUNT
+    }
+
+    pub(crate) fn estimate_cost(&self, model: &LinkModel, value_count: usize) -> CostEstimate {
+        let instant_links = LinkModel { latency_us: 0.0, gbps: f64::INFINITY, ..*model };
+        CostEstimate {
+            duration_us: self.estimate_us(model, value_count),
+            cpu_us: self.estimate_us(&instant_links, value_count),
+        }
     }
 
     /// Estimates the duration.

@@ -12,8 +12,8 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub use cost::{AllReduceEstimator, LinkModel};
-pub(crate) use cost::{ScheduleCost, ScheduleTable};
+pub use cost::{AllReduceEstimator, CostEstimate, LinkModel};
+pub(crate) use cost::{BYTES_PER_VALUE, ScheduleCost, ScheduleTable};
 pub(crate) use plan::{RankPlan, ReceivedSegment, RoundPlan, Sum};
 
 use crate::topology::{RankSet, Topology, TopologyKind, iterate_ranks};
@@ -37,6 +37,8 @@ pub(crate) struct Transfer {
 pub(crate) struct Schedule {
     pub(crate) name: String,
     pub(crate) chunk_count: usize,
+    /// Whether each chunk ends only at its owner.
+    pub(crate) is_scattered: bool,
     /// The transfers of each round, sorted.
     pub(crate) rounds: Vec<Vec<Transfer>>,
     /// For (rank, partial sum), the coverages of the received partial sums that the rank adds to its own values. A
@@ -107,7 +109,15 @@ impl Schedule {
         }
         let mut rounds = vec![Vec::new(); round_count];
         transfer_rounds.into_iter().for_each(|(transfer, round)| rounds[round].push(transfer));
-        Self { name, chunk_count: owner_groups.len(), rounds, operands }
+        Self { name, chunk_count: owner_groups.len(), is_scattered: false, rounds, operands }
+    }
+
+    /// Returns the reduction of chunk `i` to member `i`, without the broadcast.
+    pub(crate) fn create_reduce_scatter(topology: &Topology) -> Self {
+        let owners: Vec<RankSet> = topology.iterate_members().map(|rank| 1 << rank).collect();
+        let mut schedule = Self { is_scattered: true, ..Self::new("reduce-scatter".into(), topology, &owners) };
+        schedule.rounds.truncate(topology.compute_diameter());
+        schedule
     }
 }
 

@@ -49,6 +49,7 @@ pub(crate) struct RankPlan {
     pub(crate) rank: usize,
     pub(crate) rank_count: usize,
     pub(crate) chunk_count: usize,
+    pub(crate) is_scattered: bool,
     pub(crate) rounds: Vec<RoundPlan>,
     /// The chunks that are not yet stored after the last round.
     pub(crate) final_sums: Vec<Sum>,
@@ -115,7 +116,9 @@ impl RankPlan {
             }
             rounds.push(plan);
         }
-        let chunks: Vec<_> = (0..schedule.chunk_count).filter(|&chunk| !planner.is_chunk_stored[chunk]).collect();
+        let is_owned = |chunk| schedule.operands.contains_key(&(rank, PartialId { chunk, coverage: all_ranks }));
+        let is_needed = |&chunk: &usize| !planner.is_chunk_stored[chunk] && (!schedule.is_scattered || is_owned(chunk));
+        let chunks: Vec<_> = (0..schedule.chunk_count).filter(is_needed).collect();
         let final_sums =
             chunks.into_iter().map(|chunk| planner.plan_sum(PartialId { chunk, coverage: all_ranks })).collect();
         Self {
@@ -123,6 +126,7 @@ impl RankPlan {
             rank,
             rank_count: topology.get_rank_count(),
             chunk_count: schedule.chunk_count,
+            is_scattered: schedule.is_scattered,
             rounds,
             final_sums,
             thread_links: Vec::new(),
