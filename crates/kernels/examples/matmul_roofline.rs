@@ -83,6 +83,7 @@ impl Batch {
 
     fn advance_residual(&mut self, rank: &Rank<'_>) {
         let update = ResidualUpdate {
+            first_output_row: 0,
             row_count: self.rows.len(),
             residual: &mut self.residual,
             sums: Some(&mut self.sums),

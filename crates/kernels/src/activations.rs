@@ -163,6 +163,18 @@ pub(crate) struct ActivationWriter<'a> {
 }
 
 impl ActivationWriter<'_> {
+    /// Returns the quantized blocks of `row`, followed by its remainder blocks.
+    ///
+    /// # Safety
+    /// No other thread may access `row` while the result is live.
+    #[expect(clippy::mut_from_ref, reason = "the caller guarantees exclusive access")]
+    pub(crate) unsafe fn get_quantized_row(&self, row: usize) -> &mut [QuantizedBlock] {
+        let (start, block_count) =
+            (row * self.row_stride, (1 + usize::from(self.forms.remainder)) * self.row_block_count);
+        // SAFETY: the caller's guarantee.
+        unsafe { self.quantized_blocks.get_mut(start..start + block_count) }
+    }
+
     /// Stores columns `32 * block_index..32 * (block_index + 1)` of `row` in every form of the buffer.
     ///
     /// # Safety
@@ -246,16 +258,24 @@ fn quantize_block<S: Simd>(simd: S, values: [S::F32; 2], magnitude: f32) -> Quan
     let packed_sums = simd.reduce_sum_i32(simd.add_i32(low, simd.shift_left_i32(high, 16)));
     let low_sum = i32::from(packed_sums as i16);
     let high_sum = (packed_sums - low_sum) >> 16;
-    let sum = low_sum + high_sum;
-    QuantizedBlock {
-        groups: bytemuck::cast([simd.narrow_to_i8(low), simd.narrow_to_i8(high)]),
-        scale,
-        negated_scaled_sum: scale * -sum as f32,
-        sum_times_minus_8: -8 * sum,
-        sum_times_minus_128: -128 * sum,
-        half_sums_times_minus_32: [-32 * low_sum, -32 * high_sum],
-        sum_times_minus_16: -16 * sum,
-        padding: 0,
+    QuantizedBlock::new(bytemuck::cast([simd.narrow_to_i8(low), simd.narrow_to_i8(high)]), scale, [low_sum, high_sum])
+}
+
+impl QuantizedBlock {
+    /// `half_sums` are the sums of the first and of the last 16 values.
+    #[inline(always)]
+    pub(crate) fn new(groups: [i32; BLOCK_WIDTH / 4], scale: f32, half_sums: [i32; 2]) -> Self {
+        let sum = half_sums[0] + half_sums[1];
+        Self {
+            groups,
+            scale,
+            negated_scaled_sum: scale * -sum as f32,
+            sum_times_minus_8: -8 * sum,
+            sum_times_minus_128: -128 * sum,
+            half_sums_times_minus_32: [-32 * half_sums[0], -32 * half_sums[1]],
+            sum_times_minus_16: -16 * sum,
+            padding: 0,
+        }
     }
 }
 

@@ -12,6 +12,8 @@ mod matrix;
 #[allow(unsafe_code)]
 mod residual;
 #[allow(unsafe_code)]
+mod row_transfer;
+#[allow(unsafe_code)]
 mod simd;
 mod vector_math;
 mod weight_type;
@@ -22,4 +24,5 @@ pub use kernel_set::{KernelSetError, Kernels};
 pub use matmul::{GatedProjection, Projection, ReducedProjection};
 pub use matrix::{Matrix, MatrixLayout, MatrixSource, PANEL_WIDTH, pack_matrix};
 pub use residual::ResidualUpdate;
+pub use row_transfer::RowEncoding;
 pub use weight_type::{WeightType, dequantize_row, is_finite_row};

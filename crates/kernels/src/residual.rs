@@ -21,6 +21,8 @@ const BATCH_BLOCK_COUNT: usize = 16;
 /// Rows have `norm_weight.len()` values. Slices may be longer than `row_count` rows.
 pub struct ResidualUpdate<'a> {
     pub row_count: usize,
+    /// The row of the output that receives the first row.
+    pub first_output_row: usize,
     pub residual: &'a mut [f32],
     /// Multiples of the old quanta, which are added to the residual and then zeroed.
     pub sums: Option<&'a mut [i64]>,
@@ -45,19 +47,30 @@ struct SharedUpdate<'a> {
     fraction_bits: u32,
     norm_weight: &'a [f32],
     epsilon: f32,
+    first_output_row: usize,
     writer: ActivationWriter<'a>,
 }
 
 impl Kernels {
-    /// Applies `update`, and stores `rms_norm(residual) * norm_weight` in the first `row_count` rows of `output`.
+    /// Applies `update`, and stores `rms_norm(residual) * norm_weight` in `row_count` rows of `output`.
     ///
     /// Panics if a slice is too short, or if the width of `output` is not `norm_weight.len()`.
     pub fn advance_residual(self, pool: &ThreadPool, update: ResidualUpdate<'_>, output: &mut Activations) {
-        let ResidualUpdate { row_count, residual, sums, bias, quanta, failed, fraction_bits, norm_weight, epsilon } =
-            update;
+        let ResidualUpdate {
+            row_count,
+            first_output_row,
+            residual,
+            sums,
+            bias,
+            quanta,
+            failed,
+            fraction_bits,
+            norm_weight,
+            epsilon,
+        } = update;
         let width = norm_weight.len();
         assert!(
-            width == output.get_width() && row_count <= output.get_row_capacity(),
+            width == output.get_width() && first_output_row + row_count <= output.get_row_capacity(),
             "{row_count} rows of {width} values do not match the output"
         );
         assert!(fraction_bits <= MAX_FRACTION_BITS, "fraction_bits {fraction_bits} exceeds {MAX_FRACTION_BITS}");
@@ -70,6 +83,7 @@ impl Kernels {
             fraction_bits,
             norm_weight,
             epsilon,
+            first_output_row,
             writer: output.get_writer(),
         };
         // SAFETY: each call below gets different rows.
@@ -132,7 +146,15 @@ impl SharedUpdate<'_> {
                     let (block_index, values) =
                         (batch_index * BATCH_BLOCK_COUNT + index, normalize_block(simd, block, scale, weights));
                     // SAFETY: the caller guarantees exclusive access to the row.
-                    unsafe { self.writer.write_measured_block(simd, row, block_index, values, magnitude) };
+                    unsafe {
+                        self.writer.write_measured_block(
+                            simd,
+                            self.first_output_row + row,
+                            block_index,
+                            values,
+                            magnitude,
+                        )
+                    };
                 }
             }
         }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use caldera_collective::{Communicator, LinkEmulation, Topology, connect_local_group};
+use caldera_collective::{Communicator, LinkEmulation, TopologyKind, connect_local_group};
 use caldera_engine::{Numerics, Precision, compute_fingerprint};
 use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
@@ -44,6 +44,7 @@ const OUTPUT_ROW_COUNT: usize = 5;
 struct Scenario {
     precision: Precision,
     rank_count: usize,
+    topology: TopologyKind,
     /// Rank `r` uses entry `r % len`.
     kernel_names: Vec<&'static str>,
     thread_count: usize,
@@ -68,6 +69,7 @@ impl Default for Scenario {
         Self {
             precision: Precision::Standard,
             rank_count: 1,
+            topology: TopologyKind::Mesh,
             kernel_names: vec![Kernels::detect().get_name()],
             thread_count: 1,
             chunk_row_count: 100,
@@ -204,7 +206,7 @@ fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
     let (rank_count, assignment) = (scenario.rank_count, scenario.assignment);
     let partition = Partition::with_standby_nodes(config, &vec![1; rank_count], assignment.standby_nodes).unwrap();
     let (steps, members) = (plan_steps(&partition, scenario, &sequences), assignment.get_participants(rank_count));
-    let topology = Topology::mesh(rank_count).unwrap().select_members(members).unwrap();
+    let topology = scenario.topology.build_topology(rank_count).unwrap().select_members(members).unwrap();
     let communicators = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);
     let load_and_run = |rank: usize, mut communicator| {
         let share = partition.get_share(rank).clone();
@@ -292,7 +294,7 @@ fn logits_do_not_depend_on_the_thread_count() {
 fn logits_do_not_depend_on_the_layer_ranges() {
     assert_golden_logits([(1, None), (3, Some(20))].map(|(rank_count, split_row)| Scenario {
         rank_count,
-        layout: BatchLayout { split_row },
+        layout: BatchLayout { split_row, has_row_owners: true, has_joint_experts: true },
         is_layer_wise: true,
         ..Scenario::default()
     }));
@@ -357,9 +359,42 @@ fn logits_do_not_depend_on_the_expert_costs() {
 /// Row 100 is the end of a segment. Rows 1 and 37 are inside one, and rows 21 and 206 are among output rows.
 #[test]
 fn logits_do_not_depend_on_the_micro_batches() {
-    let create_scenario =
-        |row| Scenario { rank_count: 3, layout: BatchLayout { split_row: Some(row) }, ..Scenario::default() };
+    let create_scenario = |row| Scenario {
+        rank_count: 3,
+        layout: BatchLayout { split_row: Some(row), ..BatchLayout::default() },
+        ..Scenario::default()
+    };
     assert_golden_logits([1, 21, 37, 100, 206].map(create_scenario));
+}
+
+/// Steps of 1 row per sequence have fewer rows than owners.
+#[test]
+fn logits_do_not_depend_on_the_row_owners() {
+    use TopologyKind::{Cliques, Mesh, Ring};
+    let cases =
+        [(2, Mesh, 3, 100, None), (8, Cliques, 1, 23, Some(30)), (5, Ring, 2, 512, Some(521)), (4, Mesh, 1, 1, None)];
+    assert_golden_logits(cases.map(|(rank_count, topology, thread_count, chunk_row_count, split_row)| Scenario {
+        rank_count,
+        topology,
+        thread_count,
+        chunk_row_count,
+        layout: BatchLayout { split_row, has_row_owners: true, has_joint_experts: false },
+        ..Scenario::default()
+    }));
+}
+
+/// The delays vary how many experts the first micro-batch runs before the second is routed.
+#[test]
+fn logits_do_not_depend_on_joint_experts() {
+    assert_golden_logits([(1, 7, None), (3, 21, Some(5)), (4, 100, Some(6))].map(|(rank_count, row, shuffle_seed)| {
+        Scenario {
+            rank_count,
+            shuffle_seed,
+            thread_count: 2,
+            layout: BatchLayout { split_row: Some(row), has_row_owners: false, has_joint_experts: true },
+            ..Scenario::default()
+        }
+    }));
 }
 
 #[test]
@@ -373,6 +408,7 @@ fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
     assert_golden_logits(Precision::ALL.map(|precision| Scenario {
         precision,
         rank_count: 8,
+        topology: TopologyKind::Cliques,
         kernel_names: list_kernel_names(),
         thread_count: 2,
         chunk_row_count: 23,
@@ -381,7 +417,7 @@ fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
         shuffle_seed: Some(4),
         attention_nodes: vec![select_nodes(2, 0), select_nodes(1, 0), select_nodes(2, 1)],
         assignment: assign_to_standby_nodes(None, Some(std::array::from_fn(|node| 100 + 50 * node as u16))),
-        layout: BatchLayout { split_row: Some(11) },
+        layout: BatchLayout { split_row: Some(11), has_row_owners: true, has_joint_experts: true },
         is_layer_wise: true,
     }));
 }

@@ -29,6 +29,7 @@ pub fn advance_rows(
     let (mut quanta, mut failed) = (vec![OLD_QUANTUM; row_count], vec![false; row_count]);
     let mut output = Activations::new(row_count, norm_weight.len(), ActivationForms::ALL);
     let update = ResidualUpdate {
+        first_output_row: 0,
         row_count,
         residual: &mut residual,
         sums: sums.as_deref_mut(),

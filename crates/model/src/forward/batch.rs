@@ -1,43 +1,55 @@
 //! The state of a batch, from its embeddings to its logits. It may stop between two layers and continue in a later step.
 
-use super::Segment;
+use super::{BatchLayout, Segment};
+use std::cell::RefCell;
+
+use caldera_system::NodeSet;
+
 use super::micro_batch::MicroBatch;
-use crate::layers::LayerContext;
+use crate::layers::{JointExperts, LayerContext};
 
 /// The buffers of a micro-batch hold at least this many rows, so that decode steps of any usual size share them.
 const MIN_ROW_CAPACITY: usize = 64;
-
-/// How the rows of a batch are divided. It never changes a result, but all ranks must use the same one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct BatchLayout {
-    /// The rows from this index on form a second micro-batch, which computes while the first waits for other ranks.
-    pub split_row: Option<usize>,
-}
 
 /// Serves one `ModelShard`. Its buffers grow to the largest batch, and the next batch reuses them.
 #[derive(Default)]
 pub struct BatchState {
     buffers: Vec<MicroBatch>,
     micro_batch_count: usize,
+    joint_experts: Option<RefCell<JointExperts>>,
+    has_joint_experts: bool,
+    /// They hold the rows and have planned the attention, so they cannot change within a batch.
+    pub(super) participants: NodeSet,
     /// `None` before the first batch, and after a failed collective.
     pub(super) next_layer_index: Option<usize>,
+}
+
+fn get_row_capacity(row_count: usize) -> usize {
+    row_count.next_power_of_two().max(MIN_ROW_CAPACITY)
 }
 
 impl BatchState {
     pub(super) fn begin_rows(&mut self, context: &LayerContext, segments: &[Segment], layout: BatchLayout) {
         let row_count = segments.iter().map(|segment| segment.token_ids.len()).sum();
         let split_row = layout.split_row.unwrap_or(row_count).min(row_count);
+        let has_row_owners = layout.has_row_owners && context.get_participants().len() > 1;
+        self.participants = context.get_participants();
         (self.micro_batch_count, self.next_layer_index) = (0, Some(0));
         for rows in [0..split_row, split_row..row_count].into_iter().filter(|rows| !rows.is_empty()) {
-            let create_buffers =
-                || MicroBatch::new(context.shard, rows.len().next_power_of_two().max(MIN_ROW_CAPACITY));
+            let create_buffers = || MicroBatch::new(context.shard, get_row_capacity(rows.len()));
             match self.buffers.get_mut(self.micro_batch_count) {
                 Some(buffers) if buffers.get_row_capacity() >= rows.len() => {}
                 Some(buffers) => *buffers = create_buffers(),
                 None => self.buffers.push(create_buffers()),
             }
-            self.buffers[self.micro_batch_count].begin_rows(context, segments, rows);
+            self.buffers[self.micro_batch_count].begin_rows(context, segments, rows, has_row_owners);
             self.micro_batch_count += 1;
+        }
+        self.has_joint_experts = layout.has_joint_experts && self.micro_batch_count == 2;
+        if self.has_joint_experts {
+            self.joint_experts.take_if(|experts| experts.get_mut().get_row_capacity() < row_count);
+            let create_experts = || JointExperts::new(context.shard, get_row_capacity(row_count)).into();
+            self.joint_experts.get_or_insert_with(create_experts).get_mut().begin_batch(split_row);
         }
     }
 
@@ -47,6 +59,11 @@ impl BatchState {
 
     pub(super) fn get_micro_batches_mut(&mut self) -> &mut [MicroBatch] {
         &mut self.buffers[..self.micro_batch_count]
+    }
+
+    /// Returns the micro-batches, and the experts that they share.
+    pub(super) fn split_parts(&mut self) -> (&mut [MicroBatch], Option<&RefCell<JointExperts>>) {
+        (&mut self.buffers[..self.micro_batch_count], self.joint_experts.as_ref().filter(|_| self.has_joint_experts))
     }
 
     /// Returns the layer with which the batch continues, or the layer count if it is complete. Returns `None` if the
@@ -73,7 +90,7 @@ impl BatchState {
 
     /// Returns a checksum of the hidden states of a complete batch, which is equal on all ranks.
     pub fn get_checksum(&self) -> u64 {
-        let checksums = self.get_micro_batches().iter().map(MicroBatch::get_checksum);
+        let checksums = self.get_micro_batches().iter().map(|micro_batch| micro_batch.checksum.get_value());
         checksums.fold(0, |total, checksum| total.rotate_left(1) ^ checksum)
     }
 }

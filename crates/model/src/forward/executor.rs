@@ -2,8 +2,8 @@
 //! threads, so only computation and transmission overlap.
 
 use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
 use std::ops::Range;
+use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
 use caldera_collective::{CollectiveError, Communicator, Wait};
@@ -11,6 +11,7 @@ use caldera_kernels::KvCache;
 use caldera_system::ThreadPool;
 
 use super::micro_batch::MicroBatch;
+use super::task::{SharedState, TaskContext};
 use super::{BatchLayout, BatchState, Segment, StepTimer, run_layers};
 use crate::layers::{LayerContext, project_prediction_input};
 use crate::{Assignment, ModelShard};
@@ -84,8 +85,9 @@ impl<'a> Executor<'a> {
     }
 
     /// Returns the fastest layout for `segments`. It is equal on all ranks.
-    pub fn choose_layout(&self, _segments: &[Segment]) -> BatchLayout {
-        BatchLayout::default()
+    pub fn choose_layout(&self, segments: &[Segment]) -> BatchLayout {
+        let choose_layout = |communicator| BatchLayout::choose_fastest(&self.shard.config, communicator, segments);
+        self.communicator.as_deref().map(choose_layout).unwrap_or_default()
     }
 
     /// Replaces the rows of `batch` with the embeddings of `segments`, which it copies.
@@ -93,10 +95,11 @@ impl<'a> Executor<'a> {
         batch.begin_rows(&self.get_layer_context(), segments, layout);
     }
 
-    /// Takes each batch through its range of layers. While one waits for other ranks, another computes, and earlier
-    /// batches have priority. No batch may read a KV page that another one writes.
+    /// Takes each batch through its range of layers. While one waits for other ranks, another computes.
+    /// No batch may read a KV page that another one writes.
     ///
-    /// Panics unless each range starts at the next layer of its batch. After an error, every batch has to begin again.
+    /// Panics unless each range starts at the next layer of its batch, with the participants that began it.
+    /// After an error, every batch has to begin again.
     pub fn run_batches(&mut self, batches: &mut [(&mut BatchState, Range<usize>)]) -> Result<(), CollectiveError> {
         let layer_count = self.shard.config.layer_count;
         let shared = SharedState {
@@ -112,39 +115,25 @@ impl<'a> Executor<'a> {
             is_alone: Cell::new(false),
             has_progressed: Cell::new(false),
         };
-        let attention_turns = vec![Cell::new((0, 0)); batches.len()];
+        let stage_counts: Vec<[Cell<usize>; 2]> = vec![Default::default(); batches.len()];
         let mut futures = Vec::new();
-        for ((batch, layers), attention_turn) in batches.iter_mut().zip(&attention_turns) {
+        for ((batch, layers), stage_counts) in batches.iter_mut().zip(&stage_counts) {
             assert_eq!(batch.next_layer_index.take(), Some(layers.start), "the batch cannot run layers {layers:?}");
-            attention_turn.set((layers.start, 0));
-            let micro_batches = batch.get_micro_batches_mut();
-            let micro_batch_count = micro_batches.len();
+            assert_eq!(batch.participants, shared.layer_context.get_participants(), "the participants have changed");
+            let (micro_batches, joint_experts) = batch.split_parts();
+            let stage_counts = &stage_counts[..micro_batches.len()];
             for (micro_batch_index, micro_batch) in micro_batches.iter_mut().enumerate() {
                 let task = TaskContext {
                     shared: &shared,
                     channel: futures.len(),
-                    attention_turn,
                     micro_batch_index,
-                    micro_batch_count,
+                    stage_counts,
+                    joint_experts,
                 };
                 futures.push(Box::pin(run_layers(task, micro_batch, layers.clone())));
             }
         }
-        while !futures.is_empty() {
-            shared.is_alone.set(futures.len() == 1);
-            let mut index = 0;
-            while let Some(future) = futures.get_mut(index) {
-                match future.as_mut().poll(&mut Context::from_waker(Waker::noop()))? {
-                    Poll::Ready(()) => {
-                        drop(futures.remove(index));
-                        shared.has_progressed.set(true);
-                    }
-                    Poll::Pending => index += 1,
-                }
-            }
-            shared.poll_links()?;
-        }
-        drop(futures);
+        poll_futures(&shared, futures)?;
         for (batch, layers) in batches {
             batch.next_layer_index = Some(layers.end);
             if layers.contains(&(layer_count - 1)) {
@@ -162,77 +151,29 @@ impl<'a> Executor<'a> {
     }
 }
 
-/// What the futures of one `run_batches` call share. No borrow of a `RefCell` lasts across an `await`.
-struct SharedState<'a> {
-    layer_context: LayerContext<'a>,
-    kv_cache: RefCell<&'a mut KvCache>,
-    communicator: Option<RefCell<&'a mut Communicator>>,
-    on_progress: &'a dyn Fn(),
-    /// Whether only one future is left, which may then block in its collectives.
-    is_alone: Cell<bool>,
-    /// Whether a future may be able to continue without a new frame.
-    has_progressed: Cell<bool>,
-}
-
-impl SharedState<'_> {
-    /// Serves the links between two polls of the futures, and waits if none of those can continue.
-    fn poll_links(&self) -> Result<(), CollectiveError> {
-        let wait = if self.has_progressed.take() { Wait::None } else { Wait::BLOCKING };
-        if let Some(communicator) = &self.communicator {
-            communicator.borrow_mut().poll_links(self.layer_context.pool, wait)?;
-            self.layer_context.record_part(|times| &mut times.wait_ns);
+/// Polls `futures` in turn until all are ready. It serves the links after each kernel, and waits for them when no
+/// future can continue.
+fn poll_futures(
+    shared: &SharedState,
+    mut futures: Vec<Pin<Box<impl Future<Output = Result<(), CollectiveError>>>>>,
+) -> Result<(), CollectiveError> {
+    let (mut index, mut blocked_count) = (0, 0);
+    while !futures.is_empty() {
+        shared.is_alone.set(futures.len() == 1);
+        index %= futures.len();
+        let poll = futures[index].as_mut().poll(&mut Context::from_waker(Waker::noop()))?;
+        match poll {
+            Poll::Ready(()) => drop(futures.remove(index)),
+            Poll::Pending => index += 1,
         }
-        Ok(())
+        blocked_count += 1;
+        if shared.has_progressed.take() || poll.is_ready() {
+            shared.poll_links(Wait::None)?;
+            blocked_count = 0;
+        } else if blocked_count >= futures.len() {
+            shared.poll_links(Wait::BLOCKING)?;
+            blocked_count = 0;
+        }
     }
-}
-
-/// The view of one micro-batch's future.
-#[derive(Clone, Copy)]
-pub(super) struct TaskContext<'a, 'b> {
-    shared: &'a SharedState<'b>,
-    channel: usize,
-    /// The layer index and the micro-batch index of the batch's next attention.
-    attention_turn: &'a Cell<(usize, usize)>,
-    micro_batch_index: usize,
-    micro_batch_count: usize,
-}
-
-impl<'a, 'b> TaskContext<'a, 'b> {
-    pub fn get_layer_context(self) -> &'a LayerContext<'b> {
-        &self.shared.layer_context
-    }
-
-    /// Calls `attend` once the earlier micro-batches have stored the layer's KV, because a prompt may span several.
-    pub async fn run_in_row_order(self, layer_index: usize, attend: impl FnOnce(&mut KvCache)) {
-        let is_ready = || self.attention_turn.get() == (layer_index, self.micro_batch_index);
-        poll_fn(|_| if is_ready() { Poll::Ready(()) } else { Poll::Pending }).await;
-        attend(&mut self.shared.kv_cache.borrow_mut());
-        let next_index = (self.micro_batch_index + 1) % self.micro_batch_count;
-        self.attention_turn.set((layer_index + usize::from(next_index == 0), next_index));
-        self.shared.has_progressed.set(true);
-    }
-
-    pub fn read_kv(self, read: impl FnOnce(&KvCache)) {
-        read(&self.shared.kv_cache.borrow());
-    }
-
-    /// Replaces `sums` by their sum over all ranks. A waiting thread calls `prefetch` until it returns false.
-    pub async fn all_reduce(
-        self,
-        sums: &mut [i64],
-        prefetch: &(dyn Fn(&KvCache, usize) -> bool + Sync),
-    ) -> Result<(), CollectiveError> {
-        (self.shared.on_progress)();
-        let Some(communicator) = &self.shared.communicator else { return Ok(()) };
-        let context = self.get_layer_context();
-        poll_fn(|_| {
-            let kv_cache: &KvCache = &self.shared.kv_cache.borrow();
-            let idle = |thread_index| prefetch(kv_cache, thread_index);
-            let wait = if self.shared.is_alone.get() { Wait::Blocking(&idle) } else { Wait::None };
-            let poll = communicator.borrow_mut().poll_all_reduce(context.pool, self.channel, sums, wait);
-            context.record_part(|times| &mut times.wait_ns);
-            poll
-        })
-        .await
-    }
+    Ok(())
 }

@@ -5,35 +5,46 @@ use std::ops::Range;
 use caldera_collective::CollectiveError;
 use caldera_kernels::{Activations, Projection};
 
-use super::executor::TaskContext;
+use super::checksum::Checksum;
 use super::prefetch::{Prefetcher, UpcomingReads};
 use super::residual::Residual;
+use super::row_owners::RowOwners;
 use super::segment::SegmentList;
+use super::task::TaskContext;
 use super::{Segment, Stage};
 use crate::ModelShard;
-use crate::layers::{Attention, LayerContext, MlpStage, StageInput};
+use crate::layers::{Attention, ExpertPair, Experts, LayerContext, MlpStage, StageInput};
 
 pub struct MicroBatch {
     pub residual: Residual,
     pub input: StageInput,
     pub attention: Attention,
     pub mlp: MlpStage,
+    pub checksum: Checksum,
+    experts: Experts,
+    expert_pairs: Vec<ExpertPair>,
+    /// `None` if every rank normalizes and routes every row.
+    row_owners: Option<RowOwners>,
+    /// The buffer of `row_owners`, which outlives a batch.
+    message: Vec<u8>,
     segments: SegmentList,
     prefetcher: Prefetcher,
     /// For each row, including those that the last layer removes. It is complete after `finish_rows`.
     failures: Vec<bool>,
-    checksum: u64,
     logits: Vec<f32>,
 }
 
 impl MicroBatch {
     pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
-        let hidden_size = shard.config.hidden_size;
+        let (hidden_size, input_forms) = (shard.config.hidden_size, shard.weights.input_forms);
+        let forms = shard.numerics.precision.extend_forms(input_forms.attention | input_forms.mlp)
+            | shard.get_activation_forms();
         Self {
             residual: Residual::new(hidden_size, row_capacity),
             input: StageInput {
                 rows: Vec::with_capacity(row_capacity),
-                activations: Activations::new(row_capacity, hidden_size, shard.get_activation_forms()),
+                // The last row is the probe of `RowOwners`.
+                activations: Activations::new(row_capacity + 1, hidden_size, forms),
                 multipliers: Vec::with_capacity(row_capacity),
             },
             attention: Attention::new(shard, row_capacity),
@@ -41,32 +52,101 @@ impl MicroBatch {
             segments: SegmentList::default(),
             prefetcher: Prefetcher::default(),
             failures: Vec::new(),
-            checksum: 0,
+            checksum: Checksum::default(),
+            experts: Experts::new(shard, row_capacity),
+            expert_pairs: Vec::new(),
+            row_owners: None,
+            message: Vec::new(),
             logits: Vec::new(),
         }
     }
 
     pub fn get_row_capacity(&self) -> usize {
-        self.input.activations.get_row_capacity()
+        self.input.activations.get_row_capacity() - 1
     }
 
     /// Takes `rows` of the batch that `segments` form, and embeds their tokens.
-    pub fn begin_rows(&mut self, context: &LayerContext, segments: &[Segment], rows: Range<usize>) {
+    pub fn begin_rows(
+        &mut self,
+        context: &LayerContext,
+        segments: &[Segment],
+        rows: Range<usize>,
+        has_row_owners: bool,
+    ) {
+        self.row_owners = has_row_owners.then(|| RowOwners::new(context, rows.len()));
         self.input.rows.clear();
         self.input.rows.extend(0..rows.len() as u32);
         self.segments.copy_rows(segments, rows);
         self.failures.clear();
         self.logits.clear();
-        self.checksum = 0;
+        self.checksum = Checksum::default();
         self.prefetcher.begin_batch(context.pool.get_thread_count());
-        self.residual.embed_tokens(context.shard, &self.segments.token_ids);
+        self.residual.embed_tokens(context, &self.segments.token_ids, self.get_own_rows());
+        if has_row_owners {
+            self.checksum.add_embeddings(context, &self.segments.token_ids);
+        }
         context.record_part(|times| &mut times.norm_ns);
         self.attention.plan_rows(context, &self.segments.list_segments(), false);
     }
 
-    pub fn add_and_normalize(&mut self, context: &LayerContext, stage: Stage) {
-        self.residual.add_and_normalize(context, stage, &mut self.input);
-        context.record_part(|times| &mut times.norm_ns);
+    fn get_own_rows(&self) -> Range<usize> {
+        self.row_owners.as_ref().map_or(0..self.input.rows.len(), RowOwners::get_own_rows)
+    }
+
+    /// Adds the reduced sums to the residual, normalizes it for `stage`, and selects the experts of an MLP stage.
+    pub async fn prepare_input(&mut self, task: TaskContext<'_, '_>, stage: Stage) -> Result<(), CollectiveError> {
+        let (context, own_rows) = (task.get_layer_context(), self.get_own_rows());
+        self.residual.add_and_normalize(context, stage, own_rows.clone(), &mut self.input);
+        let probe_row =
+            self.row_owners.is_some().then(|| self.checksum.add_norm(context.shard, stage, &mut self.input));
+        let mut routes = &mut [][..];
+        if let Stage::Mlp(layer_index) = stage {
+            self.checksum.add_values(self.mlp.route_rows(context, layer_index, &self.input, own_rows, probe_row));
+            routes = &mut self.mlp.routes;
+        }
+        if let Some(row_owners) = &self.row_owners {
+            row_owners
+                .gather_rows(task, stage, (&mut self.residual, &mut self.input, routes), &mut self.message)
+                .await?;
+        }
+        let residual_multiplier = context.shard.config.residual_multiplier;
+        self.input.multipliers.clear();
+        self.input.multipliers.extend(self.residual.quanta.iter().map(|quantum| residual_multiplier / quantum));
+        if let Stage::Mlp(layer_index) = stage {
+            self.experts.list_pairs(
+                context,
+                layer_index,
+                &self.mlp.routes,
+                &self.input.multipliers,
+                &mut self.expert_pairs,
+            );
+            if let Some((experts, index)) = task.get_joint_experts().filter(|_| !self.mlp.routes.is_empty()) {
+                experts.borrow_mut().add_rows(context, index, &self.input, &self.expert_pairs);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the experts that `prepare_input` selected.
+    pub async fn run_experts(&mut self, task: TaskContext<'_, '_>, layer_index: usize) {
+        let context = task.get_layer_context();
+        if self.mlp.routes.is_empty() {
+            return;
+        }
+        let Some((experts, index)) = task.get_joint_experts() else {
+            self.experts.project_gated(context, layer_index, &self.input.activations, &self.expert_pairs);
+            task.yield_to_links().await;
+            return self.experts.project_down(context, layer_index, self.residual.get_output());
+        };
+        let mut has_pending_pairs = true;
+        while has_pending_pairs {
+            // The other micro-batch may add its rows here.
+            task.yield_to_links().await;
+            has_pending_pairs = experts.borrow_mut().project_gated(context, layer_index, index);
+            task.yield_to_links().await;
+            experts.borrow_mut().project_down(context, layer_index);
+        }
+        experts.borrow_mut().take_sums(context, index, self.residual.get_output());
     }
 
     /// Sums the output of a stage over all ranks. Waiting threads prefetch what `next_stage` reads.
@@ -76,7 +156,13 @@ impl MicroBatch {
             let reads = UpcomingReads { shard, kv_cache, attention, rows, stage: next_stage };
             self.prefetcher.prefetch_chunk(&reads, thread_index)
         };
-        task.all_reduce(self.residual.get_sums(), &prefetch).await
+        match &self.row_owners {
+            None => task.all_reduce(self.residual.get_sums(), &prefetch).await,
+            Some(row_owners) => {
+                let bounds = row_owners.list_value_bounds(shard.config.hidden_size);
+                task.reduce_scatter(self.residual.get_sums(), &bounds, &prefetch).await
+            }
+        }
     }
 
     fn has_only_output_rows(&self) -> bool {
@@ -95,7 +181,10 @@ impl MicroBatch {
         let output_rows = &self.segments.output_rows;
         self.failures.extend(self.residual.list_failures());
         if !self.has_only_output_rows() {
-            self.residual.update_checksum(&mut self.checksum);
+            match &mut self.row_owners {
+                None => self.residual.update_checksum(&mut self.checksum),
+                Some(row_owners) => row_owners.keep_rows(output_rows),
+            }
             self.residual.keep_rows(output_rows);
             for (target, &source) in output_rows.iter().enumerate() {
                 self.input.multipliers[target] = self.input.multipliers[source];
@@ -133,9 +222,5 @@ impl MicroBatch {
 
     pub fn get_failures(&self) -> &[bool] {
         &self.failures
-    }
-
-    pub fn get_checksum(&self) -> u64 {
-        self.checksum
     }
 }

@@ -2,25 +2,30 @@
 //!
 //! A layer has two stages, attention and MLP. Each reads the normalized residual and produces this rank's integer
 //! partial sums, which a reduction over all ranks completes. `run_layers` is the whole pass for one micro-batch. It
-//! yields while it waits for other ranks, and the `Executor` then runs another micro-batch.
+//! yields while it waits for other ranks and between kernels, and the `Executor` then runs another micro-batch.
 
 mod batch;
+mod checksum;
 mod executor;
+mod layout;
 mod micro_batch;
 mod prefetch;
 mod residual;
+mod row_owners;
 mod segment;
+mod task;
 mod times;
 
 use std::ops::Range;
 
 use caldera_collective::CollectiveError;
 
-pub use self::batch::{BatchLayout, BatchState};
+pub use self::batch::BatchState;
 pub use self::executor::Executor;
-use self::executor::TaskContext;
+pub use self::layout::BatchLayout;
 use self::micro_batch::MicroBatch;
 pub use self::segment::{AttentionSplit, Segment};
+use self::task::TaskContext;
 pub use self::times::{StepTimer, StepTimes};
 use crate::ModelShard;
 
@@ -37,30 +42,36 @@ async fn run_layers(
             batch.plan_output_rows(context);
         }
 
-        batch.add_and_normalize(context, Stage::Attention(layer_index));
+        batch.prepare_input(task, Stage::Attention(layer_index)).await?;
+        task.begin_stage().await;
         batch.attention.project_input(context, layer_index, &batch.input);
-        task.run_in_row_order(layer_index, |kv_cache| batch.attention.attend(context, layer_index, kv_cache)).await;
+        task.yield_to_links().await;
+        task.with_kv_cache(|kv_cache| batch.attention.attend(context, layer_index, kv_cache));
         if let Some(sums) = batch.attention.get_selection_sums() {
             task.all_reduce(sums, &|_, _| false).await?;
-            task.read_kv(|kv_cache| batch.attention.attend_selected(context, layer_index, kv_cache));
+            task.with_kv_cache(|kv_cache| batch.attention.attend_selected(context, layer_index, kv_cache));
         }
         if is_last_layer && batch.keep_output_rows() == 0 {
             break;
         }
+        task.yield_to_links().await;
         batch.attention.project_output(context, layer_index, &batch.input.multipliers, batch.residual.get_output());
+        task.end_stage();
         batch.reduce_sums(task, Stage::Mlp(layer_index)).await?;
 
-        batch.add_and_normalize(context, Stage::Mlp(layer_index));
-        batch.mlp.route_rows(context, layer_index, &batch.input);
-        batch.mlp.compute_sums(context, layer_index, &batch.input, batch.residual.get_output());
-        batch
-            .reduce_sums(task, if is_last_layer { Stage::OutputHead } else { Stage::Attention(layer_index + 1) })
-            .await?;
+        batch.prepare_input(task, Stage::Mlp(layer_index)).await?;
+        task.begin_stage().await;
+        batch.mlp.run_dense(context, layer_index, &batch.input, batch.residual.get_output());
+        batch.run_experts(task, layer_index).await;
+        task.end_stage();
+        let next_stage = if is_last_layer { Stage::OutputHead } else { Stage::Attention(layer_index + 1) };
+        batch.reduce_sums(task, next_stage).await?;
 
         if is_last_layer {
-            batch.add_and_normalize(context, Stage::OutputHead);
+            batch.prepare_input(task, Stage::OutputHead).await?;
         }
     }
+    task.finish_stages();
     Ok(())
 }
 

@@ -1,22 +1,26 @@
 //! The residual stream of a micro-batch, and the integer sums that each stage adds to it.
 
+use std::ops::Range;
+
 use caldera_kernels::ResidualUpdate;
 use caldera_system::AlignedBuffer;
 
 use super::Stage;
+use super::checksum::Checksum;
 use crate::ModelShard;
 use crate::layers::{LayerContext, StageInput, StageOutput};
 
 pub struct Residual {
     hidden_size: usize,
+    /// With row owners, only the own rows are current before the output head.
     values: AlignedBuffer<f32>,
     /// Multiples of `quanta`. All are zero unless `has_sums`.
     sums: AlignedBuffer<i64>,
     has_sums: bool,
     /// This field and the next two have one entry for each row.
-    quanta: Vec<f32>,
+    pub quanta: Vec<f32>,
     /// Set for a row whose residual is not finite. Unlike `overflow_counts`, it is equal on all ranks.
-    non_finite_flags: Vec<bool>,
+    pub non_finite_flags: Vec<bool>,
     overflow_counts: Vec<i64>,
 }
 
@@ -45,17 +49,27 @@ impl Residual {
         self.overflow_counts.resize(row_count, 0);
     }
 
-    /// Replaces the rows with the embeddings of `token_ids`, and discards the sums of an unfinished pass.
-    pub fn embed_tokens(&mut self, shard: &ModelShard, token_ids: &[u32]) {
+    /// Takes one row for each of `token_ids`, embeds `rows`, and discards the sums of an unfinished pass.
+    pub fn embed_tokens(&mut self, context: &LayerContext, token_ids: &[u32], rows: Range<usize>) {
         if std::mem::take(&mut self.has_sums) {
             self.get_sums().fill(0);
         }
         self.set_row_count(0);
         self.set_row_count(token_ids.len());
-        for (&token_id, row) in token_ids.iter().zip(self.values.chunks_mut(self.hidden_size)) {
-            shard.weights.embedding.read_row(token_id, row);
-            row.iter_mut().for_each(|value| *value *= shard.config.embedding_multiplier);
-        }
+        let (ModelShard { config, weights, .. }, hidden_size) = (context.shard, self.hidden_size);
+        let part_row_count = rows.len().div_ceil(context.pool.get_thread_count()).max(1);
+        let values = &mut self.get_values_mut()[rows.start * hidden_size..rows.end * hidden_size];
+        let parts = token_ids[rows].chunks(part_row_count).zip(values.chunks_mut(part_row_count * hidden_size));
+        context.pool.run_with(parts, |_, (token_ids, values)| {
+            for (&token_id, row) in token_ids.iter().zip(values.chunks_mut(hidden_size)) {
+                weights.embedding.read_row(token_id, row);
+                row.iter_mut().for_each(|value| *value *= config.embedding_multiplier);
+            }
+        });
+    }
+
+    pub fn get_row(&self, row: usize) -> &[f32] {
+        &self.values[row * self.hidden_size..][..self.hidden_size]
     }
 
     pub fn get_values_mut(&mut self) -> &mut [f32] {
@@ -72,30 +86,39 @@ impl Residual {
         StageOutput { sums: &mut self.sums, overflow_counts: &mut self.overflow_counts }
     }
 
-    /// Adds the reduced sums of the previous stage, if there is one, and computes `input` for `stage`.
-    pub fn add_and_normalize(&mut self, context: &LayerContext, stage: Stage, input: &mut StageInput) {
+    /// Adds the reduced sums of the previous stage, if there is one, to `rows`, and computes their input for `stage`.
+    /// The sums of the other rows must be zero.
+    pub fn add_and_normalize(
+        &mut self,
+        context: &LayerContext,
+        stage: Stage,
+        rows: Range<usize>,
+        input: &mut StageInput,
+    ) {
         let ModelShard { config, kernels, numerics, .. } = context.shard;
+        let first_value = rows.start * self.hidden_size;
+        let sums = &mut self.sums[first_value..];
         let update = ResidualUpdate {
-            row_count: self.get_row_count(),
-            residual: &mut self.values,
-            sums: std::mem::take(&mut self.has_sums).then_some(&mut self.sums),
+            row_count: rows.len(),
+            first_output_row: rows.start,
+            residual: &mut self.values[first_value..],
+            sums: std::mem::take(&mut self.has_sums).then_some(sums),
             bias: stage.get_residual_bias(context.shard),
-            quanta: &mut self.quanta,
-            failed: &mut self.non_finite_flags,
+            quanta: &mut self.quanta[rows.clone()],
+            failed: &mut self.non_finite_flags[rows],
             fraction_bits: numerics.precision.get_fraction_bits(),
             norm_weight: stage.get_norm_weight(context.shard),
             epsilon: config.norm_epsilon,
         };
         kernels.advance_residual(context.pool, update, &mut input.activations);
-        input.multipliers.clear();
-        input.multipliers.extend(self.quanta.iter().map(|quantum| config.residual_multiplier / quantum));
+        context.record_part(|times| &mut times.norm_ns);
     }
 
     /// Moves `rows`, which ascend, to the front and removes the others. The sums must be zero.
     pub fn keep_rows(&mut self, rows: &[usize]) {
+        let hidden_size = self.hidden_size;
         for (target, &source) in rows.iter().enumerate() {
-            self.values
-                .copy_within(source * self.hidden_size..(source + 1) * self.hidden_size, target * self.hidden_size);
+            self.get_values_mut().copy_within(source * hidden_size..(source + 1) * hidden_size, target * hidden_size);
             self.quanta[target] = self.quanta[source];
             self.non_finite_flags[target] = self.non_finite_flags[source];
             self.overflow_counts[target] = self.overflow_counts[source];
@@ -104,7 +127,7 @@ impl Residual {
     }
 
     pub fn list_rows(&self) -> impl Iterator<Item = &[f32]> {
-        self.values.chunks(self.hidden_size).take(self.get_row_count())
+        (0..self.get_row_count()).map(|row| self.get_row(row))
     }
 
     /// Returns, for each row, whether this rank saw a non-finite or out-of-range value.
@@ -114,12 +137,9 @@ impl Residual {
     }
 
     /// Non-finite rows are left out, because the bits of a NaN depend on the instruction set.
-    pub fn update_checksum(&self, checksum: &mut u64) {
+    pub fn update_checksum(&self, checksum: &mut Checksum) {
         for (row, &is_non_finite) in self.list_rows().zip(&self.non_finite_flags) {
-            let weights = (1u32..).step_by(2);
-            let terms = row.iter().zip(weights).map(|(value, weight)| u64::from(value.to_bits()) * u64::from(weight));
-            let row_checksum = if is_non_finite { 0 } else { terms.fold(1, u64::wrapping_add) };
-            *checksum = (checksum.rotate_left(23) ^ row_checksum).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            checksum.add_bytes(if is_non_finite { &[] } else { bytemuck::cast_slice(row) });
         }
     }
 }

@@ -1,55 +1,21 @@
-//! The MLP stage: a dense MLP or shared expert, and the routed experts. Each is split across ranks by channel.
+//! The MLP stage: the router, and a dense MLP or shared expert, which is split across ranks by channel.
 
 use std::ops::Range;
 
 use caldera_checkpoint::ExpertConfig;
 use caldera_kernels::{Activations, GatedProjection, Projection, ReducedProjection};
 
-use super::routing::{ExpertBatches, Route, select_experts};
+use super::routing::{Route, select_experts};
 use super::{LayerContext, PoolThread, StageInput, StageOutput};
 use crate::{Mlp, ModelShard};
 
 pub struct MlpStage {
     dense_channels: Activations,
-    /// One row for each (row, expert) pair, and with standby copies a second one.
-    expert_channels: Activations,
-    /// Consecutive row indexes of either buffer, from 0.
+    /// Consecutive row indexes of `dense_channels`, from 0.
     channel_rows: Vec<u32>,
-    /// The width of each rank's part of an expert.
-    expert_channel_counts: Vec<usize>,
     router_logits: Vec<f32>,
-    routes: Vec<Route>,
-    expert_batches: ExpertBatches,
-}
-
-/// The part of one expert that this rank computes for the rows that selected it.
-struct ExpertJob<'a> {
-    mlp: &'a Mlp,
-    /// Indexes into `ExpertBatches`.
-    pairs: Range<usize>,
-    /// The job's first row in `expert_channels`.
-    first_channel_row: usize,
-}
-
-/// Decides which expert weights this rank computes. The jobs of all ranks cover each slice of each batch once.
-fn list_expert_jobs<'a>(
-    &LayerContext { shard, assignment, .. }: &LayerContext<'a>,
-    layer_index: usize,
-    batches: &ExpertBatches,
-    channel_counts: &[usize],
-) -> Vec<ExpertJob<'a>> {
-    let experts: Vec<_> = batches.batches.iter().map(|(expert_index, pairs)| (*expert_index, pairs.len())).collect();
-    let parts = assignment.assign_experts(shard.share.rank, channel_counts, &experts);
-    let (mut jobs, mut first_channel_row) = (Vec::with_capacity(parts.len()), 0);
-    for ((expert_index, pairs), parts) in batches.batches.iter().zip(parts) {
-        let own_part = shard.weights.layers[layer_index].experts.get(*expert_index).filter(|_| parts.has_own_part);
-        let get_standby_part = || &shard.weights.get_standby().layers[layer_index].experts[*expert_index];
-        for mlp in own_part.into_iter().chain(parts.has_standby_part.then(get_standby_part).into_iter().flatten()) {
-            jobs.push(ExpertJob { mlp, pairs: pairs.clone(), first_channel_row });
-            first_channel_row += pairs.len();
-        }
-    }
-    jobs
+    /// The active experts of each row. It is empty in a layer without a router.
+    pub routes: Vec<Route>,
 }
 
 /// Returns this rank's parts of the layer's dense MLP or shared expert.
@@ -62,11 +28,24 @@ fn list_dense_parts<'a>(
     shard.weights.layers[layer_index].dense.iter().chain(standby_part.into_iter().flatten()).collect()
 }
 
-fn describe_gated_job<'a>(mlp: &'a Mlp, rows: &'a [u32], first_output_row: usize) -> GatedProjection<'a> {
+/// Returns the width of each rank's part of an MLP.
+pub fn list_channel_counts(shard: &ModelShard, ffn_size: usize) -> Vec<usize> {
+    (0..shard.share.rank_count).map(|owner| shard.share.get_owner_channels(owner, ffn_size).len()).collect()
+}
+
+/// Returns a buffer for the channels of `row_count` rows of any rank's part of an MLP of one of `ffn_sizes`, with a
+/// second row for each standby copy, and its consecutive row indexes.
+pub fn create_channel_buffer(shard: &ModelShard, row_count: usize, ffn_sizes: &[usize]) -> (Activations, Vec<u32>) {
+    let width = ffn_sizes.iter().flat_map(|&ffn_size| list_channel_counts(shard, ffn_size)).max().unwrap_or(0);
+    let row_count = (1 + usize::from(shard.share.has_standby_copies)) * row_count;
+    (Activations::new(row_count, width, shard.get_activation_forms()), (0..row_count as u32).collect())
+}
+
+pub fn describe_gated_job<'a>(mlp: &'a Mlp, rows: &'a [u32], first_output_row: usize) -> GatedProjection<'a> {
     GatedProjection { gate: &mlp.gate, up: &mlp.up, rows, first_output_row }
 }
 
-fn describe_down_job<'a>(
+pub fn describe_down_job<'a>(
     mlp: &'a Mlp,
     input_rows: &'a [u32],
     output_rows: &'a [u32],
@@ -84,95 +63,69 @@ fn describe_down_job<'a>(
 
 impl MlpStage {
     pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
-        let ModelShard { config, share, .. } = shard;
-        let list_channel_counts = |ffn_size: usize| -> Vec<_> {
-            (0..share.rank_count).map(|owner| share.get_owner_channels(owner, ffn_size).len()).collect()
-        };
-        let create_buffer = |row_count: usize, ffn_sizes: &[usize]| {
-            let width = ffn_sizes.iter().flat_map(|&ffn_size| list_channel_counts(ffn_size)).max().unwrap_or(0);
-            let part_count = 1 + usize::from(share.has_standby_copies);
-            Activations::new(part_count * row_count, width, shard.get_activation_forms())
-        };
-        let (active_count, expert_size) =
-            config.experts.as_ref().map_or((0, 0), |experts| (experts.active_count, experts.ffn_size));
+        let config = &shard.config;
         let mut dense_sizes: Vec<_> =
             (0..config.layer_count).map(|layer_index| config.get_dense_ffn_size(layer_index)).collect();
         dense_sizes.dedup();
-        Self {
-            dense_channels: create_buffer(row_capacity, &dense_sizes),
-            expert_channels: create_buffer(row_capacity * active_count, &[expert_size]),
-            channel_rows: (0..(2 * row_capacity * active_count.max(1)) as u32).collect(),
-            expert_channel_counts: list_channel_counts(expert_size),
-            router_logits: Vec::new(),
-            routes: Vec::new(),
-            expert_batches: ExpertBatches::default(),
-        }
+        let (dense_channels, channel_rows) = create_channel_buffer(shard, row_capacity, &dense_sizes);
+        Self { dense_channels, channel_rows, router_logits: Vec::new(), routes: Vec::new() }
     }
 
-    /// Selects the experts of each row, if the layer has a router.
-    pub fn route_rows(&mut self, context: &LayerContext, layer_index: usize, input: &StageInput) {
-        let ModelShard { config, weights, kernels, .. } = context.shard;
-        let (Some(config), Some(router)) = (&config.experts, &weights.layers[layer_index].router) else { return };
-        let (pool, row_count) = (context.pool, input.rows.len());
-        let ExpertConfig { expert_count, active_count, .. } = *config;
-        self.router_logits.resize(row_count * expert_count, 0.0);
-        self.routes.resize(row_count * active_count, Route::default());
-        let get_job = |_| Projection { matrix: &router.matrix, rows: &input.rows, output_column: 0 };
-        kernels.project(pool, &input.activations, 1, get_job, &mut self.router_logits, expert_count);
-        let thread_row_count = row_count.div_ceil(pool.get_thread_count());
-        let logit_parts = self.router_logits.chunks_mut(thread_row_count * expert_count);
-        pool.run_with(
-            logit_parts.zip(self.routes.chunks_mut(thread_row_count * active_count)),
-            |_, (logits, routes)| {
-                for (row_logits, row_routes) in logits.chunks_mut(expert_count).zip(routes.chunks_mut(active_count)) {
-                    select_experts(*kernels, config, router.selection_bias.as_deref(), row_logits, row_routes);
-                }
-            },
-        );
-        let duration_ns = context.record_part(|times| &mut times.mlp_ns);
-        context.timer.borrow_mut().times.router_ns += duration_ns;
-    }
-
-    /// Runs the dense MLP, and the experts that `route_rows` selected.
-    pub fn compute_sums(
+    /// Selects the experts of `rows` of `input`, if the layer has a router. Returns the router's logits for `probe_row`,
+    /// which follows all other rows.
+    pub fn route_rows(
         &mut self,
         context: &LayerContext,
         layer_index: usize,
         input: &StageInput,
-        output: StageOutput,
-    ) {
-        let StageOutput { sums, overflow_counts } = output;
+        rows: Range<usize>,
+        probe_row: Option<usize>,
+    ) -> &[f32] {
+        let ModelShard { config, weights, kernels, .. } = context.shard;
+        let (Some(config), Some(router)) = (&config.experts, &weights.layers[layer_index].router) else {
+            self.routes.clear();
+            return &[];
+        };
+        let (pool, row_count) = (context.pool, input.rows.len());
+        let ExpertConfig { expert_count, active_count, .. } = *config;
+        self.router_logits.resize(probe_row.map_or(row_count, |row| row + 1) * expert_count, 0.0);
+        self.routes.resize(row_count * active_count, Route::default());
+        let projected_rows: Vec<_> = rows.clone().chain(probe_row).map(|row| row as u32).collect();
+        let get_job = |_| Projection { matrix: &router.matrix, rows: &projected_rows, output_column: 0 };
+        kernels.project(pool, &input.activations, 1, get_job, &mut self.router_logits, expert_count);
+        let thread_row_count = rows.len().div_ceil(pool.get_thread_count()).max(1);
+        let logits = &mut self.router_logits[rows.start * expert_count..rows.end * expert_count];
+        let routes = &mut self.routes[rows.start * active_count..rows.end * active_count];
+        let parts =
+            logits.chunks_mut(thread_row_count * expert_count).zip(routes.chunks_mut(thread_row_count * active_count));
+        pool.run_with(parts, |_, (logits, routes)| {
+            for (row_logits, row_routes) in logits.chunks_mut(expert_count).zip(routes.chunks_mut(active_count)) {
+                select_experts(*kernels, config, router.selection_bias.as_deref(), row_logits, row_routes);
+            }
+        });
+        let duration_ns = context.record_part(|times| &mut times.mlp_ns);
+        context.timer.borrow_mut().times.router_ns += duration_ns;
+        probe_row.map_or(&[], |row| &self.router_logits[row * expert_count..])
+    }
+
+    /// Runs the dense MLP or the shared expert, if this rank has a part of one.
+    pub fn run_dense(&mut self, context: &LayerContext, layer_index: usize, input: &StageInput, output: StageOutput) {
         let LayerContext { shard, pool, .. } = *context;
-        let (kernels, layer) = (shard.kernels, &shard.weights.layers[layer_index]);
         let (parts, row_count) = (list_dense_parts(context, layer_index), input.rows.len());
-        if !parts.is_empty() {
-            let get_job = |index: usize| describe_gated_job(parts[index], &input.rows, index * row_count);
-            kernels.project_gated(pool, &input.activations, parts.len(), get_job, &mut self.dense_channels);
-            let get_job = |index: usize| {
-                let input_rows = &self.channel_rows[index * row_count..][..row_count];
-                describe_down_job(parts[index], input_rows, &input.rows, &input.multipliers)
-            };
-            kernels.project_reduced(pool, &self.dense_channels, parts.len(), get_job, sums, overflow_counts);
-        }
-        if let (Some(config), Some(_)) = (&shard.config.experts, &layer.router) {
-            self.expert_batches.group_routes(config, &self.routes, &input.multipliers);
-            let jobs = list_expert_jobs(context, layer_index, &self.expert_batches, &self.expert_channel_counts);
-            let matrices = jobs.iter().flat_map(|job| [&job.mlp.gate, &job.mlp.up, &job.mlp.down]);
-            let byte_count: usize = matrices.map(|matrix| matrix.get_layout().get_byte_count()).sum();
-            context.timer.borrow_mut().times.expert_byte_count += byte_count as u64;
-            let ExpertBatches { rows, multipliers, .. } = &self.expert_batches;
-            let get_job = |index: usize| {
-                let ExpertJob { mlp, ref pairs, first_channel_row } = jobs[index];
-                describe_gated_job(mlp, &rows[pairs.clone()], first_channel_row)
-            };
-            kernels.project_gated(pool, &input.activations, jobs.len(), get_job, &mut self.expert_channels);
-            let get_job = |index: usize| {
-                let ExpertJob { mlp, ref pairs, first_channel_row } = jobs[index];
-                let input_rows = &self.channel_rows[first_channel_row..][..pairs.len()];
-                describe_down_job(mlp, input_rows, &rows[pairs.clone()], &multipliers[pairs.clone()])
-            };
-            kernels.project_reduced(pool, &self.expert_channels, jobs.len(), get_job, sums, overflow_counts);
-        }
+        let get_job = |index: usize| describe_gated_job(parts[index], &input.rows, index * row_count);
+        shard.kernels.project_gated(pool, &input.activations, parts.len(), get_job, &mut self.dense_channels);
+        let get_job = |index: usize| {
+            let input_rows = &self.channel_rows[index * row_count..][..row_count];
+            describe_down_job(parts[index], input_rows, &input.rows, &input.multipliers)
+        };
+        shard.kernels.project_reduced(
+            pool,
+            &self.dense_channels,
+            parts.len(),
+            get_job,
+            output.sums,
+            output.overflow_counts,
+        );
         context.record_part(|times| &mut times.mlp_ns);
     }
 

@@ -2,9 +2,11 @@
 //! rank's contribution to its integer sums. The stages know nothing about collectives.
 
 mod attention;
+mod experts;
 mod grouped_attention;
 mod head_groups;
 mod indexer;
+mod joint_experts;
 mod latent_attention;
 mod mlp;
 mod prediction;
@@ -17,8 +19,11 @@ use caldera_kernels::{Activations, Projection};
 use caldera_system::{NodeSet, ThreadPool};
 
 pub use self::attention::Attention;
+pub use self::experts::{ExpertPair, Experts};
+pub use self::joint_experts::JointExperts;
 pub use self::mlp::MlpStage;
 pub use self::prediction::project_prediction_input;
+pub use self::routing::Route;
 use crate::{Assignment, ModelShard, StepTimer, StepTimes};
 
 /// What the stages of all micro-batches share.

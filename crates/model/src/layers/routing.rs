@@ -1,9 +1,11 @@
 //! Expert selection. Every rank computes the same routes from the same router logits.
 
+use bytemuck::{Pod, Zeroable};
 use caldera_checkpoint::{ExpertConfig, Scoring};
 use caldera_kernels::Kernels;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
 pub struct Route {
     pub expert_index: u32,
     pub weight: f32,
@@ -74,41 +76,4 @@ fn select_groups(config: &ExpertConfig, get_key: impl Fn(usize) -> f32) -> Vec<s
     groups.truncate(config.active_group_count);
     groups.sort_by_key(|&(_, start)| start);
     groups.into_iter().map(|(_, start)| start..start + group_size).collect()
-}
-
-/// The (row, expert) pairs of a step, grouped by expert so that each expert's weights are read once.
-#[derive(Default)]
-pub struct ExpertBatches {
-    /// (expert index, its range of pairs), for the experts that have any.
-    pub batches: Vec<(usize, std::ops::Range<usize>)>,
-    pub rows: Vec<u32>,
-    pub multipliers: Vec<f32>,
-    next_pair_indexes: Vec<usize>,
-}
-
-impl ExpertBatches {
-    /// `routes` has `config.active_count` entries for each entry of `row_multipliers`.
-    pub fn group_routes(&mut self, config: &ExpertConfig, routes: &[Route], row_multipliers: &[f32]) {
-        self.next_pair_indexes.clear();
-        self.next_pair_indexes.resize(config.expert_count, 0);
-        routes.iter().for_each(|route| self.next_pair_indexes[route.expert_index as usize] += 1);
-        self.batches.clear();
-        let mut first_pair_index = 0;
-        for (expert_index, entry) in self.next_pair_indexes.iter_mut().enumerate() {
-            let pair_count = std::mem::replace(entry, first_pair_index);
-            self.batches
-                .extend((pair_count > 0).then_some((expert_index, first_pair_index..first_pair_index + pair_count)));
-            first_pair_index += pair_count;
-        }
-        self.rows.resize(routes.len(), 0);
-        self.multipliers.resize(routes.len(), 0.0);
-        for (row, (row_routes, row_multiplier)) in (0..).zip(routes.chunks(config.active_count).zip(row_multipliers)) {
-            for route in row_routes {
-                let pair_index = &mut self.next_pair_indexes[route.expert_index as usize];
-                self.rows[*pair_index] = row;
-                self.multipliers[*pair_index] = route.weight * row_multiplier;
-                *pair_index += 1;
-            }
-        }
-    }
 }

@@ -2,6 +2,7 @@
 
 mod assemble;
 mod cache;
+mod input_forms;
 mod region;
 mod standby;
 
@@ -17,6 +18,7 @@ use crate::error::ModelError;
 use crate::partition::RankShare;
 use assemble::{ArenaPlan, SplitModel, assemble_weights};
 use cache::{CacheWriter, ShardCache};
+pub use input_forms::InputForms;
 pub use standby::StandbyWeights;
 
 pub struct LoadOptions<'a> {
@@ -37,9 +39,12 @@ pub struct Embedding {
 impl Embedding {
     /// Decodes the embedding of `token_id`, without the embedding multiplier. `output` has `hidden_size` elements.
     pub fn read_row(&self, token_id: u32, output: &mut [f32]) {
-        let row_byte_count = self.weight_type.get_row_byte_count(output.len());
-        let row = &self.arena[self.bytes.clone()][token_id as usize * row_byte_count..][..row_byte_count];
-        dequantize_row(self.weight_type, row, output);
+        dequantize_row(self.weight_type, self.get_encoded_row(token_id, output.len()), output);
+    }
+
+    pub fn get_encoded_row(&self, token_id: u32, hidden_size: usize) -> &[u8] {
+        let row_byte_count = self.weight_type.get_row_byte_count(hidden_size);
+        &self.arena[self.bytes.clone()][token_id as usize * row_byte_count..][..row_byte_count]
     }
 }
 
@@ -121,6 +126,7 @@ pub struct RankWeights {
     pub output: Matrix,
     /// Set by another thread, while the rank serves.
     pub standby: Arc<OnceLock<StandbyWeights>>,
+    pub input_forms: InputForms,
     activation_forms: ActivationForms,
     byte_count: usize,
     is_from_cache: bool,
@@ -180,6 +186,7 @@ impl RankWeights {
             output,
             standby: Arc::default(),
             activation_forms: plan.get_activation_forms(&standby::plan_standby_arena(checkpoint, share)),
+            input_forms: InputForms::new(checkpoint),
             byte_count: plan.get_total_byte_count(),
             is_from_cache,
             cache_writer: cache.filter(|_| !is_from_cache).map(|cache| cache.start_writer(arena)),

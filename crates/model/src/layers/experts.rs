@@ -1,0 +1,163 @@
+//! The routed experts, each split across ranks by channel.
+
+use std::ops::Range;
+
+use caldera_kernels::Activations;
+
+use super::mlp::{create_channel_buffer, describe_down_job, describe_gated_job, list_channel_counts};
+use super::{LayerContext, Route, StageOutput};
+use crate::{Mlp, ModelShard};
+
+/// The product of one row and one part of an expert.
+#[derive(Clone, Copy)]
+pub struct ExpertPair {
+    pub row: u32,
+    /// Twice the expert index for this rank's own part, and one more for its standby copy.
+    pub(super) part_index: u32,
+    /// The route's weight times the row's multiplier.
+    pub(super) multiplier: f32,
+}
+
+impl ExpertPair {
+    pub(super) fn get_expert_index(&self) -> usize {
+        self.part_index as usize / 2
+    }
+}
+
+/// Returns `None` if the part has no slice.
+fn find_part(shard: &ModelShard, layer_index: usize, part_index: usize) -> Option<&Mlp> {
+    match part_index % 2 {
+        0 => shard.weights.layers[layer_index].experts.get(part_index / 2),
+        _ => shard.weights.get_standby().layers[layer_index].experts[part_index / 2].as_ref(),
+    }
+}
+
+fn get_part(shard: &ModelShard, layer_index: usize, part_index: usize) -> &Mlp {
+    find_part(shard, layer_index, part_index).expect("list_pairs skips parts without a slice")
+}
+
+/// Computes a list of pairs, grouped so that each part's weights are read once.
+pub struct Experts {
+    /// Each part that has any pairs, and their range in `rows`, `multipliers` and `channels`.
+    jobs: Vec<(usize, Range<usize>)>,
+    rows: Vec<u32>,
+    multipliers: Vec<f32>,
+    channels: Activations,
+    /// Consecutive row indexes of `channels`, from 0.
+    channel_rows: Vec<u32>,
+    /// The width of each rank's part of an expert.
+    channel_counts: Vec<usize>,
+    /// One for each part.
+    next_pair_indexes: Vec<usize>,
+}
+
+impl Experts {
+    pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
+        let (expert_count, active_count, ffn_size) = shard
+            .config
+            .experts
+            .as_ref()
+            .map_or((0, 0, 0), |experts| (experts.expert_count, experts.active_count, experts.ffn_size));
+        let (channels, channel_rows) = create_channel_buffer(shard, row_capacity * active_count, &[ffn_size]);
+        Self {
+            jobs: Vec::new(),
+            rows: Vec::new(),
+            multipliers: Vec::new(),
+            channels,
+            channel_rows,
+            channel_counts: list_channel_counts(shard, ffn_size),
+            next_pair_indexes: vec![0; 2 * expert_count],
+        }
+    }
+
+    /// Decides which pairs of a micro-batch this rank computes. Those of all ranks cover each slice of each route once.
+    /// `routes` has the active experts of each entry of `row_multipliers`.
+    pub fn list_pairs(
+        &self,
+        &LayerContext { shard, assignment, .. }: &LayerContext,
+        layer_index: usize,
+        routes: &[Route],
+        row_multipliers: &[f32],
+        pairs: &mut Vec<ExpertPair>,
+    ) {
+        let mut row_counts = vec![0; self.next_pair_indexes.len() / 2];
+        routes.iter().for_each(|route| row_counts[route.expert_index as usize] += 1);
+        let experts: Vec<_> = row_counts.into_iter().enumerate().filter(|&(_, row_count)| row_count > 0).collect();
+        let assigned_parts = assignment.assign_experts(shard.share.rank, &self.channel_counts, &experts);
+        let mut is_computed = vec![false; self.next_pair_indexes.len()];
+        for (&(expert_index, _), parts) in experts.iter().zip(assigned_parts) {
+            for (part_index, is_assigned) in (2 * expert_index..).zip([parts.has_own_part, parts.has_standby_part]) {
+                is_computed[part_index] = is_assigned && find_part(shard, layer_index, part_index).is_some();
+            }
+        }
+        pairs.clear();
+        let routes_by_row = routes.chunks((routes.len() / row_multipliers.len()).max(1));
+        for (row, (routes, row_multiplier)) in (0..).zip(routes_by_row.zip(row_multipliers)) {
+            for route in routes {
+                let part_indexes = (2 * route.expert_index..).take(2).filter(|&index| is_computed[index as usize]);
+                pairs.extend(part_indexes.map(|part_index| ExpertPair {
+                    row,
+                    part_index,
+                    multiplier: route.weight * row_multiplier,
+                }));
+            }
+        }
+    }
+
+    /// A counting sort.
+    fn group_pairs(&mut self, pairs: &[ExpertPair]) {
+        self.next_pair_indexes.fill(0);
+        pairs.iter().for_each(|pair| self.next_pair_indexes[pair.part_index as usize] += 1);
+        self.jobs.clear();
+        let mut start = 0;
+        for (part_index, entry) in self.next_pair_indexes.iter_mut().enumerate() {
+            let pair_count = std::mem::replace(entry, start);
+            self.jobs.extend((pair_count > 0).then_some((part_index, start..start + pair_count)));
+            start += pair_count;
+        }
+        self.rows.resize(pairs.len(), 0);
+        self.multipliers.resize(pairs.len(), 0.0);
+        for pair in pairs {
+            let index = &mut self.next_pair_indexes[pair.part_index as usize];
+            (self.rows[*index], self.multipliers[*index]) = (pair.row, pair.multiplier);
+            *index += 1;
+        }
+    }
+
+    pub fn project_gated(
+        &mut self,
+        context: &LayerContext,
+        layer_index: usize,
+        input: &Activations,
+        pairs: &[ExpertPair],
+    ) {
+        self.group_pairs(pairs);
+        let parts = self.jobs.iter().map(|&(part_index, _)| get_part(context.shard, layer_index, part_index));
+        let matrices = parts.flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
+        let byte_count: usize = matrices.map(|matrix| matrix.get_layout().get_byte_count()).sum();
+        context.timer.borrow_mut().times.expert_byte_count += byte_count as u64;
+        let get_job = |index: usize| {
+            let (part_index, ref pairs) = self.jobs[index];
+            describe_gated_job(get_part(context.shard, layer_index, part_index), &self.rows[pairs.clone()], pairs.start)
+        };
+        context.shard.kernels.project_gated(context.pool, input, self.jobs.len(), get_job, &mut self.channels);
+        context.record_part(|times| &mut times.mlp_ns);
+    }
+
+    /// Completes the pairs of the last `project_gated`.
+    pub fn project_down(&self, context: &LayerContext, layer_index: usize, output: StageOutput) {
+        let get_job = |index: usize| {
+            let (part_index, ref pairs) = self.jobs[index];
+            let mlp = get_part(context.shard, layer_index, part_index);
+            describe_down_job(
+                mlp,
+                &self.channel_rows[pairs.clone()],
+                &self.rows[pairs.clone()],
+                &self.multipliers[pairs.clone()],
+            )
+        };
+        let (kernels, StageOutput { sums, overflow_counts }) = (context.shard.kernels, output);
+        kernels.project_reduced(context.pool, &self.channels, self.jobs.len(), get_job, sums, overflow_counts);
+        context.record_part(|times| &mut times.mlp_ns);
+    }
+}
