@@ -36,6 +36,9 @@ pub struct InitArguments {
     /// The path of the model on the machines
     #[arg(long, value_name = "PATH", requires = "nodes")]
     model: Option<PathBuf>,
+    /// The path on the machines of a small model with the same tokenizer, which proposes tokens
+    #[arg(long, value_name = "PATH", requires = "nodes")]
+    draft_model: Option<PathBuf>,
     /// Which pairs of machines get a cable
     #[arg(long, value_name = "mesh|cliques|cube|ring", default_value = "mesh", requires = "nodes")]
     topology: TopologyKind,
@@ -154,8 +157,8 @@ fn update_api_names(output: &Path, given_names: &[String]) -> Result<Vec<String>
 }
 
 fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
-    let InitArguments { nodes, cluster_port, api_port, data_dir, model, .. } = arguments;
-    if let Some(path) = model.iter().chain([data_dir]).find(|path| path.is_relative()) {
+    let InitArguments { nodes, cluster_port, api_port, data_dir, model, draft_model, .. } = arguments;
+    if let Some(path) = model.iter().chain(draft_model).chain([data_dir]).find(|path| path.is_relative()) {
         bail!("{} is a path on the machines, so it must be absolute", path.display());
     }
     let create_node = |(name, ip): &(String, IpAddr)| NodeConfig {
@@ -171,6 +174,7 @@ fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
     Ok(ClusterConfig {
         settings: Settings {
             model: model.clone(),
+            draft_model: draft_model.clone(),
             max_missing_nodes: arguments.max_missing_nodes,
             ..Settings::default()
         },
