@@ -1,6 +1,6 @@
 //! The work list of a product that is split by output column.
 //!
-//! Work is ordered by job, then chunk of rows, then panel, then *unit* of a few rows. Each unit occupies an interval
+//! Work is ordered by job, then chunk of rows, then panel, then *unit* of rows. Each unit occupies an interval
 //! of one cost axis, so any interval of that axis names a set of units, and a thread can get part of a panel's rows.
 
 use std::ops::Range;
@@ -53,10 +53,27 @@ impl<'a, const N: usize> Task<'_, 'a, N> {
 pub(super) struct ColumnPlan<'a, const N: usize> {
     pub(super) jobs: Vec<ColumnJob<'a, N>>,
     pub(super) workload: Workload,
+    /// Whether a unit is a few rows instead of a whole chunk.
+    has_small_units: bool,
 }
 
 impl<'a, const N: usize> ColumnPlan<'a, N> {
-    pub(super) fn add_job(&mut self, matrices: [&'a Matrix; N], rows: &'a [u32], output_offset: usize) {
+    /// Each job is its matrices, its rows and its first output column or row.
+    pub(super) fn new(
+        job_count: usize,
+        get_job: &dyn Fn(usize) -> ([&'a Matrix; N], &'a [u32], usize),
+        thread_count: usize,
+    ) -> Self {
+        let jobs = (0..job_count).map(get_job);
+        let panel_count: usize = jobs.clone().map(|(matrices, ..)| matrices[0].get_layout().get_panel_count()).sum();
+        // Threads that divide the rows of a panel each read its weights, and have lower tiles.
+        let has_small_units = panel_count < thread_count;
+        let mut plan = Self { jobs: Vec::with_capacity(job_count), workload: Workload::default(), has_small_units };
+        jobs.for_each(|(matrices, rows, output_offset)| plan.add_job(matrices, rows, output_offset));
+        plan
+    }
+
+    fn add_job(&mut self, matrices: [&'a Matrix; N], rows: &'a [u32], output_offset: usize) {
         let get_shape = |matrix: &Matrix| (matrix.get_layout().output_count, matrix.get_layout().input_count);
         let (output_count, input_count) = get_shape(matrices[0]);
         assert!(
@@ -92,7 +109,9 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
         output_count: usize,
         output_offset: usize,
     ) {
-        let unit_row_count = if matrices[0].weight_type.is_quantized() { 4 } else { 8 };
+        let chunk_row_count = get_chunk_row_count(matrices[0], rows.len(), MAX_TASK_ROW_COUNT);
+        let small_unit_row_count = if matrices[0].weight_type.is_quantized() { 4 } else { 8 };
+        let unit_row_count = if self.has_small_units { small_unit_row_count } else { chunk_row_count };
         let unit_count = rows.len().div_ceil(unit_row_count);
         let panel_cost: usize = matrices.iter().map(|&panels| estimate_panel_cost(panels, rows.len())).sum();
         let job = ColumnJob {
@@ -103,8 +122,7 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
             first_row_index,
             unit_row_count: unit_row_count as u32,
             unit_count: unit_count as u32,
-            chunk_unit_count: (get_chunk_row_count(matrices[0], rows.len(), MAX_TASK_ROW_COUNT) / unit_row_count)
-                as u32,
+            chunk_unit_count: (chunk_row_count / unit_row_count) as u32,
             unit_cost: panel_cost / unit_count + 1,
             start_cost: self.workload.cost,
         };

@@ -30,19 +30,15 @@ pub struct GatedProjection<'a> {
     pub first_output_row: usize,
 }
 
-impl<'a> ColumnPlan<'a, 1> {
-    fn from_projections(job_count: usize, get_job: &dyn Fn(usize) -> Projection<'a>) -> Self {
-        let mut plan = Self { jobs: Vec::with_capacity(job_count), ..Self::default() };
-        (0..job_count).map(get_job).for_each(|job| plan.add_job([job.matrix], job.rows, job.output_column));
-        plan
+impl<'a> Projection<'a> {
+    fn into_job(self) -> ([&'a Matrix; 1], &'a [u32], usize) {
+        ([self.matrix], self.rows, self.output_column)
     }
 }
 
-impl<'a> ColumnPlan<'a, 2> {
-    fn from_gated_projections(job_count: usize, get_job: &dyn Fn(usize) -> GatedProjection<'a>) -> Self {
-        let mut plan = Self { jobs: Vec::with_capacity(job_count), ..Self::default() };
-        (0..job_count).map(get_job).for_each(|job| plan.add_job([job.gate, job.up], job.rows, job.first_output_row));
-        plan
+impl<'a> GatedProjection<'a> {
+    fn into_job(self) -> ([&'a Matrix; 2], &'a [u32], usize) {
+        ([self.gate, self.up], self.rows, self.first_output_row)
     }
 }
 
@@ -59,7 +55,7 @@ impl Kernels {
         output: &mut [f32],
         output_stride: usize,
     ) {
-        let plan = ColumnPlan::from_projections(job_count, &get_job);
+        let plan = ColumnPlan::new(job_count, &|index| get_job(index).into_job(), pool.get_thread_count());
         run_projections(self, pool, input, &plan, output, output_stride);
     }
 
@@ -73,7 +69,7 @@ impl Kernels {
         get_job: impl Fn(usize) -> GatedProjection<'a>,
         output: &mut Activations,
     ) {
-        let plan = ColumnPlan::from_gated_projections(job_count, &get_job);
+        let plan = ColumnPlan::new(job_count, &|index| get_job(index).into_job(), pool.get_thread_count());
         run_gated_projections(self, pool, input, &plan, output);
     }
 
@@ -86,7 +82,7 @@ impl Kernels {
         thread_count: usize,
         mut visit: impl FnMut(&'a [u8]),
     ) {
-        let plan = ColumnPlan::from_projections(job_count, &get_job);
+        let plan = ColumnPlan::new(job_count, &|index| get_job(index).into_job(), thread_count);
         plan.visit_bytes(thread_index, thread_count, &mut visit);
     }
 
@@ -99,7 +95,7 @@ impl Kernels {
         thread_count: usize,
         mut visit: impl FnMut(&'a [u8]),
     ) {
-        let plan = ColumnPlan::from_gated_projections(job_count, &get_job);
+        let plan = ColumnPlan::new(job_count, &|index| get_job(index).into_job(), thread_count);
         plan.visit_bytes(thread_index, thread_count, &mut visit);
     }
 }

@@ -35,11 +35,11 @@ pub(super) fn estimate_panel_cost(panels: Panels<'_>, row_count: usize) -> usize
 }
 
 /// Returns the row count of the equal chunks, each of which stays in the L2 cache, that cover `row_count` rows. It is a
-/// multiple of 4 and of the tile height, and at most `max_row_count`, which must be a multiple of 24.
+/// multiple of 4 and of the tile height, and at most `max_row_count`, which must be at least 32.
 pub(super) fn get_chunk_row_count(panels: Panels<'_>, row_count: usize, max_row_count: usize) -> usize {
     let (block_byte_count, step) = if panels.weight_type.is_quantized() { (64, 12) } else { (128, 8) };
     let cached_row_count = CHUNK_BYTE_COUNT / (panels.block_count as usize * block_byte_count).max(1);
-    let limit = cached_row_count.clamp(24, max_row_count) / step * step;
+    let limit = cached_row_count.clamp(32, max_row_count) / step * step;
     row_count.div_ceil(row_count.div_ceil(limit).max(1)).next_multiple_of(step)
 }
 
