@@ -275,6 +275,23 @@ impl Matrix {
         Ok(Self::new(layout, Arc::new(buffer), 0))
     }
 
+    /// Returns a BF16 copy of an F32 matrix whose values all fit that type. It gives the same products from half the bytes.
+    pub fn narrow_to_bf16(&self) -> Option<Self> {
+        let values = self.get_bytes().as_chunks::<4>().0;
+        if self.layout.weight_type != WeightType::F32 || values.iter().any(|bytes| bytes[..2] != [0; 2]) {
+            return None;
+        }
+        let layout = MatrixLayout { weight_type: WeightType::BF16, ..self.layout };
+        let mut buffer = HugeBuffer::new(layout.get_byte_count()).ok()?;
+        for (line, outputs) in buffer.chunks_exact_mut(CACHE_LINE_BYTE_COUNT).zip(values.chunks_exact(PANEL_WIDTH)) {
+            for (index, lane) in line.as_chunks_mut::<4>().0.iter_mut().enumerate() {
+                let ([_, _, first, second], [_, _, third, fourth]) = (outputs[index], outputs[LANE_COUNT + index]);
+                *lane = [first, second, third, fourth];
+            }
+        }
+        Some(Self::new(layout, Arc::new(buffer), 0))
+    }
+
     pub fn get_layout(&self) -> MatrixLayout {
         self.layout
     }

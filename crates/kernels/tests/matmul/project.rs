@@ -214,3 +214,23 @@ fn a_repeated_row_is_rejected() {
 fn a_row_outside_the_input_is_rejected() {
     project_two_jobs([&[3], &[1]], [0, 32]);
 }
+
+#[test]
+fn matrix_narrowed_to_bf16_gives_the_same_bits_and_any_other_value_prevents_narrowing() {
+    let (configurations, mut random) = (Configurations::new(), Random::new(12));
+    let (output_count, width, rows) = (45, 96, [0, 1, 2]);
+    let truncate_value = |value: &f32| (value.to_bits() & !0xffff).to_le_bytes();
+    let mut bytes: Vec<u8> = random.draw_values(output_count * width).iter().flat_map(truncate_value).collect();
+    let matrix = Tensor::from_bytes(WeightType::F32, bytes.clone(), width).pack(0..width);
+    let values = random.draw_values(rows.len() * width);
+    let [narrow, wide] = [&matrix.narrow_to_bf16().unwrap(), &matrix].map(|matrix| {
+        configurations.compute_everywhere("router", |kernels, pool| {
+            let (job, mut output) = (Projection { matrix, rows: &rows, output_column: 0 }, vec![0.0; 3 * output_count]);
+            kernels.project(pool, &create_activations(kernels, &values, width), 1, |_| job, &mut output, output_count);
+            to_bits(&output)
+        })
+    });
+    assert_eq!(narrow, wide);
+    bytes[4 * (output_count * width - 1)] = 1;
+    assert!(Tensor::from_bytes(WeightType::F32, bytes, width).pack(0..width).narrow_to_bf16().is_none());
+}

@@ -244,6 +244,9 @@ impl WeightSink for ArenaViews<'_> {
     }
 }
 
+/// The copy of a smaller router would leave most of its huge page empty.
+const MIN_NARROWED_ROUTER_BYTE_COUNT: usize = 2 << 20;
+
 /// Returns the embedding and the other weights of a filled `arena`.
 pub(super) fn assemble_weights(
     checkpoint: &Checkpoint,
@@ -253,6 +256,14 @@ pub(super) fn assemble_weights(
     let region = get_embedding_region(checkpoint);
     let embedding =
         Embedding { arena: arena.clone(), bytes: 0..region.get_byte_count(), weight_type: region.tensor.weight_type };
-    let model = split_model(&mut ArenaViews { arena, next_offset: embedding.bytes.end }, checkpoint, share)?;
+    let mut model = split_model(&mut ArenaViews { arena, next_offset: embedding.bytes.end }, checkpoint, share)?;
+    // Every rank reads the whole router. GGUF files store it as F32, but most models were trained in BF16.
+    for Router { matrix, .. } in model.layers.iter_mut().filter_map(|layer| layer.router.as_mut()) {
+        if matrix.get_bytes().len() >= MIN_NARROWED_ROUTER_BYTE_COUNT
+            && let Some(narrowed) = matrix.narrow_to_bf16()
+        {
+            *matrix = narrowed;
+        }
+    }
     Ok((embedding, model))
 }
