@@ -2,7 +2,6 @@
 
 use std::fs::{File, OpenOptions, TryLockError};
 use std::path::Path;
-use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
@@ -16,8 +15,7 @@ const LOCK_FILE_NAME: &str = "lock";
 
 /// Returns the cores that the process had at the first call, before it restricted any of its threads.
 pub fn get_core_count() -> usize {
-    static CORE_COUNT: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
-    *CORE_COUNT
+    caldera_system::CpuTopology::detect().get_core_count()
 }
 
 /// Returns the compute threads of each of `rank_count` ranks that share `core_count` cores. Some cores stay free,

@@ -72,7 +72,7 @@ define_settings! {
     certificate_directory: PathBuf,
     /// Compute threads. Default: the available cores, less those reserved for the API.
     threads: usize,
-    /// Compute thread `i` is pinned to `cores[i]`. Default: no pinning.
+    /// Compute thread `i` is pinned to `cores[i]`. Default: by the machine's topology, if no other node is likely to share it.
     cores: Vec<usize>,
     /// Once the model is loaded, all threads that are not pinned run only on these cores. Default: on any core.
     service_cores: Vec<usize>,

@@ -6,7 +6,7 @@ use caldera_cluster::ByteSize;
 use caldera_cluster::resources::{get_available_memory, get_core_count, get_default_thread_count};
 use caldera_collective::{LinkModel, TopologyKind};
 use caldera_kernels::WeightType;
-use caldera_system::MAX_THREAD_COUNT;
+use caldera_system::{CpuTopology, MAX_THREAD_COUNT, Placement};
 use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, Args};
 
@@ -14,7 +14,6 @@ use crate::capacity::{
     Hardware, Limit, MachineRates, Planner, Prediction, Target, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs,
     measure_link_costs,
 };
-use crate::group::choose_placement;
 use crate::model_source::{KernelArguments, open_headers, parse_weight_type};
 use crate::table::format_table;
 
@@ -176,7 +175,10 @@ impl HardwareArguments {
             false => get_default_thread_count(core_count, 1),
         };
         let machine_thread_count = match self.shared {
-            true => choose_placement(&Vec::from_iter(0..core_count), sharing_count, None).thread_counts.iter().sum(),
+            true => Placement::new(&CpuTopology::from_core_count(core_count), sharing_count, None)
+                .thread_counts
+                .iter()
+                .sum(),
             false => thread_count,
         };
         let (rates, link_costs) = match self.memory_gb_per_s {

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use caldera_checkpoint::{Checkpoint, GeneratedShape, generate_model};
-use caldera_cluster::resources::get_core_count;
 use caldera_cluster::{
     ByteSize, LocalCluster, LocalClusterOptions, Settings, WaitMode, create_private_directory, open_draft_model,
     write_local_cluster,
@@ -14,10 +13,10 @@ use caldera_cluster::{
 use caldera_collective::TopologyKind;
 use caldera_kernels::WeightType;
 use caldera_model::{MAX_RANK_COUNT, Partition};
+use caldera_system::{CpuTopology, Placement, WaitPolicy};
 use caldera_text::{TextModel, TextOptions};
 use clap::{Args, ValueEnum};
 
-use super::placement::{choose_placement, list_exclusive_cores};
 use super::thread_migration::InitialCores;
 use crate::model_source::{KernelArguments, open_checkpoint, parse_weight_type, resolve_model};
 
@@ -150,12 +149,10 @@ impl GroupArguments {
             TextOptions { chat_template_override: self.chat_template.clone(), ..TextOptions::default() },
         )?;
 
-        let exclusive_cores = list_exclusive_cores();
-        let cores = exclusive_cores.clone().unwrap_or_else(|| (0..get_core_count()).collect());
-        let placement = choose_placement(&cores, rank_count, self.threads.map(usize::from));
-        let (wait_mode, wait_name) = match (self.wait, placement.wait_mode) {
-            (Some(WaitChoice::Spin), _) | (None, WaitMode::Spin) => (WaitMode::Spin, "spinning"),
-            (Some(WaitChoice::Park), _) | (None, WaitMode::Park) => (WaitMode::Park, "parking"),
+        let placement = Placement::new(CpuTopology::detect(), rank_count, self.threads.map(usize::from));
+        let (wait_mode, wait_name) = match (self.wait, placement.wait_policy) {
+            (Some(WaitChoice::Spin), _) | (None, WaitPolicy::Spin) => (WaitMode::Spin, "spinning"),
+            (Some(WaitChoice::Park), _) | (None, WaitPolicy::Park) => (WaitMode::Park, "parking"),
         };
         let settings = Settings {
             model: Some(model_path),
@@ -194,25 +191,22 @@ impl GroupArguments {
                 .into_iter()
                 .collect(),
         })?;
-        let pins_threads = wait_mode == WaitMode::Spin && exclusive_cores.is_some() && !self.no_pin;
+        let pins_threads = wait_mode == WaitMode::Spin && !placement.rank_cores.is_empty() && !self.no_pin;
         let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;
-        let spare_cores: Vec<_> =
-            cores.into_iter().filter(|core| !placement.rank_cores.concat().contains(core)).collect();
         for (rank, node) in cluster.config.nodes.iter_mut().enumerate() {
             node.settings.threads = Some(placement.thread_counts[rank]);
             node.settings.work_share = node.settings.threads;
             node.settings.cores = placement.rank_cores.get(rank).filter(|_| pins_threads).cloned();
             node.settings.service_cores =
-                Some(spare_cores.clone()).filter(|cores| node.settings.cores.is_some() && cores.len() > 1);
+                Some(placement.service_cores.clone()).filter(|cores| pins_threads && !cores.is_empty());
             node.settings.cache_directory = cache_directory.as_ref().map(|directory| directory.join(&node.name));
         }
         cluster.config.save(&cluster.config.directory)?;
         let description = format!("{rank_count} ranks x {} {wait_name} threads", placement.describe_thread_counts());
-        let leader_settings = &cluster.config.nodes[0].settings;
-        let service_cores = leader_settings.service_cores.clone().unwrap_or_default();
         let layer_byte_count = checkpoint.get_file_byte_count() / checkpoint.get_config().layer_count as u64;
-        let migrated_cores = Some(InitialCores { rank_cores: placement.rank_cores, service_cores })
-            .filter(|cores| pins_threads && cores.should_migrate_threads(layer_byte_count));
+        let migrated_cores =
+            Some(InitialCores { rank_cores: placement.rank_cores, service_cores: placement.service_cores })
+                .filter(|cores| pins_threads && cores.should_migrate_threads(layer_byte_count));
         Ok(PreparedGroup { cluster, checkpoint, migrated_cores, description })
     }
 }

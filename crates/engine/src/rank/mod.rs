@@ -124,6 +124,7 @@ impl Rank {
         options: RankOptions,
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Self, LoadError> {
+        caldera_system::CpuTopology::detect().interleave_memory(&options.pool.cores);
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
         let partition = Partition::with_work_shares(checkpoint.get_config(), &options.work_shares)?;
         let load_options = LoadOptions { cache_directory: options.cache_directory.clone(), thread_count, progress };

@@ -10,11 +10,10 @@ use caldera_collective::benchmark::{BenchmarkOptions, BenchmarkResult, measure_a
 use caldera_collective::{
     Communicator, CommunicatorOptions, LinkEmulation, LinkModel, TopologyKind, connect_process_links, generate_key,
 };
-use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+use caldera_system::{CpuTopology, Placement, PoolOptions, ThreadPool, WaitPolicy};
 use serde::{Deserialize, Serialize};
 
 use super::process::{WorkerProcess, read_json_line, write_json_line};
-use crate::group::{choose_placement, list_exclusive_cores};
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Encryption {
@@ -160,15 +159,13 @@ fn run_scenario(scenario: Scenario, is_json: bool) -> Result<()> {
 
 /// Gives each thread its own core if there are enough.
 fn create_pool(scenario: &Scenario, rank: usize) -> ThreadPool {
-    let exclusive_cores = list_exclusive_cores();
-    let cores = exclusive_cores.clone().unwrap_or_else(|| (0..get_core_count()).collect());
     let requested_thread_count = (!scenario.has_spare_cores).then_some(scenario.thread_count);
-    let placement = choose_placement(&cores, scenario.rank_count, requested_thread_count);
+    let placement = Placement::new(CpuTopology::detect(), scenario.rank_count, requested_thread_count);
     let thread_count = placement.thread_counts[rank];
-    if scenario.rank_count * thread_count > cores.len() {
+    if scenario.rank_count * thread_count > get_core_count() {
         return ThreadPool::new(&PoolOptions::with_parked_threads(thread_count));
     }
-    let cores = exclusive_cores.and(placement.rank_cores.get(rank).cloned()).unwrap_or_default();
+    let cores = placement.rank_cores.get(rank).cloned().unwrap_or_default();
     ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores })
 }
 
