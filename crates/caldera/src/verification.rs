@@ -1,6 +1,6 @@
 //! Compares recorded requests with the reference. Records run in parallel, but each is computed alone and from scratch.
 
-use std::sync::{Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -8,7 +8,8 @@ use caldera_checkpoint::Checkpoint;
 use caldera_cluster::ClusterConfig;
 use caldera_cluster::resources::get_core_count;
 use caldera_engine::{Generation, Reference};
-use caldera_server::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, Endpoint, ServerOptions, encode_prompt, parse_request};
+use caldera_grammar::GrammarCompiler;
+use caldera_server::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, EncodedPrompt, Endpoint, ServerOptions, parse_request};
 use caldera_system::MAX_THREAD_COUNT;
 use caldera_text::{OutputDecoder, OutputOptions, TextModel, TextOptions};
 use indicatif::ProgressBar;
@@ -44,10 +45,12 @@ pub fn verify_records(
     let sampling_overrides = config.and_then(|config| config.get_settings(0).sampling).unwrap_or_default();
     let server_options = config.map(|config| ServerOptions::from_config(config, 0)).transpose()?;
     let output_limit = server_options.map_or(DEFAULT_MAX_OUTPUT_TOKEN_COUNT, |options| options.max_output_token_count);
-    let text_model = TextModel::load(checkpoint, TextOptions { sampling_overrides, ..TextOptions::default() })?;
+    let text_options = TextOptions { sampling_overrides, ..TextOptions::default() };
+    let text_model = Arc::new(TextModel::load(checkpoint, text_options)?);
+    let grammars = GrammarCompiler::new(Arc::clone(&text_model));
     let mut jobs = (records.iter().enumerate())
         .map(|(index, record)| {
-            create_job(&text_model, output_limit, index, record).with_context(|| format!("record {index}"))
+            create_job(&text_model, &grammars, output_limit, index, record).with_context(|| format!("record {index}"))
         })
         .collect::<Result<Vec<_>>>()?;
     jobs.sort_by(|left, right| right.cost.total_cmp(&left.cost));
@@ -82,15 +85,21 @@ pub fn verify_records(
 
 fn create_job<'a>(
     text_model: &TextModel,
+    grammars: &Arc<GrammarCompiler>,
     output_limit: u32,
     record_index: usize,
     record: &'a RequestRecord,
 ) -> Result<Job<'a>> {
     let body = serde_json::to_vec(&record.body)?;
-    let request = parse_request(Endpoint::Completions, &body, text_model.get_sampling_defaults())
-        .map_err(|error| anyhow!(error.message))?;
+    let endpoint = if record.body["prompt"].is_null() { Endpoint::ChatCompletions } else { Endpoint::Completions };
+    let request =
+        parse_request(endpoint, &body, text_model.get_sampling_defaults()).map_err(|error| anyhow!(error.message))?;
     ensure!(request.has_seed || request.sampling.temperature == 0.0, "a sampled request needs a seed");
-    let (prompt, _) = encode_prompt(text_model, request.prompt)?;
+    let has_one_choice = request.prompts.len() == 1 && request.choices_per_prompt == 1;
+    ensure!(has_one_choice && !request.echoes_prompt, "a record must have one prompt and one choice, without `echo`");
+    let EncodedPrompt { token_ids: prompt, output_options, constraint_json } = request
+        .encode_prompt(endpoint, &request.prompts[0], text_model, grammars)
+        .map_err(|error| anyhow!(error.message))?;
     // One token more than the record has is enough to show that the record ends too early.
     let max_token_count =
         request.max_token_count.unwrap_or(u32::MAX).min(output_limit).min(record.token_ids.len() as u32 + 1);
@@ -102,9 +111,9 @@ fn create_job<'a>(
         sampling: request.sampling,
         max_token_count: Some(max_token_count),
         stop_token_ids: if request.ignores_eos { Vec::new() } else { text_model.get_stop_token_ids().to_vec() },
+        constraint: constraint_json.map(|json| grammars.start_constraint(&json)),
         ..Generation::default()
     };
-    let output_options = OutputOptions { stop_strings: request.stop_strings, ..OutputOptions::default() };
     Ok(Job { record_index, record, generation, output_options, cost })
 }
 

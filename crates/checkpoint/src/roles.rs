@@ -101,16 +101,21 @@ impl LayerTensors {
 impl ModelTensors {
     /// Returns whether more than half of the weights of the attention and MLP matrices have at least 8 bits.
     pub fn is_mostly_8_bit_or_wider(&self) -> bool {
-        let (mut wide_count, mut total_count) = (0, 0);
-        for layer in &self.layers {
+        2 * self.count_weights(Tensor::is_8_bit_or_wider) > self.count_weights(|_| true)
+    }
+
+    /// Returns the type that the most weights of the attention and MLP matrices have.
+    pub fn find_main_weight_type(&self) -> WeightType {
+        let count_weights = |&weight_type: &WeightType| self.count_weights(|tensor| tensor.weight_type == weight_type);
+        WeightType::ALL.into_iter().max_by_key(count_weights).expect("there are weight types")
+    }
+
+    fn count_weights(&self, is_counted: impl Fn(&Tensor) -> bool) -> usize {
+        let matrices = self.layers.iter().flat_map(|layer| {
             let mlp_tensors = layer.dense.iter().chain(&layer.experts).flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
-            for tensor in layer.list_attention_matrices().into_iter().chain(mlp_tensors) {
-                let weight_count = tensor.row_count * tensor.column_count;
-                wide_count += if tensor.is_8_bit_or_wider() { weight_count } else { 0 };
-                total_count += weight_count;
-            }
-        }
-        wide_count > total_count / 2
+            layer.list_attention_matrices().into_iter().chain(mlp_tensors)
+        });
+        matrices.filter(|tensor| is_counted(tensor)).map(|tensor| tensor.row_count * tensor.column_count).sum()
     }
 
     /// Quantizes the float matrices of every layer, except routers, to `weight_type`. The embedding and output

@@ -81,6 +81,11 @@ pub struct ClusterStatus {
     /// The name of the node whose view this is.
     pub reporting_node: String,
     pub model: String,
+    /// The type that most weights have, after any quantization.
+    #[serde(default)]
+    pub weight_type: String,
+    /// A hash of all that replies depend on besides their requests. `None` until the model is hashed.
+    pub system_fingerprint: Option<String>,
     /// The counter of the current epoch. It increases with each formation.
     pub epoch: Option<u64>,
     /// Epochs that have ended in the life of the reporting process.

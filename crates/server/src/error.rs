@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use caldera_engine::Refusal;
 use caldera_requests::{RequestError, RequestId};
@@ -64,6 +64,10 @@ impl ApiError {
         }
     }
 
+    pub fn is_retryable(&self) -> bool {
+        self.get_retry_after_s().is_some()
+    }
+
     /// Returns the value of the `error` member.
     pub fn to_json(&self) -> Value {
         let error_type = match self.status {
@@ -78,7 +82,7 @@ impl ApiError {
             "type": error_type,
             "code": self.code,
             "param": self.parameter,
-            "retryable": self.get_retry_after_s().is_some(),
+            "retryable": self.is_retryable(),
         });
         if let Some((id, last_delivered_index)) = self.position {
             error["request_id"] = id.to_string().into();
@@ -104,7 +108,16 @@ impl From<RequestError> for ApiError {
             IdempotencyConflict => (StatusCode::CONFLICT, Some("Idempotency-Key")),
             Cancelled | ModelChanged => (StatusCode::CONFLICT, None),
         };
-        Self { parameter: parameter.map(String::from), ..Self::new(status, error.get_code(), error.to_string()) }
+        // Clients recognize an overflow by these words, and shorten their history.
+        let message = match error {
+            Refused(Refusal::ContextLengthExceeded { prompt_token_count, context_length }) => format!(
+                "prompt is too long: {prompt_token_count} tokens > {} maximum; the maximum context length of {context_length} includes the output",
+                context_length - 1
+            ),
+            Refused(Refusal::KvCapacityExceeded { .. }) => format!("prompt is too long: {error}"),
+            _ => error.to_string(),
+        };
+        Self { parameter: parameter.map(String::from), ..Self::new(status, error.get_code(), message) }
     }
 }
 
@@ -128,16 +141,19 @@ impl IntoResponse for ApiError {
             None => headers.insert("x-should-retry", HeaderValue::from_static("false")),
         };
         if self.status == StatusCode::UNAUTHORIZED {
-            let challenge = r#"Basic realm="Caldera: enter an API key as the password""#;
-            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(challenge));
+            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         if let Some((id, _)) = self.position {
-            headers.insert(REQUEST_ID_HEADER, format_request_id(id));
+            headers.extend(create_id_headers(id));
         }
+        // An API with another shape of errors renders it again.
+        response.extensions_mut().insert(self);
         response
     }
 }
 
-pub fn format_request_id(id: RequestId) -> HeaderValue {
-    id.to_string().try_into().expect("a request ID is ASCII")
+/// The second name is the one that Anthropic's SDKs read.
+pub fn create_id_headers(id: RequestId) -> [(HeaderName, HeaderValue); 2] {
+    let value = HeaderValue::try_from(id.to_string()).expect("a request ID is ASCII");
+    [REQUEST_ID_HEADER, "request-id"].map(|name| (HeaderName::from_static(name), value.clone()))
 }

@@ -1,10 +1,12 @@
-//! The HTTP interface of a node: OpenAI-compatible completions, saved requests, status, metrics and web pages.
+//! The HTTP interface of a node: OpenAI's and Anthropic's APIs, saved requests, status, metrics and web pages.
 //!
-//! A request passes `listener`, `access`, `body`, `parse` and `prepare`, and then goes to a `RequestBackend`. Its tokens
-//! pass `render` and `stream`. Only this crate knows HTTP, and it holds no request state: any node can serve any request.
+//! A request passes `listener`, `access`, `body`, `parse` and `prepare`, and `submit` gives it to a `RequestBackend`. Its
+//! tokens pass `source`, a `codec` and `stream`. Only `parse` and `codec` know the APIs. Only this crate knows HTTP, and it
+//! holds no request state: any node can serve any request.
 
 mod access;
 mod body;
+mod codec;
 mod error;
 mod idle;
 mod limits;
@@ -14,13 +16,19 @@ mod metrics;
 mod next_turn;
 mod node;
 mod options;
+mod output;
 mod overflow;
 mod pages;
 mod parse;
 mod prepare;
-mod render;
+mod presentation;
 mod routes;
+mod saved;
+mod source;
 mod stream;
+mod submit;
+mod tokenize;
+mod trace;
 mod workers;
 
 use std::io;
@@ -29,6 +37,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use caldera_cluster::ClusterStatus;
+use caldera_grammar::GrammarCompiler;
 use caldera_requests::RequestBackend;
 use caldera_text::TextModel;
 use tokio_rustls::TlsAcceptor;
@@ -43,7 +52,7 @@ pub use crate::error::ApiError;
 pub use crate::listener::TlsFiles;
 pub use crate::options::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, ServerOptions};
 pub use crate::parse::{CompletionRequest, Endpoint, Prompt, extract_prompt, parse_request};
-pub use crate::prepare::encode_prompt;
+pub use crate::prepare::{EncodedPrompt, encode_prompt};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
@@ -75,7 +84,11 @@ pub trait GroupView: Send + Sync {
 pub struct Services {
     pub backend: Arc<dyn RequestBackend>,
     pub text: Arc<TextModel>,
+    pub grammars: Arc<GrammarCompiler>,
     pub model_name: String,
+    /// Changes with anything besides a request that its tokens depend on.
+    pub system_fingerprint: String,
+    pub weight_type: String,
     pub context_length: usize,
     pub vocabulary_size: usize,
 }

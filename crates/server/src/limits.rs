@@ -14,6 +14,8 @@ pub const MAX_MEMBER_COUNT: usize = 256;
 pub const MAX_VALUE_COUNT: usize = 100_000;
 pub const MAX_STOP_STRING_COUNT: usize = 16;
 pub const MAX_STOP_STRING_BYTE_COUNT: usize = 256;
+/// Bounds `n` times the number of prompts.
+pub const MAX_CHOICE_COUNT: usize = 64;
 pub const MAX_LOGIT_BIAS_COUNT: usize = 1024;
 /// Bounds `Idempotency-Key` and a gateway's identity header.
 pub const MAX_IDENTIFIER_BYTE_COUNT: usize = 256;

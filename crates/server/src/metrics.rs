@@ -1,17 +1,22 @@
-//! Prometheus metrics. Each node reports its own HTTP traffic and its view of the whole group.
+//! Prometheus metrics. Each node reports its own HTTP traffic and its view of the nodes and cables. Only the leader
+//! reports the scheduler, so that a sum over all nodes is right.
 
 use std::sync::atomic::AtomicU64;
 
 use caldera_cluster::{ClusterStatus, GroupState, LinkState, LinkStatus, NodeState, NodeStatus};
 use caldera_engine::{RankStatistics, SchedulerStatistics};
-use prometheus_client::encoding::text::encode;
+pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
+use prometheus_client::encoding::prometheus_text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+use crate::routes::ServerState;
+
+const DURATION_BUCKETS_S: [f64; 15] =
+    [0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 60.0, 120.0, 300.0, 900.0, 1800.0, 3600.0];
 
 /// No value comes from a client. The library does not escape values; node names need no escaping.
 type Labels = Vec<(&'static str, String)>;
@@ -22,6 +27,11 @@ pub struct HttpMetrics {
     pub open_streams: Gauge,
     pub first_token_seconds: Histogram,
     pub token_gap_seconds: Histogram,
+    ended_requests: Family<Labels, Counter>,
+    pub request_seconds: Histogram,
+    pub queue_seconds: Histogram,
+    pub prompt_tokens: Histogram,
+    pub output_tokens: Histogram,
 }
 
 impl Default for HttpMetrics {
@@ -30,9 +40,12 @@ impl Default for HttpMetrics {
             responses: Family::default(),
             stream_errors: Family::default(),
             open_streams: Gauge::default(),
-            first_token_seconds: Histogram::new([
-                0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 60.0, 120.0, 300.0, 900.0,
-            ]),
+            first_token_seconds: Histogram::new(DURATION_BUCKETS_S),
+            ended_requests: Family::default(),
+            request_seconds: Histogram::new(DURATION_BUCKETS_S),
+            queue_seconds: Histogram::new(DURATION_BUCKETS_S),
+            prompt_tokens: Histogram::new(exponential_buckets(16.0, 2.0, 14)),
+            output_tokens: Histogram::new(exponential_buckets(4.0, 2.0, 14)),
             // 0.04 s is 25 tokens/s.
             token_gap_seconds: Histogram::new([
                 0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 30.0,
@@ -50,36 +63,66 @@ impl HttpMetrics {
         self.stream_errors.get_or_create(&vec![("code", code.into())]).inc();
     }
 
-    pub fn encode_with_status(&self, status: &ClusterStatus, is_disk_full: bool) -> String {
-        let mut registry = Registry::with_prefix("caldera");
-        registry.register("http_responses", "HTTP responses of this node", self.responses.clone());
-        registry.register(
-            "stream_errors",
-            "Acknowledged requests whose response ended with an error",
-            self.stream_errors.clone(),
-        );
-        registry.register("open_streams", "Responses in progress on this node", self.open_streams.clone());
-        registry.register(
-            "first_token_seconds",
-            "Time from acknowledgement to token 0",
-            self.first_token_seconds.clone(),
-        );
-        registry.register(
-            "token_gap_seconds",
-            "Time between two tokens of one response",
-            self.token_gap_seconds.clone(),
-        );
-        let mut registry = SnapshotRegistry(registry);
-        registry.add_group(status, is_disk_full);
-        registry.add_nodes(status);
-        registry.add_links(&status.links);
-        if let Some(scheduler) = &status.scheduler {
-            registry.add_scheduler(scheduler);
-        }
-        let mut text = String::new();
-        encode(&mut text, &registry.0).expect("writing to a string cannot fail");
-        text
+    /// `outcome` is a finish reason, an error code or `client_closed`.
+    pub fn count_ended_request(&self, outcome: &'static str) {
+        self.ended_requests.get_or_create(&vec![("outcome", outcome.into())]).inc();
     }
+
+    fn create_registry(&self) -> Registry {
+        let mut registry = Registry::with_prefix("caldera");
+        for (name, help, counters) in [
+            ("http_responses", "HTTP responses of this node", &self.responses),
+            ("stream_errors", "Acknowledged requests whose response ended with an error", &self.stream_errors),
+            (
+                "ended_requests",
+                "Requests that this node accepted, by the end of their first call",
+                &self.ended_requests,
+            ),
+        ] {
+            registry.register(name, help, counters.clone());
+        }
+        for (name, help, histogram) in [
+            ("first_token_seconds", "Time from acknowledgement to token 0", &self.first_token_seconds),
+            ("token_gap_seconds", "Time between two tokens of one response", &self.token_gap_seconds),
+            ("request_seconds", "Time from the arrival of a request to its end", &self.request_seconds),
+            ("queue_seconds", "Time from acknowledgement to the start of prefill", &self.queue_seconds),
+            ("request_prompt_tokens", "Prompt tokens of a request", &self.prompt_tokens),
+            ("request_output_tokens", "Output tokens of a request", &self.output_tokens),
+        ] {
+            registry.register(name, help, histogram.clone());
+        }
+        registry.register("open_streams", "Requests in progress that this node delivers", self.open_streams.clone());
+        registry
+    }
+}
+
+pub fn encode_metrics(state: &ServerState) -> String {
+    let (status, mut registry) = (state.group.get_status(), SnapshotRegistry(state.metrics.create_registry()));
+    registry.add_group(&status, state.group.find_full_node().is_some());
+    registry.add_nodes(&status);
+    registry.add_links(&status.links);
+    if let (Ok(services), Ok(model_name)) = (state.get_services(), state.get_model_name()) {
+        let labels = vec![
+            ("model", model_name.replace(['"', '\\', '\n'], "_")),
+            ("weight_type", services.weight_type.clone()),
+            ("system_fingerprint", services.system_fingerprint.clone()),
+            ("version", env!("CARGO_PKG_VERSION").into()),
+        ];
+        registry.add_gauges("model_info", "Always 1", [(labels, Some(1.0))].into_iter());
+    }
+    let is_leader = status
+        .leader_rank
+        .and_then(|rank| status.nodes.get(rank))
+        .is_some_and(|node| node.name == status.reporting_node);
+    match &status.scheduler {
+        // No scheduler runs during an outage, and every open request waits.
+        _ if status.state == GroupState::Forming => registry.add_queue_length(state.metrics.open_streams.get() as f64),
+        Some(scheduler) if is_leader => registry.add_scheduler(scheduler),
+        _ => {}
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry.0).expect("writing to a string cannot fail");
+    text
 }
 
 /// Holds the values of one `ClusterStatus`.
@@ -150,7 +193,7 @@ impl SnapshotRegistry {
         add("kv_capacity_bytes", "KV memory", &|node| {
             get_size(node, |rank| rank.kv_page_count * rank.kv_page_byte_count)
         });
-        add("kv_used_bytes", "KV memory that holds data", &|node| {
+        add("kv_used_bytes", "KV memory that holds data, including evictable pages", &|node| {
             get_size(node, |rank| rank.used_page_count * rank.kv_page_byte_count)
         });
     }
@@ -168,10 +211,20 @@ impl SnapshotRegistry {
         add("link_round_trip_seconds", "Round-trip time of heartbeats", |link| Some(link.round_trip_us? / 1e6));
     }
 
+    fn add_queue_length(&mut self, request_count: f64) {
+        self.add_gauge(
+            "queued_requests",
+            "Requests that wait for admission, or for the end of an outage",
+            request_count,
+        );
+    }
+
     fn add_scheduler(&mut self, scheduler: &SchedulerStatistics) {
         self.add_gauge("running_sessions", "Requests in prefill or decode", scheduler.sessions.len() as f64);
-        self.add_gauge("queued_requests", "Requests that wait for admission", scheduler.queued_count as f64);
-        self.add_gauge("kv_pages", "KV pages of the tightest rank", scheduler.kv_page_count as f64);
+        self.add_queue_length(scheduler.queued_count as f64);
+        let usage_ratio = scheduler.reserved_page_count as f64 / scheduler.kv_page_count.max(1) as f64;
+        self.add_gauge("kv_usage_ratio", "Fraction of the KV pages that running requests have reserved", usage_ratio);
+        self.add_gauge("kv_pages", "KV pages, as the minimum over all ranks", scheduler.kv_page_count as f64);
         self.add_gauge("kv_reserved_pages", "KV pages of running requests", scheduler.reserved_page_count as f64);
         self.add_gauge(
             "kv_cached_pages",
@@ -191,6 +244,32 @@ impl SnapshotRegistry {
             "Proposed tokens that were right",
             scheduler.accepted_draft_token_total,
         );
+        self.add_counter(
+            "session_steps",
+            "Steps that gave a request tokens, for each such request",
+            scheduler.session_step_total,
+        );
+        let draft_seconds = Counter::<f64, AtomicU64>::default();
+        draft_seconds.inc_by(scheduler.draft_ns_total as f64 / 1e9);
+        self.0.register("draft_seconds", "Time by which draft models lengthened steps", draft_seconds);
+        for (name, help, totals) in [
+            (
+                "drafted_tokens_by_depth",
+                "Proposed tokens, by their position in a step's chain",
+                scheduler.drafted_totals_by_depth,
+            ),
+            (
+                "accepted_draft_tokens_by_depth",
+                "Proposed tokens that were right, by that position",
+                scheduler.accepted_totals_by_depth,
+            ),
+        ] {
+            let family = Family::<Labels, Counter>::default();
+            for (depth, total) in (1..).zip(totals) {
+                family.get_or_create(&vec![("depth", format!("{depth}"))]).inc_by(total);
+            }
+            self.0.register(name, help, family);
+        }
         self.add_counter("copied_kv_pages", "KV pages copied from a replica", scheduler.copied_page_total);
         self.add_counter("preemptions", "Requests that were paused for lack of KV memory", scheduler.preemption_total);
     }

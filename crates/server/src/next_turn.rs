@@ -10,9 +10,12 @@ use caldera_text::TextModel;
 use futures_util::StreamExt;
 use serde_json::{Value, json};
 
+use crate::Services;
+use crate::codec::render_reply_message;
+use crate::output::TokenDecoder;
 use crate::parse::Prompt;
 use crate::prepare::encode_prompt;
-use crate::render::Renderer;
+use crate::presentation::RequestView;
 use crate::routes::ServerState;
 
 /// Fewer uncached tokens add nothing noticeable to those of the next message.
@@ -47,9 +50,9 @@ pub fn prefill_after_reply(
 /// A failure only costs the next turn some time, so it is ignored.
 async fn request_prefill(state: Arc<ServerState>, conversation: Conversation, info: RequestInfo, tokens: Vec<Token>) {
     let Ok(services) = state.get_services() else { return };
-    let (text_model, owner, id) = (Arc::clone(&services.text), conversation.owner, info.id);
-    let encode = move || Ok(encode_next_turn(&text_model, conversation, &info, &tokens));
-    if let Ok(Some(token_ids)) = state.get_workers(false).run(encode).await {
+    let (owner, id) = (conversation.owner, info.id);
+    let encode = move |services: &Services| Ok(encode_next_turn(&services.text, conversation, &info, &tokens));
+    if let Ok(Some(token_ids)) = state.run_job(false, encode).await {
         let _ = services.backend.prefill_tokens(owner, id, token_ids).await;
     }
 }
@@ -61,15 +64,16 @@ fn encode_next_turn(
     info: &RequestInfo,
     tokens: &[Token],
 ) -> Option<Vec<u32>> {
-    let mut reply =
-        Renderer::new(text_model, info).ok()?.render_completion(tokens, None, 0)["choices"][0]["message"].take();
+    let mut decoder = TokenDecoder::new(RequestView::new(text_model, info).ok()?);
+    let output_tokens: Vec<_> = tokens.iter().map(|token| decoder.decode_token(token.clone())).collect();
+    let mut reply = render_reply_message(&decoder.request, &output_tokens);
     // Most clients do not send the reasoning back, and most templates omit it.
     reply.as_object_mut()?.remove("reasoning_content");
     let encode_with_text = |text: &str| {
         let mut prompt = conversation.prompt.clone();
-        let Prompt::Chat { messages, .. } = &mut prompt else { return None };
-        messages.extend([reply.clone(), create_next_message(&reply, text)]);
-        encode_prompt(text_model, prompt).ok().map(|(token_ids, _)| token_ids)
+        let Prompt::Chat(chat) = &mut prompt else { return None };
+        chat.messages.extend([reply.clone(), create_next_message(&reply, text)]);
+        encode_prompt(text_model, &prompt).ok().map(|(token_ids, _)| token_ids)
     };
     let mut token_ids = encode_with_text("A")?;
     token_ids.truncate(count_common_tokens(&token_ids, encode_with_text("1")?));

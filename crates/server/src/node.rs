@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use caldera_cluster::network::{Membership, PeerApiKeys};
 use caldera_cluster::{ClusterStatus, Node};
+use caldera_grammar::GrammarCompiler;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
@@ -59,11 +60,14 @@ impl Server {
 
 async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>, services: Arc<OnceLock<Services>>) {
     let Ok(node) = started_node.await else { return };
-    let model = node.get_model_info();
+    let (model, status) = (node.get_model_info(), view.get_status());
     services.get_or_init(|| Services {
         backend: Arc::new(node.get_requests()),
         text: node.get_text_model(),
+        grammars: GrammarCompiler::new(node.get_text_model()),
         model_name: model.name,
+        system_fingerprint: status.system_fingerprint.unwrap_or_default(),
+        weight_type: status.weight_type,
         context_length: model.context_length,
         vocabulary_size: model.vocabulary_size,
     });

@@ -33,6 +33,8 @@ pub struct ServerOptions {
     pub connection_limit: usize,
     /// It lowers the output limit of every request.
     pub max_output_token_count: u32,
+    /// Replaces the model's own name in the API.
+    pub model_name: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -44,6 +46,7 @@ struct ApiSettings {
     allowed_hosts: Vec<String>,
     keep_alive_s: Option<f64>,
     max_output_tokens: Option<NonZeroU32>,
+    model_name: Option<String>,
 }
 
 impl ServerOptions {
@@ -57,6 +60,7 @@ impl ServerOptions {
             keep_alive_interval: DEFAULT_KEEP_ALIVE_INTERVAL,
             connection_limit: compute_connection_limit(),
             max_output_token_count: DEFAULT_MAX_OUTPUT_TOKEN_COUNT,
+            model_name: None,
         }
     }
 
@@ -94,6 +98,7 @@ impl ServerOptions {
             allowed_hosts,
             keep_alive_interval: Duration::from_secs_f64(keep_alive_s),
             max_output_token_count: settings.max_output_tokens.map_or(DEFAULT_MAX_OUTPUT_TOKEN_COUNT, u32::from),
+            model_name: settings.model_name.map(|name| name.trim().to_owned()).filter(|name| !name.is_empty()),
             ..Self::new(node.api, config.get_data_directory(rank))
         })
     }

@@ -9,7 +9,7 @@ use caldera_text::TextModel;
 use serde_json::Value;
 
 use crate::error::ApiError;
-use crate::parse::Prompt;
+use crate::parse::{Chat, Prompt};
 
 /// Shorter text, per token of the context length, goes straight to the tokenizer. Prose has 4 to 5 bytes per token.
 const MIN_BYTES_PER_TOKEN: usize = 6;
@@ -32,7 +32,7 @@ pub fn refuse_certain_overflow(text_model: &TextModel, prompt: &Prompt, context_
             // Nearer to the limit, the exact count tells the client how much to remove.
             if token_count > context_length + context_length / 4 {
                 let message = format!(
-                    "the prompt has more than {token_count} tokens, and the context length is {context_length}"
+                    "prompt is too long: it has more than {token_count} tokens, and the maximum context length is {context_length}"
                 );
                 return Err(ApiError::invalid_body("context_length_exceeded", message));
             }
@@ -50,7 +50,7 @@ fn list_rendered_texts(prompt: &Prompt) -> Vec<&str> {
     match prompt {
         Prompt::TokenIds(_) => Vec::new(),
         Prompt::Text { text, .. } => vec![text],
-        Prompt::Chat { messages, .. } => {
+        Prompt::Chat(Chat { messages, .. }) => {
             let contents =
                 messages.iter().filter(|message| message["role"] != "assistant").map(|message| &message["content"]);
             let parts = contents.clone().filter_map(Value::as_array).flatten().map(|part| &part["text"]);

@@ -25,6 +25,11 @@ const ASSETS: [(&str, &str, &str); 7] = [
     ("/openapi.json", "application/json", OPENAPI_DOCUMENT),
 ];
 
+/// The pages hold no data, so they need no key. They ask for one.
+pub fn is_public_page(path: &str) -> bool {
+    ASSETS.iter().any(|&(asset_path, content_type, _)| asset_path == path && content_type.starts_with("text/"))
+}
+
 /// The pages may connect to `peers`, and read their list from `/peers.json`.
 pub fn create_page_routes<S: Clone + Send + Sync + 'static>(peers: &[NodeOrigin]) -> Router<S> {
     let policy = peers.iter().fold(format!("{POLICY}; connect-src 'self'"), |policy, peer| policy + " " + &peer.url);

@@ -1,109 +1,260 @@
-//! Turns a request body into the request that the group saves. It runs on a worker thread.
+//! Turns a parsed call into the requests that the group saves. It runs on a worker thread.
 
 use std::time::SystemTime;
 
 use caldera_engine::{Refusal, SchedulingPolicy, ServiceClass};
-use caldera_requests::{Idempotency, NewRequest, Owner, RequestError, RequestMetadata};
+use caldera_grammar::{GrammarCompiler, GrammarError, OutputRules, ToolChoice};
+use caldera_requests::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata};
 use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::error::ApiError;
 use crate::next_turn::Conversation;
 use crate::overflow::refuse_certain_overflow;
-use crate::parse::{Endpoint, Prompt, parse_request};
-use crate::render::Presentation;
+use crate::parse::{Chat, CompletionRequest, Endpoint, Prompt};
+use crate::presentation::{ChoicePosition, Echo, Presentation};
+use crate::submit::FIRST_CHOICE_LABEL;
 use crate::{KeyLimits, Services};
+
+/// How long a request with `store: false` can be resumed after it stops running.
+const UNSTORED_RETENTION_S: u32 = 900;
 
 pub struct Submission {
     pub endpoint: Endpoint,
     pub owner: Owner,
     pub key_name: String,
-    pub idempotency_key: Option<String>,
+    pub idempotency: Option<Idempotency>,
     pub limits: KeyLimits,
     pub max_output_token_count: u32,
+    pub model_name: String,
+    /// The messages of `previous_response_id`.
+    pub history: Vec<Value>,
 }
 
-pub struct PreparedRequest {
-    pub request: NewRequest,
-    pub is_streamed: bool,
+pub struct PreparedCall {
+    pub choices: Vec<PreparedChoice>,
     /// `Some` for an interactive chat.
     pub conversation: Option<Conversation>,
 }
 
-pub fn prepare_request(services: &Services, submission: Submission, body: &[u8]) -> Result<PreparedRequest, ApiError> {
-    let Submission { endpoint, owner, key_name, idempotency_key, limits, max_output_token_count } = submission;
-    let mut parsed = parse_request(endpoint, body, services.text.get_sampling_defaults())?;
+#[derive(Clone)]
+pub struct PreparedChoice {
+    request: NewRequest,
+    presentation: Presentation,
+}
+
+impl PreparedChoice {
+    /// `first_id` is the ID of choice 0, or `None` for that choice.
+    pub fn into_request(self, first_id: Option<RequestId>) -> NewRequest {
+        let Self { mut request, mut presentation } = self;
+        if let (Some(first_id), Some(position)) = (first_id, &mut presentation.choice) {
+            position.first_id = Some(first_id);
+            request.metadata.labels.insert(FIRST_CHOICE_LABEL.into(), first_id.to_string());
+            // The first choice has already shown that the body is the same.
+            let key = format!("\n{first_id} {}", position.index);
+            request.idempotency = request.idempotency.map(|_| Idempotency::new(request.owner, key.as_bytes(), &[]));
+        }
+        NewRequest {
+            presentation: serde_json::to_vec(&presentation).expect("the presentation is valid JSON"),
+            ..request
+        }
+    }
+}
+
+/// What the engine and the decoder need of one prompt.
+pub struct EncodedPrompt {
+    pub token_ids: Vec<u32>,
+    pub output_options: OutputOptions,
+    pub constraint_json: Option<String>,
+}
+
+impl CompletionRequest {
+    /// Returns whether `encode_prompt` may have to compile a grammar.
+    pub fn needs_grammar(&self) -> bool {
+        let has_tools = |prompt: &Prompt| matches!(prompt, Prompt::Chat(chat) if !chat.tools.is_empty());
+        self.rules != OutputRules::default() || self.prompts.iter().any(has_tools)
+    }
+
+    /// Completes the conversation of a Responses call. Returns its messages without the instructions, if they are stored.
+    pub fn prepend_history(&mut self, history: Vec<Value>) -> Option<Box<RawValue>> {
+        let (parameters, [Prompt::Chat(chat)]) = (self.responses_parameters.as_ref()?, &mut self.prompts[..]) else {
+            return None;
+        };
+        chat.messages.splice(..0, history);
+        let stored_history = self.is_stored.then(|| to_raw_value(&chat.messages).expect("messages are valid JSON"));
+        parameters.add_instructions(&mut chat.messages);
+        stored_history
+    }
+
+    /// Encodes one of `prompts`, and compiles the rules for its reply.
+    pub fn encode_prompt(
+        &self,
+        endpoint: Endpoint,
+        prompt: &Prompt,
+        text_model: &TextModel,
+        grammars: &GrammarCompiler,
+    ) -> Result<EncodedPrompt, ApiError> {
+        let forbids_calls = self.rules.tool_choice == ToolChoice::None;
+        // The tools stay in the prompt, so that its cached prefix stays valid, unless the template has none.
+        let (token_ids, mut output_options) = match (encode_prompt(text_model, prompt), prompt) {
+            (Err(error), Prompt::Chat(chat)) if forbids_calls && error.get_parameter() == "tools" => {
+                encode_prompt(text_model, &Prompt::Chat(Chat { tools: Vec::new(), ..chat.clone() }))
+            }
+            (result, _) => result,
+        }?;
+        let tools = match prompt {
+            Prompt::Chat(chat) if chat.continues_final_message && self.rules.json_schema.is_some() => {
+                let remedy = "a schema applies to a whole reply, so omit it when a final message is continued";
+                return Err(ApiError::unsupported_parameter(endpoint.get_schema_parameter(), remedy));
+            }
+            Prompt::Chat(chat) => &chat.tools[..],
+            _ => &[],
+        };
+        let constraint_json =
+            grammars.define_constraint(&self.rules, tools, output_options.chat.as_ref()).map_err(|error| {
+                let (code, parameter) = match error {
+                    GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
+                    GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
+                    GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
+                    GrammarError::UnsupportedToolFormat => ("unsupported_parameter", "tool_choice"),
+                };
+                ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
+            })?;
+        if let Some(chat) = output_options.chat.as_mut().filter(|_| forbids_calls) {
+            chat.tool_call_format = None;
+        }
+        output_options.stop_strings = self.stop_strings.clone();
+        Ok(EncodedPrompt { token_ids, output_options, constraint_json })
+    }
+}
+
+pub fn prepare_call(
+    services: &Services,
+    submission: Submission,
+    mut parsed: CompletionRequest,
+) -> Result<PreparedCall, ApiError> {
+    let Submission { endpoint, owner, key_name, idempotency, limits, max_output_token_count, model_name, history } =
+        submission;
     let vocabulary_size = services.vocabulary_size;
     if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
         return Err(ApiError::invalid_parameter("logit_bias", &format!("keyed by token IDs below {vocabulary_size}")));
     }
-    if !parsed.has_seed {
-        parsed.sampling.seed = rand::random();
-    }
-    refuse_certain_overflow(&services.text, &parsed.prompt, services.context_length)
-        .map_err(|error| error.with_parameter(endpoint.get_prompt_parameter()))?;
-    let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
-    let has_next_turn = class == ServiceClass::Interactive && matches!(parsed.prompt, Prompt::Chat { .. });
-    let chat_prompt = has_next_turn.then(|| parsed.prompt.clone());
-    let (prompt, mut output_options) = encode_prompt(&services.text, parsed.prompt)?;
-    output_options.stop_strings = parsed.stop_strings;
-    // The leader checks this too, but a prompt of millions of tokens should not be sent to it.
-    if prompt.len() >= services.context_length {
-        let refusal = Refusal::ContextLengthExceeded {
-            prompt_token_count: prompt.len(),
-            context_length: services.context_length,
-        };
-        return Err(ApiError::from(RequestError::Refused(refusal)).with_parameter(endpoint.get_prompt_parameter()));
-    }
     let presentation = Presentation {
         endpoint,
         created_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
-        model_name: services.model_name.clone(),
+        model_name,
         includes_usage: parsed.includes_usage,
+        system_fingerprint: Some(services.system_fingerprint.clone()),
+        choice: None,
+        echo: None,
+        history: parsed.prepend_history(history),
+        response_settings: parsed.responses_parameters.take().map(|parameters| parameters.settings).unwrap_or_default(),
     };
-    let hash_body = || *blake3::Hasher::new().update(&[endpoint as u8]).update(body).finalize().as_bytes();
-    let request = NewRequest {
-        owner,
-        idempotency: idempotency_key.map(|key| Idempotency::new(owner, key.as_bytes(), &hash_body())),
-        prompt,
-        sampling: parsed.sampling,
-        max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
-        policy: SchedulingPolicy {
-            class,
-            max_running_count: limits.max_running_count,
-            max_waiting_count: limits.max_waiting_count,
-        },
-        stop_token_ids: if parsed.ignores_eos { Vec::new() } else { services.text.get_stop_token_ids().to_vec() },
-        output_options_json: serde_json::to_string(&output_options).expect("the options are valid JSON"),
-        is_background: parsed.is_background,
-        cache_partition: parsed.cache_partition,
-        presentation: serde_json::to_vec(&presentation).expect("the presentation is valid JSON"),
-        metadata: RequestMetadata { key_name, created_unix_s: presentation.created_unix_s, labels: parsed.labels },
-        constraint_json: None,
-        max_retention_s: None,
+    let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
+    let choice_count = parsed.prompts.len() * parsed.choices_per_prompt as usize;
+    let mut choices = Vec::new();
+    for prompt in &parsed.prompts {
+        let EncodedPrompt { token_ids, output_options, constraint_json } =
+            encode_within_context(services, endpoint, &parsed, prompt)?;
+        let request = NewRequest {
+            owner,
+            idempotency: idempotency.clone(),
+            prompt: token_ids,
+            sampling: parsed.sampling.clone(),
+            max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
+            policy: SchedulingPolicy {
+                class,
+                max_running_count: limits.max_running_count,
+                max_waiting_count: limits.max_waiting_count,
+            },
+            stop_token_ids: if parsed.ignores_eos { Vec::new() } else { services.text.get_stop_token_ids().to_vec() },
+            output_options_json: serde_json::to_string(&output_options).expect("the options are valid JSON"),
+            is_background: parsed.is_background,
+            cache_partition: parsed.cache_partition,
+            presentation: Vec::new(),
+            metadata: RequestMetadata {
+                key_name: key_name.clone(),
+                created_unix_s: presentation.created_unix_s,
+                labels: parsed.labels.clone(),
+            },
+            constraint_json,
+            max_retention_s: (!parsed.is_stored).then_some(UNSTORED_RETENTION_S),
+        };
+        let mut choice = PreparedChoice { request, presentation: presentation.clone() };
+        if parsed.echoes_prompt {
+            choice.echo_prompt();
+        }
+        for (sample_index, mut choice) in std::iter::repeat_n(choice, parsed.choices_per_prompt as usize).enumerate() {
+            let seed =
+                if parsed.has_seed { parsed.sampling.seed.wrapping_add(sample_index as u64) } else { rand::random() };
+            let position =
+                ChoicePosition { index: choices.len() as u32, first_id: None, repeats_prompt: sample_index > 0 };
+            (choice.request.sampling.seed, choice.presentation.choice) = (seed, (choice_count > 1).then_some(position));
+            choices.push(choice);
+        }
+    }
+    let has_next_turn = |prompt: &Prompt| {
+        class == ServiceClass::Interactive
+            && choice_count == 1
+            && matches!(prompt, Prompt::Chat(chat) if !chat.continues_final_message)
     };
-    let conversation =
-        chat_prompt.map(|prompt| Conversation { owner, prompt, prompt_token_ids: request.prompt.clone() });
-    Ok(PreparedRequest { request, is_streamed: parsed.is_streamed, conversation })
+    let create_conversation =
+        |prompt| Conversation { owner, prompt, prompt_token_ids: choices[0].request.prompt.clone() };
+    Ok(PreparedCall { conversation: parsed.prompts.pop().filter(has_next_turn).map(create_conversation), choices })
+}
+
+fn encode_within_context(
+    services: &Services,
+    endpoint: Endpoint,
+    parsed: &CompletionRequest,
+    prompt: &Prompt,
+) -> Result<EncodedPrompt, ApiError> {
+    let Services { text, grammars, context_length, .. } = services;
+    let name_prompt = |error: ApiError| error.with_parameter(endpoint.get_prompt_parameter());
+    refuse_certain_overflow(text, prompt, *context_length).map_err(name_prompt)?;
+    let encoded = parsed.encode_prompt(endpoint, prompt, text, grammars)?;
+    // The leader checks this too, but a prompt of millions of tokens should not be sent to it.
+    if encoded.token_ids.len() >= *context_length {
+        let refusal = Refusal::ContextLengthExceeded {
+            prompt_token_count: encoded.token_ids.len(),
+            context_length: *context_length,
+        };
+        return Err(name_prompt(RequestError::Refused(refusal).into()));
+    }
+    Ok(encoded)
+}
+
+impl PreparedChoice {
+    /// For log-probabilities, the prompt after its first token becomes forced output, which no cache may skip.
+    fn echo_prompt(&mut self) {
+        let request = &mut self.request;
+        if request.sampling.top_logprob_count.is_some() && !request.prompt.is_empty() {
+            request.sampling.forced_token_ids = request.prompt.split_off(1);
+        }
+        let forced_token_count = request.sampling.forced_token_ids.len() as u32;
+        request.max_token_count = request.max_token_count.map(|count| count.saturating_add(forced_token_count));
+        self.presentation.echo = Some(Echo { leading_token_ids: request.prompt.clone(), forced_token_count });
+    }
 }
 
 /// Returns the token IDs, and how to decode the reply apart from its stop strings.
-pub fn encode_prompt(text_model: &TextModel, prompt: Prompt) -> Result<(Vec<u32>, OutputOptions), TextError> {
+pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32>, OutputOptions), TextError> {
     Ok(match prompt {
-        Prompt::TokenIds(token_ids) => (token_ids, OutputOptions::default()),
+        Prompt::TokenIds(token_ids) => (token_ids.clone(), OutputOptions::default()),
         Prompt::Text { text, adds_special_tokens } => {
-            (text_model.encode_prompt(&text, adds_special_tokens)?, OutputOptions::default())
+            (text_model.encode_prompt(text, *adds_special_tokens)?, OutputOptions::default())
         }
-        Prompt::Chat { messages, tools, template_variables, adds_special_tokens, thinking_off_parameter } => {
-            let input = ChatInput {
-                messages: &messages,
-                tools: &tools,
-                template_arguments: Some(&template_variables),
-                adds_special_tokens,
-                continues_final_message: false,
-            };
-            let ChatPrompt { token_ids, output_options } = text_model.encode_chat(&input)?;
+        Prompt::Chat(chat) => {
+            let ChatPrompt { token_ids, output_options } = text_model.encode_chat(&ChatInput {
+                messages: &chat.messages,
+                tools: &chat.tools,
+                template_arguments: Some(&chat.template_variables),
+                adds_special_tokens: chat.adds_special_tokens,
+                continues_final_message: chat.continues_final_message,
+            })?;
             let starts_in_reasoning = output_options.chat.as_ref().is_some_and(|chat| chat.starts_in_reasoning);
-            if let Some(parameter) = thinking_off_parameter.filter(|_| starts_in_reasoning) {
+            if let Some(parameter) = chat.thinking_off_parameter.filter(|_| starts_in_reasoning) {
                 let problem = "cannot turn reasoning off, because the model's chat template always starts it";
                 return Err(TextError::InvalidParameter { parameter: parameter.into(), problem });
             }

@@ -1,39 +1,39 @@
-//! The router, its guard and its handlers.
+//! The router, the state that its handlers share, and the handlers of the status.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use axum::extract::rejection::PathRejection;
-use axum::extract::{FromRequestParts, MatchedPath, Path, Query, Request, State};
-use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
-use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
-use axum::middleware::{self, Next};
+use axum::extract::{Request, State};
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderName, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Extension, Json, Router};
-use caldera_requests::{Admission, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, RequestStream};
-use futures_util::StreamExt;
+use axum::{Extension, Json, Router, middleware};
+use caldera_requests::{Admission, RequestError, RequestId, RequestSnapshot};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
-use tower_http::cors::{AllowOrigin, CorsLayer};
+use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
-use crate::access::{AccessPolicy, Caller, get_identifier};
-use crate::body::{discard_request, read_body};
-use crate::error::{ApiError, REQUEST_ID_HEADER, format_request_id};
+use crate::access::guard::guard_request;
+use crate::access::{AccessPolicy, Caller};
+use crate::body::discard_request;
+use crate::error::{ApiError, REQUEST_ID_HEADER, create_id_headers};
 use crate::limits::MAX_BUFFERED_BYTE_COUNT;
 use crate::listing::{delete_requests, list_requests};
 use crate::metrics::{self, HttpMetrics};
-use crate::next_turn::prefill_after_reply;
+use crate::output::Output;
 use crate::parse::Endpoint;
-use crate::prepare::{PreparedRequest, Submission, prepare_request};
-use crate::render::render_snapshot;
-use crate::stream::{EventSource, respond_with_completion, respond_with_events};
+use crate::saved::{cancel_request, delete_request, get_request, get_response, resume_request};
+use crate::submit::create_request;
+use crate::tokenize::{count_input_tokens, describe_tokenizer, detokenize_tokens, tokenize_prompt};
 use crate::workers::{Priority, WorkerPool};
 use crate::{GroupView, KeyRing, ServerOptions, Services, pages};
 
-const HEALTH_PATH: &str = "/health";
+pub const HEALTH_PATH: &str = "/health";
+/// Bounds the whole outputs that `GET` holds in memory before they are rendered.
+const SNAPSHOT_SLOT_COUNT: usize = 16;
 /// With two, one very large prompt does not hold up every other document.
 const LOW_PRIORITY_THREAD_COUNT: usize = 2;
 /// A longer output is rendered at low priority.
@@ -45,11 +45,13 @@ pub struct ServerState {
     pub metrics: HttpMetrics,
     pub keep_alive_interval: Duration,
     pub access: AccessPolicy,
-    body_budget: Arc<Semaphore>,
+    pub body_budget: Arc<Semaphore>,
+    pub snapshot_slots: Semaphore,
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
     start_unix_s: u64,
-    max_output_token_count: u32,
+    pub max_output_token_count: u32,
+    served_model_name: Option<String>,
 }
 
 pub type SharedState = State<Arc<ServerState>>;
@@ -76,6 +78,8 @@ impl ServerState {
             small_job_workers: WorkerPool::new("api-small-jobs", 1, Priority::Normal)?,
             large_job_workers: WorkerPool::new("api-large-jobs", LOW_PRIORITY_THREAD_COUNT, Priority::Low)?,
             max_output_token_count: options.max_output_token_count,
+            served_model_name: options.model_name.clone(),
+            snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT),
             start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
         })
     }
@@ -84,8 +88,19 @@ impl ServerState {
         Ok(self.services.get().ok_or(RequestError::Unavailable)?)
     }
 
-    pub fn get_workers(&self, is_small_job: bool) -> &WorkerPool {
-        if is_small_job { &self.small_job_workers } else { &self.large_job_workers }
+    pub fn get_model_name(&self) -> Result<&str, ApiError> {
+        Ok(self.served_model_name.as_ref().unwrap_or(&self.get_services()?.model_name))
+    }
+
+    /// Runs `job` on a worker thread. One that is not small runs at low priority.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        is_small: bool,
+        job: impl FnOnce(&Services) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (workers, services) =
+            (if is_small { &self.small_job_workers } else { &self.large_job_workers }, Arc::clone(&self.services));
+        workers.run(move || job(services.get().ok_or(RequestError::Unavailable)?)).await
     }
 
     /// Runs `render` on a worker thread, and responds with its result.
@@ -93,24 +108,30 @@ impl ServerState {
         &self,
         id: RequestId,
         token_count: usize,
-        render: impl FnOnce() -> Result<Value, ApiError> + Send + 'static,
+        render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        let respond = move || Ok(([(REQUEST_ID_HEADER, format_request_id(id))], Json(render()?)).into_response());
-        self.get_workers(token_count <= MAX_SMALL_TOKEN_COUNT).run(respond).await
+        let json: Box<str> = self.run_job(token_count <= MAX_SMALL_TOKEN_COUNT, render).await?.into();
+        Ok((create_id_headers(id), [(CONTENT_TYPE, "application/json")], json).into_response())
     }
 
-    async fn respond_with_snapshot(&self, snapshot: RequestSnapshot) -> Result<Response, ApiError> {
-        let text_model = Arc::clone(&self.get_services()?.text);
-        self.render_output(snapshot.info.id, snapshot.tokens.len(), move || render_snapshot(&text_model, &snapshot))
-            .await
+    pub async fn render_snapshot(
+        &self,
+        snapshot: RequestSnapshot,
+        render: fn(&Output) -> Box<RawValue>,
+    ) -> Result<Response, ApiError> {
+        let (id, token_count) = (snapshot.info.id, snapshot.tokens.len());
+        self.render_output(id, token_count, move |services| {
+            Ok(render(&Output::from_snapshot(&services.text, snapshot)?))
+        })
+        .await
     }
 
-    fn get_admission(&self) -> Admission {
+    pub fn get_admission(&self) -> Admission {
         if self.group.is_draining() { Admission::Draining } else { Admission::Open }
     }
 
     /// `is_retry` says that the call may only join a saved request, which a drain allows.
-    fn check_readiness(&self, is_retry: bool) -> Result<(), RequestError> {
+    pub fn check_readiness(&self, is_retry: bool) -> Result<(), RequestError> {
         if self.group.is_draining() && !is_retry {
             return Err(RequestError::Draining);
         }
@@ -118,7 +139,7 @@ impl ServerState {
     }
 
     fn describe_model(&self) -> Result<Value, ApiError> {
-        let Services { model_name, context_length, .. } = self.get_services()?;
+        let (context_length, model_name) = (&self.get_services()?.context_length, self.get_model_name()?);
         let max_length = self.group.get_status().find_kv_token_capacity().unwrap_or(usize::MAX).min(*context_length);
         Ok(
             json!({"id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": max_length}),
@@ -127,8 +148,8 @@ impl ServerState {
 }
 
 pub fn create_router(state: Arc<ServerState>) -> Router {
-    let create_handler =
-        |endpoint| post(move |state, caller, request| create_completion(state, caller, endpoint, request));
+    let create_counter =
+        |endpoint| post(move |state, caller, request| count_input_tokens(state, caller, endpoint, request));
     let not_found =
         ApiError::new(StatusCode::NOT_FOUND, "unknown_path", "there is no such endpoint; see /openapi.json");
     let wrong_method =
@@ -144,11 +165,28 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
     let cors = CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(move |origin, _| cors_state.access.is_group_origin(origin)))
         .allow_methods([Method::GET, Method::POST, Method::DELETE])
-        .allow_headers([AUTHORIZATION, CONTENT_TYPE, HeaderName::from_static("idempotency-key")])
-        .expose_headers([HeaderName::from_static(REQUEST_ID_HEADER)]);
-    pages::create_page_routes(&state.access.peers)
-        .route("/v1/completions", create_handler(Endpoint::Completions))
-        .route("/v1/chat/completions", create_handler(Endpoint::ChatCompletions))
+        .allow_headers(AllowHeaders::mirror_request())
+        .expose_headers(
+            [REQUEST_ID_HEADER, "request-id", "x-should-retry"]
+                .map(HeaderName::from_static)
+                .into_iter()
+                .chain([RETRY_AFTER])
+                .collect::<Vec<_>>(),
+        );
+    let add_endpoint = |router: Router<_>, endpoint: Endpoint| {
+        router.route(
+            endpoint.get_path(),
+            post(move |state, caller, request| create_request(state, caller, endpoint, request)),
+        )
+    };
+    (Endpoint::ALL.into_iter().fold(pages::create_page_routes(&state.access.peers), add_endpoint))
+        .route("/v1/responses/{id}", get(get_response).delete(delete_request))
+        .route("/v1/responses/{id}/cancel", post(cancel_request))
+        .route("/v1/responses/input_tokens", create_counter(Endpoint::Responses))
+        .route("/v1/messages/count_tokens", create_counter(Endpoint::Messages))
+        .route("/tokenize", post(tokenize_prompt))
+        .route("/detokenize", post(detokenize_tokens))
+        .route("/tokenizer_info", get(describe_tokenizer))
         .route("/v1/requests", get(list_requests).delete(delete_requests))
         .route("/v1/requests/{id}", get(get_request).delete(delete_request))
         .route("/v1/requests/{id}/stream", get(resume_request))
@@ -170,163 +208,6 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .with_state(state)
 }
 
-/// Applies the access policy to every path, and counts the response.
-async fn guard_request(State(state): SharedState, mut request: Request, next: Next) -> Response {
-    let route = request.extensions().get::<MatchedPath>().cloned();
-    let route = route.as_ref().map_or("other", MatchedPath::as_str);
-    state.access.reload_keys().await;
-    let headers = request.headers();
-    // After a start on an empty or old disk, an unknown key may be valid and a known one revoked. No group is serving
-    // this node then, so only the routes that answer during an outage use the keys that it has.
-    let are_keys_stale = state.access.keys.is_stale();
-    let needs_group = route.starts_with("/v1/requests") || route.ends_with("/completions");
-    let caller = state.access.check_host_and_origin(headers).and_then(|()| match state.access.authenticate(headers) {
-        Err(_) if route == HEALTH_PATH => Ok(None),
-        _ if are_keys_stale && needs_group => Err(RequestError::Unavailable.into()),
-        Err(_) if are_keys_stale && headers.contains_key(AUTHORIZATION) => Err(RequestError::Unavailable.into()),
-        caller => caller.map(Some),
-    });
-    let mut response = match caller {
-        Ok(None) => next.run(request).await,
-        Ok(Some(caller)) => {
-            let revocation = state.access.watch_revocation(&caller);
-            request.extensions_mut().insert(caller);
-            // A handler that has a request ID names it in its own error.
-            tokio::select! {
-                biased;
-                response = next.run(request) => response,
-                error = revocation => error.into_response(),
-            }
-        }
-        Err(error) => {
-            discard_request(request);
-            error.into_response()
-        }
-    };
-    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    state.metrics.count_response(route, response.status().as_u16());
-    tracing::debug!(route, status = response.status().as_u16(), "sent response headers");
-    response
-}
-
-async fn create_completion(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    endpoint: Endpoint,
-    request: Request,
-) -> Result<Response, ApiError> {
-    let headers = request.headers().clone();
-    let body = read_body(request, &state.body_budget).await?;
-    let submission = Submission {
-        endpoint,
-        owner: caller.get_owner(&headers)?,
-        key_name: caller.get_key_name(),
-        idempotency_key: get_identifier(&headers, "Idempotency-Key")?,
-        limits: caller.get_limits(),
-        max_output_token_count: state.max_output_token_count,
-    };
-    state.check_readiness(submission.idempotency_key.is_some())?;
-    let worker_state = Arc::clone(&state);
-    let workers = state.get_workers(body.is_small());
-    let PreparedRequest { mut request, is_streamed, conversation } =
-        workers.run(move || prepare_request(worker_state.get_services()?, submission, body.get_bytes())).await?;
-    let responds_early = !is_streamed && prefers_async_response(&headers);
-    request.is_background |= responds_early;
-    let owner = request.owner;
-    let mut stream = state.get_services()?.backend.submit(request, state.get_admission()).await?;
-    if responds_early {
-        return accept_background_request(&state, owner, stream).await;
-    }
-    if let Some(conversation) = conversation {
-        stream = prefill_after_reply(&state, conversation, stream);
-    }
-    let source = EventSource::new(state, &caller, stream, None);
-    if is_streamed { respond_with_events(source) } else { respond_with_completion(source).await }
-}
-
-async fn accept_background_request(
-    state: &ServerState,
-    owner: Owner,
-    stream: RequestStream,
-) -> Result<Response, ApiError> {
-    let RequestStream { info, is_new, events } = stream;
-    let snapshot = if is_new {
-        RequestSnapshot {
-            info,
-            status: RequestStatus::Running,
-            token_count: 0,
-            tokens: Vec::new(),
-            cached_token_count: 0,
-        }
-    } else {
-        // The earlier call may not have been a background one, whose request stops when its last stream is closed.
-        tokio::spawn(events.count());
-        state.get_services()?.backend.get_request(owner, info.id).await?
-    };
-    Ok((StatusCode::ACCEPTED, state.respond_with_snapshot(snapshot).await?).into_response())
-}
-
-/// By RFC 7240, `Prefer` is a list that may span several headers, and each preference may have parameters.
-fn prefers_async_response(headers: &HeaderMap) -> bool {
-    let lists = headers.get_all("prefer").iter().filter_map(|list| list.to_str().ok());
-    let mut names = lists.flat_map(|list| list.split(',')).filter_map(|preference| preference.split(';').next());
-    names.any(|name| name.trim().eq_ignore_ascii_case("respond-async"))
-}
-
-/// The request that a path under `/v1/requests` names.
-struct Target {
-    owner: Owner,
-    id: RequestId,
-}
-
-impl<S: Send + Sync> FromRequestParts<S> for Target {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
-        let caller = parts.extensions.get::<Caller>().ok_or_else(|| ApiError::internal("the caller is unknown"))?;
-        let owner = caller.get_owner(&parts.headers)?;
-        let id: Result<Path<String>, PathRejection> = Path::from_request_parts(parts, state).await;
-        Ok(Self { owner, id: id.map_err(|_| RequestError::NotFound)?.parse()? })
-    }
-}
-
-async fn resume_request(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    Target { owner, id }: Target,
-    Query(query): Query<Vec<(String, String)>>,
-) -> Result<Response, ApiError> {
-    let create_error =
-        || ApiError::invalid_parameter("starting_after", "the only query parameter, and an integer of at least -1");
-    // Ignoring a misspelled parameter would deliver indexes twice.
-    let starting_after = match &query[..] {
-        [] => None,
-        [(name, index)] if name == "starting_after" => match index.trim() {
-            "-1" => None,
-            index => Some(index.parse().map_err(|_| create_error())?),
-        },
-        _ => return Err(create_error()),
-    };
-    let stream = state.get_services()?.backend.open_stream(owner, id, starting_after, state.get_admission()).await?;
-    respond_with_events(EventSource::new(state, &caller, stream, starting_after))
-}
-
-async fn get_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Response, ApiError> {
-    state.respond_with_snapshot(state.get_services()?.backend.get_request(owner, id).await?).await
-}
-
-async fn cancel_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Response, ApiError> {
-    state.respond_with_snapshot(state.get_services()?.backend.cancel_request(owner, id).await?).await
-}
-
-async fn delete_request(State(state): SharedState, Target { owner, id }: Target) -> Result<Json<Value>, ApiError> {
-    state.get_services()?.backend.delete_request(owner, id).await?;
-    Ok(Json(
-        json!({"id": id.to_string(), "object": "request", "deleted": true, "absent_nodes": state.list_absent_nodes()}),
-    ))
-}
-
 /// Names what is missing only to a caller who may read `/v1/cluster`.
 async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>) -> Result<Json<Value>, ApiError> {
     let is_authenticated = caller.is_some();
@@ -345,8 +226,5 @@ async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>
 }
 
 async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
-    (
-        [(CONTENT_TYPE, metrics::CONTENT_TYPE)],
-        state.metrics.encode_with_status(&state.group.get_status(), state.group.find_full_node().is_some()),
-    )
+    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode_metrics(&state))
 }

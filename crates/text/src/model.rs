@@ -1,5 +1,6 @@
 //! A model's tokenizer, chat templates and stop tokens.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -32,6 +33,8 @@ pub struct TextModel {
     v1_table: Arc<TokenTable>,
     prefix_ids: Vec<u32>,
     adds_prefix_to_chat: bool,
+    /// By the names of template variables, such as `eos_token`.
+    token_spellings: BTreeMap<String, String>,
     chat_template: Result<ChatTemplate, TextError>,
     tool_template: Option<Result<ChatTemplate, TextError>>,
     sampling_defaults: SamplingDefaults,
@@ -130,6 +133,7 @@ impl TextModel {
             v1_table,
             prefix_ids,
             adds_prefix_to_chat,
+            token_spellings,
             chat_template,
             tool_template,
             sampling_defaults: definition.sampling.apply_overrides(&options.sampling_overrides)?,
@@ -193,6 +197,11 @@ impl TextModel {
     /// Returns whether the token is left out of the output text.
     pub fn is_special_token(&self, token_id: u32) -> bool {
         self.table.entries.get(token_id as usize).is_some_and(|entry| entry.is_special)
+    }
+
+    /// `name` is that of a template variable, such as `eos_token`.
+    pub fn get_token_spelling(&self, name: &str) -> Option<&str> {
+        self.token_spellings.get(name).map(String::as_str)
     }
 
     pub fn get_token_count(&self) -> usize {

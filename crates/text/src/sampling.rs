@@ -9,8 +9,7 @@ use serde_json::Value;
 use crate::error::LoadError;
 
 /// (name in `generation_config.json`, the value that has no effect).
-const UNSUPPORTED_CONFIG_SAMPLERS: [(&str, f64); 6] = [
-    ("repetition_penalty", 1.0),
+const UNSUPPORTED_CONFIG_SAMPLERS: [(&str, f64); 5] = [
     ("typical_p", 1.0),
     ("epsilon_cutoff", 0.0),
     ("eta_cutoff", 0.0),
@@ -18,11 +17,8 @@ const UNSUPPORTED_CONFIG_SAMPLERS: [(&str, f64); 6] = [
     ("num_beams", 1.0),
 ];
 /// (GGUF key, the value that has no effect).
-const UNSUPPORTED_GGUF_SAMPLERS: [(&str, f64); 3] = [
-    ("general.sampling.penalty_repeat", 1.0),
-    ("general.sampling.xtc_probability", 0.0),
-    ("general.sampling.mirostat", 0.0),
-];
+const UNSUPPORTED_GGUF_SAMPLERS: [(&str, f64); 2] =
+    [("general.sampling.xtc_probability", 0.0), ("general.sampling.mirostat", 0.0)];
 
 /// The fields have the names and ranges of the request parameters. `None` selects the API's own default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +30,7 @@ pub struct SamplingDefaults {
     pub min_p: Option<f64>,
     pub presence_penalty: Option<f64>,
     pub frequency_penalty: Option<f64>,
+    pub repetition_penalty: Option<f64>,
 }
 
 impl SamplingDefaults {
@@ -46,6 +43,7 @@ impl SamplingDefaults {
             ("min_p", self.min_p, 0.0, 1.0),
             ("presence_penalty", self.presence_penalty, -2.0, 2.0),
             ("frequency_penalty", self.frequency_penalty, -2.0, 2.0),
+            ("repetition_penalty", self.repetition_penalty, 0.1, 10.0),
         ];
         fields.into_iter().filter_map(|(name, value, minimum, maximum)| Some((name, value?, minimum, maximum)))
     }
@@ -93,6 +91,7 @@ impl DeclaredSampling {
             min_p: read_number("min_p")?,
             presence_penalty: read_number("presence_penalty")?,
             frequency_penalty: read_number("frequency_penalty")?,
+            repetition_penalty: read_number("repetition_penalty")?,
         };
         let unsupported_names = list_enabled_samplers(&UNSUPPORTED_CONFIG_SAMPLERS, |name| config[name].as_f64());
         Ok(Self { defaults, unsupported_names })
@@ -105,6 +104,7 @@ impl DeclaredSampling {
             top_p: metadata.get_float("general.sampling.top_p")?,
             top_k: metadata.get_integer("general.sampling.top_k")?,
             min_p: metadata.get_float("general.sampling.min_p")?,
+            repetition_penalty: metadata.get_float("general.sampling.penalty_repeat")?,
             ..SamplingDefaults::default()
         };
         let read_number = |key: &str| {
@@ -121,6 +121,7 @@ impl DeclaredSampling {
             min_p: overrides.min_p.or(self.defaults.min_p),
             presence_penalty: overrides.presence_penalty.or(self.defaults.presence_penalty),
             frequency_penalty: overrides.frequency_penalty.or(self.defaults.frequency_penalty),
+            repetition_penalty: overrides.repetition_penalty.or(self.defaults.repetition_penalty),
         };
         merged.validate_ranges().map(|()| merged).map_err(LoadError::InvalidSamplingDefault)
     }

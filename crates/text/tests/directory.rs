@@ -69,10 +69,10 @@ fn merges_and_templates_change_their_own_hash_and_not_the_fingerprint() {
 fn sampling_defaults_come_from_the_generation_config_unless_overridden() {
     let load_config = |config: Value, overrides| load_files(&[("generation_config.json", config)], overrides);
     let overrides = SamplingDefaults { top_p: Some(0.5), ..SamplingDefaults::default() };
-    let config = json!({"temperature": 0.6, "top_p": 7, "top_k": 20, "min_p": null, "repetition_penalty": 1.05});
+    let config = json!({"temperature": 0.6, "top_p": 7, "top_k": 20, "min_p": null, "repetition_penalty": 1.05, "typical_p": 0.9});
     let model = load_config(config.clone(), overrides).unwrap();
-    assert_eq!(model.get_sampling_defaults().to_string(), "temperature=0.6 top_p=0.5 top_k=20");
-    assert_eq!(model.get_unsupported_sampling_names(), ["repetition_penalty"]);
+    assert_eq!(model.get_sampling_defaults().to_string(), "temperature=0.6 top_p=0.5 top_k=20 repetition_penalty=1.05");
+    assert_eq!(model.get_unsupported_sampling_names(), ["typical_p"]);
     assert!(load_config(config, SamplingDefaults::default()).err().unwrap().to_string().contains("top_p is 7"));
     let model = load_config(json!({"do_sample": false, "temperature": 0.6}), SamplingDefaults::default()).unwrap();
     assert_eq!(model.get_sampling_defaults().temperature, Some(0.0));

@@ -46,6 +46,9 @@ enum KeysCommand {
         /// Requests of the owner that may wait. Further ones get 429
         #[arg(long, value_name = "N")]
         max_waiting: Option<NonZeroU32>,
+        /// Allow only reading the status and the metrics
+        #[arg(long, conflicts_with_all = ["identity_header", "batch", "max_running", "max_waiting"])]
+        monitoring: bool,
     },
     /// List all keys, without their secrets
     List,
@@ -66,9 +69,10 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
     let file = KeyFile::new(&config.get_data_directory(rank));
     let scope = format!("on {} now, and on each other node once the two are connected", config.nodes[rank].name);
     match arguments.command {
-        KeysCommand::Create { owner, identity_header, batch, max_running, max_waiting } => {
+        KeysCommand::Create { owner, identity_header, batch, max_running, max_waiting, monitoring } => {
             let [max_running_count, max_waiting_count] = [max_running, max_waiting].map(|count| count.map(u32::from));
-            let limits = KeyLimits { is_batch: batch, max_running_count, max_waiting_count };
+            let limits =
+                KeyLimits { is_batch: batch, max_running_count, max_waiting_count, is_monitoring_only: monitoring };
             let key = file.update(|keys| keys.create_limited_key(&owner, identity_header.as_deref(), limits))?;
             writeln!(std::io::stdout(), "{key}")?;
             eprintln!("The key is valid {scope}. Every request now needs a key.");
@@ -113,8 +117,12 @@ fn format_keys(keys: &KeyList) -> Result<String> {
         let state = if record.is_revoked { "revoked" } else { "active" };
         let created = jiff::Timestamp::from_second(record.created_unix_s.try_into()?)?.to_string();
         let header = record.identity_header.as_deref().unwrap_or("-");
-        let KeyLimits { is_batch, max_running_count, max_waiting_count } = record.limits;
-        let class = if is_batch { "batch" } else { "interactive" };
+        let KeyLimits { is_batch, max_running_count, max_waiting_count, is_monitoring_only } = record.limits;
+        let class = match (is_monitoring_only, is_batch) {
+            (true, _) => "monitoring",
+            (false, true) => "batch",
+            (false, false) => "interactive",
+        };
         let [running, waiting] =
             [max_running_count, max_waiting_count].map(|count| count.map_or("-".into(), |count| count.to_string()));
         rows.push([id, &record.name, state, &created, header, class, &running, &waiting].map(str::to_owned));

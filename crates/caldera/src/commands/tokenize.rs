@@ -48,5 +48,5 @@ pub fn run(arguments: TokenizeArguments) -> Result<()> {
 
 fn encode_request(model: &TextModel, line: &str) -> Result<Vec<u32>> {
     let prompt = extract_prompt(line.as_bytes()).map_err(|error| anyhow!(error.message))?;
-    Ok(encode_prompt(model, prompt)?.0)
+    Ok(encode_prompt(model, &prompt)?.0)
 }

@@ -25,15 +25,25 @@ pub struct UpArguments {
     /// The host name of a reverse proxy, which makes API keys mandatory. Repeat it for each name
     #[arg(long = "allowed-host", value_name = "HOST")]
     allowed_hosts: Vec<String>,
+    /// The model's name in the API [default: the repository of an hf: model, or else the model's own name]
+    #[arg(long, value_name = "NAME")]
+    served_model_name: Option<String>,
     #[command(flatten)]
     group: GroupArguments,
 }
 
 pub fn run(arguments: UpArguments, logging: &LogArguments) -> Result<()> {
     let mut prepared = arguments.group.prepare_group(&arguments.data_dir, Some(arguments.port))?;
-    if !arguments.allowed_hosts.is_empty() {
+    let repository =
+        arguments.group.model.as_deref().and_then(|model| model.strip_prefix("hf:")?.split([':', '@']).next());
+    let model_name =
+        arguments.served_model_name.as_deref().or(repository).map(|name| ("model_name".into(), name.into()));
+    let hosts = Some(arguments.allowed_hosts)
+        .filter(|hosts| !hosts.is_empty())
+        .map(|hosts| ("allowed_hosts".into(), hosts.into()));
+    if model_name.is_some() || hosts.is_some() {
         let config = &mut prepared.cluster.config;
-        config.api.insert("allowed_hosts".into(), arguments.allowed_hosts.into());
+        config.api.extend(model_name.into_iter().chain(hosts));
         ServerOptions::from_config(config, 0)?;
         config.save(&config.directory)?;
     }

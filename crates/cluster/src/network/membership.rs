@@ -43,6 +43,11 @@ pub trait LocalNode: Send + Sync {
     /// Fills in the measurements of the rank and its data links. `report` keeps its values between calls.
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress;
 
+    /// Returns the name of the type that most weights have.
+    fn get_weight_type(&self) -> &'static str {
+        ""
+    }
+
     /// Returns `None` until the request store is open.
     fn get_requests(&self) -> Option<RequestService> {
         None

@@ -4,7 +4,7 @@ use caldera_system::get_monotonic_ns;
 
 use super::membership::{Membership, State};
 use super::problem::{describe_end, describe_slow_links};
-use super::wire::{LinkReport, NodeReport};
+use super::wire::{LinkReport, NodeReport, encode_frame};
 use crate::config::CableConfig;
 use crate::formation::{ChannelId, Obstacle, Stage};
 use crate::status::{ClusterStatus, EpochEnd, GroupState, LinkState, LinkStatus, NodeState, NodeStatus};
@@ -37,6 +37,9 @@ impl Membership {
                 .or_else(|| describe_slow_links(&links)),
             reporting_node: self.credentials.name.clone(),
             model: self.model_name.clone(),
+            weight_type: self.local.get_weight_type().to_owned(),
+            system_fingerprint: (state.reports[self.rank].as_ref().filter(|report| !report.identity.is_empty()))
+                .map(|report| format!("fp_{}", &blake3::hash(&encode_frame(&report.identity)).to_hex()[..16])),
             epoch: own.epoch.as_ref().map(|epoch| epoch.counter),
             ended_epoch_count: state.ended_epoch_count,
             last_epoch_end: own.last_end.as_ref().map(|reason| EpochEnd {

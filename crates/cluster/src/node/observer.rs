@@ -44,12 +44,17 @@ struct Sources {
 
 pub struct Observer {
     plan: Arc<NodePlan>,
+    weight_type: &'static str,
     sources: Mutex<Sources>,
 }
 
 impl Observer {
     pub fn new(plan: Arc<NodePlan>) -> Self {
-        Self { plan, sources: Mutex::default() }
+        Self {
+            weight_type: plan.checkpoint.get_tensors().find_main_weight_type().get_name(),
+            plan,
+            sources: Mutex::default(),
+        }
     }
 
     pub fn set_load_progress(&self, loaded_byte_count: u64, total_byte_count: u64) {
@@ -84,6 +89,10 @@ impl Observer {
 }
 
 impl LocalNode for Observer {
+    fn get_weight_type(&self) -> &'static str {
+        self.weight_type
+    }
+
     fn get_requests(&self) -> Option<RequestService> {
         self.lock_sources().requests.clone()
     }

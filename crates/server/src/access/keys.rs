@@ -56,6 +56,8 @@ pub struct KeyLimits {
     pub max_running_count: Option<u32>,
     /// Further requests of the owner get 429.
     pub max_waiting_count: Option<u32>,
+    /// The key may only read the status and the metrics.
+    pub is_monitoring_only: bool,
 }
 
 /// Records by the hexadecimal BLAKE3 hash of their key.

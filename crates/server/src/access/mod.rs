@@ -1,5 +1,6 @@
 //! Decides whether a request may be served, and who owns it.
 
+pub mod guard;
 pub mod key_ring;
 pub mod keys;
 pub mod node_origins;
@@ -171,9 +172,12 @@ fn is_loopback_name(host: &str) -> bool {
     host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|address| address.is_loopback())
 }
 
-/// Browsers send the key as the password of the Basic scheme.
+/// Anthropic's SDKs send `x-api-key`. With the Basic scheme, the key is the password.
 fn extract_key(headers: &HeaderMap) -> Option<String> {
-    let (scheme, credentials) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    let Some(authorization) = headers.get(AUTHORIZATION) else {
+        return Some(headers.get("x-api-key")?.to_str().ok()?.trim().into());
+    };
+    let (scheme, credentials) = authorization.to_str().ok()?.split_once(' ')?;
     match scheme.to_ascii_lowercase().as_str() {
         "bearer" => Some(credentials.trim().into()),
         "basic" => {

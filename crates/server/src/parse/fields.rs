@@ -3,6 +3,7 @@
 //! Errors from `serde_json` quote the offending value, so they are discarded. Each error here is built from a parameter
 //! name and a description of what is expected, both of which come from this crate.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::RangeInclusive;
 
@@ -43,7 +44,7 @@ impl<'a> Fields<'a> {
         Ok(Self { prefix: String::new(), members })
     }
 
-    fn parse_object(value: &'a RawValue, path: String) -> Result<Self, ApiError> {
+    pub fn parse_object(value: &'a RawValue, path: String) -> Result<Self, ApiError> {
         match serde_json::from_str(value.get()) {
             Ok(Members(members)) => Ok(Self { prefix: path + ".", members }),
             Err(_) => {
@@ -52,7 +53,7 @@ impl<'a> Fields<'a> {
         }
     }
 
-    fn get_path(&self, name: &str) -> String {
+    pub fn get_path(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
     }
 
@@ -125,6 +126,28 @@ impl<'a> Fields<'a> {
 
 pub fn normalize_name(name: &str) -> String {
     name.trim().to_ascii_lowercase()
+}
+
+/// Replaces each escape of a surrogate that has no partner by that of U+FFFD. `json` need not be valid.
+pub fn replace_unpaired_surrogates(json: &[u8]) -> Cow<'_, [u8]> {
+    const ESCAPE_LENGTH: usize = br"\uFFFD".len();
+    let read_code_unit = |offset: usize| {
+        let digits = json.get(offset..offset + ESCAPE_LENGTH)?.strip_prefix(br"\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    let (mut result, mut offset) = (Cow::from(json), 0);
+    while let Some(distance) = json.get(offset..).and_then(|rest| memchr::memchr(b'\\', rest)) {
+        offset += distance;
+        offset += match (read_code_unit(offset), read_code_unit(offset + ESCAPE_LENGTH)) {
+            (Some(0xd800..=0xdbff), Some(0xdc00..=0xdfff)) => 2 * ESCAPE_LENGTH,
+            (Some(0xd800..=0xdfff), _) => {
+                result.to_mut()[offset..][..ESCAPE_LENGTH].copy_from_slice(br"\uFFFD");
+                ESCAPE_LENGTH
+            }
+            _ => 2,
+        };
+    }
+    result
 }
 
 #[derive(Default)]

@@ -1,8 +1,14 @@
-//! Validates the body of a completion request. It needs no model. The text crate validates each message.
+//! Validates the body of a request for any of the APIs, and converts it to one neutral form. It needs no model.
+//!
+//! Conversations become OpenAI's chat messages, which the text crate validates.
 
+mod anthropic;
 mod fields;
 mod labels;
 mod messages;
+mod openai;
+mod responses;
+mod sampling;
 #[cfg(test)]
 mod tests;
 mod thinking;
@@ -10,63 +16,97 @@ mod unsupported;
 
 use std::collections::BTreeMap;
 
-use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters};
+use caldera_grammar::OutputRules;
+use caldera_sampling::SamplingParameters;
 use caldera_text::SamplingDefaults;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use self::fields::Fields;
+pub use self::fields::Fields;
+use self::fields::replace_unpaired_surrogates;
+pub use self::responses::ResponsesParameters;
 use crate::error::ApiError;
-use crate::limits::{MAX_LOGIT_BIAS_COUNT, MAX_STOP_STRING_BYTE_COUNT, MAX_STOP_STRING_COUNT};
 
+/// The names are saved with requests, and the positions enter the hashes of idempotency keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Endpoint {
     Completions,
     ChatCompletions,
+    Responses,
+    Messages,
 }
 
 impl Endpoint {
+    pub const ALL: [Self; 4] = [Self::Completions, Self::ChatCompletions, Self::Responses, Self::Messages];
+
+    pub fn get_path(self) -> &'static str {
+        match self {
+            Self::Completions => "/v1/completions",
+            Self::ChatCompletions => "/v1/chat/completions",
+            Self::Responses => "/v1/responses",
+            Self::Messages => "/v1/messages",
+        }
+    }
+
     pub fn get_prompt_parameter(self) -> &'static str {
         match self {
             Self::Completions => "prompt",
-            Self::ChatCompletions => "messages",
+            Self::ChatCompletions | Self::Messages => "messages",
+            Self::Responses => "input",
+        }
+    }
+
+    pub fn get_schema_parameter(self) -> &'static str {
+        match self {
+            Self::Completions | Self::ChatCompletions => "response_format",
+            Self::Responses => "text.format",
+            Self::Messages => "output_config.format",
         }
     }
 }
 
 #[derive(Clone, PartialEq)]
 pub enum Prompt {
-    Text {
-        text: String,
-        adds_special_tokens: bool,
-    },
+    Text { text: String, adds_special_tokens: bool },
     TokenIds(Vec<u32>),
-    Chat {
-        messages: Vec<Value>,
-        tools: Vec<Value>,
-        template_variables: Map<String, Value>,
-        adds_special_tokens: Option<bool>,
-        /// The parameter that turns reasoning off, if one does.
-        thinking_off_parameter: Option<&'static str>,
-    },
+    Chat(Chat),
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Chat {
+    pub messages: Vec<Value>,
+    pub tools: Vec<Value>,
+    pub template_variables: Map<String, Value>,
+    pub adds_special_tokens: Option<bool>,
+    /// The parameter that turns reasoning off, if one does.
+    pub thinking_off_parameter: Option<&'static str>,
+    pub continues_final_message: bool,
 }
 
 #[derive(PartialEq)]
 pub struct CompletionRequest {
-    pub prompt: Prompt,
+    /// Only a plain completion has more than one.
+    pub prompts: Vec<Prompt>,
+    pub choices_per_prompt: u32,
     /// Its seed is 0 if `has_seed` is false.
     pub sampling: SamplingParameters,
     pub has_seed: bool,
+    /// 0 only for an echo with log-probabilities.
     pub max_token_count: Option<u32>,
     pub stop_strings: Vec<String>,
+    pub rules: OutputRules,
+    pub echoes_prompt: bool,
     pub ignores_eos: bool,
     pub is_background: bool,
     pub is_batch: bool,
     pub is_streamed: bool,
+    /// `false` shortens the retention.
+    pub is_stored: bool,
     pub includes_usage: bool,
     pub labels: BTreeMap<String, String>,
     /// A hash of the parameters that divide an owner's prefix cache, if the request has any.
     pub cache_partition: Option<[u8; 32]>,
+    pub responses_parameters: Option<ResponsesParameters>,
 }
 
 /// `defaults` has the values of omitted sampling parameters.
@@ -75,54 +115,44 @@ pub fn parse_request(
     body: &[u8],
     defaults: &SamplingDefaults,
 ) -> Result<CompletionRequest, ApiError> {
-    let body = Fields::parse_body(body)?;
-    unsupported::refuse_unsupported_parameters(&body)?;
-    // Other servers read -1 as "no limit" and as "a random seed".
-    let get_token_count = |name| match body.get_integer(name, -1..=-1) {
-        Ok(_) => Ok(None),
-        Err(_) => body.get_integer(name, 1..=u32::MAX.into()),
-    };
-    let get_number = |name, range, default: Option<f64>, api_default| {
-        body.get_number(name, range).map(|number| number.or(default.map(|number| number as f32)).unwrap_or(api_default))
-    };
-    let max_token_count = get_token_count("max_completion_tokens")?.or(get_token_count("max_tokens")?);
-    let seed = body.get_integer("seed", i64::MIN.into()..=u64::MAX.into())?.filter(|&seed| seed != -1);
-    let stream_options = body.get_object("stream_options")?;
+    // A client that cuts a tool's output inside an emoji would otherwise be refused in every later turn.
+    let body = if endpoint == Endpoint::Completions { body.into() } else { replace_unpaired_surrogates(body) };
+    let body = Fields::parse_body(&body)?;
+    unsupported::refuse_unsupported_parameters(endpoint, &body)?;
     // A group has one model, and every name selects it.
     body.get_string("model")?;
-    Ok(CompletionRequest {
-        sampling: SamplingParameters {
-            temperature: get_number("temperature", 0.0..=2.0, defaults.temperature, 1.0)?,
-            top_p: get_number("top_p", 0.0..=1.0, defaults.top_p, 1.0)?,
-            // Other servers disable it with -1.
-            top_k: body
-                .get_integer("top_k", -1..=u32::MAX.into())?
-                .or(defaults.top_k.map(i128::from))
-                .map_or(0, |count| count.max(0) as u32),
-            min_p: get_number("min_p", 0.0..=1.0, defaults.min_p, 0.0)?,
-            // Any other negative seed keeps its two's complement bits.
-            seed: seed.unwrap_or(0) as u64,
-            presence_penalty: get_number("presence_penalty", -2.0..=2.0, defaults.presence_penalty, 0.0)?,
-            frequency_penalty: get_number("frequency_penalty", -2.0..=2.0, defaults.frequency_penalty, 0.0)?,
-            logit_bias: parse_logit_bias(&body)?,
-            top_logprob_count: parse_top_logprob_count(endpoint, &body)?,
-            ..SamplingParameters::default()
-        },
-        has_seed: seed.is_some(),
-        max_token_count: max_token_count.map(|count| count as u32),
-        stop_strings: parse_stop_strings(&body)?,
+    let (sampling, has_seed) = sampling::parse_sampling(&body, defaults)?;
+    let mut request = CompletionRequest {
+        prompts: Vec::new(),
+        choices_per_prompt: 1,
+        sampling,
+        has_seed,
+        max_token_count: None,
+        stop_strings: sampling::parse_stop_strings(
+            &body,
+            if endpoint == Endpoint::Messages { "stop_sequences" } else { "stop" },
+        )?,
+        rules: OutputRules { reasoning_budget: thinking::parse_reasoning_budget(&body)?, ..OutputRules::default() },
+        echoes_prompt: false,
         ignores_eos: body.get_flag("ignore_eos")?,
         is_background: body.get_flag("background")?,
         is_batch: selects_batch_class(&body)?,
         is_streamed: body.get_flag("stream")?,
-        includes_usage: stream_options.map_or(Ok(false), |options| options.get_flag("include_usage"))?,
+        is_stored: body.get("store", "true or false")?.unwrap_or(true),
+        includes_usage: body
+            .get_object("stream_options")?
+            .map_or(Ok(false), |options| options.get_flag("include_usage"))?,
         labels: labels::parse_labels(&body)?,
-        cache_partition: hash_cache_partition(&body)?,
-        prompt: match endpoint {
-            Endpoint::Completions => parse_prompt(&body)?,
-            Endpoint::ChatCompletions => parse_chat(&body)?,
-        },
-    })
+        cache_partition: hash_cache_partition(endpoint, &body)?,
+        responses_parameters: None,
+    };
+    match endpoint {
+        Endpoint::Completions => openai::parse_completion(&body, &mut request),
+        Endpoint::ChatCompletions => openai::parse_chat_completion(&body, &mut request),
+        Endpoint::Responses => responses::parse_response_request(&body, &mut request),
+        Endpoint::Messages => anthropic::parse_message_request(&body, &mut request),
+    }?;
+    Ok(request)
 }
 
 /// OpenAI's slow tier is `flex`, and in vLLM a greater `priority` is served later. No value raises a request's class.
@@ -132,105 +162,25 @@ fn selects_batch_class(body: &Fields) -> Result<bool, ApiError> {
 }
 
 /// `safety_identifier` is OpenAI's successor of `user`. An empty string equals an omitted parameter.
-fn hash_cache_partition(body: &Fields) -> Result<Option<[u8; 32]>, ApiError> {
+fn hash_cache_partition(endpoint: Endpoint, body: &Fields) -> Result<Option<[u8; 32]>, ApiError> {
+    let anthropic_metadata = if endpoint == Endpoint::Messages { body.get_object("metadata")? } else { None };
+    let sources = ["cache_salt", "user", "safety_identifier"].map(|name| (body, name));
     let mut values = Vec::new();
-    for name in ["cache_salt", "user", "safety_identifier"] {
+    for (fields, name) in sources.into_iter().chain(anthropic_metadata.as_ref().map(|metadata| (metadata, "user_id"))) {
         // Some clients send a number or an object as `user`.
-        let value = body.get_structured::<Value>(name, "a string without unpaired surrogates")?;
+        let value = fields.get_structured::<Value>(name, "a string without unpaired surrogates")?;
         values.extend(value.filter(|value| value != "").map(|value| (name, value)));
     }
     let encoded = serde_json::to_vec(&values).expect("the values are valid JSON");
     Ok((!values.is_empty()).then(|| blake3::derive_key("caldera cache partition", &encoded)))
 }
 
-/// Reads only what determines the prompt, from a body for either endpoint.
+/// Reads only what determines the prompt, from the body of a completion or a chat completion.
 pub fn extract_prompt(body: &[u8]) -> Result<Prompt, ApiError> {
     let body = Fields::parse_body(body)?;
-    if body.get_raw("prompt")?.is_some() { parse_prompt(&body) } else { parse_chat(&body) }
-}
-
-fn parse_prompt(body: &Fields) -> Result<Prompt, ApiError> {
-    let json = body.get_raw("prompt")?.map_or("", |prompt| prompt.get());
-    let adds_special_tokens = body.get("add_special_tokens", "true or false")?.unwrap_or(true);
-    let create_text = |text| Prompt::Text { text, adds_special_tokens };
-    // Client libraries wrap a single prompt in a batch of one.
-    serde_json::from_str(json)
-        .map(create_text)
-        .or_else(|_| serde_json::from_str(json).map(Prompt::TokenIds))
-        .or_else(|_| serde_json::from_str(json).map(|[text]: [String; 1]| create_text(text)))
-        .or_else(|_| serde_json::from_str(json).map(|[token_ids]: [Vec<u32>; 1]| Prompt::TokenIds(token_ids)))
-        .map_err(|_| body.create_error("prompt", "one string without unpaired surrogates, or one array of token IDs"))
-}
-
-fn parse_chat(body: &Fields) -> Result<Prompt, ApiError> {
-    let mut template_variables: Map<String, Value> =
-        body.get_structured("chat_template_kwargs", "an object")?.unwrap_or_default();
-    let thinking_off_parameter = thinking::apply_thinking_parameters(body, &mut template_variables)?;
-    let messages = body.get_structured("messages", "an array of messages without unpaired surrogates")?;
-    let mut messages: Vec<Value> = messages.unwrap_or_default();
-    messages.iter_mut().enumerate().try_for_each(|(index, message)| messages::normalize_message(index, message))?;
-    let adds_special_tokens = body.get("add_special_tokens", "true or false")?;
-    Ok(Prompt::Chat {
-        messages,
-        tools: parse_tools(body)?,
-        template_variables,
-        adds_special_tokens,
-        thinking_off_parameter,
-    })
-}
-
-/// Returns the tools that the model may call, which is none for `tool_choice: "none"`.
-fn parse_tools(body: &Fields) -> Result<Vec<Value>, ApiError> {
-    let tools: Vec<Value> = body.get_structured("tools", "an array of tools")?.unwrap_or_default();
-    match body.get_keyword("tool_choice").as_ref().map(Option::as_deref) {
-        Ok(Some("none")) => return Ok(Vec::new()),
-        Ok(Some("auto") | None) => {}
-        _ => return Err(ApiError::unsupported_parameter("tool_choice", "use `auto` or `none`")),
+    if body.get_raw("prompt")?.is_none() {
+        return openai::parse_chat(&body).map(Prompt::Chat);
     }
-    if !tools.is_empty() && body.get::<bool>("parallel_tool_calls", "true or false")? == Some(false) {
-        return Err(ApiError::unsupported_parameter("parallel_tool_calls", "omit it or send true"));
-    }
-    Ok(tools)
-}
-
-fn parse_top_logprob_count(endpoint: Endpoint, body: &Fields) -> Result<Option<u8>, ApiError> {
-    let get_count = |name| Ok(body.get_integer(name, 0..=MAX_TOP_LOGPROB_COUNT.into())?.map(|count| count as u8));
-    if endpoint == Endpoint::Completions {
-        return if matches!(body.get("logprobs", ""), Ok(Some(false))) { Ok(None) } else { get_count("logprobs") };
-    }
-    match (body.get_flag("logprobs")?, get_count("top_logprobs")?) {
-        (true, count) => Ok(Some(count.unwrap_or(0))),
-        (false, None | Some(0)) => Ok(None),
-        (false, Some(_)) => Err(body.create_error("logprobs", "true when `top_logprobs` is given")),
-    }
-}
-
-/// The result is sorted by token ID, so the order of the members has no effect.
-fn parse_logit_bias(body: &Fields) -> Result<Vec<(u32, f32)>, ApiError> {
-    let expected = format!("an object that maps at most {MAX_LOGIT_BIAS_COUNT} token IDs to numbers from -100 to 100");
-    // llama.cpp's clients send an empty array.
-    if body.get::<[u32; 0]>("logit_bias", "").is_ok() {
-        return Ok(Vec::new());
-    }
-    let biases: BTreeMap<u32, f32> = body.get_structured("logit_bias", &expected)?.unwrap_or_default();
-    if biases.len() > MAX_LOGIT_BIAS_COUNT || biases.values().any(|bias| bias.abs() > 100.0) {
-        return Err(body.create_error("logit_bias", &expected));
-    }
-    Ok(biases.into_iter().collect())
-}
-
-fn parse_stop_strings(body: &Fields) -> Result<Vec<String>, ApiError> {
-    let expected = format!(
-        "a string or an array of at most {MAX_STOP_STRING_COUNT} strings, each of at most {MAX_STOP_STRING_BYTE_COUNT} bytes"
-    );
-    let mut strings: Vec<String> = match body.get_string("stop") {
-        Ok(string) => string.into_iter().collect(),
-        Err(_) => body.get_structured("stop", &expected)?.unwrap_or_default(),
-    };
-    // Forms send an empty string for a blank field.
-    strings.retain(|string| !string.is_empty());
-    if strings.len() > MAX_STOP_STRING_COUNT || strings.iter().any(|string| string.len() > MAX_STOP_STRING_BYTE_COUNT) {
-        return Err(body.create_error("stop", &expected));
-    }
-    Ok(strings)
+    let [prompt] = openai::parse_prompts(&body)?.try_into().map_err(|_| body.create_error("prompt", "one prompt"))?;
+    Ok(prompt)
 }

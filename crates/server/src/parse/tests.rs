@@ -67,11 +67,9 @@ fn saved_forms_of_a_body_equal_the_clean_form() {
 #[test]
 fn documented_and_unsupported_parameters_are_validated_without_quoting() {
     let unsupported_names = UNSUPPORTED_PARAMETERS.iter().map(|(name, _)| name.to_string());
-    for name in list_documented_parameters()
-        .into_iter()
-        .chain(unsupported_names)
-        .filter(|name| !["chat_template_kwargs", "stream_options", "cache_salt", "user"].contains(&name.as_str()))
-    {
+    for name in list_documented_parameters().into_iter().chain(unsupported_names).filter(|name| {
+        !["chat_template_kwargs", "metadata", "stream_options", "cache_salt", "user"].contains(&name.as_str())
+    }) {
         let error =
             parse_chat_with(json!({&name: {CANARY: [CANARY]}})).err().unwrap_or_else(|| panic!("{name} was accepted"));
         assert!(error.parameter.as_ref().unwrap().starts_with(&name), "{name}: {error:?}");
@@ -83,13 +81,17 @@ fn documented_and_unsupported_parameters_are_validated_without_quoting() {
 fn invalid_values_name_their_parameter() {
     let tool = json!({"type": "function", "function": {"name": "f"}});
     for (members, parameter) in [
-        (json!({"n": 2}), "n"),
+        (json!({"n": 65}), "n"),
         (json!({"enable_thinking": "no"}), "enable_thinking"),
         (json!({"enable_thinking": true, "thinking": {"type": "disabled"}}), "thinking"),
-        (json!({"thinking": {"type": "enabled", "budget_tokens": 9}}), "thinking.budget_tokens"),
-        (json!({"reasoning": {"max_tokens": 9}}), "reasoning"),
+        (json!({"thinking": {"type": "enabled", "budget_tokens": -9}}), "thinking.budget_tokens"),
+        (json!({"reasoning": {"max_tokens": 9}, "thinking_budget": 8}), "reasoning.max_tokens"),
         (json!({"extra_body": {"top_k": 1}}), "extra_body"),
-        (json!({"messages": [{"role": "assistant", "content": "a", "prefix": true}]}), "messages[0].prefix"),
+        (json!({"messages": [{"role": "assistant", "content": "a", "prefix": true}, {}]}), "messages[0].prefix"),
+        (json!({"echo": true}), "echo"),
+        (json!({"max_output_tokens": 5}), "max_output_tokens"),
+        (json!({"response_format": {"type": "json_schema"}}), "response_format.schema"),
+        (json!({"add_generation_prompt": false}), "add_generation_prompt"),
         (json!({"temperature": 2.1}), "temperature"),
         (json!({"temperature": 1, "Temperature": 0}), "temperature"),
         (json!({"max_tokens": 0}), "max_tokens"),
@@ -100,15 +102,15 @@ fn invalid_values_name_their_parameter() {
         (json!({"stop": vec!["x"; 17]}), "stop"),
         (json!({"top_logprobs": 2}), "logprobs"),
         (json!({"stream_options": {"include_usage": 1}}), "stream_options.include_usage"),
-        (json!({"tools": [tool], "tool_choice": "required"}), "tool_choice"),
-        (json!({"tools": [tool], "parallel_tool_calls": false}), "parallel_tool_calls"),
+        (json!({"tools": [tool], "tool_choice": "always"}), "tool_choice"),
+        (json!({"tools": [tool], "parallel_tool_calls": 0}), "parallel_tool_calls"),
         (json!({"messages": vec![0; MAX_VALUE_COUNT + 1]}), "messages"),
     ] {
         let error = parse_chat_with(members).err().unwrap();
         assert_eq!((error.status.as_u16(), error.parameter.as_deref()), (400, Some(parameter)));
         assert!(!error.message.contains(CANARY));
     }
-    for prompt in ["null", "[-1]", "[1.5]", "[4294967296]", r#"["a","b"]"#, r#""\ud800""#] {
+    for prompt in ["null", "[-1]", "[1.5]", "[4294967296]", r#"["a",1]"#, r#""\ud800""#] {
         assert_eq!(parse_completion(&format!(r#"{{"prompt":{prompt}}}"#)).err().unwrap().parameter.unwrap(), "prompt");
     }
 }
@@ -137,8 +139,8 @@ fn sampling_defaults_apply_only_to_omitted_parameters() {
 
 #[test]
 fn every_spelling_of_the_reasoning_switch_sets_the_template_variables() {
-    let parse_switches = |members: Value| match parse_chat_with(members).unwrap().prompt {
-        Prompt::Chat { template_variables, .. } => {
+    let parse_switches = |members: Value| match parse_chat_with(members).unwrap().prompts.remove(0) {
+        Prompt::Chat(Chat { template_variables, .. }) => {
             ["enable_thinking", "thinking"].map(|name| template_variables[name].as_bool().unwrap())
         }
         _ => unreachable!("the endpoint is chat"),
@@ -171,8 +173,11 @@ fn nesting_limit_counts_only_brackets_outside_strings() {
 }
 
 fn generate_json() -> impl Strategy<Value = Value> {
-    let names = ["role", "content", "type", "text", "tool_calls", "function", "name", "arguments", CANARY];
-    let strings = prop::sample::select(vec!["user", "assistant", "text", "function", CANARY]).prop_map(Value::from);
+    let names =
+        ["role", "content", "type", "text", "tool_calls", "function", "name", "arguments", "source", "format", CANARY];
+    let item_types = ["text", "function", "function_call", "reasoning", "tool_use", "tool_result", "document"];
+    let strings =
+        prop::sample::select([&["user", "assistant", CANARY][..], &item_types].concat()).prop_map(Value::from);
     let leaves =
         prop_oneof![Just(Value::Null), any::<i64>().prop_map(Value::from), any::<f64>().prop_map(Value::from), strings];
     leaves.prop_recursive(4, 40, 6, move |inner| {
@@ -186,17 +191,20 @@ proptest! {
 
     #[test]
     fn no_body_panics_or_is_quoted(
-        name in prop::sample::select(list_documented_parameters()),
+        name in prop::sample::select([list_documented_parameters(), ["input", "messages", "text", "system"].map(String::from).into()].concat()),
         value in generate_json(),
         damage in prop::option::of(any::<(prop::sample::Index, u8)>()),
     ) {
-        let mut body = json!({"prompt": CANARY, "messages": [{"role": "user", "content": CANARY}]});
+        let mut body = json!({"input": CANARY, "messages": [{"role": "user", "content": CANARY}]});
+        if name != "input" {
+            body["prompt"] = CANARY.into();
+        }
         body[name] = value;
         let mut body = body.to_string().into_bytes();
         if let Some((index, byte)) = damage {
             *index.get_mut(&mut body) = byte;
         }
-        for endpoint in [Endpoint::Completions, Endpoint::ChatCompletions] {
+        for endpoint in Endpoint::ALL {
             if let Err(error) = parse_request(endpoint, &body, &SamplingDefaults::default()) {
                 prop_assert!(error.status == 400 && !error.message.contains("canary"), "{error:?}");
             }

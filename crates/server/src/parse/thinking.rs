@@ -1,18 +1,50 @@
-//! The parameters by which clients of different servers turn reasoning on or off.
+//! The parameters by which clients of different servers turn reasoning on or off, and limit it.
 
 use serde_json::{Map, Value};
 
+use super::Chat;
 use super::fields::Fields;
+use super::sampling::parse_token_limit;
 use crate::error::ApiError;
 
 /// The template variables that switch reasoning: Qwen's and GLM's, then DeepSeek's, Kimi's and Granite's.
 const SWITCH_VARIABLES: [&str; 2] = ["enable_thinking", "thinking"];
 
+/// Returns a chat that has only the template variables of `body`.
+pub fn create_chat_with_variables(body: &Fields) -> Result<Chat, ApiError> {
+    let mut template_variables = body.get_structured("chat_template_kwargs", "an object")?.unwrap_or_default();
+    let thinking_off_parameter = apply_thinking_parameters(body, &mut template_variables)?;
+    Ok(Chat { template_variables, thinking_off_parameter, ..Chat::default() })
+}
+
+/// Unlike a parameter, this is not refused if the template always starts reasoning.
+pub fn disable_reasoning_by_default(variables: &mut Map<String, Value>) {
+    for name in SWITCH_VARIABLES {
+        variables.entry(name).or_insert(false.into());
+    }
+}
+
+/// Accepts the names of vLLM, SGLang, llama.cpp, Anthropic and OpenRouter.
+pub fn parse_reasoning_budget(body: &Fields) -> Result<Option<u32>, ApiError> {
+    let mut budgets = Vec::new();
+    for name in ["thinking_token_budget", "thinking_budget", "reasoning_budget"] {
+        budgets.push((name, parse_token_limit(body, name, 0)?));
+    }
+    for (path, object_name, name) in
+        [("thinking.budget_tokens", "thinking", "budget_tokens"), ("reasoning.max_tokens", "reasoning", "max_tokens")]
+    {
+        if let Ok(Some(object)) = body.get_object(object_name) {
+            budgets.push((path, parse_token_limit(&object, name, 0)?));
+        }
+    }
+    Ok(select_common_value(budgets)?.map(|(_, budget)| budget))
+}
+
 /// Sets the template's switches and `reasoning_effort`, except those that `variables` has. Returns the parameter that
 /// turns reasoning off, if one does.
 ///
 /// `chat_template_kwargs` takes precedence over the top-level switches, which take precedence over an effort.
-pub fn apply_thinking_parameters(
+fn apply_thinking_parameters(
     body: &Fields,
     variables: &mut Map<String, Value>,
 ) -> Result<Option<&'static str>, ApiError> {
@@ -25,8 +57,8 @@ pub fn apply_thinking_parameters(
         Err(_) => efforts.push(("think", body.get_keyword("think")?)),
     }
     if let Some(reasoning) = body.get_object("reasoning")? {
-        if reasoning.get_raw("max_tokens")?.is_some() || reasoning.get_flag("exclude")? {
-            return Err(ApiError::unsupported_parameter("reasoning", "send only `effort` or `enabled`"));
+        if reasoning.get_flag("exclude")? {
+            return Err(ApiError::unsupported_parameter("reasoning.exclude", "omit it or send false"));
         }
         switches.push(("reasoning.enabled", reasoning.get("enabled", "true or false")?));
         efforts.push(("reasoning.effort", reasoning.get_keyword("effort")?));
@@ -55,9 +87,6 @@ fn parse_thinking(body: &Fields) -> Result<Option<bool>, ApiError> {
     let Some(thinking) = body.get_object("thinking")? else { return Ok(None) };
     match thinking.get_keyword("type")?.as_deref() {
         Some("disabled") => Ok(Some(false)),
-        _ if thinking.get_raw("budget_tokens")?.is_some() => {
-            Err(ApiError::unsupported_parameter("thinking.budget_tokens", "omit it"))
-        }
         Some("enabled" | "adaptive") => Ok(Some(true)),
         _ => Err(thinking.create_error("type", "`enabled` or `disabled`")),
     }

@@ -2,35 +2,30 @@
 
 use serde_json::Value;
 
+use super::Endpoint;
 use super::fields::Fields;
 use crate::error::ApiError;
 
 /// (name, the JSON values that have no effect).
 pub const UNSUPPORTED_PARAMETERS: &[(&str, &[&str])] = &[
     // OpenAI
-    ("n", &["1"]),
     ("best_of", &["1"]),
-    ("echo", &["false"]),
     ("suffix", &["\"\""]),
-    ("response_format", &[r#"{"type":"text"}"#]),
     ("functions", &["[]"]),
     ("function_call", &["\"none\"", "\"auto\""]),
     ("modalities", &[r#"["text"]"#]),
     ("audio", &[]),
     ("web_search_options", &[]),
     ("verbosity", &["\"medium\""]),
+    ("conversation", &[]),
     // vLLM and SGLang
-    ("repetition_penalty", &["1"]),
     ("length_penalty", &["1"]),
     ("use_beam_search", &["false"]),
-    ("min_tokens", &["0"]),
     ("stop_token_ids", &["[]"]),
     ("allowed_token_ids", &[]),
     ("bad_words", &["[]"]),
     ("include_stop_str_in_output", &["false"]),
     ("skip_special_tokens", &["true"]),
-    ("add_generation_prompt", &["true"]),
-    ("continue_final_message", &["false"]),
     ("truncate_prompt_tokens", &[]),
     ("prompt_logprobs", &[]),
     ("chat_template", &[]),
@@ -56,20 +51,15 @@ pub const UNSUPPORTED_PARAMETERS: &[(&str, &[&str])] = &[
     ("vllm_xargs", &["{}"]),
     ("include_reasoning", &["true"]),
     ("separate_reasoning", &["true"]),
-    ("thinking_token_budget", &["-1"]),
-    ("thinking_budget", &["-1"]),
     ("chat_template_args", &["{}"]),
     // Transformers
     ("do_sample", &["true"]),
     ("num_beams", &["1"]),
     ("num_return_sequences", &["1"]),
     ("no_repeat_ngram_size", &["0"]),
-    // Anthropic's names, and an argument of the OpenAI SDKs whose members belong at the top level
-    ("system", &["\"\""]),
-    ("stop_sequences", &["[]"]),
+    // An argument of the OpenAI SDKs whose members belong at the top level
     ("extra_body", &["{}"]),
     // llama.cpp and Ollama
-    ("repeat_penalty", &["1"]),
     ("typical_p", &["1"]),
     ("tfs_z", &["1"]),
     ("top_a", &["0"]),
@@ -79,22 +69,45 @@ pub const UNSUPPORTED_PARAMETERS: &[(&str, &[&str])] = &[
     ("dynatemp_range", &["0"]),
     ("n_predict", &["-1"]),
     ("max_new_tokens", &[]),
-    ("max_output_tokens", &[]),
     ("grammar", &["\"\""]),
     ("json_schema", &[]),
     ("lora", &["[]"]),
     ("top_n_sigma", &["-1", "0"]),
     ("n_probs", &["0"]),
     ("n_cmpl", &["1"]),
-    ("reasoning_budget", &["-1"]),
     ("reasoning_format", &["\"auto\"", "\"deepseek\"", "\"parsed\""]),
     ("num_predict", &["-1"]),
     ("format", &["\"\""]),
     ("options", &["{}"]),
 ];
 
-pub fn refuse_unsupported_parameters(body: &Fields) -> Result<(), ApiError> {
-    for (name, neutral_values) in UNSUPPORTED_PARAMETERS {
+/// (name, the JSON values that have no effect, the endpoints that support it).
+const ENDPOINT_PARAMETERS: &[(&str, &[&str], &[Endpoint])] = {
+    use Endpoint::*;
+    &[
+        ("n", &["1"], &[Completions, ChatCompletions]),
+        ("response_format", &[r#"{"type":"text"}"#], &[Completions, ChatCompletions]),
+        ("logprobs", &["false"], &[Completions, ChatCompletions]),
+        ("top_logprobs", &["0"], &[Completions, ChatCompletions]),
+        ("max_completion_tokens", &[], &[Completions, ChatCompletions]),
+        ("max_tokens", &[], &[Completions, ChatCompletions, Messages]),
+        ("stop", &["[]"], &[Completions, ChatCompletions, Responses]),
+        ("echo", &["false"], &[Completions]),
+        ("add_generation_prompt", &["true"], &[ChatCompletions]),
+        ("continue_final_message", &["false"], &[ChatCompletions]),
+        ("max_output_tokens", &[], &[Responses]),
+        ("instructions", &["\"\""], &[Responses]),
+        ("previous_response_id", &[], &[Responses]),
+        ("prompt", &[], &[Completions, ChatCompletions, Messages]),
+        ("system", &["\"\""], &[Messages]),
+        ("stop_sequences", &["[]"], &[Messages]),
+    ]
+};
+
+pub fn refuse_unsupported_parameters(endpoint: Endpoint, body: &Fields) -> Result<(), ApiError> {
+    let foreign_parameters = ENDPOINT_PARAMETERS.iter().filter(|(.., endpoints)| !endpoints.contains(&endpoint));
+    let foreign_parameters = foreign_parameters.map(|&(name, neutral_values, _)| (name, neutral_values));
+    for (name, neutral_values) in UNSUPPORTED_PARAMETERS.iter().copied().chain(foreign_parameters) {
         let Some(value) = body.get_structured::<Value>(name, "omitted")? else { continue };
         let is_equal = |neutral: Value| neutral == value || neutral.as_f64().is_some_and(|n| Some(n) == value.as_f64());
         if !neutral_values.iter().filter_map(|neutral| neutral.parse().ok()).any(is_equal) {

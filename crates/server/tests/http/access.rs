@@ -19,14 +19,16 @@ async fn keys_take_effect_without_a_restart() {
     let key = server.create_key("Alice ", None);
     let document = fetch_json(server.get("/openapi.json").bearer_auth(&key), 200).await;
     let api_paths = document["paths"].as_object().unwrap().keys().map(String::as_str).filter(|path| *path != "/health");
-    for path in api_paths.chain(["/", "/chat", "/chat.js", "/openapi.json", "/unknown"]) {
+    for path in api_paths.chain(["/peers.json", "/openapi.json", "/unknown"]) {
         for method in [Method::GET, Method::POST, Method::DELETE] {
             fetch_error(server.build_request(method, path), 401, "invalid_api_key").await;
         }
     }
     fetch_error(server.get("/v1/models").bearer_auth(&key[1..]), 401, "invalid_api_key").await;
     fetch_json(server.get("/v1/models").basic_auth("", Some(&key)), 200).await;
-    fetch_json(server.get("/health"), 200).await;
+    for path in ["/health", "/", "/chat", "/chat.js"] {
+        assert_eq!(server.get(path).send().await.unwrap().status(), 200);
+    }
     server.end_epoch().await;
     for (token, names_the_node) in [("none", false), (&key, true)] {
         let error = fetch_error(server.get("/health").bearer_auth(token), 503, "group_unavailable").await;
@@ -201,6 +203,10 @@ async fn pages_of_other_nodes_may_call_this_node_with_a_key() {
             assert!(!response.headers().contains_key("access-control-allow-credentials"));
         }
     }
+    let preflight = server.build_request(Method::OPTIONS, CHAT).header("Origin", group_origins[0]);
+    let sdk_headers = "x-stainless-os,x-api-key,anthropic-version";
+    let response = preflight.header("Access-Control-Request-Headers", sdk_headers).send().await.unwrap();
+    assert_eq!(response.headers()["access-control-allow-headers"], sdk_headers);
 }
 
 #[tokio::test]
@@ -259,7 +265,7 @@ async fn client_text_and_keys_reach_no_error_log_metric_or_status() {
         |role: &str, content: &str| server.post(CHAT, json!({"messages": [{"role": role, "content": content}]}));
     let mut outputs = String::new();
     for (request, expected_status) in [
-        (create_chat("user", CANARY), 200),
+        (create_chat("user", CANARY).header("X-Request-Id", "trace-7"), 200),
         (create_chat("system", CANARY), 400),
         (create_chat(CANARY, CANARY), 400),
         (create_chat("user", &CANARY.repeat(CONTEXT_LENGTH / 10)), 400),
@@ -278,6 +284,9 @@ async fn client_text_and_keys_reach_no_error_log_metric_or_status() {
     outputs += &fs::read_to_string(log.path()).unwrap();
     assert!(
         outputs.contains("sent response headers")
+            && outputs
+                .lines()
+                .any(|line| ["a request ended", "trace-7", "queue_ms"].iter().all(|word| line.contains(word)))
             && outputs.contains(r#"route="/v1/chat/completions",status="400"} 6"#)
     );
     assert!(!outputs.contains(CANARY) && !outputs.contains(&key));

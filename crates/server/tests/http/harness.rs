@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use caldera_cluster::{ClusterStatus, GroupState};
 use caldera_engine::{Generation, GenerationEvent, GroupLimits, SchedulerCommand, SchedulerPort, TokenLogprobs};
+use caldera_grammar::GrammarCompiler;
 use caldera_requests::{Epoch, EpochEnd, LeaderScheduler, RequestOptions, RequestService};
 use caldera_server::{GroupView, KeyFile, Server, ServerOptions, Services};
 use caldera_text::{CHATML_TEMPLATE, PLAIN_END_OF_TURN_ID, PLAIN_FIRST_PIECE_ID, TextModel};
@@ -21,20 +22,27 @@ pub const CONTEXT_LENGTH: usize = 100_000;
 pub const QUEUE_LIMIT: usize = 2;
 pub const CHAT: &str = "/v1/chat/completions";
 pub const COMPLETIONS: &str = "/v1/completions";
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Setup {
     /// The model emits each piece as one token, and then ends its turn.
     pub pieces: Vec<&'static [u8]>,
     pub template: Option<String>,
     pub grace_period: Duration,
+    pub queue_limit: usize,
     pub configure: fn(&mut ServerOptions),
 }
 
 impl Setup {
     pub fn new(pieces: &[&'static str]) -> Self {
         let pieces = pieces.iter().map(|piece| piece.as_bytes()).collect();
-        Self { pieces, template: Some(CHATML_TEMPLATE.into()), grace_period: TIMEOUT, configure: |_| {} }
+        Self {
+            pieces,
+            template: Some(CHATML_TEMPLATE.into()),
+            grace_period: TIMEOUT,
+            queue_limit: QUEUE_LIMIT,
+            configure: |_| {},
+        }
     }
 }
 
@@ -102,6 +110,9 @@ impl TestServer {
         let group = Arc::new(Group { service: service.clone(), is_draining: false.into(), is_disk_full: false.into() });
         let services = Services {
             backend: Arc::new(service),
+            grammars: GrammarCompiler::new(Arc::clone(&text)),
+            system_fingerprint: "fp_scripted".into(),
+            weight_type: "q4_0".into(),
             text,
             model_name: "scripted".into(),
             context_length: CONTEXT_LENGTH,
@@ -119,7 +130,7 @@ impl TestServer {
                 context_length: CONTEXT_LENGTH,
                 vocabulary_size,
                 kv_token_capacity: CONTEXT_LENGTH,
-                queue_limit: QUEUE_LIMIT,
+                queue_limit: setup.queue_limit,
             },
             script: Arc::new(Mutex::new(Script { token_ids, ..Script::default() })),
             epoch: None,
@@ -167,6 +178,11 @@ impl TestServer {
 
     pub fn get_last_generation(&self) -> Generation {
         self.lock_script().started.last().unwrap().clone()
+    }
+
+    /// Shows each control token as `|`.
+    pub fn get_prompt_text(&self) -> String {
+        self.get_last_generation().prompt.iter().map(|&id| u8::try_from(id).map_or('|', char::from)).collect()
     }
 
     pub fn create_key(&self, name: &str, identity_header: Option<&str>) -> String {
@@ -244,7 +260,8 @@ fn generate_events(script: &Script, mut generation: Generation) -> Vec<Generatio
     let mut events =
         vec![GenerationEvent::Progress { id, cached_token_count, processed_token_count: cached_token_count }];
     for index in generation.generated.len()..script.stall_index.unwrap_or(usize::MAX) {
-        let token_id = script.token_ids.get(index).copied().unwrap_or(PLAIN_END_OF_TURN_ID);
+        let mut token_ids = generation.sampling.forced_token_ids.iter().chain(&script.token_ids);
+        let token_id = token_ids.nth(index).copied().unwrap_or(PLAIN_END_OF_TURN_ID);
         generation.generated.push(token_id);
         let finish = generation.get_finish_reason(CONTEXT_LENGTH);
         let top_logprobs = [(token_id, -0.5), (0xe2, f32::NEG_INFINITY)].into_iter().cycle();
@@ -267,11 +284,17 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
     tokio::time::timeout(TIMEOUT, poll).await.unwrap();
 }
 
+/// Only the call that created a request has them, so they would make it differ from every replay.
+fn remove_timings(mut value: Value) -> Value {
+    value.as_object_mut().map(|members| members.shift_remove("timings"));
+    value
+}
+
 pub async fn fetch_json(request: RequestBuilder, expected_status: u16) -> Value {
     let response = request.send().await.unwrap();
     let (status, body) = (response.status(), response.json::<Value>().await.unwrap());
     assert_eq!(status, expected_status, "{body}");
-    body
+    remove_timings(body)
 }
 
 /// Returns the `error` member.
@@ -308,7 +331,7 @@ impl EventStream {
         loop {
             if let Some(end) = self.buffer.windows(2).position(|pair| pair == b"\n\n") {
                 let block = String::from_utf8(self.buffer.drain(..end + 2).take(end).collect()).unwrap();
-                assert!(!block.contains(['\n', '\r', '\u{fffd}']), "{block}");
+                assert!(!block.contains(['\r', '\u{fffd}']), "{block}");
                 return Some(block);
             }
             self.buffer.extend(self.response.chunk().await.unwrap()?);
@@ -330,9 +353,14 @@ impl EventStream {
         let mut events = Vec::new();
         while events.len() < count {
             let Some(block) = self.read_block().await else { break };
+            let (name, block) = block.split_once('\n').map_or((None, &*block), |(name, data)| (Some(name), data));
             match block.strip_prefix("data: ") {
                 Some("[DONE]") => events.push("[DONE]".into()),
-                Some(data) => events.push(data.parse().unwrap()),
+                Some(data) => {
+                    let event: Value = data.parse().unwrap();
+                    assert_eq!(name.map(|line| line.strip_prefix("event: ").unwrap()), event["type"].as_str());
+                    events.push(remove_timings(event));
+                }
                 None => assert!(block.starts_with(':'), "{block}"),
             }
         }

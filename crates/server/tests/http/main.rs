@@ -1,11 +1,14 @@
 //! Tests of the whole HTTP interface, with a scripted model.
 
 mod access;
+mod choices;
 mod failures;
 mod harness;
 mod listing;
 mod load;
+mod monitoring;
 mod output;
 mod parameters;
+mod protocols;
 mod refusals;
 mod scheduling;

@@ -34,10 +34,6 @@ async fn generate_both_ways(server: &TestServer, path: &str, members: Value) -> 
     (events, choice)
 }
 
-fn get_prompt_text(server: &TestServer) -> String {
-    server.get_last_generation().prompt.iter().map(|&id| u8::try_from(id).map_or('|', char::from)).collect()
-}
-
 #[tokio::test]
 async fn stream_has_one_event_per_token_and_optional_usage() {
     let server = TestServer::start(Setup::new(&["a\n", "b"])).await;
@@ -112,7 +108,10 @@ async fn reasoning_is_separate_and_counts_against_the_limit() {
     let template = Some(format!("{CHATML_TEMPLATE}<think>"));
     let server = TestServer::start(Setup { template, ..Setup::new(&["plan", "</th", "ink>", "Answer"]) }).await;
     let (_, choice) = generate_both_ways(&server, CHAT, json!({})).await;
-    assert_eq!(choice["message"], json!({"role": "assistant", "content": "Answer", "reasoning_content": "plan"}));
+    assert_eq!(
+        choice["message"],
+        json!({"role": "assistant", "content": "Answer", "refusal": null, "reasoning_content": "plan"})
+    );
     let (_, choice) = generate_both_ways(&server, CHAT, json!({"max_completion_tokens": 1, "max_tokens": 9})).await;
     assert_eq!((&choice["message"]["content"], &choice["finish_reason"]), (&json!(""), &json!("length")));
     fetch_json(server.post(CHAT, json!({"messages": [choice["message"], {"role": "user", "content": "Go on"}]})), 200)
@@ -150,12 +149,75 @@ async fn tool_calls_are_parsed_and_can_be_sent_back() {
         streamed_calls.iter().map(|call| json!({"role": "tool", "tool_call_id": call["id"], "content": "ok"}));
     let messages: Value = [choice["message"].clone()].into_iter().chain(results).collect();
     fetch_json(server.post(CHAT, json!({"messages": messages, "tools": tools})), 200).await;
-    assert_eq!(get_prompt_text(&server), "assistant:<tool_call>f=1<tool_call>g=2;tool:ok;tool:ok;");
+    assert_eq!(server.get_prompt_text(), "assistant:<tool_call>f=1<tool_call>g=2;tool:ok;tool:ok;");
 
     let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "max_tokens": 3})).await;
     assert_eq!(choice["finish_reason"], "length");
     let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "tool_choice": "none"})).await;
     assert_eq!(choice["finish_reason"], "stop");
+}
+
+#[tokio::test]
+async fn rules_constrain_the_request_and_leave_its_prompt_unchanged() {
+    let template = "{{ tools | tojson }}<tool_call>{{ messages[0].content }}";
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;
+    let tools = json!([{"type": "function", "function": {"name": "f"}}]);
+    fetch_json(server.post(CHAT, json!({"tools": tools})), 200).await;
+    let unconstrained = server.get_last_generation();
+    assert!(unconstrained.constraint.is_none());
+    for (name, value) in [
+        ("tool_choice", json!("none")),
+        ("tool_choice", json!("required")),
+        ("tool_choice", json!({"type": "function", "function": {"name": "f"}})),
+        ("parallel_tool_calls", json!(false)),
+        ("response_format", json!({"type": "json_object"})),
+        (
+            "response_format",
+            json!({"type": "json_schema", "json_schema": {"name": "a", "schema": {"type": "integer"}}}),
+        ),
+    ] {
+        fetch_json(server.post(CHAT, json!({"tools": tools, name: value})), 200).await;
+        let generation = server.get_last_generation();
+        assert!(generation.constraint.is_some() && generation.prompt == unconstrained.prompt, "{name}: {value}");
+    }
+    let unsupported_format = json!({"type": "json_schema", "json_schema": {"schema": {"not": {"type": "string"}}}});
+    let error =
+        fetch_error(server.post(CHAT, json!({"response_format": unsupported_format})), 400, "unsupported_schema").await;
+    assert_eq!(error["param"], "response_format");
+    let unknown_tool = json!({"tools": tools, "tool_choice": {"function": {"name": "g"}}});
+    assert_eq!(fetch_error(server.post(CHAT, unknown_tool), 400, "invalid_parameter").await["param"], "tool_choice");
+}
+
+#[tokio::test]
+async fn flawed_history_is_repaired_and_a_flawed_last_message_is_refused() {
+    let template = "{% for m in messages %}{{ m.content }}{% for call in m.tool_calls or [] %}\
+        <tool_call>{{ call.function.name }}{{ call.function.arguments | tojson }}{% endfor %};{% endfor %}";
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;
+    let image_message = r#"{"role": "user", "content": [{"type": "image_url"}]}"#;
+    let body = format!(
+        r#"{{"messages": [{image_message}, {{"role": "assistant", "tool_calls": [{{"function": {{"name": "f", "arguments": "{{cut"}}}}]}},
+        {{"role": "tool", "content": null}}, {{"role": "user", "content": "\ud83d\ude00 \\ud83d \ud83d"}}]}}"#
+    );
+    fetch_json(server.build_request(reqwest::Method::POST, CHAT).body(body), 200).await;
+    let bytes: Vec<u8> = server.get_last_generation().prompt.iter().map(|&id| id as u8).collect();
+    let expected = "[An attachment was omitted, because only text is supported.];<tool_call>f{\"arguments\": \"{cut\"};;😀 \\ud83d \u{fffd};";
+    assert_eq!(String::from_utf8(bytes).unwrap(), expected);
+    let request =
+        server.build_request(reqwest::Method::POST, CHAT).body(format!(r#"{{"messages": [{image_message}]}}"#));
+    assert_eq!(fetch_error(request, 400, "invalid_parameter").await["param"], "messages[0].content[0]");
+}
+
+#[tokio::test]
+async fn event_source_reconnects_after_its_last_event_and_stops_at_the_end() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    let path =
+        format!("/v1/requests/{}/stream", fetch_json(server.post(CHAT, json!({})), 200).await["id"].as_str().unwrap());
+    let reconnect =
+        |event_id: &str| server.get(&path).header("Accept", "text/event-stream").header("Last-Event-ID", event_id);
+    let text = reconnect("0").send().await.unwrap().text().await.unwrap();
+    assert_eq!(Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix("id: "))), ["1", "2", "end"]);
+    assert!(!text.contains("\"token_index\":0") && text.ends_with("id: end\ndata: [DONE]\n\n"));
+    assert_eq!(reconnect("end").send().await.unwrap().status(), 204);
 }
 
 #[tokio::test]
@@ -167,7 +229,7 @@ async fn roles_and_content_parts_reach_the_template() {
         let parts = ["a", "b", "c"].map(|text| json!({"type": "text", "text": text}));
         for (content, expected) in [(json!("a"), "a"), (json!(parts[..1]), "a"), (json!(parts), "a\nb\nc")] {
             fetch_json(server.post(CHAT, json!({"messages": [{"role": role, "content": content}]})), 200).await;
-            assert_eq!(get_prompt_text(&server), format!("|{rendered_role}\n{expected}|\n|assistant\n"));
+            assert_eq!(server.get_prompt_text(), format!("|{rendered_role}\n{expected}|\n|assistant\n"));
         }
     }
 }

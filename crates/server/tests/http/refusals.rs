@@ -33,7 +33,7 @@ async fn invalid_requests_name_their_parameter() {
     let server = TestServer::start(Setup::new(&[])).await;
     let image = json!({"type": "image_url", "image_url": {"url": "data:,"}});
     for (path, members, code, parameter) in [
-        (CHAT, json!({"n": 2}), "unsupported_parameter", "n"),
+        (CHAT, json!({"best_of": 2}), "unsupported_parameter", "best_of"),
         (CHAT, json!({"messages": null}), "invalid_parameter", "messages"),
         (CHAT, json!({"messages": [{"role": "robot", "content": ""}]}), "invalid_parameter", "messages[0].role"),
         (
@@ -205,7 +205,10 @@ async fn every_documented_operation_exists() {
             let query = if path == "/v1/requests" { "?metadata[matter]=1" } else { "" };
             let path = path.replace("{id}", id.as_str().unwrap()) + query;
             let request = match method.as_str() {
-                "post" => server.post(&path, json!({})),
+                "post" if path.starts_with("/v1/responses") => {
+                    server.post(&path, json!({"input": "Hello", "prompt": null}))
+                }
+                "post" => server.post(&path, json!({"tokens": [7]})),
                 method => server.build_request(method.to_uppercase().parse().unwrap(), &path),
             };
             assert_eq!(request.send().await.unwrap().status(), 200, "{method} {path}");

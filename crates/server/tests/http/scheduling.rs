@@ -14,7 +14,8 @@ const REASONING_TEMPLATE: &str =
 #[tokio::test]
 async fn the_class_follows_the_parameters_and_the_key() {
     let server = TestServer::start(Setup::new(&["a"])).await;
-    let limits = KeyLimits { is_batch: true, max_running_count: Some(2), max_waiting_count: Some(1) };
+    let limits =
+        KeyLimits { is_batch: true, max_running_count: Some(2), max_waiting_count: Some(1), ..KeyLimits::default() };
     let create_key = |keys: &mut caldera_server::KeyList| keys.create_limited_key("nightly", None, limits);
     let (batch_key, key) =
         (KeyFile::new(server.directory.path()).update(create_key).unwrap(), server.create_key("alice", None));

@@ -1,0 +1,83 @@
+//! Applies the access policy to every path, and finishes every response.
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header::{CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use caldera_requests::RequestError;
+
+use super::{AccessPolicy, Caller, extract_key};
+use crate::body::discard_request;
+use crate::codec::render_anthropic_error;
+use crate::error::ApiError;
+use crate::pages::is_public_page;
+use crate::parse::Endpoint;
+use crate::routes::{HEALTH_PATH, SharedState};
+
+/// These answer without a group, and hold no client data. A monitoring key may use only them.
+const STATUS_ROUTES: [&str; 8] = [
+    HEALTH_PATH,
+    "/metrics",
+    "/v1/cluster",
+    "/v1/models",
+    "/v1/models/{*name}",
+    "/peers.json",
+    "/openapi.json",
+    UNKNOWN_ROUTE,
+];
+const UNKNOWN_ROUTE: &str = "other";
+
+/// Returns `None` for a route that needs no key, if the request has no valid one.
+fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap) -> Result<Option<Caller>, ApiError> {
+    access.check_host_and_origin(headers)?;
+    let is_status_route = STATUS_ROUTES.contains(&route);
+    // After a start on an empty or old disk, an unknown key may be valid and a known one revoked. No group is serving
+    // this node then, so only the routes that answer during an outage use the keys that it has.
+    let are_keys_stale = access.keys.is_stale();
+    match access.authenticate(headers) {
+        caller if route == HEALTH_PATH || is_public_page(route) => Ok(caller.ok()),
+        _ if are_keys_stale && !is_status_route => Err(RequestError::Unavailable.into()),
+        Err(_) if are_keys_stale && extract_key(headers).is_some() => Err(RequestError::Unavailable.into()),
+        Ok(caller) if caller.get_limits().is_monitoring_only && !is_status_route => Err(ApiError::new(
+            StatusCode::FORBIDDEN,
+            "monitoring_key",
+            "this API key may only read the status and the metrics",
+        )),
+        caller => caller.map(Some),
+    }
+}
+
+pub async fn guard_request(State(state): SharedState, mut request: Request, next: Next) -> Response {
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let route = route.as_ref().map_or(UNKNOWN_ROUTE, MatchedPath::as_str);
+    state.access.reload_keys().await;
+    let mut response = match authorize_route(&state.access, route, request.headers()) {
+        Ok(None) => next.run(request).await,
+        Ok(Some(caller)) => {
+            let revocation = state.access.watch_revocation(&caller);
+            request.extensions_mut().insert(caller);
+            // A handler that has a request ID names it in its own error.
+            tokio::select! {
+                biased;
+                response = next.run(request) => response,
+                error = revocation => error.into_response(),
+            }
+        }
+        Err(error) => {
+            discard_request(request);
+            error.into_response()
+        }
+    };
+    if let Some(error) =
+        response.extensions_mut().remove::<ApiError>().filter(|_| route.starts_with(Endpoint::Messages.get_path()))
+    {
+        *response.body_mut() = render_anthropic_error(&error).to_string().into();
+        response.headers_mut().remove(axum::http::header::CONTENT_LENGTH);
+    }
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    state.metrics.count_response(route, response.status().as_u16());
+    tracing::debug!(route, status = response.status().as_u16(), "sent response headers");
+    response
+}

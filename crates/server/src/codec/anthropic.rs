@@ -1,0 +1,136 @@
+//! Anthropic's Messages API.
+
+use axum::http::StatusCode;
+use serde::Serialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::blocks::{Block, BlockEvent, BlockFormat, BlockKind, merge_objects};
+use super::encode_json;
+use crate::error::ApiError;
+use crate::output::{StopCause, Summary};
+use crate::presentation::RequestView;
+
+pub struct MessagesFormat;
+
+/// Has the members of every error of this server, with Anthropic's value in `type`.
+pub fn render_anthropic_error(error: &ApiError) -> Value {
+    let mut members = error.to_json();
+    members["type"] = match error.status {
+        StatusCode::NOT_FOUND => "not_found_error".into(),
+        StatusCode::PAYLOAD_TOO_LARGE => "request_too_large".into(),
+        StatusCode::SERVICE_UNAVAILABLE => "overloaded_error".into(),
+        status if status.is_server_error() => "api_error".into(),
+        _ => members["type"].take(),
+    };
+    json!({"type": "error", "error": members})
+}
+
+/// Anthropic's `input_tokens` excludes the cached ones.
+fn render_usage(request: &RequestView, cached_token_count: u32, output_token_count: u32) -> Value {
+    json!({
+        "input_tokens": request.prompt_token_count.saturating_sub(cached_token_count),
+        "cache_creation_input_tokens": 0,
+        "cache_read_input_tokens": cached_token_count,
+        "output_tokens": output_token_count,
+    })
+}
+
+fn render_new_message(request: &RequestView) -> Value {
+    json!({
+        "id": request.id.to_string(),
+        "type": "message",
+        "role": "assistant",
+        "model": request.presentation.model_name,
+        "system_fingerprint": request.presentation.system_fingerprint,
+        "stop_reason": null,
+        "stop_sequence": null,
+        "usage": render_usage(request, 0, 0),
+    })
+}
+
+/// Returns `stop_reason` and `stop_sequence`.
+fn describe_stop(summary: &Summary) -> (Option<&'static str>, Option<&str>) {
+    match &summary.stop_cause {
+        None => (None, None),
+        Some(StopCause::EndOfTurn) => (Some("end_turn"), None),
+        Some(StopCause::StopString(text)) => (Some("stop_sequence"), Some(text)),
+        Some(StopCause::ToolCalls) => (Some("tool_use"), None),
+        Some(StopCause::Length) => (Some("max_tokens"), None),
+    }
+}
+
+/// The `input` of a tool call is empty.
+fn render_block(block: &Block) -> Value {
+    match &block.kind {
+        BlockKind::Reasoning => json!({"type": "thinking", "thinking": block.text, "signature": ""}),
+        BlockKind::Text => json!({"type": "text", "text": block.text}),
+        BlockKind::ToolCall { id, name } => json!({"type": "tool_use", "id": id, "name": name, "input": {}}),
+    }
+}
+
+impl BlockFormat for MessagesFormat {
+    const HAS_SEQUENCE_NUMBERS: bool = false;
+
+    fn render_start(request: &RequestView) -> Vec<Value> {
+        vec![
+            json!({"type": "message_start", "message": merge_objects(render_new_message(request), json!({"content": []}))}),
+        ]
+    }
+
+    fn render_block_event(_: &RequestView, block: &Block, event: BlockEvent) -> Vec<Value> {
+        vec![match event {
+            BlockEvent::Start => {
+                json!({"type": "content_block_start", "index": block.index, "content_block": render_block(block)})
+            }
+            BlockEvent::Delta(text) => {
+                let delta = match block.kind {
+                    BlockKind::Reasoning => json!({"type": "thinking_delta", "thinking": text}),
+                    BlockKind::Text => json!({"type": "text_delta", "text": text}),
+                    BlockKind::ToolCall { .. } => json!({"type": "input_json_delta", "partial_json": text}),
+                };
+                json!({"type": "content_block_delta", "index": block.index, "delta": delta})
+            }
+            BlockEvent::Stop => json!({"type": "content_block_stop", "index": block.index}),
+        }]
+    }
+
+    fn render_end(_: &[Block], summary: &Summary) -> Vec<Value> {
+        let (stop_reason, stop_sequence) = describe_stop(summary);
+        let usage = render_usage(&summary.request, summary.cached_token_count, summary.output_token_count);
+        vec![
+            json!({"type": "message_delta", "delta": {"stop_reason": stop_reason, "stop_sequence": stop_sequence}, "usage": usage}),
+            json!({"type": "message_stop"}),
+        ]
+    }
+
+    fn render_error(error: &ApiError) -> Value {
+        render_anthropic_error(error)
+    }
+
+    fn render_result(blocks: &[Block], summary: &Summary, extra_members: Value) -> Box<RawValue> {
+        /// A `Value` would round the numbers in the arguments of a tool call.
+        #[derive(Serialize)]
+        #[serde(untagged)]
+        enum Content<'a> {
+            ToolUse { r#type: &'static str, id: &'a str, name: &'a str, input: &'a RawValue },
+            Other(Value),
+        }
+        #[derive(Serialize)]
+        struct Message<'a> {
+            #[serde(flatten)]
+            members: Value,
+            content: Vec<Content<'a>>,
+        }
+        let content = blocks.iter().map(|block| match (&block.kind, serde_json::from_str(&block.text)) {
+            (BlockKind::ToolCall { id, name }, Ok(input)) => Content::ToolUse { r#type: "tool_use", id, name, input },
+            _ => Content::Other(render_block(block)),
+        });
+        let (mut members, (stop_reason, stop_sequence)) =
+            (render_new_message(&summary.request), describe_stop(summary));
+        members["stop_reason"] = stop_reason.into();
+        members["stop_sequence"] = stop_sequence.into();
+        members["usage"] = render_usage(&summary.request, summary.cached_token_count, summary.output_token_count);
+        encode_json(&Message { members: merge_objects(members, extra_members), content: content.collect() })
+    }
+}

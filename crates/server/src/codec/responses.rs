@@ -1,0 +1,159 @@
+//! OpenAI's Responses API. Each block is one output item.
+
+use caldera_requests::{RequestError, RequestStatus};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::blocks::{Block, BlockEvent, BlockFormat, BlockKind, merge_objects};
+use super::encode_json;
+use crate::error::ApiError;
+use crate::output::{StopCause, Summary};
+use crate::presentation::RequestView;
+
+pub struct ResponsesFormat;
+
+/// Returns a response that has no output yet.
+fn render_new_response(request: &RequestView) -> Value {
+    let presentation = &request.presentation;
+    let response = json!({
+        "id": request.id.to_string(),
+        "object": "response",
+        "created_at": presentation.created_unix_s,
+        "completed_at": null,
+        "status": "in_progress",
+        "incomplete_details": null,
+        "error": null,
+        "model": presentation.model_name,
+        "system_fingerprint": presentation.system_fingerprint,
+        "output": [],
+        "usage": null,
+    });
+    merge_objects(response, presentation.response_settings.clone().into())
+}
+
+fn derive_item_id(request: &RequestView, block: &Block) -> String {
+    let prefix = match block.kind {
+        BlockKind::Reasoning => "rs",
+        BlockKind::Text => "msg",
+        BlockKind::ToolCall { .. } => "fc",
+    };
+    request.derive_id(prefix, block.index as u32)
+}
+
+fn render_part(block: &Block) -> Value {
+    match block.kind {
+        BlockKind::Reasoning => json!({"type": "reasoning_text", "text": block.text}),
+        _ => json!({"type": "output_text", "text": block.text, "annotations": [], "logprobs": []}),
+    }
+}
+
+fn render_item(request: &RequestView, block: &Block, status: &str) -> Value {
+    let (id, content) =
+        (derive_item_id(request, block), Vec::from_iter((!block.text.is_empty()).then(|| render_part(block))));
+    match &block.kind {
+        BlockKind::Reasoning => json!({"type": "reasoning", "id": id, "summary": [], "content": content}),
+        BlockKind::Text => {
+            json!({"type": "message", "id": id, "status": status, "role": "assistant", "content": content})
+        }
+        BlockKind::ToolCall { id: call_id, name } => {
+            json!({"type": "function_call", "id": id, "status": status, "call_id": call_id, "name": name, "arguments": block.text})
+        }
+    }
+}
+
+impl BlockFormat for ResponsesFormat {
+    const HAS_SEQUENCE_NUMBERS: bool = true;
+
+    fn render_start(request: &RequestView) -> Vec<Value> {
+        ["response.created", "response.in_progress"]
+            .map(|name| json!({"type": name, "response": render_new_response(request)}))
+            .into()
+    }
+
+    fn render_block_event(request: &RequestView, block: &Block, event: BlockEvent) -> Vec<Value> {
+        let (prefix, text_member) = match block.kind {
+            BlockKind::Reasoning => ("reasoning_text", "text"),
+            BlockKind::Text => ("output_text", "text"),
+            BlockKind::ToolCall { .. } => ("function_call_arguments", "arguments"),
+        };
+        let create_item_event = |action: &str, status| json!({"type": format!("response.output_item.{action}"), "output_index": block.index, "item": render_item(request, block, status)});
+        let create_event = |name: String, member: &str, value: Value| {
+            let mut event = json!({"type": name, "item_id": derive_item_id(request, block), "output_index": block.index, member: value});
+            match &block.kind {
+                BlockKind::ToolCall { name, .. } => event["name"] = name.as_str().into(),
+                _ => event["content_index"] = 0.into(),
+            }
+            if block.kind == BlockKind::Text && member != "part" {
+                event["logprobs"] = json!([]);
+            }
+            event
+        };
+        let create_part_event = |action: &str| {
+            let has_parts = !matches!(block.kind, BlockKind::ToolCall { .. });
+            has_parts.then(|| create_event(format!("response.content_part.{action}"), "part", render_part(block)))
+        };
+        let events = match event {
+            BlockEvent::Start => vec![Some(create_item_event("added", "in_progress")), create_part_event("added")],
+            BlockEvent::Delta(text) => {
+                vec![Some(create_event(format!("response.{prefix}.delta"), "delta", text.into()))]
+            }
+            BlockEvent::Stop => vec![
+                Some(create_event(format!("response.{prefix}.done"), text_member, block.text.as_str().into())),
+                create_part_event("done"),
+                Some(create_item_event("done", "completed")),
+            ],
+        };
+        events.into_iter().flatten().collect()
+    }
+
+    fn render_end(blocks: &[Block], summary: &Summary) -> Vec<Value> {
+        let response = render_response(blocks, summary);
+        let name = if response["status"] == "completed" { "response.completed" } else { "response.incomplete" };
+        vec![json!({"type": name, "response": response})]
+    }
+
+    /// OpenAI's schema has the members at the top level, and that of Open Responses has them in `error`.
+    fn render_error(error: &ApiError) -> Value {
+        json!({"type": "error", "code": error.code, "message": error.message, "param": error.parameter, "error": error.to_json()})
+    }
+
+    fn render_result(blocks: &[Block], summary: &Summary, extra_members: Value) -> Box<RawValue> {
+        encode_json(&merge_objects(render_response(blocks, summary), extra_members))
+    }
+}
+
+fn render_response(blocks: &[Block], summary: &Summary) -> Value {
+    let Summary { request, output_token_count, .. } = summary;
+    let mut response = render_new_response(request);
+    let (status, incomplete_reason) = match (&summary.status, &summary.stop_cause) {
+        (RequestStatus::Running | RequestStatus::Cancelling, _) => ("in_progress", None),
+        (RequestStatus::Interrupted { .. }, _) => ("incomplete", Some("interrupted")),
+        (RequestStatus::Completed(_), Some(StopCause::Length)) => ("incomplete", Some("max_output_tokens")),
+        (RequestStatus::Completed(_), _) => ("completed", None),
+        (RequestStatus::Failed(RequestError::Cancelled), _) => ("cancelled", None),
+        (RequestStatus::Failed(error), _) => {
+            response["error"] = ApiError::from(error.clone()).to_json();
+            ("failed", None)
+        }
+    };
+    let render_block = |block: &Block| {
+        let is_closed = block.index + 1 < blocks.len() || matches!(block.kind, BlockKind::ToolCall { .. });
+        let item_status = match status {
+            _ if is_closed => "completed",
+            "completed" | "in_progress" => status,
+            _ => "incomplete",
+        };
+        render_item(request, block, item_status)
+    };
+    response["status"] = status.into();
+    response["incomplete_details"] = incomplete_reason.map(|reason| json!({"reason": reason})).into();
+    response["output"] = blocks.iter().map(render_block).collect();
+    response["usage"] = json!({
+        "input_tokens": request.prompt_token_count,
+        "input_tokens_details": {"cached_tokens": summary.cached_token_count, "cache_write_tokens": 0},
+        "output_tokens": output_token_count,
+        "output_tokens_details": {"reasoning_tokens": summary.reasoning_token_count},
+        "total_tokens": request.prompt_token_count + output_token_count,
+    });
+    response
+}

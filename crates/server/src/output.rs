@@ -1,0 +1,133 @@
+//! The output of a request in a form that belongs to no protocol.
+//!
+//! The output of token `i` is a function of the saved request and tokens `0..=i`, so every node renders the same one.
+
+use std::sync::Arc;
+
+use caldera_engine::FinishReason;
+use caldera_requests::{RequestSnapshot, RequestStatus, Token};
+use caldera_text::{OutputDecoder, OutputDelta, OutputOptions, TextModel};
+
+use crate::error::ApiError;
+use crate::presentation::RequestView;
+use crate::trace::Timings;
+
+pub struct OutputToken {
+    pub index: u32,
+    pub token: Token,
+    pub delta: OutputDelta,
+    /// The number of characters before this token's own text.
+    pub text_offset: usize,
+}
+
+#[derive(Clone)]
+pub enum StopCause {
+    EndOfTurn,
+    StopString(String),
+    ToolCalls,
+    Length,
+}
+
+impl StopCause {
+    /// Returns OpenAI's `finish_reason`.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::EndOfTurn | Self::StopString(_) => "stop",
+            Self::ToolCalls => "tool_calls",
+            Self::Length => "length",
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Summary {
+    pub request: Arc<RequestView>,
+    pub status: RequestStatus,
+    /// `Some` for a completed request.
+    pub stop_cause: Option<StopCause>,
+    /// It includes reasoning, and excludes an echoed prompt.
+    pub output_token_count: u32,
+    pub reasoning_token_count: u32,
+    pub cached_token_count: u32,
+    /// `Some` for the call that created the request.
+    pub timings: Option<Timings>,
+}
+
+/// All tokens of a request up to some time.
+pub struct Output {
+    pub tokens: Vec<OutputToken>,
+    pub summary: Summary,
+}
+
+impl Output {
+    pub fn from_snapshot(text_model: &Arc<TextModel>, snapshot: RequestSnapshot) -> Result<Self, ApiError> {
+        let mut decoder = TokenDecoder::new(RequestView::new(text_model, &snapshot.info)?);
+        let tokens = snapshot.tokens.into_iter().map(|token| decoder.decode_token(token)).collect();
+        Ok(Self { tokens, summary: decoder.create_summary(snapshot.status, snapshot.cached_token_count) })
+    }
+}
+
+pub struct TokenDecoder {
+    pub request: Arc<RequestView>,
+    decoder: OutputDecoder,
+    /// Decodes an echoed prompt, in which stop strings have no effect.
+    echo_decoder: OutputDecoder,
+    token_count: u32,
+    reasoning_token_count: u32,
+    character_count: usize,
+}
+
+impl TokenDecoder {
+    pub fn new(request: Arc<RequestView>) -> Self {
+        Self {
+            decoder: OutputDecoder::new(&request.text_model, &request.output_options),
+            echo_decoder: OutputDecoder::new(&request.text_model, &OutputOptions::default()),
+            request,
+            token_count: 0,
+            reasoning_token_count: 0,
+            character_count: 0,
+        }
+    }
+
+    /// Must be called for every token from index 0, in order.
+    pub fn decode_token(&mut self, token: Token) -> OutputToken {
+        let index = self.token_count;
+        self.token_count += 1;
+        let echo = self.request.presentation.echo.as_ref().filter(|_| index == 0);
+        let leading_token_ids = echo.iter().flat_map(|echo| &echo.leading_token_ids);
+        let leading_text: String =
+            leading_token_ids.map(|&token_id| self.echo_decoder.push(token_id, false).text).collect();
+        let decoder =
+            if index < self.request.get_forced_token_count() { &mut self.echo_decoder } else { &mut self.decoder };
+        let mut delta = decoder.push(token.id, token.finish.is_some());
+        let text_offset = self.character_count + leading_text.chars().count();
+        self.character_count = text_offset + delta.text.chars().count();
+        delta.text.insert_str(0, &leading_text);
+        if !delta.reasoning.is_empty() {
+            self.reasoning_token_count = self.token_count;
+        }
+        OutputToken { index, token, delta, text_offset }
+    }
+
+    pub fn create_summary(&self, status: RequestStatus, cached_token_count: u32) -> Summary {
+        let stop_cause = match status {
+            RequestStatus::Completed(FinishReason::Length) => Some(StopCause::Length),
+            RequestStatus::Completed(_) if self.decoder.get_tool_call_count() > 0 => Some(StopCause::ToolCalls),
+            RequestStatus::Completed(_) => Some(
+                self.decoder
+                    .get_matched_stop_string()
+                    .map_or(StopCause::EndOfTurn, |text| StopCause::StopString(text.into())),
+            ),
+            _ => None,
+        };
+        Summary {
+            request: Arc::clone(&self.request),
+            status,
+            stop_cause,
+            output_token_count: self.token_count.saturating_sub(self.request.get_forced_token_count()),
+            reasoning_token_count: self.reasoning_token_count,
+            cached_token_count,
+            timings: None,
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! What the server saves with a request, so that every node renders its output in the same way.
+
+use std::sync::Arc;
+
+use caldera_requests::{RequestId, RequestInfo};
+use caldera_text::{OutputOptions, TextModel};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+
+use crate::error::ApiError;
+use crate::parse::Endpoint;
+
+/// Saved as JSON. A request of version 0.4.0 has only the first four members.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Presentation {
+    pub endpoint: Endpoint,
+    pub created_unix_s: u64,
+    pub model_name: String,
+    pub includes_usage: bool,
+    #[serde(default)]
+    pub system_fingerprint: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub choice: Option<ChoicePosition>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub echo: Option<Echo>,
+    /// The parameters that a response object of the Responses API repeats.
+    #[serde(default, skip_serializing_if = "Map::is_empty")]
+    pub response_settings: Map<String, Value>,
+    /// The chat messages before the reply, for `previous_response_id`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<Box<RawValue>>,
+}
+
+/// Each choice of a call with several is a saved request of its own.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ChoicePosition {
+    pub index: u32,
+    /// The ID of choice 0, which is that of the completion. `None` in choice 0.
+    pub first_id: Option<RequestId>,
+    /// An earlier choice has the same prompt, so the usage counts it only there.
+    pub repeats_prompt: bool,
+}
+
+/// The output starts with the prompt.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Echo {
+    /// The start of the prompt, which has no log-probabilities.
+    pub leading_token_ids: Vec<u32>,
+    /// The rest of the prompt is generated as this many forced tokens.
+    pub forced_token_count: u32,
+}
+
+/// A saved request, as far as rendering needs it.
+pub struct RequestView {
+    pub id: RequestId,
+    pub prompt_token_count: u32,
+    pub presentation: Presentation,
+    pub output_options: OutputOptions,
+    pub text_model: Arc<TextModel>,
+}
+
+impl RequestView {
+    pub fn new(text_model: &Arc<TextModel>, info: &RequestInfo) -> Result<Arc<Self>, ApiError> {
+        let create_error = |_| ApiError::internal("the request was saved by an incompatible version");
+        let presentation: Presentation = serde_json::from_slice(&info.presentation).map_err(create_error)?;
+        Ok(Arc::new(Self {
+            id: info.id,
+            prompt_token_count: info.prompt_token_count
+                + presentation.echo.as_ref().map_or(0, |echo| echo.forced_token_count),
+            presentation,
+            output_options: serde_json::from_str(&info.output_options_json).map_err(create_error)?,
+            text_model: Arc::clone(text_model),
+        }))
+    }
+
+    pub fn get_forced_token_count(&self) -> u32 {
+        self.presentation.echo.as_ref().map_or(0, |echo| echo.forced_token_count)
+    }
+
+    /// Returns an ID for a part of the output, which is the same in every rendering.
+    pub fn derive_id(&self, prefix: &str, index: u32) -> String {
+        let hash = blake3::Hasher::new().update(&self.id.0).update(&index.to_le_bytes()).finalize();
+        format!("{prefix}_{}", &hash.to_hex()[..24])
+    }
+}

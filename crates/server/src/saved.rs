@@ -1,0 +1,166 @@
+//! Handles the calls that name a saved request, under `/v1/requests` and `/v1/responses`.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::http::header::ACCEPT;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use caldera_requests::{
+    Owner, RequestAction, RequestError, RequestFilter, RequestId, RequestInfo, RequestSnapshot, apply_action,
+};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use crate::access::{Caller, get_identifier};
+use crate::codec::{ResumePoint, render_request, render_result};
+use crate::error::ApiError;
+use crate::output::Output;
+use crate::presentation::RequestView;
+use crate::routes::{ServerState, SharedState};
+use crate::source::OutputSource;
+use crate::stream::{FINAL_EVENT_ID, StreamOptions, respond_with_events};
+use crate::submit::FIRST_CHOICE_LABEL;
+use crate::trace::CallStart;
+
+type Parameters = Query<Vec<(String, String)>>;
+
+/// The request that a path names.
+pub struct Target {
+    caller: Caller,
+    owner: Owner,
+    id: RequestId,
+    /// The path is under `/v1/responses`, whose calls return the bare result.
+    is_response: bool,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Target {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let caller =
+            parts.extensions.get::<Caller>().cloned().ok_or_else(|| ApiError::internal("the caller is unknown"))?;
+        let owner = caller.get_owner(&parts.headers)?;
+        let id: Result<Path<String>, PathRejection> = Path::from_request_parts(parts, state).await;
+        let is_response = parts.uri.path().starts_with("/v1/responses/");
+        Ok(Self { caller, owner, id: id.map_err(|_| RequestError::NotFound)?.parse()?, is_response })
+    }
+}
+
+impl Target {
+    async fn render_snapshot(&self, state: &Arc<ServerState>, snapshot: RequestSnapshot) -> Result<Response, ApiError> {
+        let render_response = |output: &Output| render_result(std::slice::from_ref(output));
+        let render: fn(&Output) -> Box<RawValue> = if self.is_response { render_response } else { render_request };
+        state.render_snapshot(snapshot, render).await
+    }
+
+    async fn open_stream(
+        self,
+        state: Arc<ServerState>,
+        headers: &HeaderMap,
+        options: StreamOptions,
+    ) -> Result<Response, ApiError> {
+        let (start, backend) = (CallStart::new(headers), &state.get_services()?.backend);
+        let stream =
+            backend.open_stream(self.owner, self.id, options.resume_point.token_index, state.get_admission()).await?;
+        let source = OutputSource::new(&state, &self.caller, start, stream)?;
+        Ok(respond_with_events(state, vec![source], options))
+    }
+
+    /// Applies `action` to the other choices of the call, if this request is the first of several.
+    async fn apply_to_later_choices(
+        &self,
+        state: &ServerState,
+        info: &RequestInfo,
+        action: RequestAction,
+    ) -> Result<(), ApiError> {
+        let services = state.get_services()?;
+        if RequestView::new(&services.text, info)
+            .is_ok_and(|view| view.presentation.choice.is_some_and(|choice| choice.index == 0))
+        {
+            let labels = [(FIRST_CHOICE_LABEL.to_owned(), self.id.to_string())].into();
+            let filter = RequestFilter { owner: Some(self.owner), labels, ..RequestFilter::default() };
+            apply_action(&*services.backend, action, filter).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Reads -1 as "before the first".
+fn parse_position<T: std::str::FromStr>(name: &str, text: &str) -> Result<Option<T>, ApiError> {
+    match text.trim() {
+        "-1" => Ok(None),
+        text => text.parse().map(Some).map_err(|_| ApiError::invalid_parameter(name, "an integer of at least -1")),
+    }
+}
+
+pub async fn resume_request(
+    State(state): SharedState,
+    target: Target,
+    headers: HeaderMap,
+    Query(query): Parameters,
+) -> Result<Response, ApiError> {
+    // Ignoring a misspelled parameter would deliver indexes twice.
+    let mut token_index = match &query[..] {
+        [] => None,
+        [(name, index)] if name == "starting_after" => parse_position(name, index)?,
+        _ => return Err(ApiError::invalid_parameter("starting_after", "the only query parameter")),
+    };
+    // An `EventSource` reconnects to the same URL, until it gets this status.
+    match get_identifier(&headers, "Last-Event-ID")?.as_deref() {
+        Some(FINAL_EVENT_ID) => return Ok(StatusCode::NO_CONTENT.into_response()),
+        Some(event_id) => token_index = token_index.max(parse_position("Last-Event-ID", event_id)?),
+        None => {}
+    }
+    let has_event_ids = headers.get(ACCEPT).is_some_and(|types| types == "text/event-stream");
+    let options = StreamOptions { resume_point: ResumePoint { token_index, sequence_number: None }, has_event_ids };
+    target.open_stream(state, &headers, options).await
+}
+
+/// With `stream=true`, it resumes after the event whose `sequence_number` is `starting_after`.
+pub async fn get_response(
+    state: SharedState,
+    target: Target,
+    headers: HeaderMap,
+    Query(query): Parameters,
+) -> Result<Response, ApiError> {
+    let (mut is_streamed, mut options) = (false, StreamOptions::default());
+    for (name, value) in &query {
+        match name.as_str() {
+            "stream" => is_streamed = value.eq_ignore_ascii_case("true"),
+            "starting_after" => options.resume_point.sequence_number = parse_position(name, value)?,
+            _ if name.starts_with("include") => {}
+            _ => return Err(ApiError::invalid_parameter("query", "made of `stream` and `starting_after`")),
+        }
+    }
+    if is_streamed { target.open_stream(state.0, &headers, options).await } else { get_request(state, target).await }
+}
+
+pub async fn get_request(State(state): SharedState, target: Target) -> Result<Response, ApiError> {
+    let _permit = state.snapshot_slots.acquire().await;
+    target.render_snapshot(&state, state.get_services()?.backend.get_request(target.owner, target.id).await?).await
+}
+
+pub async fn cancel_request(State(state): SharedState, target: Target) -> Result<Response, ApiError> {
+    let snapshot = state.get_services()?.backend.cancel_request(target.owner, target.id).await?;
+    target.apply_to_later_choices(&state, &snapshot.info, RequestAction::Cancel).await?;
+    target.render_snapshot(&state, snapshot).await
+}
+
+pub async fn delete_request(State(state): SharedState, target: Target) -> Result<Json<Value>, ApiError> {
+    let backend = &state.get_services()?.backend;
+    // The first choice goes last, so that a repeated call still finds the others.
+    match backend.get_request(target.owner, target.id).await {
+        Ok(snapshot) => target.apply_to_later_choices(&state, &snapshot.info, RequestAction::Delete).await?,
+        Err(RequestError::ModelChanged | RequestError::NotFound) => {}
+        Err(error) => return Err(error.into()),
+    }
+    backend.delete_request(target.owner, target.id).await?;
+    let object = if target.is_response { "response" } else { "request" };
+    Ok(Json(
+        json!({"id": target.id.to_string(), "object": object, "deleted": true, "absent_nodes": state.list_absent_nodes()}),
+    ))
+}

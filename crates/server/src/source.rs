@@ -1,0 +1,142 @@
+//! The events of an acknowledged request, decoded and traced, with a guaranteed last event.
+//!
+//! Dropping a source drops the backend's stream, which tells the backend that the client is gone.
+
+use std::sync::Arc;
+
+use caldera_engine::QueuePosition;
+use caldera_requests::{RequestError, RequestStatus, RequestStream, StreamEvent};
+use futures_util::future::BoxFuture;
+use futures_util::stream::BoxStream;
+use futures_util::{FutureExt, StreamExt};
+
+use crate::access::Caller;
+use crate::error::ApiError;
+use crate::output::{Output, OutputToken, StopCause, Summary, TokenDecoder};
+use crate::presentation::RequestView;
+use crate::routes::ServerState;
+use crate::trace::{CallStart, CallTrace};
+
+/// The replay of a long request is always ready, so it lets other tasks run after this many tokens.
+const TOKENS_PER_YIELD: u32 = 32;
+
+pub enum OutputEvent {
+    /// Every token from index 0, also for a resume.
+    Token(OutputToken),
+    Queued(QueuePosition),
+    Progress {
+        cached_token_count: u32,
+        processed_token_count: u32,
+    },
+    Finished(Summary),
+    Failed(ApiError),
+}
+
+struct Reader {
+    state: Arc<ServerState>,
+    events: BoxStream<'static, StreamEvent>,
+    revocation: BoxFuture<'static, ApiError>,
+    decoder: TokenDecoder,
+    trace: CallTrace,
+    unyielded_count: u32,
+}
+
+impl Reader {
+    /// Cancel-safe.
+    async fn receive_event(&mut self) -> OutputEvent {
+        if self.unyielded_count == TOKENS_PER_YIELD {
+            self.unyielded_count = 0;
+            tokio::task::yield_now().await;
+        }
+        let event = tokio::select! {
+            biased;
+            error = &mut self.revocation => return self.record_failure(error),
+            event = self.events.next() => event,
+        };
+        let Some(event) = event else { return self.record_failure(RequestError::Unavailable.into()) };
+        self.trace.record_event(&event);
+        match event {
+            StreamEvent::Prefix { token, .. } | StreamEvent::Token { token, .. } => {
+                self.unyielded_count += 1;
+                OutputEvent::Token(self.decoder.decode_token(token))
+            }
+            StreamEvent::Queued(position) => OutputEvent::Queued(position),
+            StreamEvent::Progress { cached_token_count, processed_token_count } => {
+                OutputEvent::Progress { cached_token_count, processed_token_count }
+            }
+            StreamEvent::Finished { reason, cached_token_count, .. } => {
+                let summary = self.decoder.create_summary(RequestStatus::Completed(reason), cached_token_count);
+                self.trace.outcome = summary.stop_cause.as_ref().map_or("stop", StopCause::get_name);
+                OutputEvent::Finished(Summary { timings: self.trace.compute_timings(), ..summary })
+            }
+            StreamEvent::Error { error, .. } => self.record_failure(error.into()),
+        }
+    }
+
+    fn record_failure(&mut self, error: ApiError) -> OutputEvent {
+        self.state.metrics.count_stream_error(error.code);
+        self.trace.outcome = error.code;
+        OutputEvent::Failed(error)
+    }
+}
+
+pub struct OutputSource {
+    pub request: Arc<RequestView>,
+    /// `None` after the last event.
+    reader: Option<Box<Reader>>,
+    /// After a drop, a task reads the remaining events. The request then keeps running, and gets its log line when it ends.
+    pub continues_in_background: bool,
+}
+
+impl OutputSource {
+    pub fn new(
+        state: &Arc<ServerState>,
+        caller: &Caller,
+        start: CallStart,
+        stream: RequestStream,
+    ) -> Result<Self, ApiError> {
+        let request = RequestView::new(&state.get_services()?.text, &stream.info)?;
+        let reader = Reader {
+            state: Arc::clone(state),
+            events: stream.events,
+            revocation: state.access.watch_revocation(caller).boxed(),
+            decoder: TokenDecoder::new(Arc::clone(&request)),
+            trace: CallTrace::new(Arc::clone(state), start, &request, stream.is_new),
+            unyielded_count: 0,
+        };
+        Ok(Self { request, reader: Some(Box::new(reader)), continues_in_background: false })
+    }
+
+    /// Returns `None` after `Finished` or `Failed`. Cancel-safe.
+    pub async fn receive_event(&mut self) -> Option<OutputEvent> {
+        let event = self.reader.as_mut()?.receive_event().await;
+        if matches!(event, OutputEvent::Finished(_) | OutputEvent::Failed(_)) {
+            self.reader = None;
+        }
+        Some(event)
+    }
+
+    /// Waits for the end of the request.
+    pub async fn collect_output(mut self) -> Result<Output, ApiError> {
+        let mut tokens = Vec::new();
+        loop {
+            match self.receive_event().await.expect("the last event ends this loop") {
+                OutputEvent::Token(token) => tokens.push(token),
+                OutputEvent::Queued(_) | OutputEvent::Progress { .. } => {}
+                OutputEvent::Finished(summary) => return Ok(Output { tokens, summary }),
+                OutputEvent::Failed(error) => return Err(error.with_position(self.request.id, -1)),
+            }
+        }
+    }
+}
+
+impl Drop for OutputSource {
+    fn drop(&mut self) {
+        let reader = self.reader.take().filter(|_| self.continues_in_background);
+        if let (Some(reader), Ok(runtime)) = (reader, tokio::runtime::Handle::try_current()) {
+            let mut source =
+                Self { request: Arc::clone(&self.request), reader: Some(reader), continues_in_background: false };
+            runtime.spawn(async move { while source.receive_event().await.is_some() {} });
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Handles the calls that create a request, for every API.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use caldera_requests::{Idempotency, Owner, RequestError, RequestSnapshot, RequestStatus, RequestStream};
+use futures_util::future::{join_all, try_join_all};
+use serde_json::Value;
+
+use crate::Services;
+use crate::access::{Caller, get_identifier};
+use crate::body::read_body;
+use crate::codec::{render_reply_message, render_request, render_result};
+use crate::error::ApiError;
+use crate::next_turn::prefill_after_reply;
+use crate::output::Output;
+use crate::parse::{CompletionRequest, Endpoint, parse_request};
+use crate::prepare::{PreparedCall, PreparedChoice, Submission, prepare_call};
+use crate::routes::{ServerState, SharedState};
+use crate::source::OutputSource;
+use crate::stream::{StreamOptions, respond_with_events};
+use crate::trace::CallStart;
+
+/// Labels each later choice of a call with the ID of the first, so that deleting that ID deletes all of them.
+pub const FIRST_CHOICE_LABEL: &str = "caldera.first_choice";
+
+pub async fn create_request(
+    State(state): SharedState,
+    Extension(caller): Extension<Caller>,
+    endpoint: Endpoint,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let (start, headers) = (CallStart::new(request.headers()), request.headers().clone());
+    let body = read_body(request, &state.body_budget).await?;
+    let (owner, idempotency_key) = (caller.get_owner(&headers)?, get_identifier(&headers, "Idempotency-Key")?);
+    state.check_readiness(idempotency_key.is_some())?;
+    let is_small = body.is_small();
+    // The job returns the body, so that it counts against the node's budget until the prompt is tokenized.
+    let (parsed, idempotency, body) = state
+        .run_job(is_small, move |services| {
+            let hash_body =
+                || *blake3::Hasher::new().update(&[endpoint as u8]).update(body.get_bytes()).finalize().as_bytes();
+            let idempotency = idempotency_key.map(|key| Idempotency::new(owner, key.as_bytes(), &hash_body()));
+            Ok((parse_request(endpoint, body.get_bytes(), services.text.get_sampling_defaults())?, idempotency, body))
+        })
+        .await?;
+    let history = load_history(&state, owner, &parsed).await?;
+    let is_streamed = parsed.is_streamed;
+    let is_accepted = !is_streamed && prefers_async_response(&headers);
+    // The Responses API answers a background request at once, with a response in progress.
+    let responds_early = is_accepted || !is_streamed && endpoint == Endpoint::Responses && parsed.is_background;
+    let is_background = parsed.is_background || responds_early;
+    if responds_early && parsed.prompts.len() * parsed.choices_per_prompt as usize > 1 {
+        return Err(ApiError::unsupported_parameter("Prefer", "`respond-async` allows only one prompt and one choice"));
+    }
+    let is_small = is_small && history.is_empty() && !parsed.needs_grammar();
+    let submission = Submission {
+        endpoint,
+        owner,
+        key_name: caller.get_key_name(),
+        idempotency,
+        limits: caller.get_limits(),
+        max_output_token_count: state.max_output_token_count,
+        model_name: state.get_model_name()?.to_owned(),
+        history,
+    };
+    let prepare = move |services: &_| {
+        let _body = body;
+        prepare_call(services, submission, CompletionRequest { is_background, ..parsed })
+    };
+    let PreparedCall { choices, conversation } = state.run_job(is_small, prepare).await?;
+    let mut streams = submit_choices(&state, choices).await?;
+    let (first_info, is_new) = (streams[0].info.clone(), streams[0].is_new);
+    if let Some(conversation) = conversation.filter(|_| !responds_early) {
+        let stream = prefill_after_reply(&state, conversation, streams.remove(0));
+        streams.insert(0, stream);
+    }
+    let create_source = |stream: RequestStream| {
+        // The call that an early response joins may not be a background one, whose request stops without a reader.
+        let continues_in_background = responds_early || is_background && stream.is_new;
+        let mut source = OutputSource::new(&state, &caller, start.clone(), stream)?;
+        source.continues_in_background = continues_in_background;
+        Ok(source)
+    };
+    let sources = streams.into_iter().map(create_source).collect::<Result<Vec<_>, ApiError>>()?;
+    if is_streamed {
+        return Ok(respond_with_events(state, sources, StreamOptions::default()));
+    }
+    if !responds_early {
+        let outputs = try_join_all(sources.into_iter().map(OutputSource::collect_output)).await?;
+        let token_count = outputs.iter().map(|output| output.tokens.len()).sum();
+        return state.render_output(first_info.id, token_count, move |_| Ok(render_result(&outputs))).await;
+    }
+    let snapshot = match is_new {
+        true => RequestSnapshot {
+            info: first_info,
+            status: RequestStatus::Running,
+            token_count: 0,
+            tokens: Vec::new(),
+            cached_token_count: 0,
+        },
+        false => state.get_services()?.backend.get_request(owner, first_info.id).await?,
+    };
+    match is_accepted {
+        true => Ok((StatusCode::ACCEPTED, state.render_snapshot(snapshot, render_request).await?).into_response()),
+        false => state.render_snapshot(snapshot, |output| render_result(std::slice::from_ref(output))).await,
+    }
+}
+
+/// Saves the first choice, whose ID the others need, and then the others. If one is refused, none stays saved.
+async fn submit_choices(state: &ServerState, choices: Vec<PreparedChoice>) -> Result<Vec<RequestStream>, ApiError> {
+    let (backend, admission) = (&state.get_services()?.backend, state.get_admission());
+    let mut choices = choices.into_iter();
+    let first_request = choices.next().expect("a call has a prompt").into_request(None);
+    let owner = first_request.owner;
+    let mut streams = vec![backend.submit(first_request, admission).await?];
+    let first_id = streams[0].info.id;
+    let mut first_error = None;
+    for result in join_all(choices.map(|choice| backend.submit(choice.into_request(Some(first_id)), admission))).await {
+        match result {
+            Ok(stream) => streams.push(stream),
+            Err(error) => drop(first_error.get_or_insert(error)),
+        }
+    }
+    let Some(error) = first_error else { return Ok(streams) };
+    // A deletion fails only during an outage, whose error says that the call may have been saved.
+    let new_ids: Vec<_> = streams.iter().filter(|stream| stream.is_new).map(|stream| stream.info.id).collect();
+    try_join_all(new_ids.into_iter().map(|id| backend.delete_request(owner, id))).await?;
+    Err(error.into())
+}
+
+/// Returns the conversation of `previous_response_id` with its reply, or no messages.
+pub async fn load_history(
+    state: &Arc<ServerState>,
+    owner: Owner,
+    request: &CompletionRequest,
+) -> Result<Vec<Value>, ApiError> {
+    let Some(id) = request.responses_parameters.as_ref().and_then(|parameters| parameters.previous_id) else {
+        return Ok(Vec::new());
+    };
+    let create_error =
+        |code, message: &str| ApiError::invalid_body(code, message.into()).with_parameter("previous_response_id");
+    let not_found = create_error("previous_response_not_found", "no stored response has this ID; it may have expired");
+    let snapshot = match state.get_services()?.backend.get_request(owner, id).await {
+        Err(RequestError::NotFound) => return Err(not_found),
+        result => result?,
+    };
+    if snapshot.status.is_generating() {
+        return Err(create_error("invalid_parameter", "the previous response is still in progress"));
+    }
+    let read_history = move |services: &Services| {
+        let Output { tokens, summary } = Output::from_snapshot(&services.text, snapshot)?;
+        let history =
+            summary.request.presentation.history.as_ref().and_then(|json| serde_json::from_str(json.get()).ok());
+        let mut messages: Vec<Value> = history.ok_or(not_found)?;
+        messages.push(render_reply_message(&summary.request, &tokens));
+        Ok(messages)
+    };
+    state.run_job(false, read_history).await
+}
+
+/// By RFC 7240, `Prefer` is a list that may span several headers, and each preference may have parameters.
+fn prefers_async_response(headers: &HeaderMap) -> bool {
+    let lists = headers.get_all("prefer").iter().filter_map(|list| list.to_str().ok());
+    let mut names = lists.flat_map(|list| list.split(',')).filter_map(|preference| preference.split(';').next());
+    names.any(|name| name.trim().eq_ignore_ascii_case("respond-async"))
+}
