@@ -1,213 +1,180 @@
-// The chat page. Model and user text reaches the page only as text nodes.
+// The chat page. The conversation is in the tab's session storage, so that it survives a reload.
 
-import { fetchFromActiveNode, selectNode, usesEnteredKey } from "./nodes.js";
+import { confirmAction, formatNumber, getElement } from "./dom.js";
+import { renderMarkdown } from "./markdown.js";
+import { connectToGroup, fetchFromActiveNode, selectNode } from "./nodes.js";
+import { ReplyStream } from "./reply.js";
 
-const RETRY_DELAY_MS = 500;
-// The server sends a keep-alive every 2 s by default, so a longer silence means that the node is unreachable.
-const SILENCE_TIMEOUT_MS = 30000;
+const CONVERSATION_ITEM = "conversation";
 
-const getElement = (id) => document.getElementById(id);
+/**
+ * @typedef {object} Turn
+ * @property {"running" | "stopped" | "failed" | "ended"} state
+ * @property {string} prompt
+ * @property {string} content
+ * @property {string} reasoning
+ * @property {number} tokenCount
+ * @property {string} idempotencyKey
+ * @property {string} [requestId] Set when the group has saved the request.
+ * @property {string} [finishReason]
+ * @property {number} [cachedTokenCount]
+ * @property {string} [errorMessage]
+ */
+
 const transcript = getElement("transcript");
 const promptInput = getElement("prompt");
-const formatCount = (count) => count.toLocaleString("en-US");
+const createRandomId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+/** `id` labels every request, so that a deletion also finds one whose own ID never arrived. */
+const createConversation = () => ({ id: createRandomId(), turns: [] });
 
-/** @type {{prompt: string, reply: Reply}[]} */
-let turns = [];
+/** @type {{id: string, turns: Turn[], draft?: string}} */
+let conversation = JSON.parse(sessionStorage.getItem(CONVERSATION_ITEM)) ?? createConversation();
+/** @type {WeakMap<Turn, HTMLElement>} */
+const turnElements = new WeakMap();
 /** @type {AbortController | null} Set while a reply streams. */
 let activeController = null;
 
-const createRandomId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
-/** Labels every request of this page, so that a deletion also finds one whose ID never arrived. */
-const conversationId = createRandomId();
+function showNotice(text) {
+  Object.assign(getElement("notice"), { textContent: text, hidden: !text });
+}
 
-/** An error that a retry cannot resolve. */
-class PermanentError extends Error {}
-
-class Reply {
-  requestId = null;
-  lastIndex = -1;
-  finishReason = null;
-  usage = null;
-  idempotencyKey = createRandomId();
-
-  constructor(messages) {
-    this.messages = messages;
-    this.element = getElement("reply").content.firstElementChild.cloneNode(true);
-    this.content = this.element.querySelector(".content").appendChild(new Text());
-    this.reasoning = this.element.querySelector(".reasoning").appendChild(new Text());
-    this.continueButton = this.element.querySelector("button");
-    this.continueButton.onclick = () => this.run();
-  }
-
-  setStatus(text, severity = "muted") {
-    Object.assign(this.element.querySelector(".status"), { textContent: text, className: `status ${severity}` });
-  }
-
-  /** Streams until the reply ends, the user stops it, or a permanent error occurs. */
-  async run() {
-    const { signal } = setActiveController(new AbortController());
-    this.setStatus("Sending…");
-    try {
-      await this.streamWithRetries(signal);
-      this.showFinishReason();
-    } catch (error) {
-      this.setStatus(signal.aborted ? "Stopped. This reply is incomplete." : `Failed: ${error.message}`, signal.aborted ? "warning" : "bad");
-    }
-    setActiveController(null);
-    this.continueButton.hidden = !signal.aborted;
-  }
-
-  async streamWithRetries(signal) {
-    for (;;) {
-      try {
-        if (await this.streamOnce(signal)) return;
-      } catch (error) {
-        if (signal.aborted || error instanceof PermanentError) throw error;
-      }
-      this.setStatus(`The group is unavailable or busy. Retrying from token ${formatCount(this.lastIndex + 1)}…`, "warning");
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
-      await selectNode();
-    }
-  }
-
-  /** Returns whether the stream reached `[DONE]`. */
-  async streamOnce(stopSignal) {
-    const silence = new AbortController();
-    let timer;
-    const restartTimer = () => {
-      clearTimeout(timer);
-      timer = setTimeout(() => silence.abort(), SILENCE_TIMEOUT_MS);
-    };
-    restartTimer();
-    try {
-      const response = await this.openStream(AbortSignal.any([stopSignal, silence.signal]));
-      if (!response.ok) {
-        // A reverse proxy answers 502 or 504 while the node restarts.
-        if ([429, 502, 503, 504].includes(response.status)) return false;
-        // The key entered for other nodes may be wrong or another owner's. The page's own node decides.
-        if (usesEnteredKey() && [401, 404].includes(response.status)) return false;
-        throw new PermanentError(await readErrorMessage(response));
-      }
-      this.requestId = response.headers.get("x-request-id");
-      for await (const line of readLines(response.body)) {
-        restartTimer();
-        if (line === "data: [DONE]") return true;
-        keepScrolledToEnd(() => this.handleLine(line));
-      }
-      return false;
-    } finally {
-      clearTimeout(timer);
-      silence.abort();
-    }
-  }
-
-  openStream(signal) {
-    if (this.requestId) return fetchFromActiveNode(`v1/requests/${this.requestId}/stream?starting_after=${this.lastIndex}`, { signal });
-    return fetchFromActiveNode("v1/chat/completions", {
-      method: "POST",
-      headers: { "Content-Type": "application/json", "Idempotency-Key": this.idempotencyKey },
-      body: JSON.stringify({ messages: this.messages, temperature: 0.7, stream: true, stream_options: { include_usage: true }, metadata: { conversation: conversationId } }),
-      signal,
-    });
-  }
-
-  handleLine(line) {
-    if (line.startsWith("data: ")) {
-      this.handleEvent(JSON.parse(line.slice("data: ".length)));
-    } else if (line.startsWith(": progress ")) {
-      const progress = JSON.parse(line.slice(": progress ".length));
-      this.setStatus(`Reading the prompt: ${formatCount(progress.processed_tokens)} of ${formatCount(progress.prompt_tokens)} tokens…`);
-    } else if (line === ": waiting for the group") {
-      this.setStatus("A machine is unavailable. The reply continues when the group has re-formed…", "warning");
-    } else if (line === ": keep-alive" && this.lastIndex < 0) {
-      this.setStatus("Waiting for the first token…");
-    }
-  }
-
-  handleEvent(event) {
-    if (event.error) throw new (event.error.retryable ? Error : PermanentError)(event.error.message);
-    this.usage = event.usage ?? this.usage;
-    for (const choice of event.choices) {
-      this.lastIndex = choice.token_index ?? this.lastIndex;
-      this.finishReason = choice.finish_reason ?? this.finishReason;
-      this.content.appendData(choice.delta.content ?? "");
-      this.reasoning.appendData(choice.delta.reasoning_content ?? "");
-      this.element.querySelector("details").hidden = this.reasoning.length === 0;
-      this.setStatus(`Writing: ${formatCount(this.lastIndex + 1)} tokens…`);
-    }
-  }
-
-  showFinishReason() {
-    const cachedCount = this.usage?.prompt_tokens_details.cached_tokens;
-    const summary = `${formatCount(this.lastIndex + 1)} tokens${cachedCount ? `, ${formatCount(cachedCount)} prompt tokens from the cache` : ""}.`;
-    if (this.finishReason === "length") this.setStatus(`Cut off at the length limit. This reply is incomplete. ${summary}`, "warning");
-    else this.setStatus(`Complete: ${summary}`);
+function saveConversation() {
+  try {
+    sessionStorage.setItem(CONVERSATION_ITEM, JSON.stringify({ ...conversation, draft: promptInput.value }));
+  } catch {
+    // The text exceeds the browser's quota. The ID alone still allows the deletion of the saved requests.
+    sessionStorage.setItem(CONVERSATION_ITEM, JSON.stringify({ id: conversation.id, turns: [], isTruncated: true }));
   }
 }
 
-/** Yields complete lines only, so a connection that ends inside an event delivers no part of it. */
-async function* readLines(body) {
-  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
-  let partialLine = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const lines = (partialLine + chunk.value).split("\n");
-    partialLine = lines.pop();
-    yield* lines;
-  }
+/** Returns the status text and the severity of a turn that does not stream. */
+function describeTurn({ state, requestId, finishReason, tokenCount, cachedTokenCount, errorMessage }) {
+  if (state === "running") return ["Sending…"];
+  if (state === "failed") return [`Failed. This reply is incomplete. ${errorMessage}`, "bad"];
+  if (state === "stopped") return [requestId ? "Stopped. This reply is incomplete." : "Not sent. The model will not see this message.", "warning"];
+  const summary = `${formatNumber(tokenCount)} tokens${cachedTokenCount ? `, ${formatNumber(cachedTokenCount)} prompt tokens from the cache` : ""}.`;
+  return finishReason === "length" ? [`Cut off at the length limit. This reply is incomplete. ${summary}`, "warning"] : [`Complete: ${summary}`];
 }
 
-function readErrorMessage(response) {
-  return response.json().then((body) => body.error.message).catch(() => `HTTP ${response.status}`);
-}
-
-function keepScrolledToEnd(change) {
+function renderTurn(turn, [statusText, severity = "muted"] = describeTurn(turn)) {
+  const findPart = (selector) => turnElements.get(turn).querySelector(selector);
   const wasAtEnd = transcript.scrollHeight - transcript.scrollTop - transcript.clientHeight < 40;
-  change();
+  renderMarkdown(findPart(".content"), turn.content);
+  findPart(".reasoning").textContent = turn.reasoning;
+  findPart("details").hidden = !turn.reasoning;
+  findPart(".user").classList.toggle("unsent", turn.state === "stopped" && !turn.requestId);
+  Object.assign(findPart(".status"), { textContent: statusText, className: `status ${severity}` });
+  findPart(".copy").hidden = turn.state === "running" || !turn.content;
+  Object.assign(findPart(".continue"), {
+    hidden: turn.state !== "stopped" || turn !== conversation.turns.at(-1),
+    textContent: turn.requestId ? "Continue" : "Send again",
+  });
   if (wasAtEnd) transcript.scrollTop = transcript.scrollHeight;
 }
 
-function setActiveController(controller) {
-  activeController = controller;
-  getElement("send").hidden = controller !== null;
-  getElement("stop").hidden = controller === null;
-  getElement("delete").disabled = controller !== null || turns.length === 0;
+/** Copies Markdown for text editors, and HTML for word processors. */
+async function copyReply(turn, button) {
+  const html = turnElements.get(turn).querySelector(".content").innerHTML;
+  const write = async () => navigator.clipboard.write([new ClipboardItem({ "text/plain": turn.content, "text/html": html })]);
+  button.textContent = await write().then(() => "Copied", () => "The browser refused to copy");
+  setTimeout(() => (button.textContent = "Copy"), 2000);
+}
+
+function createTurnElement(turn) {
+  const element = getElement("turn").content.firstElementChild.cloneNode(true);
+  element.querySelector(".user").textContent = turn.prompt;
+  element.querySelector(".continue").onclick = () => runTurn(turn);
+  element.querySelector(".copy").onclick = (event) => copyReply(turn, event.target);
+  turnElements.set(turn, element);
+  return element;
+}
+
+/** Saves and renders everything after a change of a turn's state or of the list of turns. */
+function updatePage() {
+  const { turns, isTruncated } = conversation;
+  saveConversation();
+  const elements = turns.map((turn) => turnElements.get(turn) ?? createTurnElement(turn));
+  for (const element of transcript.querySelectorAll(".turn")) if (!elements.includes(element)) element.remove();
+  transcript.append(...elements.filter((element) => !element.isConnected));
+  for (const turn of turns) renderTurn(turn);
   getElement("introduction").hidden = turns.length > 0;
-  for (const { reply } of turns) reply.continueButton.hidden = true;
-  return controller;
+  getElement("send").hidden = activeController !== null;
+  getElement("stop").hidden = activeController === null;
+  for (const id of ["new", "delete"]) getElement(id).disabled = activeController !== null || (turns.length === 0 && !isTruncated);
+}
+
+function createRequestBody(turn) {
+  const history = conversation.turns.filter((earlier) => earlier !== turn && earlier.requestId).flatMap(({ prompt, content }) => [
+    { role: "user", content: prompt },
+    { role: "assistant", content },
+  ]);
+  return { messages: [...history, { role: "user", content: turn.prompt }], temperature: 0.7, metadata: { conversation: conversation.id } };
+}
+
+/** Streams the last turn until it ends, fails or is stopped. */
+async function runTurn(turn) {
+  const { signal } = (activeController = new AbortController());
+  turn.state = "running";
+  showNotice("");
+  updatePage();
+  transcript.scrollTop = transcript.scrollHeight;
+  let frameId;
+  const reportStatus = (...status) => {
+    cancelAnimationFrame(frameId);
+    frameId = requestAnimationFrame(() => renderTurn(turn, status));
+  };
+  try {
+    await new ReplyStream(turn, createRequestBody(turn), reportStatus).run(signal);
+    turn.state = "ended";
+  } catch (error) {
+    Object.assign(turn, { state: signal.aborted ? "stopped" : "failed", errorMessage: error.message });
+  }
+  if (turn.state === "failed" && !turn.requestId) {
+    conversation.turns.pop();
+    setPromptText([turn.prompt, promptInput.value].filter(Boolean).join("\n\n"));
+    showNotice(`Not sent. ${turn.errorMessage}`);
+  }
+  cancelAnimationFrame(frameId);
+  activeController = null;
+  updatePage();
+}
+
+function fitPromptHeight() {
+  promptInput.style.height = "auto";
+  promptInput.style.height = `${promptInput.scrollHeight + promptInput.offsetHeight - promptInput.clientHeight}px`;
+}
+
+function setPromptText(text) {
+  promptInput.value = text;
+  fitPromptHeight();
 }
 
 function sendPrompt() {
   const prompt = promptInput.value;
   if (activeController || !prompt.trim()) return;
-  // A refused prompt, such as one that is too long, would cause every later one to be refused too.
-  const history = turns.filter((turn) => turn.reply.requestId).flatMap((turn) => [
-    { role: "user", content: turn.prompt },
-    { role: "assistant", content: turn.reply.content.data },
-  ]);
-  const reply = new Reply([...history, { role: "user", content: prompt }]);
-  turns.push({ prompt, reply });
-  transcript.append(Object.assign(document.createElement("article"), { className: "message user content", textContent: prompt }), reply.element);
-  promptInput.value = "";
-  reply.run();
-  transcript.scrollTop = transcript.scrollHeight;
+  setPromptText("");
+  conversation.turns.push({ state: "running", prompt, content: "", reasoning: "", tokenCount: 0, idempotencyKey: createRandomId() });
+  runTurn(conversation.turns.at(-1));
+}
+
+function resetConversation() {
+  activeController?.abort();
+  conversation = createConversation();
+  showNotice("");
+  updatePage();
+  promptInput.focus();
 }
 
 /** Erases the conversation's requests on every node, and only then clears the page. */
 async function deleteConversation() {
-  const deletedTurns = [...turns];
+  if (!(await confirmAction("Delete this conversation from this tab and from every machine? This cannot be undone.", "Delete"))) return;
+  // A message that is sent meanwhile would not be deleted.
+  document.body.inert = true;
   await selectNode();
-  const response = await fetchFromActiveNode(`v1/requests?metadata[conversation]=${conversationId}`, { method: "DELETE" }).catch(() => null);
-  const deleted = response?.ok ? (await response.json()).data : null;
-  // With a key that the user has entered, an empty result may only mean that it is another owner's.
-  if (!deleted || (deleted.length === 0 && usesEnteredKey())) {
-    return turns.at(-1).reply.setStatus("The conversation was not deleted, because the group is unavailable. Try again.", "bad");
-  }
-  for (const { reply } of deletedTurns) {
-    reply.element.previousElementSibling?.remove();
-    reply.element.remove();
-  }
-  turns = turns.filter((turn) => !deletedTurns.includes(turn));
-  setActiveController(activeController);
+  const response = await fetchFromActiveNode(`v1/requests?metadata[conversation]=${conversation.id}`, { method: "DELETE" }).catch(() => null);
+  document.body.inert = false;
+  if (response?.ok) resetConversation();
+  else showNotice("The conversation was not deleted, because the group is unavailable. Try again.");
 }
 
 getElement("composer").onsubmit = (event) => {
@@ -219,8 +186,27 @@ promptInput.onkeydown = (event) => {
   event.preventDefault();
   sendPrompt();
 };
-getElement("stop").onclick = () => activeController?.abort();
+promptInput.oninput = fitPromptHeight;
+// Stop replaces Send, so it receives the second click of a double-click.
+getElement("stop").onclick = (event) => event.detail < 2 && activeController?.abort();
 getElement("delete").onclick = deleteConversation;
+getElement("new").onclick = async () => {
+  const question = "This conversation leaves the page. The group keeps its saved requests until they expire.";
+  if (await confirmAction(question, "Start a new one")) resetConversation();
+};
+addEventListener("pagehide", saveConversation);
+// A page from the back-forward cache would overwrite a newer conversation, or show one after a sign-out.
+addEventListener("pageshow", (event) => {
+  if (!event.persisted) return;
+  removeEventListener("pagehide", saveConversation);
+  location.reload();
+});
 
-const models = await fetch("v1/models").then((response) => response.json());
-getElement("model").textContent = models.data?.[0].id ?? "";
+setPromptText(conversation.draft ?? "");
+updatePage();
+transcript.scrollTop = transcript.scrollHeight;
+if (conversation.turns.at(-1)?.state === "running") runTurn(conversation.turns.at(-1));
+if (conversation.isTruncated) showNotice("The conversation was too large for this browser to restore. You can still delete it from the group.");
+await connectToGroup();
+const models = await fetchFromActiveNode("v1/models").then((response) => response.json()).catch(() => null);
+getElement("model").textContent = models?.data?.[0].id ?? "";

@@ -1,5 +1,8 @@
 // The cluster view: renders /v1/cluster, which holds no client text.
 
+import { createElement, formatNumber, getElement } from "./dom.js";
+import { connectToGroup, fetchFromActiveNode, otherNodes } from "./nodes.js";
+
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 const GRAPH_RADIUS = 165;
@@ -7,19 +10,10 @@ const GRAPH_RADIUS = 165;
 const MAX_LABELLED_LINK_COUNT = 28;
 const SEVERITIES = { serving: "good", missing: "bad", refused: "bad", forming: "bad", "disk full": "bad" };
 
-const getElement = (id) => document.getElementById(id);
 const getSeverity = (state) => SEVERITIES[state] ?? "warning";
-const formatNumber = (value, digitCount = 0) =>
-  value.toLocaleString("en-US", { minimumFractionDigits: digitCount, maximumFractionDigits: digitCount });
 
 function formatByteCount(byteCount) {
   return byteCount >= 2 ** 30 ? `${formatNumber(byteCount / 2 ** 30, 1)} GiB` : `${formatNumber(byteCount / 2 ** 20)} MiB`;
-}
-
-function createElement(tag, className, ...children) {
-  const element = Object.assign(document.createElement(tag), { className });
-  element.append(...children);
-  return element;
 }
 
 function createShape(tag, attributes, ...children) {
@@ -41,6 +35,7 @@ function renderTiles({ state, nodes, scheduler, straggler_rank }) {
     ["Group", createElement("span", `state ${getSeverity(state)}`, state)],
     ["Ranks serving", `${nodes.filter((node) => node.state === "serving").length} of ${nodes.length}`],
     ["Sessions / queued", scheduler && state !== "forming" ? `${scheduler.sessions.length} / ${scheduler.queued_count}` : "–"],
+    ["KV reserved", scheduler?.kv_page_count ? `${formatNumber((100 * scheduler.reserved_page_count) / scheduler.kv_page_count)}%` : "–"],
     ["Tokens/s, total", rates.length ? formatNumber(rates.reduce((sum, rate) => sum + rate)) : "–"],
     ["Tokens/s, slowest", rates.length ? formatNumber(Math.min(...rates), 1) : "–"],
     ["Straggler", straggler_rank === null ? "none" : createElement("span", "warning", nodes[straggler_rank].name)],
@@ -96,7 +91,18 @@ function createRankRow(node, isStraggler) {
   return createElement("tr", "", ...[[node.rank], name, [state], kvCell, timeCell].map((cell) => createElement("td", "", ...cell)));
 }
 
+/** The totals are those of the leader's process. */
+function describeDrafts(scheduler) {
+  if (!scheduler?.drafted_token_total) return "";
+  const tokensPerStep = 1 + scheduler.accepted_draft_token_total / scheduler.session_step_total;
+  const acceptanceRates = scheduler.drafted_totals_by_depth
+    .filter((draftedCount) => draftedCount > 0)
+    .map((draftedCount, depth) => `${formatNumber((100 * scheduler.accepted_totals_by_depth[depth]) / draftedCount)}%`);
+  return `${formatNumber(tokensPerStep, 2)} tokens per step; drafts accepted by depth: ${acceptanceRates.join(", ")}`;
+}
+
 function renderSessions({ state, scheduler }) {
+  getElement("drafts").textContent = describeDrafts(scheduler);
   const sessions = scheduler?.sessions ?? [];
   const maxRate = Math.max(1, ...sessions.map((session) => session.tokens_per_s));
   const rows = sessions.map((session) => {
@@ -137,13 +143,24 @@ function renderStatus(status) {
   renderSessions(status);
 }
 
+function showUnreachableNode(response) {
+  const problem = `This node ${response ? `answers HTTP ${response.status}` : "does not answer"}, so the figures are out of date.`;
+  // Replacing the links at every poll would lose a click or the focus.
+  if (getElement("outage").textContent.startsWith(problem)) return;
+  showProblem(otherNodes.length ? `${problem} Open this page on` : problem);
+  getElement("outage").append(...otherNodes.flatMap(({ name, url }) => [" ", Object.assign(createElement("a", "", name), { href: url })]));
+}
+
 async function refreshStatus() {
-  const response = await fetch("v1/cluster", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
+  const response = await fetchFromActiveNode("v1/cluster", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
   const status = response?.ok ? await response.json().catch(() => null) : null;
   document.body.classList.toggle("stale", !status);
   if (status) renderStatus(status);
-  else showProblem(`This node ${response ? `answers HTTP ${response.status}` : "does not answer"}, so the figures are out of date. Every node serves this page.`);
+  else showUnreachableNode(response);
 }
 
-refreshStatus();
-setInterval(() => document.hidden || refreshStatus(), POLL_INTERVAL_MS);
+await connectToGroup();
+for (;;) {
+  if (!document.hidden) await refreshStatus();
+  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+}

@@ -3,6 +3,8 @@
 use caldera_engine::RankStatistics;
 
 const MIN_WINDOW_NS: u64 = 1_000_000_000;
+/// The straggler is cleared after this time without a step.
+const IDLE_TIMEOUT_NS: u64 = 30_000_000_000;
 /// A pause, or a step that only some ranks have reported yet, affects at most two consecutive windows.
 const CONFIRMING_WINDOW_COUNT: u32 = 3;
 /// How much slower than the median rank a straggler is.
@@ -51,6 +53,9 @@ impl StragglerDetector {
         if let Some((start_ns, start_totals)) = &self.window_start {
             let have_all_advanced =
                 totals.iter().zip(start_totals).all(|(end, start)| end.step_count > start.step_count);
+            if !have_all_advanced && now_ns - start_ns > IDLE_TIMEOUT_NS {
+                self.candidate = None;
+            }
             if now_ns - start_ns < MIN_WINDOW_NS || !have_all_advanced {
                 return;
             }
@@ -119,6 +124,9 @@ mod tests {
             detector.get_straggler_rank()
         };
         let stragglers = windows.iter().zip(1..).map(run_window).collect();
+        let mut idle_detector = StragglerDetector { window_start: detector.window_start.clone(), ..detector };
+        idle_detector.record_totals(Some(totals), 2 * IDLE_TIMEOUT_NS);
+        assert_eq!(idle_detector.get_straggler_rank(), None, "an idle group has no straggler");
         detector.record_totals(None, u64::MAX);
         assert_eq!(detector.get_straggler_rank(), None, "the end of an epoch clears the straggler");
         stragglers
