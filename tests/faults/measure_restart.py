@@ -2,6 +2,9 @@
 
 It prefills the documents of a workload, runs one greedy request on each without a fault, and then repeats those
 requests for each case. Every token must equal that of the first run. Other options go to `caldera up`.
+
+The case `external` uses a group that is already running, for example on separate machines. Run it on one of them, and
+cause the fault yourself while its streams run.
 """
 
 import argparse
@@ -67,10 +70,12 @@ class Group:
 
     def wait_for_health(self, is_healthy: bool) -> float:
         """Returns the time at which the state was seen."""
-        while self.supervisor and self.supervisor.poll() is None:
+        while not self.supervisor or self.supervisor.poll() is None:
+            status = None
             with contextlib.suppress(OSError), self.open_response("/health") as response:
-                if (response.status == 200) == is_healthy:
-                    return time.monotonic()
+                status = response.status
+            if (status == 200) == is_healthy:
+                return time.monotonic()
             time.sleep(0.01)
         raise ChildProcessError("caldera up has exited; see up.log")
 
@@ -99,7 +104,9 @@ class Group:
             time.sleep(0.2)
 
     def read_disk_thread_time_s(self) -> float:
-        tasks = [task for node in self.list_nodes() for task in Path(f"/proc/{node['pid']}/task").iterdir()]
+        """Returns the CPU time for all nodes, or for the first node of an external group."""
+        nodes = self.list_nodes()[: None if self.supervisor else 1]
+        tasks = [task for node in nodes for task in Path(f"/proc/{node['pid']}/task").iterdir()]
         disk_tasks = [task for task in tasks if (task / "comm").read_text().strip() in DISK_THREAD_NAMES]
         return sum(int((task / "schedstat").read_text().split()[0]) for task in disk_tasks) / 1e9
 
@@ -112,35 +119,39 @@ def evict_page_files(directory: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def inject_fault(group: Group, case: str, streams: list[Stream]) -> None:
+    assert group.supervisor
+    process_ids, directory = [node["pid"] for node in group.list_nodes()], group.arguments.output_directory / "data"
+    while min(len(stream.token_ids) for stream in streams) < group.arguments.tokens // 2:
+        time.sleep(0.002)
+    # No node may outlive another, or it would save its tokens at the end of the epoch.
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for process_id in process_ids[-1:] if case == "one" else [group.supervisor.pid, *process_ids]:
+            os.kill(process_id, signal_number)
+    if case == "one":
+        return
+    group.supervisor.wait()
+    while any(Path(f"/proc/{process_id}/fd/0").exists() for process_id in process_ids):
+        time.sleep(0.01)
+    time.sleep(1)
+    if case == "wiped":
+        shutil.rmtree(directory / "node-0")
+    if case == "all-cold":
+        evict_page_files(directory)
+    group.start_nodes(len(process_ids) - (case == "seven"))
+
+
 def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
-    streams, directory = [Stream(stream.body) for stream in expected], group.arguments.output_directory / "data"
-    process_ids = [node["pid"] for node in group.list_nodes()]
+    streams = [Stream(stream.body) for stream in expected]
     with ThreadPoolExecutor(1) as executor:
         reader = executor.submit(group.run_streams, streams)
-        while not reader.done() and min(len(stream.token_ids) for stream in streams) < group.arguments.tokens // 2:
-            time.sleep(0.002)
-        assert group.supervisor
-        victim_ids = process_ids[-1:] if case == "one" else [group.supervisor.pid, *process_ids]
-        # No node may outlive another, or it would save its tokens at the end of the epoch.
-        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
-            for process_id in victim_ids:
-                os.kill(process_id, signal_number)
-        if case == "one":
-            group.wait_for_health(is_healthy=False)
-        else:
-            group.supervisor.wait()
-            reader.result()
-            while any(Path(f"/proc/{process_id}/fd/0").exists() for process_id in process_ids):
-                time.sleep(0.01)
-            time.sleep(1)
-            if case == "wiped":
-                shutil.rmtree(directory / "node-0")
-            if case == "all-cold":
-                evict_page_files(directory)
-            group.start_nodes(len(process_ids) - (case == "seven"))
-        delivered_counts = [len(stream.token_ids) for stream in streams]
+        if case != "external":
+            inject_fault(group, case, streams)
+        group.wait_for_health(is_healthy=False)
         formed_at_s = group.wait_for_health(is_healthy=True)
-        reader.result() if case == "one" else group.run_streams(streams)
+        delivered_counts = [sum(time_s < formed_at_s for time_s in stream.token_times_s) for stream in streams]
+        reader.result()
+    group.run_streams(streams)
     assert [stream.token_ids for stream in streams] == [stream.token_ids for stream in expected], "tokens differ"
     delays_s = sorted(
         stream.token_times_s[count] - formed_at_s
@@ -162,36 +173,43 @@ def create_body(index: int, context_length: int, token_count: int) -> dict[str, 
     return {"prompt": prompt, "max_tokens": token_count, "temperature": 0, "ignore_eos": True, "stream": True}
 
 
+def run_without_fault(group: Group, records_path: Path) -> None:
+    lengths = [int(length) for length in group.arguments.contexts.split(",")]
+    group.run_streams([Stream(create_body(index, length, 1)) for index, length in enumerate(lengths)])
+    group.wait_until_saved()
+    streams = [Stream(create_body(index, length, group.arguments.tokens)) for index, length in enumerate(lengths)]
+    started_at_s, thread_time_s = time.monotonic(), group.read_disk_thread_time_s()
+    group.run_streams(streams)
+    duration_s, thread_time_s = time.monotonic() - started_at_s, group.read_disk_thread_time_s() - thread_time_s
+    summary = {
+        "tokens_per_s": round(group.arguments.tokens / duration_s, 1),
+        "disk_thread_cores": round(thread_time_s / duration_s, 4),
+        "disk_mb": group.sum_disk_statistic("byte_count") // 10**6,
+    }
+    print(json.dumps(summary), flush=True)
+    records = [json.dumps({"body": stream.body, "token_ids": stream.token_ids}) + "\n" for stream in streams]
+    records_path.write_text("".join(records))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/caldera")
-    parser.add_argument("--output-directory", type=Path, required=True, help="its documents are reused by a later run")
+    parser.add_argument("--output-directory", type=Path, required=True, help="a later run reuses its records")
     parser.add_argument("--port", type=int, default=8080)
     parser.add_argument("--ranks", type=int, default=8)
     parser.add_argument("--contexts", default=CONTEXT_LENGTHS, help="the prompt lengths, separated by commas")
     parser.add_argument("--tokens", type=int, default=160, help="of each reply; the fault comes after half of them")
-    parser.add_argument("--cases", nargs="*", choices=CASES, default=CASES)
+    parser.add_argument("--cases", nargs="*", choices=[*CASES, "external"], default=CASES)
     arguments, up_options = parser.parse_known_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    lengths = [int(length) for length in arguments.contexts.split(",")]
-    group = Group(arguments, up_options)
+    group, records_path = Group(arguments, up_options), arguments.output_directory / "records.jsonl"
     try:
-        group.start_nodes(arguments.ranks)
+        if "external" not in arguments.cases:
+            group.start_nodes(arguments.ranks)
         group.wait_for_health(is_healthy=True)
-        group.run_streams([Stream(create_body(index, length, 1)) for index, length in enumerate(lengths)])
-        group.wait_until_saved()
-        expected = [Stream(create_body(index, length, arguments.tokens)) for index, length in enumerate(lengths)]
-        started_at_s, thread_time_s = time.monotonic(), group.read_disk_thread_time_s()
-        group.run_streams(expected)
-        duration_s, thread_time_s = time.monotonic() - started_at_s, group.read_disk_thread_time_s() - thread_time_s
-        summary = {
-            "tokens_per_s": round(arguments.tokens / duration_s, 1),
-            "disk_thread_cores": round(thread_time_s / duration_s, 4),
-            "disk_mb": group.sum_disk_statistic("byte_count") // 10**6,
-        }
-        print(json.dumps(summary), flush=True)
-        records = [json.dumps({"body": stream.body, "token_ids": stream.token_ids}) + "\n" for stream in expected]
-        (arguments.output_directory / "records.jsonl").write_text("".join(records))
+        if not records_path.exists():
+            run_without_fault(group, records_path)
+        expected = [Stream(**json.loads(line)) for line in records_path.read_text().splitlines()]
         for case in arguments.cases:
             print(json.dumps(run_case(group, case, expected)), flush=True)
     finally:

@@ -12,7 +12,7 @@ const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The interval is this many times the duration of the last save, so that few submissions wait behind one.
-const INTERVAL_PER_DURATION: u32 = 20;
+const INTERVAL_PER_DURATION: u32 = 5;
 
 impl Leader {
     pub(super) fn save_tokens_if_due(&mut self) {
