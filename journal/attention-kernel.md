@@ -252,13 +252,62 @@ Mean microseconds per thread, from time stamps in a modified build. Planning tak
 - I expected unequal threads to explain the slowest rank. Weighting them did not move it, probably because all three of
   its threads are slow.
 
-## Remaining gap
+## Open after the third round
 
-- With 16 heads of size 128 at 64,000 tokens, the kernel reaches 57% to 60% of the roofline, against a target of 75%. It
-  has about 1.7 vector instructions per multiply-add. With 8 heads it is bound by memory, at 82% to 84%.
-- The exponential and the dot products run in separate loops. Interleaving them could use idle ports, for an estimated 10%
-  on a core that is not shared. Not built.
 - A thread is idle for about 3 us at the end of an uneven call. Running the parts of a long context first would take their
   merge off the critical path, for an estimated 1 us. Not built.
-- One span is never split, so a single context of 263 tokens takes 18 to 23 us with 16 heads of size 128.
 - NEON has the new tiles, and is tested under emulation only. Its speed is not measured.
+
+## Fourth round: what the roofline leaves
+
+### Method
+
+The old and the new crate were linked into one program, which alternated them call by call on 2 ranks of 4 threads, on two virtual
+machines with 8 Zen 5 vCPUs. Between calls it timed a loop of nothing but `vpdpwssd` on random data, which is the roofline. A ratio is the
+median of paired calls, and equal code gave 0.99 to 1.02. All cases have 16 or 8 query heads of size 128 and contexts of 16,000 to 18,000.
+
+Against that roofline, the kernel of 0.4.0 reached 56-71% with one row (53% where memory delivered only 52 GB/s), 70-72% with two or four rows,
+and 71-76% in prefill. The earlier 57-60% compared measurements taken at different moments.
+
+### Wrong guess: the instruction count is the limit
+
+The third round blamed 1.7 vector instructions per multiply-add. Loops in assembly, with everything in the L1 cache, disprove that for these
+machines. Mean nanoseconds per `vpdpwssd` on the two machines:
+
+| Tile, queries by columns | Instructions per multiply-add | First | Second |
+|---|---|---|---|
+| Multiply-adds alone | 1.00 | 0.208 | 0.178 |
+| 8 by 2 of V, separate broadcasts | 1.62 | 0.218 | 0.189 |
+| The same, half as memory operands (0.4.0) | 1.38 | 0.219 | 0.192 |
+| The same, all as memory operands | 1.12 | 0.254 | 0.238 |
+| 16 by 1 of V, which unpacks each value once | 1.06 | 0.244 | 0.223 |
+| 6 by 4, unpacked beforehand | 1.42 | 0.213 | 0.185 |
+
+The fewest instructions are the slowest, because each memory operand takes one of the two load ports. The dot product loops were already
+within 10% of the roofline, and no tile can gain more than 4%.
+
+### Experiments
+
+| Experiment | Ratio | Kept |
+|---|---|---|
+| Memory operands for every fourth query instead of every second | 0.95-1.00 | Yes |
+| No memory operands | 0.96-1.00 | No |
+| Blocks with part of the query heads when threads outnumber spans: one context of 200 on 4 threads; of 260 on 28 Zen 3 threads | 0.50-0.69; 0.43 | Yes |
+| One cursor that prefetches the next span into L2 at an even rate from all loops | 1.01-1.11, and 1.19-1.28 for short contexts; 0.83-0.99 for long ones at head size 32 | No |
+| The present prefetch into L2 instead of L1 | 0.98-1.05 | No |
+| A second, near prefetch of the tile's own keys; of its values | 0.97-1.00, and 0.93 with 8 heads; 0.97-1.04 | No |
+| A constant head size | 0.97-1.00 | No |
+| No prefetch | 1.5-1.6 with one row, 1.09-1.13 in prefill | No |
+| Every group at one address, so that no load misses: an upper bound, with wrong results | 0.78-0.92 with one row, 0.95 in prefill | |
+
+**Winograd's inner product** replaces two multiply-adds by one and two 16-bit additions, which the idle vector ports can run. It is exact modulo
+2^32. In assembly, with 6 of 8 queries in that form, the fastest tenth of the samples took 0.132 ns per product instead of 0.163, which beats the
+roofline. The mean gained only 0-4%, because these vCPUs often share a core, and its correction term would cost 6% with 16 queries. Not built. It may
+pay on a machine whose cores run one thread each.
+
+### Remaining gap
+
+The kernel now reaches 72-76% with several rows and in prefill, and up to 72% with one row, against a target of 80%. Without any cache miss it would
+reach 78%: the dot products take 1.09 times the roofline and the softmax 0.19. With one row it also needs 10 GB/s per thread, which is about what a
+thread of a busy machine gets, so both limits bind at once. Interleaving the softmax with the next tile's keys is the one untried idea. The same
+idea gained at most 2% in the matrix kernels ([matmul-streaming](matmul-streaming.md)).

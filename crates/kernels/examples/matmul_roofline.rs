@@ -9,7 +9,7 @@ use caldera_kernels::{
     ReducedProjection, ResidualUpdate, WeightType, pack_matrix,
 };
 use caldera_system::{
-    HugeBuffer, PoolOptions, ThreadPool, WaitPolicy, get_monotonic_ns, load_into_cache, split_evenly,
+    AlignedBuffer, HugeBuffer, PoolOptions, ThreadPool, WaitPolicy, get_monotonic_ns, load_into_cache, split_evenly,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -53,8 +53,8 @@ impl<const N: usize> Stopwatch<N> {
 /// The residual stream of a batch.
 struct Batch {
     rows: Vec<u32>,
-    residual: Vec<f32>,
-    sums: Vec<i64>,
+    residual: AlignedBuffer<f32>,
+    sums: AlignedBuffer<i64>,
     failures: Vec<i64>,
     quanta: Vec<f32>,
     failed: Vec<bool>,
@@ -64,10 +64,12 @@ struct Batch {
 
 impl Batch {
     fn new(row_count: usize, width: usize, forms: ActivationForms) -> Self {
+        let mut residual = AlignedBuffer::new(row_count * width);
+        (0..).zip(&mut *residual).for_each(|(index, value)| *value = (index % 13) as f32 - 6.0);
         Self {
             rows: (0..row_count as u32).collect(),
-            residual: (0..row_count * width).map(|index| (index % 13) as f32 - 6.0).collect(),
-            sums: vec![0; row_count * width],
+            residual,
+            sums: AlignedBuffer::new(row_count * width),
             failures: vec![0; row_count],
             quanta: vec![0.0; row_count],
             failed: vec![false; row_count],
@@ -194,25 +196,30 @@ impl Rank<'_> {
         }
     }
 
-    /// One layer of hidden size 4096 with 128 experts of 192 channels, 8 of them active for each row.
+    /// One layer of full-width with uniform routing: experts of 192 channels, 8 of them active for each row.
     fn run_moe(&self, rank_count: usize) {
+        const HIDDEN_SIZE: usize = 7168;
+        const EXPERT_COUNT: usize = 310;
         let Self { kernels, pool, .. } = self;
-        let (gates, downs) =
-            (create_matrices(WeightType::Q4_0, 192, 4096, 256), create_matrices(WeightType::Q4_0, 4096, 192, 128));
-        let routers = create_matrices(WeightType::F32, 128, 4096, 16);
+        let (gates, downs) = (
+            create_matrices(WeightType::Q4_0, 192, HIDDEN_SIZE, 2 * EXPERT_COUNT),
+            create_matrices(WeightType::Q4_0, HIDDEN_SIZE, 192, EXPERT_COUNT),
+        );
+        let routers = create_matrices(WeightType::F32, EXPERT_COUNT, HIDDEN_SIZE, 16);
         let mut random = ChaCha8Rng::seed_from_u64(1);
         self.print_line("us: rows | residual   router    gated     down | all ranks, gated and down: GB/s, GMAC/s");
         for row_count in [1, 16, 64, 256, 1024] {
-            let mut batch = Batch::new(row_count, 4096, ActivationForms::ALL);
+            let mut batch = Batch::new(row_count, HIDDEN_SIZE, ActivationForms::ALL);
             let mut hidden = Activations::new(8 * row_count, 192, WeightType::Q4_0.get_activation_forms());
-            let (mut scores, multipliers) = (vec![0.0; row_count * 128], vec![1.0; row_count]);
+            let (mut scores, multipliers) = (vec![0.0; row_count * EXPERT_COUNT], vec![1.0; row_count]);
             let hidden_rows = Vec::from_iter(0..8 * row_count as u32);
             let (mut expert_count, mut repetition_count) = (0, 0);
             let times = self.measure::<4>(|repetition, stopwatch| {
-                let mut expert_rows = vec![Vec::new(); 128];
+                let mut expert_rows = vec![Vec::new(); EXPERT_COUNT];
                 for &row in &batch.rows {
-                    let (first, step) = (random.random_range(0..128), 2 * random.random_range(0..64) + 1);
-                    (0..8).for_each(|index| expert_rows[(first + index * step) % 128].push(row));
+                    let (first, step) =
+                        (random.random_range(0..EXPERT_COUNT), random.random_range(1..EXPERT_COUNT / 8));
+                    (0..8).for_each(|index| expert_rows[(first + index * step) % EXPERT_COUNT].push(row));
                 }
                 let mut starts = vec![0];
                 expert_rows.iter().for_each(|rows| starts.push(starts[starts.len() - 1] + rows.len()));
@@ -234,17 +241,19 @@ impl Rank<'_> {
                 };
                 stopwatch.time_operation(0, || batch.advance_residual(self));
                 let router = Projection { matrix: &routers[repetition % 16], rows: &batch.rows, output_column: 0 };
-                stopwatch
-                    .time_operation(1, || kernels.project(pool, &batch.normalized, 1, |_| router, &mut scores, 128));
-                stopwatch
-                    .time_operation(2, || kernels.project_gated(pool, &batch.normalized, 128, get_gated, &mut hidden));
+                stopwatch.time_operation(1, || {
+                    kernels.project(pool, &batch.normalized, 1, |_| router, &mut scores, EXPERT_COUNT)
+                });
+                stopwatch.time_operation(2, || {
+                    kernels.project_gated(pool, &batch.normalized, EXPERT_COUNT, get_gated, &mut hidden)
+                });
                 stopwatch.time_operation(3, || {
-                    kernels.project_reduced(pool, &hidden, 128, get_down, &mut batch.sums, &mut batch.failures)
+                    kernels.project_reduced(pool, &hidden, EXPERT_COUNT, get_down, &mut batch.sums, &mut batch.failures)
                 });
             });
             let rate = (3 * rank_count) as f64 / (times[2] + times[3]) / 1e3;
             let gb_per_s = rate * (expert_count * downs[0].get_bytes().len() / repetition_count) as f64;
-            let gmac_per_s = rate * (8 * row_count * 192 * 4096) as f64;
+            let gmac_per_s = rate * (8 * row_count * 192 * HIDDEN_SIZE) as f64;
             let columns = times.map(|time| format!("{time:8.1}")).join(" ");
             self.print_line(&format!("{row_count:8} | {columns} | {gb_per_s:6.0} {gmac_per_s:6.0}"));
         }

@@ -1,0 +1,86 @@
+# Matrix products at the real width
+
+## Problem
+
+On full-width, the experts' down projection read memory 15-22% more slowly than gate and up, and reached a third of the multiply-add rate in
+prefill. One rank of 28 threads read experts at 150 GB/s, where independent threads reached 260.
+
+## Method
+
+The old and the new crate were linked into one program, which alternated them call by call on one rank's share of a full-width layer, with skewed
+routing. A ratio is the median of paired calls, new over old. Equal code gave 0.98 to 1.02, and up to 1.07 in prefill. *Zen 5* is 2 ranks of 4
+threads on each of two virtual machines with 8 vCPUs. *Zen 3* is one machine with 32 vCPUs and AVX2.
+
+## Roofline
+
+Nanoseconds per `vpdpbusd` in assembly loops with everything in the L1 cache, on Zen 5 (mean of 8 busy vCPUs):
+
+| Loop | Time | Share of the first row | The kernel in prefill |
+|---|---|---|---|
+| Multiply-adds alone | 0.184 | 100% | |
+| Q4_0, 6 rows: 8 multiply-adds, a conversion and two float products for each block | 0.269 | 68% | 64-68% for Q, K and V; 57-63% for gate and up |
+| The same with slices of one block, which also rounds each block | 0.315 | 58% | 26-34% before, 37-45% now |
+
+The specification fixes those float operations, and they use the same two ports as the multiply-adds. In decode the limit is memory: gate and up read
+as fast as a plain sequential read (61-79 GB/s on those machines, at times 125).
+
+## Changes
+
+The first two were made together, and are told apart by the kernel that each affects. Their Zen 3 figures also include the next rows up to
+the alignment, except the pieces of 2 us. Later rows are relative to the rows above them.
+
+| Change | Case | Zen 5 | Zen 3, 8 ranks of 4 threads | Zen 3, 1 rank of 28 |
+|---|---|---|---|---|
+| Panels are prefetched in sections of 32 KiB instead of a whole panel (126 KiB) ahead | Gate and up, 16 rows | 0.94-1.01 | 0.88 | 0.76 |
+| | The same, 1,024 rows | 0.97-1.02 | 0.96 | 0.98 |
+| Threads share stripes of the down projection, job by job, and prefetch its inputs and sums. Jobs are no longer cut into batches of 256 | Down, 1 row | 0.86 | 0.83 | 0.80 |
+| | 16 rows | 0.95-0.97 | 1.01 | 1.03 |
+| | 1,024 rows | 0.74-0.88 | 0.85 | 0.97 |
+| Pieces of 5 us instead of 30 can be stolen (on Zen 3: instead of 15) | Gate and up, 1 row | 0.86 | | 0.84 |
+| | Q, K and V, 1 row | 0.87 | | 1.01 |
+| Pieces of 2 us | The same | | | 0.92 |
+| Stripes of 64 KiB instead of 32, and groups of 64 KiB instead of 16 | Down, 1 row; attention output, 1,024 rows | 0.88; 0.90 | 0.97; not run | 1.00 |
+| The 64-bit sums start at a cache line | Attention output and down, 1,024 rows | 0.85-0.89; 0.80-1.00 | | |
+| A panel's rows stay on one thread unless there are fewer panels than threads | Q, K and V, 16 rows; router, 16 rows | 0.83-0.91; 0.63-0.77 | | |
+| Barrier waiters poll a line that only the last arrival writes | One barrier | | 1.12 (0.48 us) | 0.53 (1.2 us) |
+
+With batches of 256, the last 54 of 310 experts had too few rows for the buffer of 32-bit sums, and added straight to memory. `Vec` aligns to 16
+bytes, so every vector access to the sums touched two lines, and the prefetch missed the fifth line of each panel's row.
+
+## What failed
+
+| Experiment | Result |
+|---|---|
+| Activations as memory operands for 2, 3, 4 or 6 of the 6 rows (assembly) | 1.00, 1.01, 1.05, 1.15. The load ports bind before the instruction count does |
+| Weights unpacked beforehand, or held in 16 registers while rows stream past (assembly) | 0.99-1.02 |
+| One block's float operations interleaved with the next block's multiply-adds (assembly) | 0.98-0.99 with 4 rows, 1.03-1.05 with 6 |
+| No overflow check for each contribution (assembly; an upper bound for checking a bound instead) | 0.96 |
+| Huge pages for activations and sums | No gain |
+| Stripes of 16 KiB | 1.08-1.17 against 32 KiB |
+| Sections of 8 KiB | Up to 1.10 in prefill |
+| Chunks of 24 rows for float matrices | 1.15-1.40 for a router with 32 rows, which was then read twice |
+| The driver polls all workers' completion lines at once | 1.00 on 28 threads, 1.11 on 4. A fork-join takes 1.2 us on 28 threads, so a tree by cache domain has little to gain |
+
+## The router
+
+Every rank reads the whole F32 router, 8.9 MB per layer: a fifth of its bytes for one session, and 3% for 16.
+
+The plan was a cheap first pass with a proven error bound, followed by exact products for the experts that might be among the top 8. A NumPy simulation
+with full-width's router shows why it was not built. The bound is Cauchy-Schwarz on the rounding errors, plus the rounding of 7,168 float additions.
+
+| First pass | Greatest error | Bound | Candidates of 310 | Bytes against F32: 1 row | 4 rows | 16 rows |
+|---|---|---|---|---|---|---|
+| 8-bit weights and inputs | 0.057 | 0.98 | 135 | 70% | 113% | 126% |
+| 8-bit weights, exact inputs | 0.038 | 0.51 | 45 | 41% | 70% | 107% |
+| F16 weights | 0.002 | 0.09 | 11 | 54% | 63% | 86% |
+
+**Wrong guess: the bound is close to the error.** It is larger by about the square root of the width. The exact pass is also one chain of 7,168
+dependent additions, an estimated 10 us per row, where 28 threads read the whole router in 40.
+
+Trained routers offer something better. They are usually BF16, and GGUF only widens them. Such a router is narrowed again at load, which changes no bit:
+
+| Rows | 1 | 4 | 16 | 32 | 128 |
+|---|---|---|---|---|---|
+| Time against 0.4.0, Zen 5, including the sections above | 0.37-0.40 | 0.39-0.46 | 0.53-0.58 | 0.70-0.73 | 0.75-0.87 |
+
+The generated models have true F32 routers, so no figure of theirs includes this gain.
