@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::NodeSet;
 
 use super::page_pool::PagePool;
 use crate::api::{CacheScope, Generation, OwnerId, RequestTag};
@@ -40,8 +41,8 @@ pub struct BlockTable {
     matched_count: usize,
     /// `pages` can grow to this length.
     pub reserved_page_count: usize,
-    /// Set when a page is shared that some node lacks.
-    pub needs_transfer: bool,
+    /// Includes every node that lacks one of `pages`.
+    pub missing_nodes: NodeSet,
 }
 
 impl BlockTable {
@@ -55,7 +56,7 @@ impl BlockTable {
             computed_count: 0,
             matched_count: 0,
             reserved_page_count: 0,
-            needs_transfer: false,
+            missing_nodes: NodeSet::EMPTY,
         };
         table.extend_hash_chain(token_ids);
         table
@@ -125,7 +126,7 @@ impl BlockTable {
     fn share_page(&mut self, pool: &mut PagePool, page_index: usize, page: PageId, token_ids: &[u32]) {
         pool.acquire_page(page);
         pool.record_content(page, self.hash_chain[page_index], &token_ids[get_page_positions(page_index)]);
-        self.needs_transfer |= !pool.get_missing_nodes(page).is_empty();
+        self.missing_nodes = self.missing_nodes | pool.get_missing_nodes(page);
         match self.pages.get_mut(page_index) {
             Some(own_page) => pool.release_page(std::mem::replace(own_page, page), false),
             None => self.pages.push(page),
@@ -184,6 +185,6 @@ impl BlockTable {
         }
         let is_reused = 2 * self.matched_count > self.computed_count;
         self.pages.drain(..).for_each(|page| pool.release_page(page, is_reused));
-        (self.computed_count, self.matched_count, self.reserved_page_count, self.needs_transfer) = (0, 0, 0, false);
+        (self.computed_count, self.matched_count, self.reserved_page_count, self.missing_nodes) = Default::default();
     }
 }

@@ -52,6 +52,8 @@ struct Load {
 pub struct DiskCatalog {
     kv_holders: Vec<NodeSet>,
     disk_nodes: NodeSet,
+    /// The members that take no part in steps, so they neither read nor receive pages.
+    excluded_nodes: NodeSet,
     /// By KV head, the nodes that have a file.
     files: HashMap<PageLocator, Vec<NodeSet>>,
     /// The requests that retained a page at the start of the epoch.
@@ -95,6 +97,12 @@ impl DiskCatalog {
         catalog
     }
 
+    /// The loads in progress end, and start again with the other participants.
+    pub fn set_excluded_nodes(&mut self, excluded_nodes: NodeSet) {
+        self.excluded_nodes = excluded_nodes;
+        self.loads.values_mut().for_each(|load| load.end_index = load.loaded_count);
+    }
+
     fn apply_change(&mut self, node: NodeId, FileChange { locator, kv_head, is_stored }: FileChange) {
         let holders = self.files.entry(locator).or_insert_with(|| vec![NodeSet::EMPTY; self.kv_holders.len()]);
         if let Some(nodes) = holders.get_mut(usize::from(kv_head)) {
@@ -108,7 +116,7 @@ impl DiskCatalog {
     /// Returns the nodes with a file of each KV head, if every head has one that may be read.
     fn find_sources(&self, hash: &PageHash) -> Option<impl Iterator<Item = NodeSet>> {
         let holders = (!self.files.is_empty()).then(|| self.files.get(&PageLocator::from_hash(hash)))??;
-        let sources = holders.iter().map(|&nodes| nodes - self.suspended_nodes);
+        let sources = holders.iter().map(|&nodes| nodes - self.suspended_nodes - self.excluded_nodes);
         sources.clone().all(|nodes| !nodes.is_empty()).then_some(sources)
     }
 
@@ -148,6 +156,7 @@ impl DiskCatalog {
     fn plan_reads(&self, hash: &PageHash, page_index: usize) -> Option<Vec<HeadRead>> {
         let mut reads = Vec::new();
         for ((kv_head, sources), &holders) in (0..).zip(self.find_sources(hash)?).zip(&self.kv_holders) {
+            let holders = holders - self.excluded_nodes;
             let shared_source = sources.iter().nth(page_index % sources.len()).expect("a source exists");
             for source in sources {
                 let own_target = holders & NodeSet::from_node(source);
@@ -162,7 +171,7 @@ impl DiskCatalog {
     fn list_backup_routes(&self) -> impl Iterator<Item = (KvHead, NodeId, NodeId)> {
         (0..).zip(&self.kv_holders).filter(|(_, holders)| holders.len() == 1).filter_map(|(kv_head, holders)| {
             let source = holders.first()?;
-            let targets = self.disk_nodes.without(source);
+            let targets = self.disk_nodes.without(source) - self.excluded_nodes;
             Some((kv_head, source, targets.iter().find(|&node| node > source).or(targets.first())?))
         })
     }
@@ -230,7 +239,7 @@ impl BlockManager {
         );
     }
 
-    /// `reports` must have one entry for each node of the epoch, or no load advances.
+    /// `reports` must have one entry for each participant, or no load advances.
     pub fn apply_disk_reports(&mut self, reports: &[(NodeId, DiskReport)]) {
         let (disks, now_ns) = (&mut self.disks, self.pool.now_ns as u64);
         disks.is_writing = reports.iter().any(|(_, report)| report.is_writing);
@@ -251,7 +260,7 @@ impl BlockManager {
             let (_, report) = reports.iter().find(|(reporter, _)| *reporter == node)?;
             report.loaded_counts.iter().find(|(id, _)| *id == load.id).map(|&(_, count)| count.min(load.pages.len()))
         };
-        let holders = disks.kv_holders.iter().fold(NodeSet::EMPTY, |sum, &nodes| sum | nodes);
+        let holders = disks.kv_holders.iter().fold(NodeSet::EMPTY, |sum, &nodes| sum | nodes) - disks.excluded_nodes;
         for load in disks.loads.values_mut() {
             let loaded_count = holders.iter().map(|node| find_loaded_count(node, load).unwrap_or(0)).min().unwrap_or(0);
             if loaded_count > load.loaded_count {

@@ -1,7 +1,7 @@
 //! Erases the KV of a deleted request: the cached pages that no other saved request contains, and every token slot that
 //! no request can read.
 //!
-//! Such stale slots are in free pages, after the last token of a page that was reused or copied, and in a recovered page
+//! Such stale slots are in free pages, after the last token of a page that was reused or copied, and in a page
 //! on the nodes that lack it. Their owner is not tracked, so all of them are erased.
 
 use std::collections::{HashMap, HashSet};
@@ -42,15 +42,15 @@ impl BlockManager {
             let first_token =
                 computed_counts.get(&page).copied().unwrap_or_else(|| self.pool.count_cached_tokens(page));
             let missing_nodes = self.pool.get_missing_nodes(page);
-            if missing_nodes.is_empty() {
-                let nodes = NodeSet::from_count(MAX_RANK_COUNT);
-                (first_token < PAGE_TOKEN_COUNT).then_some(PageOperation::Erase { page, first_token, nodes })
-            } else {
-                Some(PageOperation::Erase { page, first_token: 0, nodes: missing_nodes })
-            }
+            let nodes = NodeSet::from_count(MAX_RANK_COUNT) - missing_nodes;
+            let erasures = [
+                (first_token < PAGE_TOKEN_COUNT).then_some(PageOperation::Erase { page, first_token, nodes }),
+                (!missing_nodes.is_empty()).then_some(PageOperation::Erase { page, first_token: 0, nodes: missing_nodes }),
+            ];
+            erasures.iter().any(Option::is_some).then_some(erasures)
         };
         let pages = self.erasure_queue.extract_if(.., |page| !pinned_pages.contains(page));
-        let erasures: Vec<_> = pages.filter_map(plan_erasure).take(self.max_transfer_count).collect();
+        let erasures: Vec<_> = pages.filter_map(plan_erasure).take(self.max_transfer_count).flatten().flatten().collect();
         self.pool.operations.extend(erasures);
     }
 }

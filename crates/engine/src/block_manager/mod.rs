@@ -8,6 +8,7 @@ mod erasure;
 mod eviction;
 mod page_pool;
 mod recovery;
+mod replication;
 mod retention;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,9 +23,11 @@ pub use self::disk::GroupDisks;
 pub use self::eviction::{EvictionQueue, PageUse};
 use self::page_pool::PagePool;
 pub use self::recovery::{RecoveredPage, ReportedPage, merge_reports};
+pub use self::replication::GroupReplicas;
+use self::replication::Replication;
 pub use self::retention::RetentionIndex;
 use crate::api::{Generation, GenerationId, RequestTag};
-use crate::plan::{PageHash, PageId, PageOperation, PageTransfer};
+use crate::plan::{PageHash, PageId, PageOperation};
 
 /// The KV memory of a group at the start of an epoch.
 #[derive(Clone)]
@@ -33,9 +36,10 @@ pub struct GroupMemory {
     pub page_count: usize,
     /// No rank has written this page or a later one.
     pub unused_start: usize,
-    /// The most pages that one step copies between replicas, and the most stale pages that it erases.
+    /// The most pages that one step copies for sequences that wait for them, and the most stale pages that it erases.
     pub max_transfer_count: usize,
     pub recovered_pages: Vec<RecoveredPage>,
+    pub replicas: GroupReplicas,
     pub disks: GroupDisks,
 }
 
@@ -46,8 +50,7 @@ pub struct BlockManager {
     tables: BTreeMap<GenerationId, BlockTable>,
     /// Pages that an erasure still has to check for stale KV.
     erasure_queue: BTreeSet<PageId>,
-    /// The pages that the step in progress copies to the nodes that lack them.
-    transferred_pages: BTreeSet<PageId>,
+    replication: Replication,
     max_transfer_count: usize,
 }
 
@@ -61,7 +64,7 @@ impl BlockManager {
             disks: DiskCatalog::new(&memory.disks, memory.recovered_pages.iter().map(|page| page.identity.hash)),
             tables: BTreeMap::new(),
             erasure_queue: BTreeSet::new(),
-            transferred_pages: BTreeSet::new(),
+            replication: Replication::new(&memory.replicas),
             max_transfer_count: memory.max_transfer_count,
         }
     }
@@ -154,7 +157,10 @@ impl BlockManager {
             && !self.disks.is_loading(id)
         {
             // If the allocation evicts `source`, the page is reused with its content.
+            let missing_nodes = pool.get_missing_nodes(source);
             let target = pool.allocate_page();
+            pool.set_missing_nodes(target, missing_nodes);
+            table.missing_nodes = table.missing_nodes | missing_nodes;
             pool.operations.extend((source != target).then_some(PageOperation::Copy { source, target }));
             if self.erasure_queue.contains(&source) {
                 self.erasure_queue.insert(target);
@@ -165,14 +171,20 @@ impl BlockManager {
         table.computed_count
     }
 
-    /// Returns the pages of the positions before `end_position`, which must be reserved.
+    /// Returns the pages of the positions before `end_position`, which must be reserved. The participants write
+    /// the unsealed ones, so the other members lack those from now on.
     pub fn allocate_slots(&mut self, id: GenerationId, end_position: usize) -> &[PageId] {
+        let excluded_nodes = self.replication.get_excluded_nodes();
         let (table, pool) = self.get_table_and_pool(id);
         let page_count = end_position.div_ceil(PAGE_TOKEN_COUNT);
         assert!(page_count <= table.reserved_page_count, "{page_count} pages exceed {}", table.reserved_page_count);
         while table.pages.len() < page_count {
             table.pages.push(pool.allocate_page());
         }
+        for &page in &table.pages[table.get_sealed_count()..] {
+            pool.set_missing_nodes(page, pool.get_missing_nodes(page) | excluded_nodes);
+        }
+        table.missing_nodes = table.missing_nodes | excluded_nodes;
         &table.pages[..page_count]
     }
 
@@ -182,39 +194,9 @@ impl BlockManager {
         table.commit_tokens(pool, token_ids, computed_count);
     }
 
-    /// Returns whether every node has the sequence's pages, once the planned transfers are done.
+    /// Returns whether the participants can read the sequence's pages, once the planned transfers are done.
     pub fn is_ready(&self, id: GenerationId) -> bool {
-        !self.tables[&id].needs_transfer && !self.is_loading(id)
-    }
-
-    /// Restores the pages of the shortest sequences first, so that most streams resume early.
-    pub fn plan_transfers(&mut self) -> Vec<PageTransfer> {
-        let mut tables: Vec<_> = self.tables.values_mut().filter(|table| table.needs_transfer).collect();
-        tables.sort_by_key(|table| table.pages.len());
-        let mut transfers = Vec::new();
-        for table in tables {
-            table.needs_transfer = false;
-            for &page in &table.pages {
-                let missing_nodes = self.pool.get_missing_nodes(page);
-                if missing_nodes.is_empty() || self.transferred_pages.contains(&page) {
-                    continue;
-                }
-                if transfers.len() == self.max_transfer_count {
-                    table.needs_transfer = true;
-                    break;
-                }
-                self.transferred_pages.insert(page);
-                transfers.push(PageTransfer { page, missing_nodes });
-            }
-        }
-        transfers
-    }
-
-    /// Records that the step with the planned transfers has completed.
-    pub fn commit_transfers(&mut self) {
-        for page in std::mem::take(&mut self.transferred_pages) {
-            self.pool.set_missing_nodes(page, Default::default());
-        }
+        self.replication.can_attend(self.get_missing_nodes(id)) && !self.is_loading(id)
     }
 
     /// Returns the operations for the next plan. It must follow that plan's allocations. `chunk_id` names the sequence

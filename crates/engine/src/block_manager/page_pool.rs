@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
-use caldera_system::NodeSet;
+use caldera_system::{MAX_RANK_COUNT, NodeSet};
 
 use super::eviction::{EvictionQueue, PageUse};
 use super::recovery::RecoveredPage;
@@ -26,8 +26,6 @@ struct CacheEntry {
     child_count: u32,
     /// `None` for a page of an earlier epoch, until it is used.
     content: Option<PageContent>,
-    /// The nodes that store its KV heads and lack this page.
-    missing_nodes: NodeSet,
     page_use: PageUse,
 }
 
@@ -46,6 +44,8 @@ impl CacheEntry {
 struct Page {
     reference_count: u32,
     entry: Option<CacheEntry>,
+    /// The members that lack this page.
+    missing_nodes: NodeSet,
 }
 
 /// A page is free, referenced by running sequences, or idle (cached and unreferenced).
@@ -54,6 +54,9 @@ pub struct PagePool {
     /// Ordered, so that a prompt gets consecutive pages and memory is committed from the start of the cache.
     free_pages: BTreeSet<PageId>,
     idle_count: usize,
+    /// The pages that some member lacks, and their number for each node.
+    incomplete_pages: BTreeSet<PageId>,
+    missing_counts: [usize; MAX_RANK_COUNT],
     pages_by_hash: HashMap<PageHash, PageId>,
     /// Ordered, so that the longest partial match is a neighbour of the searched tokens.
     pages_by_content: BTreeMap<PageContent, PageId>,
@@ -72,6 +75,8 @@ impl PagePool {
             pages: (0..page_count).map(|_| Page::default()).collect(),
             free_pages: (0..page_count as PageId).collect(),
             idle_count: recovered_pages.len(),
+            incomplete_pages: BTreeSet::new(),
+            missing_counts: [0; _],
             pages_by_hash: HashMap::new(),
             pages_by_content: BTreeMap::new(),
             eviction_queue: EvictionQueue::default(),
@@ -83,10 +88,8 @@ impl PagePool {
         for RecoveredPage { page, identity, missing_nodes, request_tags, idle_ns } in recovered_pages {
             pool.free_pages.remove(page);
             pool.insert_entry(*page, *identity, None);
-            pool.update_page(*page, |_, entry| {
-                entry.missing_nodes = *missing_nodes;
-                entry.page_use.last_use_ns -= *idle_ns as i64;
-            });
+            pool.set_missing_nodes(*page, *missing_nodes);
+            pool.update_page(*page, |_, entry| entry.page_use.last_use_ns -= *idle_ns as i64);
             request_tags.iter().for_each(|&request_tag| pool.retention.retain_page(request_tag, *page, None));
         }
         pool
@@ -123,11 +126,26 @@ impl PagePool {
     }
 
     pub fn get_missing_nodes(&self, page: PageId) -> NodeSet {
-        self.find_entry(page).map_or(NodeSet::EMPTY, |entry| entry.missing_nodes)
+        self.pages.get(page as usize).map_or(NodeSet::EMPTY, |page| page.missing_nodes)
     }
 
     pub fn set_missing_nodes(&mut self, page: PageId, missing_nodes: NodeSet) {
-        self.update_page(page, |_, entry| entry.missing_nodes = missing_nodes);
+        let previous_nodes = std::mem::replace(&mut self.pages[page as usize].missing_nodes, missing_nodes);
+        previous_nodes.iter().for_each(|node| self.missing_counts[node] -= 1);
+        missing_nodes.iter().for_each(|node| self.missing_counts[node] += 1);
+        match missing_nodes.is_empty() {
+            true => self.incomplete_pages.remove(&page),
+            false => self.incomplete_pages.insert(page),
+        };
+    }
+
+    /// Returns the nodes that lack any page.
+    pub fn get_incomplete_nodes(&self) -> NodeSet {
+        (0..MAX_RANK_COUNT).filter(|&node| self.missing_counts[node] > 0).collect()
+    }
+
+    pub fn list_incomplete_pages(&self) -> impl ExactSizeIterator<Item = PageId> {
+        self.incomplete_pages.iter().copied()
     }
 
     /// Returns the leading token slots of `page` that the cache serves.
@@ -179,6 +197,7 @@ impl PagePool {
     }
 
     fn free_page(&mut self, page: PageId) {
+        self.set_missing_nodes(page, NodeSet::EMPTY);
         self.pages[page as usize] = Page::default();
         self.free_pages.insert(page);
         self.dirty_pages.insert(page);
@@ -192,16 +211,16 @@ impl PagePool {
         self.pages_by_hash.insert(identity.hash, page);
         self.pages_by_content.extend(content.clone().map(|content| (content, page)));
         self.eviction_queue.add_cached_page(&identity.owner);
-        let (missing_nodes, page_use) = (NodeSet::EMPTY, PageUse { last_use_ns: self.now_ns, is_reused: false });
+        let page_use = PageUse { last_use_ns: self.now_ns, is_reused: false };
         self.pages[page as usize].entry =
-            Some(CacheEntry { identity, parent, child_count: 0, content, missing_nodes, page_use });
+            Some(CacheEntry { identity, parent, child_count: 0, content, page_use });
     }
 
     /// Records that the referenced `page` holds `token_ids` after `prefix_hash`. No cached page may have its hash.
     pub fn cache_page(&mut self, page: PageId, identity: PageIdentity, prefix_hash: PageHash, token_ids: &[u32]) {
         self.insert_entry(page, identity, Some((prefix_hash, token_ids.into())));
         if self.get_entry(page).is_sealed() {
-            self.operations.push(PageOperation::Seal { page, identity });
+            self.operations.push(PageOperation::Seal { page, identity, missing_nodes: self.get_missing_nodes(page) });
         }
     }
 
@@ -222,8 +241,7 @@ impl PagePool {
         let matches = siblings.map(|((_, cached_token_ids), &page)| {
             (page, cached_token_ids.iter().zip(token_ids).take_while(|(cached, token_id)| cached == token_id).count())
         });
-        let is_usable = |&(page, length): &(PageId, usize)| length > 0 && self.get_missing_nodes(page).is_empty();
-        matches.filter(is_usable).max_by_key(|&(_, length)| length)
+        matches.filter(|&(_, length)| length > 0).max_by_key(|&(_, length)| length)
     }
 
     /// Keeps the cached `page` and its ancestors until the request is erased, or until they are evicted.
@@ -289,7 +307,7 @@ impl PagePool {
     pub fn list_sealed_pages(&self) -> Vec<(PageId, PageHash, NodeSet, Vec<RequestTag>)> {
         let describe_page = |page| {
             let entry = self.find_entry(page).filter(|entry| entry.is_sealed())?;
-            Some((page, entry.identity.hash, entry.missing_nodes, self.retention.list_requests(page).collect()))
+            Some((page, entry.identity.hash, self.get_missing_nodes(page), self.retention.list_requests(page).collect()))
         };
         (0..self.pages.len() as PageId).filter_map(describe_page).collect()
     }

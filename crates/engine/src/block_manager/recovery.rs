@@ -1,6 +1,7 @@
 //! Builds the prefix cache of a new epoch from the page tables of its nodes.
 //!
-//! The tables may differ by the operations of the last plan, and a restarted node's table is empty.
+//! The tables may differ by the operations of the last plan, a restarted node's table is empty, and that of a
+//! returning node is from an earlier epoch.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -51,14 +52,22 @@ pub fn merge_reports<'a>(
 ) -> Vec<RecoveredPage> {
     let mut known_pages = collect_known_pages(reports);
     let hashes = list_parents_first(&known_pages);
+    // A returning node may have another hash in a page that the others have reused. The larger number of nodes wins.
+    let mut max_holder_counts = HashMap::new();
+    for (&page, nodes) in known_pages.values().flat_map(|known_page| &known_page.holders) {
+        max_holder_counts.entry(page).and_modify(|count| *count = nodes.len().max(*count)).or_insert(nodes.len());
+    }
     let mut taken_pages = HashSet::new();
     for hash in &hashes {
         let KnownPage { identity, holders, .. } = &known_pages[hash];
         let has_parent = identity.parent_hash.is_none_or(|parent| known_pages[&parent].recovered_page.is_some());
-        let recovered_page = holders.iter().map(|(&page, &nodes)| (page, nodes)).find(|&(page, nodes)| {
+        let candidates = holders.iter().map(|(&page, &nodes)| (page, nodes)).filter(|&(page, nodes)| {
             let is_complete = kv_holders.iter().all(|&holders| !(holders & nodes).is_empty());
-            has_parent && is_complete && (page as usize) < page_count && taken_pages.insert(page)
+            let is_available = nodes.len() == max_holder_counts[&page] && !taken_pages.contains(&page);
+            has_parent && is_complete && is_available && (page as usize) < page_count
         });
+        let recovered_page = candidates.max_by_key(|(_, nodes)| nodes.len());
+        taken_pages.extend(recovered_page.map(|(page, _)| page));
         known_pages.get_mut(hash).expect("the hash is known").recovered_page = recovered_page;
     }
 

@@ -1,0 +1,127 @@
+//! Which nodes lack which pages, and the transfers that complete them.
+//!
+//! A node lacks the pages that were written while it was absent, or excluded from steps. It never reads such a page, and
+//! a sequence runs as long as other replicas have its pages. Invariant: for every page and KV head, a participant has it.
+
+use std::collections::BTreeSet;
+
+use caldera_model::ReplicaSet;
+use caldera_system::{NodeId, NodeSet};
+
+use super::BlockManager;
+use crate::api::GenerationId;
+use crate::plan::{PageId, PageTransfer};
+
+/// The nodes of an epoch, as far as they concern pages.
+#[derive(Clone)]
+pub struct GroupReplicas {
+    pub members: NodeSet,
+    pub replica_sets: Vec<ReplicaSet>,
+    /// The most pages that one step copies while no sequence waits for them.
+    pub background_transfer_count: usize,
+}
+
+pub(super) struct Replication {
+    group: GroupReplicas,
+    /// The members that compute.
+    participants: NodeSet,
+    /// The pages that the step in progress copies to the participants that lack them.
+    transferred_pages: BTreeSet<PageId>,
+}
+
+impl Replication {
+    pub fn new(group: &GroupReplicas) -> Self {
+        Self { group: group.clone(), participants: group.members, transferred_pages: BTreeSet::new() }
+    }
+
+    pub fn get_excluded_nodes(&self) -> NodeSet {
+        self.group.members - self.participants
+    }
+
+    /// Returns whether the participants can compute every query head on pages that `missing_nodes` lack.
+    pub fn can_attend(&self, missing_nodes: NodeSet) -> bool {
+        let available_nodes = self.participants - missing_nodes;
+        self.group.replica_sets.iter().all(|set| !set.select_widest_split(available_nodes).is_empty())
+    }
+}
+
+impl BlockManager {
+    /// Returns whether the other members can compute the query heads of `node` on every page.
+    pub fn can_exclude_node(&self, node: NodeId) -> bool {
+        let GroupReplicas { members, replica_sets, .. } = &self.replication.group;
+        let available_nodes = members.without(node) - self.pool.get_incomplete_nodes();
+        let mut sets = replica_sets.iter().filter(|set| set.nodes.contains(node));
+        sets.all(|set| !set.select_widest_split(available_nodes).is_empty())
+    }
+
+    /// The other members must satisfy `can_exclude_node`. No chunk may be in progress.
+    pub fn set_participants(&mut self, participants: NodeSet) {
+        self.replication.participants = participants;
+        self.disks.set_excluded_nodes(self.replication.get_excluded_nodes());
+    }
+
+    /// Returns the nodes that lack a page of the sequence, once the planned transfers are done.
+    pub fn get_missing_nodes(&self, id: GenerationId) -> NodeSet {
+        self.tables[&id].missing_nodes
+    }
+
+    /// Returns the number of pages that some member lacks.
+    pub fn count_incomplete_pages(&self) -> usize {
+        self.pool.list_incomplete_pages().len()
+    }
+
+    /// Copies the pages of the sequences that wait for them first, then those of the other running sequences, and then
+    /// idle pages. Shorter sequences precede longer ones, so that most are complete early.
+    pub fn plan_transfers(&mut self) -> Vec<PageTransfer> {
+        let Self { pool, tables, replication, .. } = self;
+        let mut tables: Vec<_> = tables.values_mut().filter(|table| !table.missing_nodes.is_empty()).collect();
+        for table in &mut tables {
+            let missing_nodes = table.pages.iter().map(|&page| pool.get_missing_nodes(page));
+            table.missing_nodes = missing_nodes.fold(NodeSet::EMPTY, |union, nodes| union | nodes);
+        }
+        let participants = replication.participants;
+        if (pool.get_incomplete_nodes() & participants).is_empty() {
+            return Vec::new();
+        }
+        tables.sort_by_key(|table| (replication.can_attend(table.missing_nodes), table.pages.len()));
+        let mut transfers = Vec::new();
+        // Returns false if the limit is reached before the last page.
+        let mut add_pages = |replication: &mut Replication, pages: &mut dyn Iterator<Item = PageId>, limit: usize| {
+            for page in pages {
+                let missing_nodes = pool.get_missing_nodes(page);
+                if (missing_nodes & participants).is_empty() || replication.transferred_pages.contains(&page) {
+                    continue;
+                }
+                if transfers.len() >= limit {
+                    return false;
+                }
+                replication.transferred_pages.insert(page);
+                transfers.push(PageTransfer { page, missing_nodes });
+            }
+            true
+        };
+        let background_count = replication.group.background_transfer_count;
+        for table in tables {
+            let limit = if replication.can_attend(table.missing_nodes) { background_count } else { self.max_transfer_count };
+            if add_pages(replication, &mut table.pages.iter().copied(), limit) {
+                table.missing_nodes = table.missing_nodes - participants;
+            }
+        }
+        add_pages(replication, &mut pool.list_incomplete_pages(), background_count);
+        transfers
+    }
+
+    /// Records that the step with the planned transfers has completed.
+    pub fn commit_transfers(&mut self) {
+        for page in std::mem::take(&mut self.replication.transferred_pages) {
+            self.pool.set_missing_nodes(page, self.pool.get_missing_nodes(page) - self.replication.participants);
+        }
+    }
+
+    /// Records that the step with the planned transfers was abandoned, so that they may not have happened.
+    pub fn abort_transfers(&mut self) {
+        self.replication.transferred_pages.clear();
+        let incomplete_nodes = self.pool.get_incomplete_nodes();
+        self.tables.values_mut().for_each(|table| table.missing_nodes = incomplete_nodes);
+    }
+}
