@@ -17,6 +17,6 @@ pub use config::{
     normalize_name,
 };
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
-pub use node::{ModelInfo, Node, NodeOptions, NodePlan, open_draft_model};
+pub use node::{MemoryDemand, MemoryPlan, ModelInfo, Node, NodeOptions, NodePlan, open_draft_model};
 pub use settings::{ByteSize, Settings, WaitMode};
 pub use status::*;

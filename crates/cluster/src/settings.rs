@@ -114,6 +114,9 @@ define_settings! {
     /// 1 lets the other nodes serve while one is down. Must be equal on all nodes. Default: 0, so that no request is
     /// acknowledged unless every node has saved it. See journal/reduced-groups.md.
     max_missing_nodes: usize,
+    /// Copies of other nodes' weights, with which the group balances its load and can do without one node. Default: true
+    /// with `max_missing_nodes = 1`, and otherwise if they leave enough KV memory. See journal/standby-copies.md.
+    standby_copies: bool,
     /// Time from the end of a request to its erasure.
     request_retention_s: u64,
     /// Time for which a stream stays open without a group.

@@ -16,10 +16,12 @@ pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
 pub use draft::{DraftModelOptions, MAX_DRAFT_COUNT};
 pub use kv_disk::{KvDisk, KvDiskOptions};
-pub use monitor::{DiskStatistics, RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics};
+pub use monitor::{
+    DiskStatistics, RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics, StandbyStatistics,
+};
 pub use queue::WaitingSet;
 pub use rank::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
-pub use rank::{EpochError, LoadError, Rank, RankOptions};
+pub use rank::{EpochError, LoadError, Rank, RankOptions, StandbyLoader};
 pub use reference::Reference;
 pub use scheduler::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions};
 

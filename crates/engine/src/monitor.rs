@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use caldera_model::StepTimes;
+use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::api::GenerationId;
@@ -43,7 +44,9 @@ pub struct SchedulerStatistics {
     pub session_step_total: u64,
     /// The time by which draft models lengthened steps.
     pub draft_ns_total: u64,
-    /// Pages copied from a replica after a rank was replaced.
+    /// Pages that a member lacks, until they are copied to it.
+    pub incomplete_page_count: usize,
+    /// Pages copied to a rank that had been replaced, absent or excluded.
     pub copied_page_total: u64,
     pub preemption_total: u64,
     /// How often a prefill chunk stopped between two layers.
@@ -83,8 +86,19 @@ pub struct RankStatistics {
     pub disk: DiskStatistics,
     pub step_count: u64,
     pub times: StepTimes,
-    /// Only on rank 0.
+    pub standby: StandbyStatistics,
+    /// Only on the leader.
     pub scheduler: Option<SchedulerStatistics>,
+}
+
+/// The copies of other ranks' MLP slices and vocabulary rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StandbyStatistics {
+    /// 0 if the rank does without them.
+    pub byte_count: usize,
+    pub loaded_byte_count: usize,
+    /// The nodes for which this rank can compute, one at a time. Empty until all copies are loaded.
+    pub covered_absences: NodeSet,
 }
 
 #[derive(Default)]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use caldera_model::AttentionSplit;
+use caldera_model::{Assignment, AttentionSplit};
 pub use caldera_sampling::RowSampling;
 use caldera_sampling::{MaskError, SampledToken};
 use caldera_system::NodeSet;
@@ -29,7 +29,7 @@ pub struct PageIdentity {
 
 #[derive(Serialize, Deserialize)]
 pub enum LeaderMessage {
-    Step(StepPlan),
+    Step(Box<StepPlan>),
     /// The ranks' hidden states differed: the epoch ends and all cached KV is discarded.
     Diverged,
 }
@@ -39,6 +39,7 @@ pub enum LeaderMessage {
 pub struct StepPlan {
     /// Increases with every plan of an epoch, from 1.
     pub step_id: u64,
+    pub assignment: Assignment,
     /// The draft models erase these sequences' contexts.
     pub released_draft_ids: Vec<GenerationId>,
     pub page_operations: Vec<PageOperation>,
@@ -57,6 +58,8 @@ pub enum PageOperation {
     Seal {
         page: PageId,
         identity: PageIdentity,
+        /// These members did not compute all of its rows.
+        missing_nodes: NodeSet,
     },
     /// The sealed `page` leaves the cache, and its requests retain `parent` instead.
     Evict {
@@ -85,7 +88,7 @@ pub enum PageOperation {
     },
 }
 
-/// Restores a sealed page on the nodes that lack it from the replicas of their KV heads.
+/// Restores a page on the participants that lack it, from the other holders of their KV heads.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PageTransfer {
     pub page: PageId,
@@ -98,21 +101,21 @@ pub struct PlannedSegment {
     pub token_ids: Vec<u32>,
     pub first_position: usize,
     pub pages: Vec<PageId>,
-    /// One for each KV head. Empty if KV heads have no replicas, so that attention is split by heads.
-    pub attention_splits: Vec<AttentionSplit>,
+    pub attention_split: AttentionSplit,
     /// One for each of the last rows.
     pub sampling: Vec<RowSampling>,
     pub draft_request: Option<DraftRequest>,
 }
 
 impl StepPlan {
-    /// Returns the rank that samples each output row: the one that drafts for its sequence, or else each in turn.
+    /// Returns the rank that samples each output row: the one that drafts for its sequence, or else each participant in turn.
     pub fn list_sampling_ranks(&self, rank_count: usize) -> Vec<usize> {
         let rows = self.segments.iter().flat_map(|segment| segment.sampling.iter().map(move |_| segment));
-        let get_rank = |(segment, row): (&PlannedSegment, usize)| {
-            segment.draft_request.as_ref().map_or(row % rank_count, |request| request.node)
+        let participants: Vec<_> = self.assignment.get_participants(rank_count).iter().collect();
+        let get_rank = |(segment, &node): (&PlannedSegment, _)| {
+            segment.draft_request.as_ref().map_or(node, |request| request.node)
         };
-        rows.zip(0..).map(get_rank).collect()
+        rows.zip(participants.iter().cycle()).map(get_rank).collect()
     }
 }
 
@@ -121,8 +124,7 @@ pub struct StepReport {
     pub step_id: u64,
     pub disk: DiskReport,
     pub hidden_state_checksum: u64,
-    /// The time of the attention stages, without the waits for other ranks.
-    pub attention_ns: u64,
+    pub load: NodeLoad,
     /// The rows in which this rank saw a non-finite or out-of-range value.
     pub failed_rows: Vec<usize>,
     /// For the output rows that this rank sampled. `None` if a logit is not finite.
@@ -132,13 +134,24 @@ pub struct StepReport {
     pub draft_times: DraftTimes,
 }
 
+/// What one node spent on a step, without its waits for other nodes.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct NodeLoad {
+    pub compute_ns: u64,
+    /// The parts of `compute_ns` for the attention stages, and for the MLP stages without the router.
+    pub attention_ns: u64,
+    pub expert_ns: u64,
+    pub expert_byte_count: u64,
+    pub is_standby_loaded: bool,
+}
+
 /// What the leader learns from a step.
 #[derive(Default)]
 pub struct StepOutcome {
     pub disk_reports: Vec<(caldera_system::NodeId, DiskReport)>,
     pub segments: Vec<SegmentOutcome>,
-    /// The `attention_ns` of each rank. Empty for a step without segments.
-    pub attention_durations_ns: Vec<u64>,
+    /// By node, and all zero for one that is no participant. Empty for a step without segments.
+    pub loads: Vec<NodeLoad>,
     pub draft_times: Vec<DraftTimes>,
 }
 

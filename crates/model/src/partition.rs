@@ -133,16 +133,12 @@ pub struct Partition {
 impl Partition {
     /// Splits the model evenly, without standby copies.
     pub fn new(config: &ModelConfig, rank_count: usize) -> Result<Self, ModelError> {
-        Self::with_work_shares(config, &vec![1; rank_count])
+        Self::with_work_shares(config, &vec![1; rank_count], NodeSet::EMPTY)
     }
 
-    /// Rank `r` owns MLP slices in proportion to `work_shares[r]`.
-    pub fn with_work_shares(config: &ModelConfig, work_shares: &[usize]) -> Result<Self, ModelError> {
-        Self::with_standby_nodes(config, work_shares, NodeSet::EMPTY)
-    }
-
-    /// The ranks in `standby_nodes` also hold standby copies, which changes no other rank's share.
-    pub fn with_standby_nodes(
+    /// Rank `r` owns MLP slices in proportion to `work_shares[r]`. The ranks in `standby_nodes` also hold standby copies,
+    /// which changes no other rank's share.
+    pub fn with_work_shares(
         config: &ModelConfig,
         work_shares: &[usize],
         standby_nodes: NodeSet,
@@ -221,11 +217,6 @@ impl Partition {
     /// Returns the ranks that store `kv_head`.
     pub fn get_kv_holders(&self, kv_head: usize) -> NodeSet {
         self.shares.iter().filter(|share| share.kv_heads.contains(&kv_head)).map(|share| share.rank).collect()
-    }
-
-    pub fn get_kv_replicas(&self, kv_head: usize) -> Range<usize> {
-        let holders = self.get_kv_holders(kv_head);
-        holders.first().map_or(0..0, |first_rank| first_rank..first_rank + holders.len())
     }
 
     /// Every rank is in one set.

@@ -62,7 +62,7 @@ fn standby_copies_cover_any_absent_rank_once() {
             (2..=MAX_RANK_COUNT).flat_map(|count| (0..count).map(move |rank| (count, rank)))
         {
             let (members, work_shares) = (NodeSet::from_count(rank_count).without(absent_rank), [4, 3, 3].repeat(6));
-            let partition = Partition::with_standby_nodes(&config, &work_shares[..rank_count], members).unwrap();
+            let partition = Partition::with_work_shares(&config, &work_shares[..rank_count], members).unwrap();
             let assert_covered = |count: usize, list_ranges: &dyn Fn(&RankShare) -> Vec<Range<usize>>| {
                 let mut ranges: Vec<_> =
                     members.iter().flat_map(|rank| list_ranges(partition.get_share(rank))).collect();
@@ -88,13 +88,15 @@ fn standby_copies_cover_any_absent_rank_once() {
 
 #[test]
 fn mlp_slices_follow_the_work_shares() {
-    let partition = Partition::with_work_shares(&create_config(32, 4, 1003), &[4, 3, 4, 3, 4, 3, 8, 3]).unwrap();
+    let partition =
+        Partition::with_work_shares(&create_config(32, 4, 1003), &[4, 3, 4, 3, 4, 3, 8, 3], NodeSet::EMPTY).unwrap();
     let channels: Vec<_> = (0..8).map(|rank| partition.get_share(rank).get_ffn_channels(2048)).collect();
     assert_covered_once(2048, channels.iter().cloned());
     assert_eq!(channels.iter().map(Range::len).collect::<Vec<_>>(), [256, 192, 256, 192, 256, 192, 512, 192]);
 
     // Rounding the cumulative shares down would give every rank 6 of the 48 slices.
-    let partition = Partition::with_work_shares(&create_config(32, 4, 1003), &[4, 3].repeat(4)).unwrap();
+    let partition =
+        Partition::with_work_shares(&create_config(32, 4, 1003), &[4, 3].repeat(4), NodeSet::EMPTY).unwrap();
     let slice_counts: Vec<_> = (0..8).map(|rank| partition.get_share(rank).get_ffn_channels(1536).len() / 32).collect();
     assert_eq!(slice_counts, [7, 5].repeat(4));
 }

@@ -51,3 +51,9 @@ pub fn restrict_unpinned_threads(process_id: u32, cores: &[usize]) {
         SystemThread::list_threads(process_id).filter(|thread| thread.list_allowed_cores().len() > 1);
     unpinned_threads.for_each(|thread| thread.set_allowed_cores(cores));
 }
+
+/// Gives the calling thread, and the threads that it spawns, the lowest priority. Only Linux has one for each thread.
+pub fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::setpriority_process(None, 19);
+}

@@ -23,7 +23,7 @@ mod wait;
 
 use std::ops::Range;
 
-pub use affinity::{SystemThread, restrict_unpinned_threads};
+pub use affinity::{SystemThread, lower_thread_priority, restrict_unpinned_threads};
 pub use aligned_buffer::AlignedBuffer;
 pub use barrier::Barrier;
 pub use clock::get_monotonic_ns;

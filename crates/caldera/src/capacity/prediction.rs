@@ -2,13 +2,11 @@
 
 use anyhow::{Context, Result};
 use caldera_checkpoint::Checkpoint;
-use caldera_cluster::resources::plan_kv_memory;
-use caldera_cluster::{ByteSize, NodePlan};
+use caldera_cluster::{ByteSize, MemoryDemand, NodePlan};
 use caldera_collective::Topology;
 use caldera_engine::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::Numerics;
-use caldera_model::RankWeights;
 use serde::Serialize;
 
 use super::hardware::Hardware;
@@ -18,8 +16,6 @@ use super::step::{StepLoad, StepModel, StepParts};
 const TURN_TOKEN_COUNT: usize = 64;
 /// Starting a node process, connecting it and forming the group, without loading weights.
 const RESTART_S: f64 = 0.3;
-/// KV pages are copied, hashed and encrypted by one thread at each end.
-const KV_COPY_GB_PER_S: f64 = 1.0;
 /// The capacity table has a row for each session count up to this one, or up to twice the target's.
 const MIN_CAPACITY_ROW_COUNT: usize = 32;
 
@@ -35,7 +31,10 @@ pub struct Target {
 #[derive(Debug, Serialize)]
 pub struct RankMemory {
     pub weight_byte_count: u64,
+    /// 0 if the memory is too small for them.
+    pub standby_byte_count: u64,
     pub buffer_byte_count: u64,
+    pub kv_token_byte_count: u64,
     /// The KV of the target.
     pub kv_byte_count: u64,
     /// The default size of the KV cache.
@@ -142,15 +141,29 @@ impl<'a> Planner<'a> {
     }
 
     fn predict_memory(&self, rank: usize) -> Result<RankMemory> {
-        let share = self.steps.partition.get_share(rank);
-        let weight_byte_count = RankWeights::predict_byte_count(self.steps.checkpoint, share) as u64;
-        let buffer_byte_count = NodePlan::predict_buffer_byte_count(self.steps.get_config().hidden_size) as u64;
-        let available = ByteSize(self.steps.hardware.memory_byte_count);
-        let kv_capacity = plan_kv_memory(ByteSize(weight_byte_count + buffer_byte_count), None, available)
-            .with_context(|| format!("the model does not fit on rank {rank}"))?;
+        let buffer_byte_count = NodePlan::predict_buffer_byte_count(self.steps.get_config().hidden_size);
         let token_count = self.target.session_count * self.target.context_length.next_multiple_of(PAGE_TOKEN_COUNT);
-        let kv_byte_count = (token_count * self.steps.get_kv_token_byte_count(share)) as u64;
-        Ok(RankMemory { weight_byte_count, buffer_byte_count, kv_byte_count, kv_capacity_byte_count: kv_capacity.0 })
+        let demand = MemoryDemand {
+            checkpoint: self.steps.checkpoint,
+            work_shares: &vec![1; self.steps.partition.get_rank_count()],
+            rank,
+            kv_type: self.steps.numerics.kv_type,
+            other_byte_count: buffer_byte_count,
+            kv_memory: None,
+            available_memory: ByteSize(self.steps.hardware.memory_byte_count),
+            sharing_node_count: 1,
+            peak_token_count: NodePlan::count_peak_tokens(self.steps.get_config(), self.target.session_count),
+            standby_copies: None,
+        };
+        let plan = demand.plan_memory().with_context(|| format!("the model does not fit on rank {rank}"))?;
+        Ok(RankMemory {
+            weight_byte_count: plan.weight_byte_count as u64,
+            standby_byte_count: plan.standby_byte_count as u64,
+            buffer_byte_count: buffer_byte_count as u64,
+            kv_token_byte_count: plan.kv_token_byte_count as u64,
+            kv_byte_count: (token_count * plan.kv_token_byte_count) as u64,
+            kv_capacity_byte_count: plan.kv_byte_count as u64,
+        })
     }
 
     fn predict_step_ms(&self, load: StepLoad) -> f64 {
@@ -184,21 +197,19 @@ impl<'a> Planner<'a> {
         let restart_s = RESTART_S + find_max_gb(|rank| rank.weight_byte_count) / hardware.disk_gb_per_s;
         let all_ranks_s = restart_s + session_count as f64 * context_prefill_s;
         let mut kv_heads = 0..self.steps.get_config().kv_head_count;
-        let has_kv_replicas = kv_heads.all(|kv_head| self.steps.partition.get_kv_replicas(kv_head).len() > 1);
-        let copy_s = find_max_gb(|rank| rank.kv_byte_count) / KV_COPY_GB_PER_S.min(hardware.link.gbps / 8.0);
+        let has_kv_replicas = memory.iter().all(|rank| rank.standby_byte_count > 0)
+            || kv_heads.all(|kv_head| self.steps.partition.get_kv_holders(kv_head).len() > 1);
         // Only full pages are copied, so each session recomputes half a page on average.
         let partial_page_s =
             self.predict_prefill_s(0, context_length, context_length + session_count * PAGE_TOKEN_COUNT / 2);
-        let one_rank_s = if has_kv_replicas { restart_s + copy_s + partial_page_s } else { all_ranks_s };
+        let one_rank_s = if has_kv_replicas { restart_s + partial_page_s } else { all_ranks_s };
         RecoveryTimes { restart_s, has_kv_replicas, one_rank_s, all_ranks_s }
     }
 
     fn predict_capacity(&self, memory: &[RankMemory], session_count: usize) -> Capacity {
-        let count_kv_tokens = |(rank, memory): (usize, &RankMemory)| {
-            let token_byte_count = self.steps.get_kv_token_byte_count(self.steps.partition.get_share(rank));
-            (memory.kv_capacity_byte_count as usize).checked_div(token_byte_count)
-        };
-        let kv_token_count = memory.iter().enumerate().filter_map(count_kv_tokens).min().expect("a rank stores KV");
+        let count_kv_tokens =
+            |memory: &RankMemory| memory.kv_capacity_byte_count.checked_div(memory.kv_token_byte_count);
+        let kv_token_count = memory.iter().filter_map(count_kv_tokens).min().expect("a rank stores KV") as usize;
         let memory_page_count = kv_token_count / PAGE_TOKEN_COUNT / session_count;
         let model_context_length = self.steps.get_config().context_length;
         let model_page_count = model_context_length.div_ceil(PAGE_TOKEN_COUNT);

@@ -111,7 +111,7 @@ pub struct StepModel<'a> {
     pub checkpoint: &'a Checkpoint,
     pub partition: Partition,
     pub hardware: Hardware,
-    numerics: Numerics,
+    pub numerics: Numerics,
     all_reduces: AllReduceEstimator,
     /// One rank for each distinct combination of share sizes.
     distinct_ranks: Vec<usize>,
@@ -138,12 +138,6 @@ impl<'a> StepModel<'a> {
 
     pub fn get_config(&self) -> &ModelConfig {
         self.checkpoint.get_config()
-    }
-
-    /// Returns the KV bytes that `share` stores for one token, in all layers.
-    pub fn get_kv_token_byte_count(&self, share: &RankShare) -> usize {
-        self.get_config().get_kv_shape(self.numerics.kv_type, share.kv_heads.len()).get_page_byte_count()
-            / PAGE_TOKEN_COUNT
     }
 
     /// Returns the parts of the step on the slowest rank.

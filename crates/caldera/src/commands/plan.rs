@@ -286,12 +286,20 @@ fn print_prediction(prediction: &Prediction) {
     );
 
     let memory_rows = memory.iter().enumerate().map(|(rank, memory)| {
-        let sizes =
-            [memory.weight_byte_count, memory.buffer_byte_count, memory.kv_byte_count, memory.kv_capacity_byte_count];
-        let [weights, buffers, kv, kv_capacity] = sizes.map(format_size);
-        [rank.to_string(), weights, buffers, kv, kv_capacity]
+        let sizes = [
+            memory.weight_byte_count,
+            memory.standby_byte_count,
+            memory.buffer_byte_count,
+            memory.kv_byte_count,
+            memory.kv_capacity_byte_count,
+        ];
+        let [weights, standby, buffers, kv, kv_capacity] = sizes.map(format_size);
+        [rank.to_string(), weights, standby, buffers, kv, kv_capacity]
     });
-    println!("{}", format_table(["RANK", "WEIGHTS", "BUFFERS", "KV IN USE", "KV CAPACITY"], memory_rows));
+    println!("{}", format_table(["RANK", "WEIGHTS", "STANDBY", "BUFFERS", "KV IN USE", "KV CAPACITY"], memory_rows));
+    if memory.len() > 1 && memory.iter().any(|rank| rank.standby_byte_count == 0) {
+        println!("The memory is too small for standby copies, so every step needs every rank.\n");
+    }
 
     let parts = [
         ("norm", step.norm_ms),

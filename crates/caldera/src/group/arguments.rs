@@ -108,6 +108,9 @@ pub struct GroupArguments {
     /// 1 lets the other nodes serve while one is down [default: 0]
     #[arg(long, value_name = "0|1")]
     max_missing_nodes: Option<usize>,
+    /// Hold no copies of other ranks' weights, which halves the memory. Every step then needs every rank
+    #[arg(long)]
+    no_standby_copies: bool,
     /// Time from the end of a request to its erasure
     #[arg(long, value_name = "SECONDS")]
     request_retention_s: Option<u64>,
@@ -175,6 +178,7 @@ impl GroupArguments {
             draft_model,
             speculation: self.no_speculation.then_some(false),
             max_missing_nodes: self.max_missing_nodes,
+            standby_copies: self.no_standby_copies.then_some(false),
             request_retention_s: self.request_retention_s,
             outage_grace_s: self.outage_grace_s,
             ..Settings::default()

@@ -3,6 +3,7 @@
 mod compute_meter;
 mod draft_plan;
 mod epochs;
+mod memory_plan;
 mod observer;
 mod plan;
 mod rank_thread;
@@ -22,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::draft_plan::open_draft_model;
 use self::epochs::EpochRunner;
+pub use self::memory_plan::{MemoryDemand, MemoryPlan};
 use self::observer::Observer;
 pub use self::plan::NodePlan;
 use self::rank_thread::RankThread;

@@ -120,6 +120,7 @@ impl LocalNode for Observer {
                 |total_ns: f64| (averages.step_count > 0.0).then(|| total_ns / averages.step_count / 1e6);
             (report.compute_ms_per_step, report.wait_ms_per_step) =
                 (get_ms_per_step(averages.compute_ns), get_ms_per_step(averages.wait_ns));
+            report.covered_absences = statistics.standby.covered_absences;
             report.statistics = Some(statistics);
         }
         if let Some(store) = requests.as_ref().map(RequestService::get_store_progress) {

@@ -4,7 +4,7 @@ mod threads;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
-use caldera_checkpoint::{Checkpoint, OpenOptions};
+use caldera_checkpoint::{Checkpoint, ModelConfig, OpenOptions};
 use caldera_engine::{DraftModelOptions, Numerics, RankOptions, SchedulerOptions};
 use caldera_kernels::{Kernels, KvType, WeightType};
 use caldera_model::{Partition, RankWeights};
@@ -12,20 +12,24 @@ use caldera_system::CpuTopology;
 
 use self::threads::plan_threads;
 use super::draft_plan::plan_draft_model;
+use super::memory_plan::{MemoryDemand, MemoryPlan};
 use crate::config::ClusterConfig;
-use crate::resources::{get_available_memory, plan_kv_memory};
+use crate::resources::get_available_memory;
 use crate::settings::Settings;
 
 /// The memory besides weights and KV: the program, the tokenizer and link buffers, and the activations of the largest
 /// step and of a prefill chunk. Both are fitted to measured peaks; see journal/node-memory.md.
 const FIXED_BUFFER_BYTE_COUNT: usize = 92 << 20;
 const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 33 << 10;
+/// The longest context that counts for the KV of the peak.
+const PEAK_CONTEXT_LENGTH: usize = 1 << 16;
 
 pub struct NodePlan {
     pub settings: Settings,
     pub checkpoint: Checkpoint,
     pub rank_options: RankOptions,
     pub weight_byte_count: usize,
+    pub standby_byte_count: usize,
     pub buffer_byte_count: usize,
     /// The draft model or MTP layer, with its KV.
     pub draft_byte_count: usize,
@@ -38,7 +42,7 @@ impl NodePlan {
         let quantize = settings.quantize.as_deref().map(parse_quantized_type).transpose()?;
         let checkpoint =
             Checkpoint::open(settings.model.as_ref().context("no model is set")?, OpenOptions { quantize })?;
-        let partition = Partition::with_work_shares(checkpoint.get_config(), &work_shares)?;
+        let partition = Partition::with_work_shares(checkpoint.get_config(), &work_shares, Default::default())?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
         let buffer_byte_count = Self::predict_buffer_byte_count(checkpoint.get_config().hidden_size);
@@ -54,32 +58,57 @@ impl NodePlan {
         let spare_byte_count = (available_memory.0 as usize).saturating_sub(used_byte_count);
         let draft_model = plan_draft_model(&settings, &checkpoint, &scheduler, work_shares.len(), spare_byte_count)?;
         let draft_byte_count = draft_model.as_ref().map_or(Ok(0), DraftModelOptions::predict_byte_count)?;
-        let kv_memory = plan_kv_memory(
-            ByteSize((weight_byte_count + buffer_byte_count + draft_byte_count) as u64),
-            settings.kv_memory,
-            available_memory,
-        )?;
-
-        let pool = plan_threads(&mut settings, CpuTopology::detect(), config.nodes[rank].control.ip().is_loopback())?;
         let precision = settings.precision.as_deref().map(str::parse).transpose()?;
         let kv_type = settings.kv_type.as_deref().map(str::parse::<KvType>).transpose();
+        let numerics = Numerics::resolve(&checkpoint, precision, kv_type.map_err(|error| anyhow!("kv_type: {error}"))?);
+        let is_local = config.nodes[rank].control.ip().is_loopback();
+        let demand = MemoryDemand {
+            checkpoint: &checkpoint,
+            work_shares: &work_shares,
+            rank,
+            kv_type: numerics.kv_type,
+            other_byte_count: buffer_byte_count + draft_byte_count,
+            kv_memory: settings.kv_memory,
+            available_memory,
+            sharing_node_count: if is_local && settings.memory_limit.is_none() { work_shares.len() } else { 1 },
+            peak_token_count: Self::count_peak_tokens(checkpoint.get_config(), scheduler.peak_session_count),
+            standby_copies: settings.standby_copies.or((settings.max_missing_nodes > Some(0)).then_some(true)),
+        };
+        let memory = demand.plan_memory()?;
+
+        let pool = plan_threads(&mut settings, CpuTopology::detect(), is_local)?;
         let rank_options = RankOptions {
             rank,
             work_shares,
             kernels: settings.kernels.as_deref().map(Kernels::from_name).transpose()?.unwrap_or_else(Kernels::detect),
             pool,
-            numerics: Numerics::resolve(&checkpoint, precision, kv_type.map_err(|error| anyhow!("kv_type: {error}"))?),
-            kv_memory_byte_count: kv_memory.0.try_into()?,
+            numerics,
+            has_standby_copies: memory.has_standby_copies,
+            kv_memory_byte_count: memory.kv_byte_count,
             cache_directory: settings.cache_directory.clone(),
             scheduler,
             draft_model,
         };
-        Ok(Self { settings, checkpoint, rank_options, weight_byte_count, buffer_byte_count, draft_byte_count })
+        let MemoryPlan { weight_byte_count, standby_byte_count, .. } = memory;
+        Ok(Self {
+            settings,
+            checkpoint,
+            rank_options,
+            weight_byte_count,
+            standby_byte_count,
+            buffer_byte_count,
+            draft_byte_count,
+        })
     }
 
     /// Returns the memory that a node needs besides weights and KV.
     pub fn predict_buffer_byte_count(hidden_size: usize) -> usize {
         FIXED_BUFFER_BYTE_COUNT + hidden_size * BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL
+    }
+
+    /// Returns the KV tokens that standby copies must leave room for, unless a setting asks for them.
+    pub fn count_peak_tokens(config: &ModelConfig, peak_session_count: usize) -> usize {
+        peak_session_count * config.context_length.min(PEAK_CONTEXT_LENGTH)
     }
 
     pub fn describe(&self) -> String {
@@ -88,9 +117,15 @@ impl NodePlan {
         let drafter = self.rank_options.draft_model.as_ref().map_or_else(String::new, |draft| {
             format!(", {} to draft with {}", ByteSize(self.draft_byte_count as u64), draft.checkpoint.get_name())
         });
+        let standby = match (self.rank_options.has_standby_copies, self.settings.standby_copies) {
+            _ if rank_count == 1 => String::new(),
+            (true, _) => format!(", {} of standby copies", ByteSize(self.standby_byte_count as u64)),
+            (false, Some(false)) => ", no standby copies".to_owned(),
+            (false, _) => ", too little memory for standby copies".to_owned(),
+        };
         format!(
             "rank {rank} of {rank_count}: {} of weights, about {} of buffers, up to {} of KV, {} threads, {} kernels, \
-             {} precision, KV type {}{drafter}",
+             {} precision, KV type {}{drafter}{standby}",
             ByteSize(self.weight_byte_count as u64),
             ByteSize(self.buffer_byte_count as u64),
             ByteSize(*kv_memory_byte_count as u64),

@@ -1,16 +1,20 @@
 //! The thread that loads the rank and then drives its compute threads, one epoch at a time.
 
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use caldera_collective::Communicator;
-use caldera_engine::{EpochError, KvDisk, LoadError, Rank};
+use caldera_engine::{EpochError, KvDisk, LoadError, Rank, StandbyLoader};
 use caldera_requests::LeaderScheduler;
 use tokio::sync::oneshot;
 
 use super::observer::Observer;
 use super::plan::NodePlan;
 use crate::panic_guard::PanicGuard;
+
+/// Standby copies load with one thread for this many compute threads.
+const THREADS_PER_STANDBY_THREAD: usize = 16;
 
 struct EpochJob {
     communicator: Communicator,
@@ -33,6 +37,7 @@ impl RankThread {
         kv_disk: oneshot::Receiver<Option<KvDisk>>,
     ) -> Result<Self> {
         let ((jobs, job_receiver), (loaded_sender, loaded)) = (mpsc::channel(), oneshot::channel());
+        let standby_sender = spawn_standby_thread(Arc::clone(&plan))?;
         let run = move || {
             let _guard = PanicGuard::new();
             let record_progress = |loaded_count, total_count| observer.set_load_progress(loaded_count, total_count);
@@ -46,6 +51,7 @@ impl RankThread {
                     }
                     observer.set_rank_monitor(rank.get_monitor());
                     let _ = loaded_sender.send(Ok(()));
+                    let _ = standby_sender.send(rank.create_standby_loader());
                     job_receiver.into_iter().for_each(|job| {
                         run_job(&mut rank, job);
                         // Each epoch's link buffers take other addresses, so the heap's resident size would creep upwards.
@@ -75,6 +81,23 @@ impl RankThread {
         let _ = self.jobs.send(EpochJob { communicator, is_leader, joined, ended });
         (joined_receiver, ended_receiver)
     }
+}
+
+/// Returns the sender of the rank's loader. The rank's own thread cannot spawn this one, which would inherit its core.
+fn spawn_standby_thread(plan: Arc<NodePlan>) -> Result<mpsc::Sender<Option<StandbyLoader>>> {
+    let (sender, receiver) = mpsc::channel::<Option<StandbyLoader>>();
+    let run = move || {
+        let Ok(Some(loader)) = receiver.recv() else { return };
+        caldera_system::lower_thread_priority();
+        let (thread_count, start) =
+            (plan.rank_options.pool.thread_count.div_ceil(THREADS_PER_STANDBY_THREAD), Instant::now());
+        match loader.load_copies(&plan.checkpoint, thread_count) {
+            Ok(()) => tracing::info!(load_ms = start.elapsed().as_millis(), "the standby copies are loaded"),
+            Err(error) => tracing::warn!("this node does without standby copies: {error}"),
+        }
+    };
+    std::thread::Builder::new().name("standby".to_owned()).spawn(run).context("cannot spawn the standby thread")?;
+    Ok(sender)
 }
 
 /// The receivers are closed only during shutdown, which also aborts `communicator`.

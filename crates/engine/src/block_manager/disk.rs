@@ -97,12 +97,6 @@ impl DiskCatalog {
         catalog
     }
 
-    /// The loads in progress end, and start again with the other participants.
-    pub fn set_excluded_nodes(&mut self, excluded_nodes: NodeSet) {
-        self.excluded_nodes = excluded_nodes;
-        self.loads.values_mut().for_each(|load| load.end_index = load.loaded_count);
-    }
-
     fn apply_change(&mut self, node: NodeId, FileChange { locator, kv_head, is_stored }: FileChange) {
         let holders = self.files.entry(locator).or_insert_with(|| vec![NodeSet::EMPTY; self.kv_holders.len()]);
         if let Some(nodes) = holders.get_mut(usize::from(kv_head)) {

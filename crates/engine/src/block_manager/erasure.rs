@@ -45,12 +45,17 @@ impl BlockManager {
             let nodes = NodeSet::from_count(MAX_RANK_COUNT) - missing_nodes;
             let erasures = [
                 (first_token < PAGE_TOKEN_COUNT).then_some(PageOperation::Erase { page, first_token, nodes }),
-                (!missing_nodes.is_empty()).then_some(PageOperation::Erase { page, first_token: 0, nodes: missing_nodes }),
+                (!missing_nodes.is_empty()).then_some(PageOperation::Erase {
+                    page,
+                    first_token: 0,
+                    nodes: missing_nodes,
+                }),
             ];
             erasures.iter().any(Option::is_some).then_some(erasures)
         };
         let pages = self.erasure_queue.extract_if(.., |page| !pinned_pages.contains(page));
-        let erasures: Vec<_> = pages.filter_map(plan_erasure).take(self.max_transfer_count).flatten().flatten().collect();
+        let erasures: Vec<_> =
+            pages.filter_map(plan_erasure).take(self.max_transfer_count).flatten().flatten().collect();
         self.pool.operations.extend(erasures);
     }
 }

@@ -155,7 +155,7 @@ impl PagePool {
 
     /// Changes the reference count or the entry of a cached page, and keeps the eviction queue in step.
     fn update_page(&mut self, page: PageId, update: impl FnOnce(&mut u32, &mut CacheEntry)) {
-        let Page { reference_count, entry } = &mut self.pages[page as usize];
+        let Page { reference_count, entry, .. } = &mut self.pages[page as usize];
         let entry = entry.as_mut().expect("the page is cached");
         let was_idle = *reference_count == 0;
         if was_idle && entry.child_count == 0 {
@@ -212,8 +212,7 @@ impl PagePool {
         self.pages_by_content.extend(content.clone().map(|content| (content, page)));
         self.eviction_queue.add_cached_page(&identity.owner);
         let page_use = PageUse { last_use_ns: self.now_ns, is_reused: false };
-        self.pages[page as usize].entry =
-            Some(CacheEntry { identity, parent, child_count: 0, content, page_use });
+        self.pages[page as usize].entry = Some(CacheEntry { identity, parent, child_count: 0, content, page_use });
     }
 
     /// Records that the referenced `page` holds `token_ids` after `prefix_hash`. No cached page may have its hash.
@@ -307,7 +306,12 @@ impl PagePool {
     pub fn list_sealed_pages(&self) -> Vec<(PageId, PageHash, NodeSet, Vec<RequestTag>)> {
         let describe_page = |page| {
             let entry = self.find_entry(page).filter(|entry| entry.is_sealed())?;
-            Some((page, entry.identity.hash, self.get_missing_nodes(page), self.retention.list_requests(page).collect()))
+            Some((
+                page,
+                entry.identity.hash,
+                self.get_missing_nodes(page),
+                self.retention.list_requests(page).collect(),
+            ))
         };
         (0..self.pages.len() as PageId).filter_map(describe_page).collect()
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{EpochError, Rank, encode_message};
 use crate::plan::{LeaderMessage, PageOperation, PlannedSegment, RowSampling, StepOutcome, StepPlan};
-use crate::scheduler::{AttentionWork, GroupShape, MAX_STEP_ROW_COUNT, assign_replicas};
+use crate::scheduler::{Assigner, AttentionWork, GroupShape, MAX_STEP_ROW_COUNT};
 
 /// The pages whose KV is computed from random tokens. All other pages are copies of them.
 const COMPUTED_PAGE_COUNT: usize = 4;
@@ -48,10 +48,15 @@ struct SegmentShape {
     sampled_row_count: usize,
 }
 
+fn is_prefill(shapes: &[SegmentShape]) -> bool {
+    shapes.iter().any(|shape| shape.sampled_row_count < shape.row_count)
+}
+
 pub struct StepBenchmark<'a> {
     rank: &'a mut Rank,
     communicator: &'a mut Communicator,
     group: GroupShape,
+    assigner: Assigner,
     step_id: u64,
     filled_page_count: usize,
 }
@@ -72,7 +77,7 @@ impl<'a> StepBenchmark<'a> {
     /// Panics unless `rank` is the leader and has just joined the epoch.
     pub fn new(rank: &'a mut Rank, communicator: &'a mut Communicator) -> Self {
         let group = rank.group_shape.take().expect("join_epoch precedes the benchmark");
-        Self { rank, communicator, group, step_id: 0, filled_page_count: 0 }
+        Self { rank, communicator, assigner: Assigner::new(&group.placement), group, step_id: 0, filled_page_count: 0 }
     }
 
     /// Checks `shape` against the group's limits, and fills the pages that it reads. When it returns, every rank has
@@ -142,9 +147,7 @@ impl<'a> StepBenchmark<'a> {
         let start_ns = get_monotonic_ns();
         let plan = self.plan_step(shapes, seed);
         let outcome = self.execute_plan(plan)?;
-        for balancer in &mut self.group.replica_balancers {
-            balancer.record_durations(&outcome.attention_durations_ns);
-        }
+        self.assigner.record_loads(&outcome.loads, is_prefill(shapes));
         series.duration_ns += get_monotonic_ns() - start_ns;
         series.step_count += 1;
         for segment in outcome.segments {
@@ -173,7 +176,7 @@ impl<'a> StepBenchmark<'a> {
                 first_position,
                 draft_request: None,
                 pages: (first_page as u32..).take((first_position + row_count).div_ceil(PAGE_TOKEN_COUNT)).collect(),
-                attention_splits: Vec::new(),
+                attention_split: Default::default(),
                 sampling: (1..=sampled_row_count as u32).map(plan_row).collect(),
             }
         };
@@ -182,15 +185,16 @@ impl<'a> StepBenchmark<'a> {
             pages: &segment.pages,
             context_length: segment.first_position,
             row_count: segment.token_ids.len(),
+            missing_nodes: Default::default(),
         });
-        let splits = assign_replicas(&work.collect::<Vec<_>>(), &mut self.group.replica_balancers);
-        segments.iter_mut().zip(splits).for_each(|(segment, splits)| segment.attention_splits = splits);
-        StepPlan { segments, ..StepPlan::default() }
+        let splits = self.assigner.assign_attention(&work.collect::<Vec<_>>());
+        segments.iter_mut().zip(splits).for_each(|(segment, split)| segment.attention_split = split);
+        StepPlan { assignment: self.assigner.get_assignment(is_prefill(shapes)), segments, ..StepPlan::default() }
     }
 
     fn execute_plan(&mut self, plan: StepPlan) -> Result<StepOutcome, EpochError> {
         self.step_id += 1;
-        let message = LeaderMessage::Step(StepPlan { step_id: self.step_id, ..plan });
+        let message = LeaderMessage::Step(Box::new(StepPlan { step_id: self.step_id, ..plan }));
         self.communicator.broadcast(&self.rank.pool, &mut encode_message(&message))?;
         let LeaderMessage::Step(plan) = message else { unreachable!("the message was built from a plan") };
         self.rank.execute_plan(self.communicator, &plan)

@@ -8,8 +8,10 @@ mod epoch;
 pub(crate) mod page_table;
 mod pages;
 mod sampling;
+mod standby;
 mod step;
 mod step_bound;
+mod step_loop;
 mod transfer;
 
 use std::path::PathBuf;
@@ -18,9 +20,9 @@ use std::sync::Arc;
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::CollectiveError;
 use caldera_kernels::{Kernels, KvCache};
-use caldera_model::{BatchState, LoadOptions, ModelShard, Numerics, Partition, RankWeights, StepTimer};
+use caldera_model::{BatchState, LoadOptions, ModelShard, Numerics, Partition, RankWeights, StandbyWeights, StepTimer};
 use caldera_sampling::Sampler;
-use caldera_system::{PoolOptions, ThreadPool};
+use caldera_system::{NodeId, NodeSet, PoolOptions, ThreadPool};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -29,9 +31,10 @@ use self::commitment::KvCommitment;
 use self::disk::DiskState;
 use self::page_table::PageTable;
 use self::sampling::SamplingWorker;
+pub use self::standby::StandbyLoader;
 use self::step_bound::StepBound;
 use crate::draft::{DraftModel, DraftModelOptions};
-use crate::monitor::RankMonitor;
+use crate::monitor::{RankMonitor, SchedulerStatistics};
 use crate::scheduler::{CostModels, GroupShape, SchedulerOptions};
 
 #[derive(Clone, Debug)]
@@ -39,6 +42,8 @@ pub struct RankOptions {
     pub rank: usize,
     /// The relative speed of each rank. Equal on all ranks.
     pub work_shares: Vec<usize>,
+    /// The rank also stores the query heads and the KV of its replicas, and has a `StandbyLoader`.
+    pub has_standby_copies: bool,
     pub kernels: Kernels,
     pub pool: PoolOptions,
     pub numerics: Numerics,
@@ -46,7 +51,7 @@ pub struct RankOptions {
     pub kv_memory_byte_count: usize,
     /// Where the packed weights are kept between runs.
     pub cache_directory: Option<PathBuf>,
-    /// Used on rank 0.
+    /// Used while the rank leads.
     pub scheduler: SchedulerOptions,
     pub draft_model: Option<DraftModelOptions>,
 }
@@ -72,13 +77,17 @@ pub enum EpochError {
     InvalidMessage { rank: usize },
     #[error("rank {rank} has the work shares {actual:?}, expected {expected:?}")]
     WorkShareMismatch { rank: usize, actual: Vec<usize>, expected: Vec<usize> },
+    #[error("rank {rank} has no standby copies for the absent ranks {absent_nodes:?}")]
+    StandbyCopiesMissing { rank: usize, absent_nodes: NodeSet },
     #[error("the epoch was ended")]
     Ended,
 }
 
 pub struct Rank {
     options: RankOptions,
+    /// This field and the next are those of the last epoch. The rank's own share is the same in every epoch.
     partition: Partition,
+    members: NodeSet,
     shard: ModelShard,
     pool: ThreadPool,
     kv_cache: KvCache,
@@ -102,6 +111,8 @@ pub struct Rank {
     /// What `join_epoch` hands to `run_epoch` on the leader.
     group_shape: Option<GroupShape>,
     cost_models: Option<CostModels>,
+    /// The totals of the epochs that this rank has led.
+    scheduler_totals: SchedulerStatistics,
 }
 
 /// Loads the slices that `rank` owns in `partition`.
@@ -126,7 +137,8 @@ impl Rank {
     ) -> Result<Self, LoadError> {
         caldera_system::CpuTopology::detect().interleave_memory(&options.pool.cores);
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
-        let partition = Partition::with_work_shares(checkpoint.get_config(), &options.work_shares)?;
+        let standby_nodes = options.has_standby_copies.then_some(options.rank).into_iter().collect();
+        let partition = Partition::with_work_shares(checkpoint.get_config(), &options.work_shares, standby_nodes)?;
         let load_options = LoadOptions { cache_directory: options.cache_directory.clone(), thread_count, progress };
         let shard =
             load_shard(checkpoint, &partition, options.rank, (options.kernels, options.numerics), load_options)?;
@@ -147,6 +159,7 @@ impl Rank {
             statistics.weight_byte_count = shard.weights.get_byte_count();
             statistics.kv_page_byte_count = kv_shape.get_page_byte_count();
             statistics.kv_page_count = page_count;
+            statistics.standby.byte_count = StandbyWeights::predict_byte_count(checkpoint, &shard.share);
         }
         let create_worker = |_| SamplingWorker {
             sampler: Sampler::new(options.kernels),
@@ -183,6 +196,8 @@ impl Rank {
             has_diverged: false,
             group_shape: None,
             cost_models: None,
+            scheduler_totals: SchedulerStatistics::default(),
+            members: NodeSet::from_count(partition.get_rank_count()),
             options,
             partition,
             shard,
@@ -191,6 +206,14 @@ impl Rank {
 
     pub fn get_monitor(&self) -> Arc<RankMonitor> {
         Arc::clone(&self.monitor)
+    }
+
+    fn get_leader(&self) -> NodeId {
+        self.members.first().expect("an epoch has a member")
+    }
+
+    fn is_leader(&self) -> bool {
+        self.options.rank == self.get_leader()
     }
 }
 

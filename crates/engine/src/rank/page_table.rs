@@ -93,16 +93,17 @@ impl PageTable {
         }
     }
 
-    /// Records that every local KV head of the sealed `page` has arrived.
+    /// Records that every local KV head of `page` has arrived.
     pub fn record_transfer(&mut self, page: PageId) {
-        self.pages[page as usize].is_present = true;
+        let state = &mut self.pages[page as usize];
+        state.is_present = state.identity.is_some();
     }
 
     pub fn apply_operation(&mut self, operation: PageOperation, memory: &mut impl PageMemory, now_ns: u64) {
         match operation {
-            PageOperation::Seal { page, identity } => {
+            PageOperation::Seal { page, identity, missing_nodes } => {
                 let state = &mut self.pages[page as usize];
-                (state.identity, state.is_present) = (Some(identity), true);
+                (state.identity, state.is_present) = (Some(identity), !missing_nodes.contains(self.node));
                 self.pages_by_hash.insert(identity.hash, page);
             }
             PageOperation::Evict { page, parent } => {
@@ -159,7 +160,8 @@ impl PageTable {
             let previous = previous_pages[page as usize];
             self.pages[page as usize] = PageState {
                 identity: Some(identity),
-                is_present: previous.is_present && previous.identity == Some(identity),
+                is_present: previous.is_present
+                    && previous.identity.is_some_and(|previous| previous.hash == identity.hash),
                 is_used: previous.is_used,
                 last_use_ns: now_ns as i64 - idle_ns as i64,
             };

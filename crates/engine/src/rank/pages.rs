@@ -15,7 +15,7 @@ impl Rank {
             self.page_table.apply_operation(operation, &mut self.kv_cache, now_ns);
             self.record_page_operation(&operation, plan.page_operations[..index].last());
         }
-        self.transfer_pages(communicator, &plan.transfers)?;
+        self.transfer_pages(communicator, &plan.transfers, self.get_participants(plan))?;
         self.execute_disk_plan(communicator, plan)?;
         let Some(&last_page) = plan.segments.iter().flat_map(|segment| &segment.pages).max() else { return Ok(()) };
         let is_decoding = plan.segments.iter().flat_map(|segment| &segment.sampling).any(|row| row.token_index > 0);

@@ -1,6 +1,7 @@
 //! Samples the output rows of a step, and turns the ranks' reports into the step's outcome.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use caldera_collective::Communicator;
@@ -8,7 +9,7 @@ use caldera_sampling::{MaskError, SampledToken, Sampler, TokenSets};
 use caldera_system::split_evenly;
 
 use super::{EpochError, Rank, decode_message, encode_message};
-use crate::plan::{SegmentOutcome, StepOutcome, StepPlan, StepReport};
+use crate::plan::{NodeLoad, SegmentOutcome, StepOutcome, StepPlan, StepReport};
 
 /// Masks are computed during the forward pass. The step waits this much longer for them, so that no grammar delays the
 /// other requests. A row whose mask is late is computed again in the next step.
@@ -38,7 +39,7 @@ impl Rank {
         for (row, logits) in self.batch.list_logits().enumerate() {
             self.outgoing[sampling_ranks[row]].extend_from_slice(bytemuck::cast_slice(logits));
         }
-        let leader_rank = communicator.get_topology().get_leader();
+        let leader_rank = self.get_leader();
         if own_rank == leader_rank {
             let (deadline, mut sets_by_rank) = (Instant::now() + MASK_TIMEOUT, vec![Vec::new(); rank_count]);
             self.mask_errors.clear();
@@ -57,8 +58,10 @@ impl Rank {
 
         let own_rows: Vec<_> =
             samplings.zip(sampling_ranks).filter(|&(_, &rank)| rank == own_rank).map(|(row, _)| row).collect();
-        let shares: Vec<_> = (0..rank_count).map(|rank| self.partition.get_share(rank).vocabulary.clone()).collect();
-        let get_logits_byte_count = |rank: usize| own_rows.len() * shares[rank].len() * size_of::<f32>();
+        let list_vocabulary = |rank| self.partition.get_share(rank).list_vocabulary(&plan.assignment);
+        let shares: Vec<_> = (0..rank_count).map(list_vocabulary).collect();
+        let get_row_byte_count = |rank: usize| shares[rank].iter().map(Range::len).sum::<usize>() * size_of::<f32>();
+        let get_logits_byte_count = |rank: usize| own_rows.len() * get_row_byte_count(rank);
         let encoded_sets = self.incoming[leader_rank].get(get_logits_byte_count(leader_rank)..).unwrap_or_default();
         let own_sets: Vec<TokenSets> = decode_message(encoded_sets, leader_rank)?;
         let is_incomplete = |&rank: &usize| match rank == leader_rank {
@@ -73,9 +76,12 @@ impl Rank {
         let workers = self.sampling_workers.iter_mut().zip(&mut tokens_by_worker);
         self.pool.run_with(workers, |thread_index, (SamplingWorker { sampler, logits }, tokens)| {
             for row in split_evenly(own_rows.len(), worker_count, thread_index) {
-                for (share, message) in shares.iter().zip(incoming) {
-                    let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut logits[share.clone()]);
-                    bytes.copy_from_slice(&message[row * bytes.len()..][..bytes.len()]);
+                for (rank, (ranges, message)) in shares.iter().zip(incoming).enumerate() {
+                    let mut source = &message[row * get_row_byte_count(rank)..];
+                    for range in ranges {
+                        let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut logits[range.clone()]);
+                        bytes.copy_from_slice(source.split_off(..bytes.len()).expect("the length was checked"));
+                    }
                 }
                 tokens.push(sampler.sample_token(logits, own_rows[row], &own_sets[row]));
             }
@@ -84,17 +90,20 @@ impl Rank {
         Ok(tokens_by_worker.concat())
     }
 
-    /// No token leaves unless every rank reports the leader's hidden state.
+    /// No token leaves unless every participant reports the leader's hidden state.
     pub(super) fn collect_outcomes(
         &self,
         plan: &StepPlan,
         sampling_ranks: &[usize],
         checksum: u64,
     ) -> Result<StepOutcome, EpochError> {
-        let (mut tokens_by_rank, mut proposals_by_rank, mut failed_rows) = (Vec::new(), Vec::new(), BTreeSet::new());
-        let mut outcome = StepOutcome::default();
-        for (rank, message) in self.incoming.iter().enumerate() {
-            let report: StepReport = decode_message(message, rank)?;
+        let rank_count = self.partition.get_rank_count();
+        let (mut tokens_by_rank, mut proposals_by_rank) =
+            (vec![Vec::new().into_iter(); rank_count], vec![Vec::new().into_iter(); rank_count]);
+        let mut outcome = StepOutcome { loads: vec![NodeLoad::default(); rank_count], ..StepOutcome::default() };
+        let mut failed_rows = BTreeSet::new();
+        for rank in self.get_participants(plan) {
+            let report: StepReport = decode_message(&self.incoming[rank], rank)?;
             if report.step_id != plan.step_id {
                 return Err(EpochError::InvalidMessage { rank });
             }
@@ -102,10 +111,10 @@ impl Rank {
                 return Err(EpochError::Diverged { rank });
             }
             outcome.disk_reports.push((rank, report.disk));
-            outcome.attention_durations_ns.push(report.attention_ns);
+            outcome.loads[rank] = report.load;
             failed_rows.extend(report.failed_rows);
-            tokens_by_rank.push(report.tokens.into_iter());
-            proposals_by_rank.push(report.draft_proposals.into_iter());
+            tokens_by_rank[rank] = report.tokens.into_iter();
+            proposals_by_rank[rank] = report.draft_proposals.into_iter();
             outcome.draft_times.push(report.draft_times);
         }
         let mut row_failures = (0..).map(|row| failed_rows.contains(&row));

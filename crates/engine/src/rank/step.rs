@@ -1,14 +1,14 @@
 //! Executes one plan. Every rank runs this code with the same plan.
 
 use caldera_collective::Communicator;
-use caldera_model::{AttentionSplit, Executor, Segment};
-use caldera_system::get_monotonic_ns;
+use caldera_model::{Executor, Segment, StepTimes};
+use caldera_system::{NodeSet, get_monotonic_ns};
 
 use super::{EpochError, Rank, decode_message, encode_message};
-use crate::plan::{PlannedSegment, StepOutcome, StepPlan, StepReport};
+use crate::plan::{NodeLoad, StepOutcome, StepPlan, StepReport};
 
 impl Rank {
-    /// The outcome is empty except on rank 0.
+    /// The outcome is empty except on the leader.
     pub(super) fn execute_plan(
         &mut self,
         communicator: &mut Communicator,
@@ -24,8 +24,8 @@ impl Rank {
             // Tells the leader that every rank has applied the page operations.
             let report = encode_message(&self.take_disk_report());
             communicator.gather(&self.pool, &report, &mut self.incoming)?;
-            let messages = self.incoming.iter().enumerate().filter(|_| self.options.rank == 0);
-            let disk_reports = messages.map(|(rank, message)| Ok((rank, decode_message(message, rank)?)));
+            let nodes = self.get_participants(plan).iter().filter(|_| self.is_leader());
+            let disk_reports = nodes.map(|node| Ok((node, decode_message(&self.incoming[node], node)?)));
             StepOutcome { disk_reports: disk_reports.collect::<Result<_, EpochError>>()?, ..StepOutcome::default() }
         } else {
             self.run_segments(communicator, plan)?
@@ -39,31 +39,41 @@ impl Rank {
         Ok(outcome)
     }
 
+    pub(super) fn get_participants(&self, plan: &StepPlan) -> NodeSet {
+        plan.assignment.get_participants(self.partition.get_rank_count())
+    }
+
+    fn measure_load(&self, previous_times: &StepTimes) -> NodeLoad {
+        let get_increase = |get_total: fn(&StepTimes) -> u64| get_total(&self.timer.times) - get_total(previous_times);
+        NodeLoad {
+            compute_ns: get_increase(StepTimes::get_compute_ns),
+            attention_ns: get_increase(StepTimes::get_attention_stage_ns),
+            expert_ns: get_increase(|times| times.mlp_ns - times.router_ns),
+            expert_byte_count: get_increase(|times| times.expert_byte_count),
+            is_standby_loaded: self.is_standby_loaded(),
+        }
+    }
+
     fn run_segments(&mut self, communicator: &mut Communicator, plan: &StepPlan) -> Result<StepOutcome, EpochError> {
         let bound_ns = self.step_bound.start_step(plan, self.shard.config.layer_count, get_monotonic_ns());
         self.monitor.set_cpu_time_bound(bound_ns);
         self.timer.start_step();
-        let previous_attention_ns = self.timer.times.get_attention_stage_ns();
-        let mut segments = Vec::with_capacity(plan.segments.len());
-        for planned in &plan.segments {
-            let PlannedSegment { token_ids, first_position, pages, attention_splits, .. } = planned;
-            let attention_split =
-                attention_splits.get(self.shard.share.kv_heads.start).copied().unwrap_or(AttentionSplit::Heads);
-            segments.push(Segment {
-                token_ids,
-                first_position: *first_position,
-                pages,
-                attention_split,
-                output_row_count: planned.sampling.len(),
-            });
-        }
+        let previous_times = self.timer.times;
+        let segments = plan.segments.iter().map(|planned| Segment {
+            token_ids: &planned.token_ids,
+            first_position: planned.first_position,
+            pages: &planned.pages,
+            attention_split: planned.attention_split,
+            output_row_count: planned.sampling.len(),
+        });
+        let segments: Vec<_> = segments.collect();
         let mut executor = Executor {
             shard: &self.shard,
             pool: &self.pool,
             kv_cache: &mut self.kv_cache,
             timer: &mut self.timer,
             communicator: Some(communicator),
-            assignment: Default::default(),
+            assignment: plan.assignment,
             on_progress: &|| self.monitor.record_progress(),
         };
         let layer_count = self.shard.config.layer_count;
@@ -87,14 +97,13 @@ impl Rank {
             let failures = batch.list_row_failures().enumerate();
             failed_rows.extend(failures.filter_map(|(row, has_failed)| has_failed.then_some(row)));
         }
-        let attention_ns = self.timer.times.get_attention_stage_ns() - previous_attention_ns;
         let disk = self.take_disk_report();
         let report = StepReport {
             step_id: plan.step_id,
             draft_proposals,
             draft_times,
             hidden_state_checksum,
-            attention_ns,
+            load: self.measure_load(&previous_times),
             failed_rows,
             tokens,
             disk,
@@ -104,7 +113,7 @@ impl Rank {
         if layers.len() == layer_count {
             self.step_bound.finish_step(get_monotonic_ns());
         }
-        if self.options.rank == 0 {
+        if self.is_leader() {
             self.collect_outcomes(plan, &sampling_ranks, hidden_state_checksum)
         } else {
             Ok(StepOutcome::default())

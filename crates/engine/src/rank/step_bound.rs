@@ -47,15 +47,7 @@ mod tests {
     use crate::plan::PlannedSegment;
 
     fn create_plan(first_position: usize, row_count: usize) -> StepPlan {
-        let (token_ids, pages, attention_splits) = (vec![0; row_count], Vec::new(), Vec::new());
-        let segment = PlannedSegment {
-            token_ids,
-            first_position,
-            pages,
-            attention_splits,
-            sampling: Vec::new(),
-            draft_request: None,
-        };
+        let segment = PlannedSegment { token_ids: vec![0; row_count], first_position, ..PlannedSegment::default() };
         StepPlan { segments: vec![segment], ..StepPlan::default() }
     }
 

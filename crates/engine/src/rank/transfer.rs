@@ -1,6 +1,7 @@
-//! Copies sealed KV pages from a surviving replica to the ranks that lack them.
+//! Copies KV pages from another holder to the participants that lack them.
 
 use caldera_collective::Communicator;
+use caldera_system::NodeSet;
 
 use super::{EpochError, Rank};
 use crate::plan::PageTransfer;
@@ -16,14 +17,14 @@ struct HeadCopy {
 }
 
 impl Rank {
-    fn list_head_copies(&self, transfers: &[PageTransfer]) -> Vec<HeadCopy> {
+    fn list_head_copies(&self, transfers: &[PageTransfer], participants: NodeSet) -> Vec<HeadCopy> {
         let mut copies = Vec::new();
-        for &PageTransfer { page, missing_nodes } in transfers {
-            for kv_head in 0..self.shard.config.kv_head_count {
-                let replicas = self.partition.get_kv_replicas(kv_head);
-                let is_missing = |rank: &usize| missing_nodes.contains(*rank);
-                let source_rank = replicas.clone().find(|rank| !is_missing(rank)).expect("a recovered page has a copy");
-                let target_ranks = replicas.filter(is_missing);
+        for kv_head in 0..self.shard.config.kv_head_count {
+            let holders = self.partition.get_kv_holders(kv_head) & participants;
+            for &PageTransfer { page, missing_nodes } in transfers {
+                let (source_ranks, target_ranks) = (holders - missing_nodes, (holders & missing_nodes).iter());
+                let source_rank = source_ranks.iter().cycle().nth(page as usize % source_ranks.len().max(1));
+                let source_rank = source_rank.expect("a participant has every KV head of every page");
                 copies.extend(target_ranks.map(|target_rank| HeadCopy { page, kv_head, source_rank, target_rank }));
             }
         }
@@ -49,12 +50,14 @@ impl Rank {
         &mut self,
         communicator: &mut Communicator,
         transfers: &[PageTransfer],
+        participants: NodeSet,
     ) -> Result<(), EpochError> {
         let head_page_byte_count = self.shard.get_kv_shape().get_head_page_byte_count();
-        let batch_length = (EXCHANGE_BYTE_COUNT / head_page_byte_count / self.shard.config.kv_head_count).max(1);
+        let head_counts = participants.iter().map(|node| self.partition.get_share(node).kv_heads.len());
+        let batch_length = (EXCHANGE_BYTE_COUNT / head_page_byte_count / head_counts.max().unwrap_or(1)).max(1);
         let (own_rank, first_kv_head) = (self.options.rank, self.shard.share.kv_heads.start);
         for batch in transfers.chunks(batch_length) {
-            let copies = self.list_head_copies(batch);
+            let copies = self.list_head_copies(batch, participants);
             self.outgoing.iter_mut().for_each(Vec::clear);
             for copy in copies.iter().filter(|copy| copy.source_rank == own_rank) {
                 let message = &mut self.outgoing[copy.target_rank];

@@ -3,7 +3,7 @@
 use caldera_sampling::MaskError;
 
 use super::Scheduler;
-use super::assignment::{AttentionWork, assign_replicas, count_kv_reads};
+use super::assignment::{AttentionWork, count_kv_reads};
 use super::cost_model::StepLoad;
 use super::prefill::find_greatest_count;
 use super::sequence::Sequence;
@@ -53,7 +53,12 @@ fn list_attention_work<'a>(
     let describe_entry = |entry: &BatchEntry| {
         let sequence = &sequences[entry.sequence_index];
         let (pages, row_count) = (blocks.get_pages(sequence.generation.id), entry.row_count + entry.drafts.len());
-        AttentionWork { pages, context_length: sequence.computed_count, row_count }
+        AttentionWork {
+            pages,
+            context_length: sequence.computed_count,
+            row_count,
+            missing_nodes: blocks.get_missing_nodes(sequence.generation.id),
+        }
     };
     entries.iter().map(describe_entry).collect()
 }
@@ -179,8 +184,8 @@ impl Scheduler<'_> {
     /// Allocates the pages of `batch`, and returns its segments.
     pub(super) fn plan_segments(&mut self, batch: &Batch) -> Vec<PlannedSegment> {
         let work = list_attention_work(&self.sequences, &self.blocks, &batch.entries);
-        let splits = assign_replicas(&work, &mut self.replica_balancers);
-        let plan_segment = |(entry, attention_splits): (&BatchEntry, _)| {
+        let splits = self.assigner.assign_attention(&work);
+        let plan_segment = |(entry, attention_split): (&BatchEntry, _)| {
             let sequence = &mut self.sequences[entry.sequence_index];
             let (generation, first_position) = (&sequence.generation, sequence.computed_count);
             let token_ids = [&sequence.token_ids[first_position..][..entry.row_count], &entry.drafts].concat();
@@ -190,7 +195,7 @@ impl Scheduler<'_> {
                 sequence.logits_processor.plan_row(generation.get_sampling_context(), &entry.drafts[..draft_count])
             };
             let sampling = (0..if is_sampled { 1 + entry.drafts.len() } else { 0 }).map(plan_row).collect();
-            PlannedSegment { token_ids, first_position, pages, attention_splits, sampling, draft_request: None }
+            PlannedSegment { token_ids, first_position, pages, attention_split, sampling, draft_request: None }
         };
         batch.entries.iter().zip(splits).map(plan_segment).collect()
     }
@@ -212,9 +217,6 @@ impl Scheduler<'_> {
             let prefill_row_count = batch.load.row_count - batch.decode_load.row_count;
             self.last_prefill_row_count = if is_outlier { 0 } else { prefill_row_count };
             self.cost_models.step.record_step(&batch.load, duration_ns);
-            for balancer in &mut self.replica_balancers {
-                balancer.record_durations(&outcome.attention_durations_ns);
-            }
         }
         let mut ended_indexes = Vec::new();
         for (entry, outcome) in batch.entries.iter().zip(outcome.segments) {

@@ -22,7 +22,7 @@ use std::ops::Range;
 
 use caldera_checkpoint::ModelConfig;
 
-pub use self::assignment::{AttentionWork, ReplicaBalancer, assign_replicas};
+pub use self::assignment::{Assigner, AttentionWork, GroupPlacement};
 use self::batch::Batch;
 use self::cost_model::CostModel;
 pub use self::cost_model::StepLoad;
@@ -81,8 +81,7 @@ pub struct GroupShape {
     pub limits: GroupLimits,
     pub layer_count: usize,
     pub memory: GroupMemory,
-    /// One for each KV head, or none if KV heads have no replicas.
-    pub replica_balancers: Vec<ReplicaBalancer>,
+    pub placement: GroupPlacement,
     /// The sequences that each node's draft model can serve.
     pub draft_context_counts: Vec<usize>,
 }
@@ -110,7 +109,7 @@ pub struct Scheduler<'a> {
     options: SchedulerOptions,
     limits: GroupLimits,
     layer_count: usize,
-    replica_balancers: Vec<ReplicaBalancer>,
+    assigner: Assigner,
     cost_models: &'a mut CostModels,
     blocks: BlockManager,
     /// Running and waiting ones, in order of arrival.
@@ -151,7 +150,7 @@ impl<'a> Scheduler<'a> {
             options,
             limits: group.limits,
             layer_count: group.layer_count,
-            replica_balancers: group.replica_balancers,
+            assigner: Assigner::new(&group.placement),
             cost_models,
             events: vec![GenerationEvent::CacheRecovered { request_tags: blocks.list_request_tags() }],
             blocks,
@@ -269,6 +268,7 @@ impl<'a> Scheduler<'a> {
         self.last_step_id += 1;
         Some(StepPlan {
             step_id: self.last_step_id,
+            assignment: self.assigner.get_assignment(chunk_layers.is_some()),
             released_draft_ids,
             page_operations,
             transfers,
@@ -304,6 +304,7 @@ impl<'a> Scheduler<'a> {
         let Some((work, is_timed)) = self.step.take() else { return };
         let duration_ns = is_timed.then_some((end_ns - start_ns) as f64);
         self.was_chunk_step = matches!(work, StepWork::Chunk(_));
+        self.assigner.record_loads(&outcome.loads, self.was_chunk_step);
         match work {
             StepWork::Batch(batch) => self.complete_batch(&batch, outcome, duration_ns, end_ns),
             StepWork::Chunk(layers) => self.complete_chunk_step(layers, &outcome, duration_ns),
@@ -323,6 +324,7 @@ impl<'a> Scheduler<'a> {
             kv_page_count: self.blocks.get_page_count(),
             reserved_page_count: self.blocks.get_page_count() - self.blocks.count_unreserved_pages(),
             cached_page_count: self.blocks.get_idle_count(),
+            incomplete_page_count: self.blocks.count_incomplete_pages(),
             ..self.statistics
         }
     }

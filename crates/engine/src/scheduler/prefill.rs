@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use super::Scheduler;
-use super::assignment::{AttentionWork, assign_replicas};
+use super::assignment::AttentionWork;
 use super::cost_model::StepLoad;
 use super::time_share::IDLE_STEP_NS;
 use crate::api::{GenerationEvent, GenerationId, Refusal};
@@ -101,13 +101,18 @@ impl Scheduler<'_> {
 
         let token_ids = sequence.token_ids[first_position..][..row_count].to_vec();
         let pages = self.blocks.allocate_slots(id, first_position + row_count).to_vec();
-        let work = AttentionWork { pages: &pages, context_length: first_position, row_count };
-        let attention_splits = assign_replicas(&[work], &mut self.replica_balancers).swap_remove(0);
+        let work = AttentionWork {
+            pages: &pages,
+            context_length: first_position,
+            row_count,
+            missing_nodes: self.blocks.get_missing_nodes(id),
+        };
+        let attention_split = self.assigner.assign_attention(&[work])[0];
         let segment = PlannedSegment {
             token_ids,
             first_position,
             pages,
-            attention_splits,
+            attention_split,
             sampling: Vec::new(),
             draft_request: None,
         };

@@ -218,6 +218,8 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
     let disk_byte_count = *[0, 100 << 10, 1 << 30, 1 << 30].choose(rng).unwrap();
     Group::load_edited(model, topology, page_count, |group| {
         group.disk_byte_count = disk_byte_count;
+        let standby_probability = *[0.0, 0.7, 1.0, 1.0].choose(rng).unwrap();
+        group.standby_nodes = (0..rank_count).filter(|_| rng.random_bool(standby_probability)).collect();
         group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
         group.draft_model = rng.random_bool(0.5).then(|| model.create_draft_model(rng.random_range(1..3)));
         if is_slow {
@@ -230,7 +232,7 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
 fn damage_disk(group: &Group, rng: &mut ChaCha8Rng) {
     // The files differ between runs, so they must not affect `rng`.
     let mut file_rng = ChaCha8Rng::seed_from_u64(rng.random());
-    let paths = list_page_files(&group.list_directories()[file_rng.random_range(0..group.epoch_errors.len())]);
+    let paths = list_page_files(&group.list_directories()[file_rng.random_range(0..group.get_rank_count())]);
     for path in paths.into_iter().filter(|_| file_rng.random_bool(0.3)) {
         // The rank may be writing or removing the file.
         if let Ok(mut bytes) = std::fs::read(&path)
@@ -250,6 +252,9 @@ fn run_seed(model: &TestModel, seed: u64) -> Vec<(SchedulerStatistics, u64)> {
     let mut statistics = Vec::new();
     for epoch_index in 0..EPOCH_COUNT {
         let interrupted_indexes = traffic.list_indexes(|request| request.is_active);
+        let absent_rank = rng.random_range(0..group.get_rank_count());
+        let is_covered = group.standby_nodes.with(absent_rank).len() == group.get_rank_count().max(2);
+        group.absent_rank = (is_covered && rng.random_bool(0.4)).then_some(absent_rank);
         // The epoch ends in the middle of a step, which is what a pause does.
         group.run_epoch(|client| {
             if rng.random_bool(0.7) {
@@ -268,7 +273,7 @@ fn run_seed(model: &TestModel, seed: u64) -> Vec<(SchedulerStatistics, u64)> {
         if rng.random_bool(0.2) {
             damage_disk(&group, &mut rng);
         }
-        let rank_count = group.epoch_errors.len();
+        let rank_count = group.get_rank_count();
         match rng.random_range(0..10) {
             0 => {
                 let previous = std::mem::replace(&mut group, load_group(model, &mut rng, page_count));

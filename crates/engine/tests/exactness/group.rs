@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use caldera_collective::{LinkEmulation, LinkMonitor, Topology, connect_local_group};
+use caldera_collective::{Communicator, LinkEmulation, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{
     DiskStatistics, DraftModelOptions, EpochError, Generation, GenerationEvent, KvDisk, KvDiskOptions, Numerics, Rank,
     RankOptions, Refusal, RequestTag, SchedulerHandle, SchedulerOptions, SchedulerStatistics, create_scheduler,
 };
 use caldera_kernels::{Kernels, KvType};
 use caldera_model::Partition;
-use caldera_system::{PoolOptions, WaitPolicy};
+use caldera_system::{NodeSet, PoolOptions, WaitPolicy};
 use tempfile::{TempDir, tempdir};
 
 use crate::model::{TestModel, Token};
@@ -120,6 +120,10 @@ fn create_work_shares(topology: &Topology) -> Vec<usize> {
     (0..topology.get_rank_count()).map(|rank| 4 - rank % 2).collect()
 }
 
+fn list_members(ranks: &mut [Rank], absent_rank: Option<usize>) -> impl Iterator<Item = &mut Rank> {
+    (0..).zip(ranks).filter(move |(index, _)| Some(*index) != absent_rank).map(|(_, rank)| rank)
+}
+
 pub struct Group {
     topology: Topology,
     /// For each KV head that a rank stores.
@@ -127,6 +131,9 @@ pub struct Group {
     /// The settings of the ranks that are loaded next.
     pub work_shares: Vec<usize>,
     pub thread_count: usize,
+    pub standby_nodes: NodeSet,
+    /// The rank that is no member of the next epoch. It keeps its memory and its disk.
+    pub absent_rank: Option<usize>,
     pub scheduler_options: SchedulerOptions,
     /// 0 disables KV on disk.
     pub disk_byte_count: u64,
@@ -135,7 +142,7 @@ pub struct Group {
     ranks: Vec<Rank>,
     /// By rank. The disk of a rank that has left the group stays.
     directories: Vec<TempDir>,
-    /// Why the last epoch ended, by rank.
+    /// Why the last epoch ended, on each member.
     pub epoch_errors: Vec<EpochError>,
 }
 
@@ -157,6 +164,8 @@ impl Group {
             page_count,
             work_shares,
             thread_count: 1,
+            standby_nodes: NodeSet::EMPTY,
+            absent_rank: None,
             // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.
             scheduler_options: SchedulerOptions { min_tokens_per_s: 0.001, ..SchedulerOptions::default() },
             disk_byte_count: 0,
@@ -202,11 +211,12 @@ impl Group {
 
     fn load_rank(&self, model: &TestModel, rank: usize) -> Rank {
         let (config, rank_count) = (model.checkpoint.get_config(), self.topology.get_rank_count());
-        let partition = Partition::new(config, rank_count).unwrap();
+        let partition = Partition::with_work_shares(config, &vec![1; rank_count], self.standby_nodes).unwrap();
         let kv_shape = config.get_kv_shape(KvType::default(), partition.get_share(rank).kv_heads.len());
         let options = RankOptions {
             rank,
             work_shares: self.work_shares.clone(),
+            has_standby_copies: self.standby_nodes.contains(rank),
             kernels: Kernels::detect(),
             pool: PoolOptions::with_parked_threads(self.thread_count),
             numerics: Numerics::default(),
@@ -223,6 +233,7 @@ impl Group {
         });
         let mut rank = Rank::load(&model.checkpoint, options, &|_, _| {}).unwrap();
         rank.set_kv_disk(disk.unwrap());
+        rank.create_standby_loader().into_iter().for_each(|loader| loader.load_copies(&model.checkpoint, 1).unwrap());
         rank
     }
 
@@ -241,15 +252,28 @@ impl Group {
         self.ranks.insert(rank, self.load_rank(model, rank));
     }
 
+    pub fn get_rank_count(&self) -> usize {
+        self.topology.get_rank_count()
+    }
+
+    fn get_members(&self) -> NodeSet {
+        self.topology.get_members() - NodeSet::from_iter(self.absent_rank)
+    }
+
+    fn connect_members(&self) -> Vec<Communicator> {
+        let topology = self.topology.select_members(self.get_members()).unwrap();
+        connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park)
+    }
+
     /// Runs an epoch over new connections, and aborts it as soon as `run_client` returns.
     pub fn run_epoch<T>(&mut self, run_client: impl FnOnce(&mut Client) -> T) -> T {
-        let mut communicators = connect_local_group(&self.topology, LinkEmulation::default(), WaitPolicy::Park);
+        let mut communicators = self.connect_members();
         std::thread::scope(|scope| {
             let guard = EpochGuard(communicators.iter().map(|communicator| communicator.get_monitor()).collect());
             let ((scheduler_sender, schedulers), (batch_sender, batches)) = (mpsc::channel(), mpsc::channel());
             let mut leader_senders = Some((scheduler_sender, batch_sender));
             let mut threads = Vec::new();
-            for (rank, communicator) in self.ranks.iter_mut().zip(&mut communicators) {
+            for (rank, communicator) in list_members(&mut self.ranks, self.absent_rank).zip(&mut communicators) {
                 let leader_senders = leader_senders.take();
                 threads.push(scope.spawn(move || {
                     // A short epoch may end before a follower has joined it.
@@ -282,9 +306,9 @@ impl Group {
 
     /// Returns the leader's result. Every rank closes its links when it has one.
     pub fn join_epoch(&mut self) -> Result<(), EpochError> {
-        let communicators = connect_local_group(&self.topology, LinkEmulation::default(), WaitPolicy::Park);
+        let communicators = self.connect_members();
         std::thread::scope(|scope| {
-            let ranks = self.ranks.iter_mut().zip(communicators);
+            let ranks = list_members(&mut self.ranks, self.absent_rank).zip(communicators);
             let mut threads: Vec<_> =
                 ranks.map(|(rank, mut communicator)| scope.spawn(move || rank.join_epoch(&mut communicator))).collect();
             threads.swap_remove(0).join().unwrap().map(drop)
@@ -297,6 +321,6 @@ impl Group {
 
     /// The totals cover the life of the current leader.
     pub fn get_statistics(&self) -> SchedulerStatistics {
-        self.ranks[0].get_monitor().get_statistics().scheduler.unwrap_or_default()
+        self.ranks[self.get_members().first().unwrap()].get_monitor().get_statistics().scheduler.unwrap_or_default()
     }
 }

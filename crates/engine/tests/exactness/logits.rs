@@ -204,7 +204,7 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
 fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
     let (config, sequences) = (model.checkpoint.get_config(), create_sequences(scenario.is_prefix_cached));
     let (rank_count, assignment) = (scenario.rank_count, scenario.assignment);
-    let partition = Partition::with_standby_nodes(config, &vec![1; rank_count], assignment.standby_nodes).unwrap();
+    let partition = Partition::with_work_shares(config, &vec![1; rank_count], assignment.standby_nodes).unwrap();
     let (steps, members) = (plan_steps(&partition, scenario, &sequences), assignment.get_participants(rank_count));
     let topology = scenario.topology.build_topology(rank_count).unwrap().select_members(members).unwrap();
     let communicators = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);

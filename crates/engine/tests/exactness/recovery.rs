@@ -3,6 +3,7 @@
 use caldera_collective::Topology;
 use caldera_engine::{EpochError, Generation};
 use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::NodeSet;
 
 use crate::group::{Group, assert_expected_tokens};
 use crate::model::{MODEL_NAMES, TestModel, create_generation, create_token_ids};
@@ -46,6 +47,41 @@ fn replaced_ranks_get_full_pages_from_their_replicas_and_only_the_last_page_is_r
             assert_eq!(resume_after_replacing(&model, replaced_ranks), (full_page_count, tail_token_count));
         }
     }
+}
+
+/// On 4 and 7 ranks, only standby copies give each KV head a second holder.
+#[test]
+fn any_rank_can_be_absent_and_return_without_loss_of_kv() {
+    for (model, rank_count) in
+        MODEL_NAMES.map(TestModel::generate).iter().flat_map(|model| [4, 7, 8].map(|count| (model, count)))
+    {
+        let mut group = Group::load_edited(model, Topology::ring(rank_count).unwrap(), 64, |group| {
+            group.standby_nodes = NodeSet::from_count(rank_count);
+        });
+        let absent_ranks = [None, Some(0), None, Some(rank_count - 1), None, Some(1), None];
+        let prompt = create_token_ids(1, absent_ranks.len() * PAGE_TOKEN_COUNT + 5);
+        for (index, absent_rank) in absent_ranks.into_iter().enumerate() {
+            let prompt = prompt[..(index + 1) * PAGE_TOKEN_COUNT + 5].into();
+            let generations = [Generation { prompt, ..create_generation(index as u64, 0, 8) }];
+            group.absent_rank = absent_rank;
+            let streams = group.run_generations(&generations);
+            assert_expected_tokens(&streams, &model.list_expected_tokens(&generations));
+            assert!(
+                streams[0].cached_token_count as usize >= index * PAGE_TOKEN_COUNT,
+                "epoch {index} of {rank_count} ranks"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_reduced_group_is_refused_unless_every_member_has_standby_copies() {
+    let mut group = Group::load_edited(&TestModel::generate("tiny"), Topology::mesh(4).unwrap(), 8, |group| {
+        (group.standby_nodes, group.absent_rank) = (NodeSet::from_iter([0, 1, 3]), Some(0));
+    });
+    assert!(matches!(group.join_epoch(), Err(EpochError::StandbyCopiesMissing { rank: 2, .. })));
+    group.absent_rank = Some(2);
+    group.join_epoch().unwrap();
 }
 
 #[test]

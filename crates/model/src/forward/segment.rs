@@ -6,9 +6,10 @@ use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
 /// Which ranks compute the attention of a segment. The choice never changes the result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AttentionSplit {
     /// Each rank computes the query heads that it owns.
+    #[default]
     Heads,
     /// In each `ReplicaSet`, these ranks split the query heads evenly. They are all of the set, or else all but one or
     /// exactly one, and then full replicas. The other ranks only store the new KV.

@@ -75,9 +75,7 @@ impl ShardCache {
         let is_cancelled = Arc::new(AtomicBool::new(false));
         let thread_is_cancelled = is_cancelled.clone();
         let thread = thread::spawn(move || {
-            // On Linux the priority belongs to the calling thread. It only affects speed, so a failure is ignored.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::process::setpriority_process(None, 19);
+            caldera_system::lower_thread_priority();
             if let Err(error) = self.write_arena(&arena, &thread_is_cancelled) {
                 let path = self.directory.join(FILE_NAME);
                 tracing::warn!("cannot write the weight cache {}: {error}", path.display());

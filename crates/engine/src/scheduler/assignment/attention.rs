@@ -60,7 +60,8 @@ fn group_by_prefix(work: &[AttentionWork]) -> Vec<PrefixGroup> {
     for index in order {
         let AttentionWork { pages, context_length, row_count, missing_nodes } = work[index];
         let common_page_count = pages.iter().zip(previous_pages).take_while(|(left, right)| left == right).count();
-        let is_shared = 2 * common_page_count > pages.len() && groups.last().is_some_and(|group| group.missing_nodes == missing_nodes);
+        let is_shared = 2 * common_page_count > pages.len()
+            && groups.last().is_some_and(|group| group.missing_nodes == missing_nodes);
         if !is_shared {
             groups.push(PrefixGroup { missing_nodes, ..PrefixGroup::default() });
         }
@@ -99,7 +100,8 @@ impl ReplicaBalancer {
         participants: NodeSet,
         shared_cost: f64,
     ) -> (Vec<NodeSet>, NodeValues) {
-        let get_widest_split = |group: &PrefixGroup| self.replicas.select_widest_split(participants - group.missing_nodes);
+        let get_widest_split =
+            |group: &PrefixGroup| self.replicas.select_widest_split(participants - group.missing_nodes);
         let (mut splits, mut costs) = (vec![NodeSet::EMPTY; groups.len()], [shared_cost; MAX_RANK_COUNT]);
         // The groups without a choice come first, so that the others can compensate for them.
         let mut order: Vec<_> = (0..groups.len()).collect();
@@ -119,14 +121,16 @@ impl ReplicaBalancer {
 
     /// Returns the nodes for each of `groups` that minimize the time of the slowest replica.
     fn assign_sequences(&mut self, groups: &[PrefixGroup], participants: NodeSet, row_count: usize) -> Vec<NodeSet> {
-        let assign = |split_count| self.assign_groups(groups, split_count, participants, SHARED_ROW_COST * row_count as f64);
+        let assign =
+            |split_count| self.assign_groups(groups, split_count, participants, SHARED_ROW_COST * row_count as f64);
         if groups.iter().map(|group| group.read_cost).sum::<f64>() < self.min_kv_token_count as f64 {
             let (splits, _) = assign(groups.len());
             self.costs = None;
             return splits;
         }
         let nodes = self.replicas.nodes & participants;
-        let get_end_time = |costs: &NodeValues| nodes.iter().map(|node| costs[node] / self.speeds[node]).fold(0.0, f64::max);
+        let get_end_time =
+            |costs: &NodeValues| nodes.iter().map(|node| costs[node] / self.speeds[node]).fold(0.0, f64::max);
         let assignments = (0..=groups.len().min(nodes.len())).map(assign);
         let best = assignments.min_by(|left, right| get_end_time(&left.1).total_cmp(&get_end_time(&right.1)));
         let (splits, costs) = best.expect("the range of split counts is not empty");
@@ -146,7 +150,11 @@ impl ReplicaBalancer {
 }
 
 /// Returns the split of each entry of `work`. `balancers` has one element for each replica set.
-pub fn assign_replicas(work: &[AttentionWork], balancers: &mut [ReplicaBalancer], participants: NodeSet) -> Vec<AttentionSplit> {
+pub fn assign_replicas(
+    work: &[AttentionWork],
+    balancers: &mut [ReplicaBalancer],
+    participants: NodeSet,
+) -> Vec<AttentionSplit> {
     let mut groups = group_by_prefix(work);
     groups.sort_by(|left, right| right.get_cost().total_cmp(&left.get_cost()));
     let row_count = work.iter().map(|sequence| sequence.row_count).sum();
@@ -171,7 +179,11 @@ mod tests {
     }
 
     /// Returns the nodes of each sequence. Node 0 lacks the first `incomplete_count` sequences.
-    fn assign_with_balancers(balancers: &mut [ReplicaBalancer], page_ranges: &[Range<u32>], incomplete_count: usize) -> Vec<Vec<NodeId>> {
+    fn assign_with_balancers(
+        balancers: &mut [ReplicaBalancer],
+        page_ranges: &[Range<u32>],
+        incomplete_count: usize,
+    ) -> Vec<Vec<NodeId>> {
         let page_lists: Vec<Vec<u32>> = page_ranges.iter().map(|range| range.clone().collect()).collect();
         let work = page_lists.iter().enumerate().map(|(index, pages)| AttentionWork {
             pages,
@@ -198,7 +210,9 @@ mod tests {
             let mut sequence_counts = [0; 4];
             for _ in 0..30 {
                 let splits = assign_with_balancers(&mut balancers, &page_ranges, 0);
-                let count_sequences = |node: NodeId| splits.iter().filter(|nodes| nodes.contains(&node) && !nodes.contains(&(node ^ 1))).count();
+                let count_sequences = |node: NodeId| {
+                    splits.iter().filter(|nodes| nodes.contains(&node) && !nodes.contains(&(node ^ 1))).count()
+                };
                 sequence_counts = [0, 1, 2, 3].map(count_sequences);
                 let get_duration_ns = |node: NodeId| sequence_counts[node] as u64 * sequence_durations_ns[node];
                 balancers.iter_mut().for_each(|balancer| balancer.record_durations(get_duration_ns));

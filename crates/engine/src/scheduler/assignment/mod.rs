@@ -69,7 +69,8 @@ impl Assigner {
 
     /// `loads` has an entry for each node, from the step that was assigned last.
     pub fn record_loads(&mut self, loads: &[NodeLoad], is_chunk: bool) {
-        self.standby_nodes = self.standby_nodes | (0..loads.len()).filter(|&node| loads[node].is_standby_loaded).collect();
+        self.standby_nodes =
+            self.standby_nodes | (0..loads.len()).filter(|&node| loads[node].is_standby_loaded).collect();
         for balancer in &mut self.replica_balancers {
             balancer.record_durations(|node| loads[node].attention_ns);
         }

@@ -1,6 +1,7 @@
 //! The prefix cache: its hits, its eviction, erasure, and what survives an epoch.
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::NodeSet;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -16,6 +17,7 @@ const SECRET_TOKEN_ID: u32 = 950;
 fn restart_random_epoch(simulation: &mut Simulation, generator: &mut ChaCha8Rng, page_count: usize) {
     simulation.interrupt_step((0..NODE_COUNT).filter(|_| generator.random_bool(0.5)).collect());
     let replaced_nodes: Vec<_> = (0..NODE_COUNT).filter(|_| generator.random_bool(0.2)).collect();
+    simulation.members = NodeSet::from_count(NODE_COUNT).without(generator.random_range(0..3 * NODE_COUNT));
     simulation.restart_epoch(&replaced_nodes, page_count + generator.random_range(0..4));
 }
 
@@ -70,6 +72,11 @@ fn run_random_traffic(seed: u64) -> SchedulerStatistics {
     let statistics = simulation.scheduler.get_statistics();
     assert_eq!((statistics.reserved_page_count, statistics.queued_count), (0, 0));
     (0..60).for_each(|id| simulation.delete_request(id));
+    simulation.run_until_idle();
+    if simulation.members.len() < NODE_COUNT {
+        simulation.members = NodeSet::from_count(NODE_COUNT);
+        simulation.restart_epoch(&[], page_count);
+    }
     simulation.run_until_idle();
     assert_eq!(simulation.scheduler.get_statistics().cached_page_count, 0);
     let slots = simulation.nodes.iter().flat_map(|node| node.memory.0.as_flattened().as_flattened());
@@ -165,10 +172,20 @@ fn a_deletion_leaves_no_slot_with_a_token_of_the_deleted_request() {
             simulation.run_steps(generator.random_range(0..40));
         }
         (0..2).for_each(|id| simulation.delete_request(id));
-        while simulation.scheduler.blocks.has_pending_erasures() {
-            simulation.run_step();
+        let assert_erased = |simulation: &mut Simulation| {
+            while simulation.scheduler.blocks.has_pending_erasures() {
+                simulation.run_step();
+            }
+            let has_secret = |node: usize| simulation.nodes[node].contains_token(SECRET_TOKEN_ID);
+            assert!(!simulation.members.iter().any(has_secret), "seed {seed}");
+        };
+        assert_erased(&mut simulation);
+        // An absent node erases its copy when it returns.
+        if simulation.members.len() < NODE_COUNT {
+            simulation.members = NodeSet::from_count(NODE_COUNT);
+            simulation.restart_epoch(&[], 0);
+            assert_erased(&mut simulation);
         }
-        assert!(!simulation.nodes.iter().any(|node| node.contains_token(SECRET_TOKEN_ID)), "seed {seed}");
         simulation.run_until_idle();
         for record in (2..request_count).map(|id| &simulation.records[&id]) {
             assert_eq!(record.token_ids, compute_expected_tokens(&record.generation.prompt, 30), "seed {seed}");

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use caldera_checkpoint::{Checkpoint, GeneratedShape, ModelConfig, OpenOptions, generate_model};
 use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_model::ReplicaSet;
 use caldera_sampling::SampledToken;
 use caldera_system::{NodeId, NodeSet};
 use rand::{RngExt, SeedableRng};
@@ -12,11 +13,11 @@ use rand_chacha::ChaCha8Rng;
 
 use super::node::Node;
 use crate::api::*;
-use crate::block_manager::{GroupMemory, merge_reports};
+use crate::block_manager::{GroupMemory, GroupReplicas, merge_reports};
 use crate::monitor::SchedulerStatistics;
-use crate::plan::{PlannedSegment, SegmentOutcome, StepOutcome, StepPlan};
+use crate::plan::{NodeLoad, PlannedSegment, SegmentOutcome, StepOutcome, StepPlan};
 use crate::queue::WaitingSet;
-use crate::scheduler::{CostModels, GroupShape, ReplicaBalancer, Scheduler, SchedulerOptions};
+use crate::scheduler::{CostModels, GroupPlacement, GroupShape, Scheduler, SchedulerOptions};
 
 pub const NODE_COUNT: usize = 4;
 pub const FAILING_TOKEN_ID: u32 = 999;
@@ -95,6 +96,8 @@ impl Record {
 pub struct Simulation {
     pub scheduler: Scheduler<'static>,
     pub nodes: Vec<Node>,
+    /// Those of the next epoch. The others keep their memory.
+    pub members: NodeSet,
     pub now_ns: u64,
     /// A step takes this time, and `row_ns` for each row, and time in proportion to its contexts.
     pub fixed_step_ns: u64,
@@ -110,15 +113,18 @@ fn list_kv_holders() -> [NodeSet; 2] {
 
 fn form_epoch(
     nodes: &mut [Node],
+    members: NodeSet,
     options: SchedulerOptions,
     totals: SchedulerStatistics,
     now_ns: u64,
 ) -> Scheduler<'static> {
-    let page_count = nodes.iter().map(|node| node.table.get_page_count()).min().unwrap();
-    let reports: Vec<_> = nodes.iter().map(|node| node.table.list_sealed_pages(now_ns)).collect();
-    let recovered_pages = merge_reports(reports.iter().map(Vec::as_slice).enumerate(), &list_kv_holders(), page_count);
-    nodes.iter_mut().for_each(|node| node.table.restore_pages(&recovered_pages, now_ns));
-    let unused_start = nodes.iter().map(|node| node.table.find_unused_start()).max().unwrap();
+    let page_count = members.iter().map(|node| nodes[node].table.get_page_count()).min().unwrap();
+    let reports: Vec<_> = members.iter().map(|node| nodes[node].table.list_sealed_pages(now_ns)).collect();
+    let kv_holders = list_kv_holders().map(|holders| holders & members);
+    let recovered_pages = merge_reports(members.iter().zip(reports.iter().map(Vec::as_slice)), &kv_holders, page_count);
+    members.iter().for_each(|node| nodes[node].table.restore_pages(&recovered_pages, now_ns));
+    let unused_start = members.iter().map(|node| nodes[node].table.find_unused_start()).max().unwrap();
+    let replica_sets = Vec::from(list_kv_holders().map(|nodes| ReplicaSet { nodes, full_nodes: nodes }));
     let kv_token_capacity = page_count * PAGE_TOKEN_COUNT;
     let group = GroupShape {
         draft_context_counts: Vec::new(),
@@ -129,9 +135,16 @@ fn form_epoch(
             unused_start,
             max_transfer_count: 8,
             recovered_pages,
+            replicas: GroupReplicas { members, replica_sets: replica_sets.clone(), background_transfer_count: 2 },
             disks: Default::default(),
         },
-        replica_balancers: [0..2, 2..4].map(|ranks| ReplicaBalancer::new(ranks, &[1; NODE_COUNT], 0)).into(),
+        placement: GroupPlacement {
+            members,
+            work_shares: vec![1; NODE_COUNT],
+            replica_sets,
+            standby_nodes: members,
+            min_kv_token_count: 0,
+        },
     };
     let cost_models = Box::leak(Box::new(CostModels::new(&MODEL_CONFIG, 32)));
     Scheduler::new(options, group, cost_models, WaitingSet::default(), totals, now_ns)
@@ -140,16 +153,17 @@ fn form_epoch(
 impl Simulation {
     pub fn new(page_count: usize, options: SchedulerOptions) -> Self {
         let mut nodes: Vec<_> = (0..NODE_COUNT).map(|node| Node::new(node, page_count)).collect();
-        let scheduler = form_epoch(&mut nodes, options, SchedulerStatistics::default(), 0);
+        let members = NodeSet::from_count(NODE_COUNT);
+        let scheduler = form_epoch(&mut nodes, members, options, SchedulerStatistics::default(), 0);
         let (fixed_step_ns, row_ns) = (14_000_000, 300_000);
-        Self { scheduler, nodes, now_ns: 0, fixed_step_ns, row_ns, records: BTreeMap::new(), chunk: None }
+        Self { scheduler, nodes, members, now_ns: 0, fixed_step_ns, row_ns, records: BTreeMap::new(), chunk: None }
     }
 
     /// Starts a new epoch, in which each of `replaced_nodes` has an empty memory of `page_count` pages.
     pub fn restart_epoch(&mut self, replaced_nodes: &[NodeId], page_count: usize) {
         replaced_nodes.iter().for_each(|&node| self.nodes[node] = Node::new(node, page_count));
         let (options, totals) = (self.scheduler.options.clone(), self.scheduler.get_statistics());
-        self.scheduler = form_epoch(&mut self.nodes, options, totals, self.now_ns);
+        self.scheduler = form_epoch(&mut self.nodes, self.members, options, totals, self.now_ns);
         for record in self.records.values().filter(|record| !record.has_ended()) {
             let generation = Generation { generated: record.token_ids.clone(), ..record.generation.clone() };
             self.scheduler.handle_command(SchedulerCommand::Start(generation));
@@ -162,7 +176,7 @@ impl Simulation {
     /// Plans a step of which only `nodes` receive the plan, and fill the first layer. The epoch must end next.
     pub fn interrupt_step(&mut self, nodes: NodeSet) {
         let Some(plan) = self.scheduler.plan_step(self.now_ns) else { return };
-        for node in nodes {
+        for node in nodes & self.members {
             self.apply_operations(node, &plan);
             self.nodes[node].table.begin_segments(&plan.segments);
             plan.segments.iter().for_each(|segment| self.nodes[node].write_segment(segment, 0));
@@ -219,7 +233,7 @@ impl Simulation {
                 self.assert_tables_match();
             }
             let outcome =
-                StepOutcome { segments, attention_durations_ns: vec![1; NODE_COUNT], ..StepOutcome::default() };
+                StepOutcome { segments, loads: vec![NodeLoad::default(); NODE_COUNT], ..StepOutcome::default() };
             self.scheduler.complete_step(outcome, start_ns, self.now_ns);
         }
         self.scheduler.take_events().into_iter().for_each(|event| self.record_event(event));
@@ -275,14 +289,15 @@ impl Simulation {
     /// Asserts that every hash matches its page, and that every node's table equals the block manager's.
     fn assert_tables_match(&self) {
         let sealed_pages = self.scheduler.blocks.list_sealed_pages();
-        for (node_id, node) in self.nodes.iter().enumerate() {
+        for node_id in self.members {
+            let node = &self.nodes[node_id];
             node.assert_hashes_match(self.now_ns);
             let reported_pages = node.table.list_sealed_pages(self.now_ns).into_iter();
             let actual = reported_pages.map(|page| (page.page, page.identity.hash, page.is_present, page.request_tags));
             let expected = sealed_pages.iter().map(|(page, hash, missing_nodes, request_tags)| {
                 (*page, *hash, !missing_nodes.contains(node_id), request_tags.clone())
             });
-            assert!(actual.eq(expected), "the table of node {node_id} differs");
+            assert_eq!(actual.collect::<Vec<_>>(), expected.collect::<Vec<_>>(), "the table of node {node_id}");
         }
     }
 
@@ -292,9 +307,10 @@ impl Simulation {
     }
 
     fn execute_plan(&mut self, plan: &StepPlan) -> Vec<SegmentOutcome> {
-        (0..NODE_COUNT).for_each(|node| self.apply_operations(node, plan));
+        self.members.iter().for_each(|node| self.apply_operations(node, plan));
+        let participants = plan.assignment.get_participants(NODE_COUNT);
         for transfer in &plan.transfers {
-            for holders in list_kv_holders() {
+            for holders in list_kv_holders().map(|holders| holders & participants) {
                 let source = (holders - transfer.missing_nodes).first().unwrap();
                 let content = self.nodes[source].memory.0[transfer.page as usize];
                 for target in holders & transfer.missing_nodes {
@@ -319,22 +335,30 @@ impl Simulation {
             step_ns += row_count * (self.row_ns + 20 * (context_length + row_count / 2)) + 50 * context_length;
         }
         self.now_ns += 100_000 + step_ns * layers.len() as u64 / LAYER_COUNT as u64;
-        for node in &mut self.nodes {
+        for node in participants {
+            let node = &mut self.nodes[node];
             node.table.begin_segments(&plan.segments);
             for (layer, _) in [0, LAYER_COUNT - 1].iter().enumerate().filter(|(_, index)| layers.contains(index)) {
                 plan.segments.iter().for_each(|segment| node.write_segment(segment, layer));
             }
         }
-        plan.segments.iter().map(|segment| self.compute_outcome(segment, layers.end == LAYER_COUNT)).collect()
+        plan.segments
+            .iter()
+            .map(|segment| self.compute_outcome(segment, participants, layers.end == LAYER_COUNT))
+            .collect()
     }
 
-    fn compute_outcome(&self, segment: &PlannedSegment, is_complete: bool) -> SegmentOutcome {
+    fn compute_outcome(&self, segment: &PlannedSegment, participants: NodeSet, is_complete: bool) -> SegmentOutcome {
         let has_failed = is_complete && segment.token_ids.contains(&FAILING_TOKEN_ID);
         if segment.sampling.is_empty() {
             return SegmentOutcome { has_failed, ..SegmentOutcome::default() };
         }
-        let context = self.nodes[0].read_context(segment, 0);
-        for node in self.nodes.iter().filter(|_| self.is_checked()) {
+        let readers = segment.attention_split.select_nodes(NodeSet::from_count(NODE_COUNT));
+        assert!(
+            readers.is_subset(participants) && list_kv_holders().iter().all(|&holders| !(holders & readers).is_empty())
+        );
+        let context = self.nodes[readers.first().unwrap()].read_context(segment, 0);
+        for node in readers.iter().map(|node| &self.nodes[node]).filter(|_| self.is_checked()) {
             assert!((0..2).all(|layer| node.read_context(segment, layer) == context), "the nodes' KV differs");
         }
         let sample = |end: usize| Some(SampledToken { token_id: compute_next_token(&context[..=end]), logprobs: None });

@@ -52,6 +52,10 @@ impl RankMonitors {
 
 fn load_rank(plan: &NodePlan, communicator: &mut Communicator) -> Result<Rank> {
     let loaded = Rank::load(&plan.checkpoint, plan.rank_options.clone(), &|_, _| {});
+    let loaded = loaded.and_then(|rank| {
+        rank.create_standby_loader().map(|loader| loader.load_copies(&plan.checkpoint, 1)).transpose()?;
+        Ok(rank)
+    });
     let mut rank = loaded.inspect_err(|_| communicator.get_monitor().abort())?;
     rank.join_epoch(communicator)?;
     Ok(rank)

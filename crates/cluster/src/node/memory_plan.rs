@@ -1,0 +1,126 @@
+//! Divides a node's memory between weights, standby copies and KV.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use caldera_checkpoint::Checkpoint;
+use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
+use caldera_model::{Partition, RankWeights, StandbyWeights};
+use caldera_system::NodeSet;
+
+use crate::resources::plan_kv_memory;
+
+/// Standby copies that nobody asked for leave KV memory for the peak, or this share of the tokens that fit without them.
+const MIN_KV_CAPACITY_PERCENT: usize = 75;
+
+pub struct MemoryDemand<'a> {
+    pub checkpoint: &'a Checkpoint,
+    pub work_shares: &'a [usize],
+    pub rank: usize,
+    pub kv_type: KvType,
+    /// Buffers and the draft model.
+    pub other_byte_count: usize,
+    pub kv_memory: Option<ByteSize>,
+    pub available_memory: ByteSize,
+    /// The number of nodes that count on the same `available_memory`.
+    pub sharing_node_count: usize,
+    /// The KV tokens of the peak load.
+    pub peak_token_count: usize,
+    /// `Some(true)` holds standby copies if they fit at all, and `None` only if they leave enough KV memory.
+    pub standby_copies: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryPlan {
+    pub has_standby_copies: bool,
+    /// Includes the standby copies of attention weights, which load with the rank's own.
+    pub weight_byte_count: usize,
+    /// The standby copies that load in the background.
+    pub standby_byte_count: usize,
+    pub kv_byte_count: usize,
+    /// The KV of one token, or 0 for a rank without heads.
+    pub kv_token_byte_count: usize,
+}
+
+impl MemoryPlan {
+    fn count_kv_tokens(&self) -> usize {
+        self.kv_byte_count / self.kv_token_byte_count.max(1)
+    }
+}
+
+impl MemoryDemand<'_> {
+    /// Returns an error if the rank does not fit even without standby copies.
+    pub fn plan_memory(&self) -> Result<MemoryPlan> {
+        let plain = self.plan_alternative(false, self.available_memory)?;
+        if self.work_shares.len() == 1 || self.standby_copies == Some(false) {
+            return Ok(plain);
+        }
+        let peak_token_count = self.peak_token_count.min(plain.count_kv_tokens() / 100 * MIN_KV_CAPACITY_PERCENT);
+        let min_token_count = if self.standby_copies.is_some() { PAGE_TOKEN_COUNT } else { peak_token_count };
+        let own_memory = ByteSize(self.available_memory.0 / self.sharing_node_count as u64);
+        Ok(self
+            .plan_alternative(true, own_memory)
+            .ok()
+            .filter(|plan| plan.count_kv_tokens() >= min_token_count)
+            .unwrap_or(plain))
+    }
+
+    fn plan_alternative(&self, has_standby_copies: bool, available_memory: ByteSize) -> Result<MemoryPlan> {
+        let (checkpoint, config) = (self.checkpoint, self.checkpoint.get_config());
+        let standby_nodes = if has_standby_copies { NodeSet::from_node(self.rank) } else { NodeSet::EMPTY };
+        let partition = Partition::with_work_shares(config, self.work_shares, standby_nodes)?;
+        let share = partition.get_share(self.rank);
+        let weight_byte_count = RankWeights::predict_byte_count(checkpoint, share);
+        let standby_byte_count = StandbyWeights::predict_byte_count(checkpoint, share);
+        let fixed_memory = ByteSize((weight_byte_count + standby_byte_count + self.other_byte_count) as u64);
+        let page_byte_count = config.get_kv_shape(self.kv_type, share.kv_heads.len()).get_page_byte_count();
+        Ok(MemoryPlan {
+            has_standby_copies,
+            weight_byte_count,
+            standby_byte_count,
+            kv_byte_count: plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0.try_into()?,
+            kv_token_byte_count: page_byte_count / PAGE_TOKEN_COUNT,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use caldera_checkpoint::GeneratedShape;
+
+    use super::*;
+
+    #[test]
+    fn standby_copies_need_memory_beside_the_kv_of_the_peak() {
+        let checkpoint = Checkpoint::from_shape(&GeneratedShape::from_name("full-width").unwrap()).unwrap();
+        let plan_memory = |available_gb, kv_memory, sharing_node_count, standby_copies| {
+            let demand = MemoryDemand {
+                checkpoint: &checkpoint,
+                work_shares: &[1; 8],
+                rank: 3,
+                kv_type: KvType::default(),
+                other_byte_count: 0,
+                kv_memory,
+                available_memory: ByteSize::gb(available_gb),
+                sharing_node_count,
+                peak_token_count: 16 << 16,
+                standby_copies,
+            };
+            demand.plan_memory().unwrap()
+        };
+        let plan = plan_memory(12, None, 1, None);
+        assert!(plan.standby_byte_count.abs_diff(plan.weight_byte_count) < plan.weight_byte_count / 10, "{plan:?}");
+        assert!(plan.weight_byte_count + plan.standby_byte_count + plan.kv_byte_count < 12_000_000_000);
+        let kv_memory = Some(ByteSize::mb(100));
+        for (arguments, expected) in [
+            ((12, None, 1, Some(false)), false),
+            ((7, None, 1, None), false),
+            ((7, None, 1, Some(true)), true),
+            ((5, None, 1, Some(true)), false),
+            ((7, kv_memory, 1, None), true),
+            ((40, kv_memory, 8, None), false),
+        ] {
+            let plan = plan_memory(arguments.0, arguments.1, arguments.2, arguments.3);
+            assert_eq!((plan.has_standby_copies, plan.standby_byte_count > 0), (expected, expected), "{arguments:?}");
+        }
+    }
+}
