@@ -29,6 +29,7 @@ mod stream;
 mod submit;
 mod tokenize;
 mod trace;
+mod usage;
 mod workers;
 
 use std::io;

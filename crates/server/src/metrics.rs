@@ -196,6 +196,13 @@ impl SnapshotRegistry {
         add("kv_used_bytes", "KV memory that holds data, including evictable pages", &|node| {
             get_size(node, |rank| rank.used_page_count * rank.kv_page_byte_count)
         });
+        add("kv_disk_bytes", "KV pages on disk", &|node| get_size(node, |rank| rank.disk.byte_count as usize));
+        add("kv_disk_read_files", "KV files read since the node started", &|node| {
+            get_size(node, |rank| rank.disk.read_page_total as usize)
+        });
+        add("kv_disk_damaged_files", "KV files found damaged or missing since the node started", &|node| {
+            get_size(node, |rank| rank.disk.damaged_page_total as usize)
+        });
     }
 
     fn add_links(&mut self, links: &[LinkStatus]) {

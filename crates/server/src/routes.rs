@@ -28,6 +28,7 @@ use crate::parse::Endpoint;
 use crate::saved::{cancel_request, delete_request, get_request, get_response, resume_request};
 use crate::submit::create_request;
 use crate::tokenize::{count_input_tokens, describe_tokenizer, detokenize_tokens, tokenize_prompt};
+use crate::usage::list_usage;
 use crate::workers::{Priority, WorkerPool};
 use crate::{GroupView, KeyRing, ServerOptions, Services, pages};
 
@@ -187,6 +188,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .route("/tokenize", post(tokenize_prompt))
         .route("/detokenize", post(detokenize_tokens))
         .route("/tokenizer_info", get(describe_tokenizer))
+        .route("/v1/usage", get(list_usage))
         .route("/v1/requests", get(list_requests).delete(delete_requests))
         .route("/v1/requests/{id}", get(get_request).delete(delete_request))
         .route("/v1/requests/{id}/stream", get(resume_request))

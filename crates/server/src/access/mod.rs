@@ -15,7 +15,7 @@ use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use caldera_requests::Owner;
+use caldera_requests::{ANONYMOUS_OWNER, Owner};
 
 use self::key_ring::KeyRing;
 use self::keys::{KeyLimits, KeyRecord, hash_key};
@@ -25,8 +25,6 @@ use crate::error::ApiError;
 use crate::limits::MAX_IDENTIFIER_BYTE_COUNT;
 use crate::workers::{Priority, WorkerPool};
 
-/// The owner of every request while no key is required. No key name contains a colon.
-const ANONYMOUS_OWNER: &str = ":anonymous";
 /// While the disk is slower than this, requests use the keys in memory.
 const RELOAD_TIMEOUT: Duration = Duration::from_millis(100);
 
