@@ -47,6 +47,8 @@ pub(super) struct Entry {
     /// The state that was last sent to the stores or as a backup.
     pub backup_version: Version,
     pub saved_version: Version,
+    /// `State::cached_token_count` was first set in this epoch.
+    pub is_first_prefill: bool,
     pub unconfirmed_write_count: usize,
     /// Calls wait while a write is unconfirmed, so that no client sees a state that could still be lost.
     pub deferred_calls: Vec<RankCall>,
@@ -87,6 +89,7 @@ impl Entry {
             saved_count: record.tokens.len(),
             backup_count: record.tokens.len(),
             tokens: record.tokens,
+            is_first_prefill: false,
             unconfirmed_write_count: 0,
             deferred_calls: Vec::new(),
             cancel_calls: Vec::new(),

@@ -122,8 +122,11 @@ impl Leader {
             match event {
                 GenerationEvent::Progress { cached_token_count, processed_token_count, .. } => {
                     let counter = self.counter;
-                    let state = &mut self.get_entry(id).state;
-                    if state.cached_token_count.is_none() {
+                    let Entry { state, tokens, is_first_prefill, .. } = self.get_entry(id);
+                    *is_first_prefill |= state.cached_token_count.is_none();
+                    // Pages from disk, or from a concurrent request, raise the count after the first event.
+                    let is_higher = state.cached_token_count < Some(cached_token_count);
+                    if is_higher && *is_first_prefill && (tokens.is_empty() || state.cached_token_count.is_none()) {
                         // It reaches the stores with the next backup or save.
                         state.cached_token_count = Some(cached_token_count);
                         state.increment_version(counter);
