@@ -10,7 +10,7 @@
 //! | Q5_0 | f16 scales, 8 of nibbles, 2 of high bits |
 //! | Q5_1 | f16 scales, 8 of nibbles, 2 of high bits, negated f16 minima |
 //! | IQ4_XS, MXFP4 | 8 of nibbles. One line with the 8-bit scales of two blocks precedes each pair of blocks |
-//! | Q3_K | sub-scales, 4 of bit pairs, 2 of high bits |
+//! | Q3_K | sub-scales, 6 of two 3-bit quants and 2 bits of the last two groups |
 //! | Q8_0 | f16 scales, 16 of bytes with a bias of 128 |
 //! | Q4_K | sub-scales, 8 of nibbles |
 //! | Q5_K | sub-scales, 8 of nibbles, 2 of high bits |
@@ -80,7 +80,7 @@ impl WeightType {
     /// Returns the number of bits of each quant in the first lines of quants, and in the lines of high bits after them.
     pub(crate) const fn get_quant_bit_counts(self) -> [usize; 2] {
         match self {
-            Self::Q3K => [2, 1],
+            Self::Q3K => [3, 0],
             Self::Q5_0 | Self::Q5_1 | Self::Q5K => [4, 1],
             Self::Q6K => [4, 2],
             Self::Q8_0 => [8, 0],
@@ -231,6 +231,16 @@ fn pack_quantized_column(
         block[weight_type.get_block_line_count() - 1].as_chunks_mut().0[column] = decoded.scales[1];
     }
     let groups = bytemuck::cast::<_, [[u8; 4]; 8]>(decoded.quants).map(u32::from_le_bytes);
+    if weight_type == WeightType::Q3K {
+        let (bit_pairs, high_bits) = (0x0303_0303, 0x0404_0404);
+        let remainders =
+            [groups[6] & bit_pairs, groups[7] & bit_pairs, (groups[6] & high_bits) >> 2 | (groups[7] & high_bits) >> 1];
+        for (index, remainder) in remainders.into_iter().enumerate() {
+            let lane = groups[2 * index] | groups[2 * index + 1] << 3 | remainder << 6;
+            block[1 + 2 * index + column / LANE_COUNT].as_chunks_mut().0[column % LANE_COUNT] = lane.to_le_bytes();
+        }
+        return;
+    }
     // Stores `bit_count` bits of each quant, from bit `shift` upwards, in the lines from `first_line` on.
     let mut store_bits = |first_line: usize, shift: usize, bit_count: usize| {
         let mask = 0x0101_0101 * ((1 << bit_count) - 1);

@@ -99,6 +99,17 @@ fn load_bits<S: Simd>(
     simd.and_i32(aligned, simd.splat_i32(0x0101_0101 * (((1 << bit_count) - 1) << target_shift)))
 }
 
+/// Returns the 3-bit quants of group `6 + index`, from the top 2 bits of `lines`.
+#[inline(always)]
+fn load_split_triplets<S: Simd>(simd: S, lines: &[Line], index: usize, vector: usize) -> S::I32 {
+    let low_bits = simd.shift_right_u32(simd.load_bytes(&lines[2 * index + vector]), 6);
+    let high_bits = simd.shift_right_u32(simd.load_bytes(&lines[4 + vector]), 4 + index as u32);
+    simd.or_i32(
+        simd.and_i32(low_bits, simd.splat_i32(0x0303_0303)),
+        simd.and_i32(high_bits, simd.splat_i32(0x0404_0404)),
+    )
+}
+
 impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
     /// Whether the integers use all 8 bits, with a bias of 128.
     const HAS_FULL_BYTES: bool = Self::TYPE.get_quant_bias() == 128;
@@ -108,6 +119,9 @@ impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
     fn load_quants<S: Simd>(simd: S, block: &[Line], group: usize, vector: usize) -> S::I32 {
         let [low_line, high_line] = const { Self::TYPE.get_first_quant_lines() };
         let [low_bit_count, high_bit_count] = const { Self::TYPE.get_quant_bit_counts() };
+        if const { matches!(Self::TYPE, WeightType::Q3K) } && group >= 6 {
+            return load_split_triplets(simd, &block[low_line..], group - 6, vector);
+        }
         let low_bits = load_bits(simd, &block[low_line..], low_bit_count, 0, group, vector);
         if const { Self::TYPE.get_quant_bit_counts()[1] > 0 } {
             return simd
