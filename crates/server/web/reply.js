@@ -121,6 +121,9 @@ export class ReplyStream {
     } else if (line.startsWith(": progress ")) {
       const progress = JSON.parse(line.slice(": progress ".length));
       this.reportStatus(`Reading the prompt: ${formatNumber(progress.processed_tokens)} of ${formatNumber(progress.prompt_tokens)} tokens…`);
+    } else if (line.startsWith(": queued ")) {
+      const queued = JSON.parse(line.slice(": queued ".length));
+      this.reportStatus(`Number ${formatNumber(queued.position)} in the queue, about ${formatNumber(queued.estimated_wait_s)} s…`);
     } else if (line === ": waiting for the group") {
       this.reportStatus(`${UNAVAILABLE} The reply continues when the group has re-formed…`, "warning");
     } else if (line === ": keep-alive" && this.turn.tokenCount === 0) {

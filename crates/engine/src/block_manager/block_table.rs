@@ -29,7 +29,7 @@ fn get_page_positions(page_index: usize) -> Range<usize> {
 /// The pages that are full of computed tokens are cached and shared. The later ones belong to this sequence alone.
 pub struct BlockTable {
     request_tag: RequestTag,
-    owner: OwnerId,
+    pub owner: OwnerId,
     /// Entry `i` is the prefix hash of page `i`, and entry `i + 1` is its hash.
     hash_chain: Vec<PageHash>,
     /// The pages that the cache may supply. The last token is left out, since its row yields the logits.

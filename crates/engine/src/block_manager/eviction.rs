@@ -1,15 +1,15 @@
-//! Chooses the cached page to evict: fairly between owners, and least recently used first within one.
+//! Chooses the cached page to evict: the least recently used, unless one owner is displacing the others.
+//! See journal/fair-shares.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::OwnerId;
 use crate::plan::PageId;
 
-/// Added to every idle time. Over much shorter times, the owner with the most pages loses one, so a scan evicts only
-/// its own pages. Over much longer times, idle pages go first whoever owns them.
-const IDLE_TIME_OFFSET_NS: u64 = 600_000_000_000;
-/// A page that has served a second request may be idle this many times as long as one that has not.
-const REUSED_PAGE_WEIGHT: f64 = 4.0;
+/// An owner may fill this fraction of the cache at the cost of others.
+const MAX_OWNER_FRACTION: f64 = 0.25;
+/// Beyond that fraction, its pages count as this much older. So it can still take pages that have been idle for longer.
+const EXCESS_PENALTY_NS: i64 = 3_600_000_000_000;
 
 #[derive(Clone, Copy)]
 pub struct PageUse {
@@ -48,15 +48,20 @@ impl EvictionQueue {
         let _ = if is_evictable { candidates.insert(key) } else { candidates.remove(&key) };
     }
 
-    /// Returns the evictable page with the greatest product of its idle time and its owner's page count.
-    pub fn find_victim(&self, now_ns: i64) -> Option<PageId> {
-        let scores = self.owners.values().flat_map(|pages| {
-            pages.candidates.iter().zip([1.0, REUSED_PAGE_WEIGHT]).filter_map(move |(candidates, weight)| {
+    /// Returns the evictable page that makes room for a page of `new_owner`.
+    ///
+    /// An owner above its fraction is penalized when it adds pages. Its prompts that were never reused are also penalized
+    /// when others add pages, provided that there are several: one large new document is no scan.
+    pub fn find_victim(&self, new_owner: Option<&OwnerId>) -> Option<PageId> {
+        let total_count: usize = self.owners.values().map(|pages| pages.cached_count).sum();
+        let keys = self.owners.iter().flat_map(|(owner, pages)| {
+            let is_above_fraction = pages.cached_count as f64 > MAX_OWNER_FRACTION * total_count as f64;
+            pages.candidates.iter().zip([false, true]).filter_map(move |(candidates, is_reused)| {
                 let &(last_use_ns, page) = candidates.first()?;
-                let idle_ns = (now_ns - last_use_ns) as f64 + IDLE_TIME_OFFSET_NS as f64;
-                Some((pages.cached_count as f64 * idle_ns / weight, page))
+                let is_displacing = new_owner == Some(owner) || !is_reused && candidates.len() > 1;
+                Some((last_use_ns - if is_above_fraction && is_displacing { EXCESS_PENALTY_NS } else { 0 }, page))
             })
         });
-        scores.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, page)| page)
+        keys.min().map(|(_, page)| page)
     }
 }

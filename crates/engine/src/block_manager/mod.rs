@@ -158,7 +158,7 @@ impl BlockManager {
         {
             // If the allocation evicts `source`, the page is reused with its content.
             let missing_nodes = pool.get_missing_nodes(source);
-            let target = pool.allocate_page();
+            let target = pool.allocate_page(&table.owner);
             pool.set_missing_nodes(target, missing_nodes);
             table.missing_nodes = table.missing_nodes | missing_nodes;
             pool.operations.extend((source != target).then_some(PageOperation::Copy { source, target }));
@@ -179,7 +179,7 @@ impl BlockManager {
         let page_count = end_position.div_ceil(PAGE_TOKEN_COUNT);
         assert!(page_count <= table.reserved_page_count, "{page_count} pages exceed {}", table.reserved_page_count);
         while table.pages.len() < page_count {
-            table.pages.push(pool.allocate_page());
+            table.pages.push(pool.allocate_page(&table.owner));
         }
         for &page in &table.pages[table.get_sealed_count()..] {
             pool.set_missing_nodes(page, pool.get_missing_nodes(page) | excluded_nodes);

@@ -13,7 +13,7 @@ use caldera_system::{MAX_RANK_COUNT, NodeSet};
 use super::eviction::{EvictionQueue, PageUse};
 use super::recovery::RecoveredPage;
 use super::retention::RetentionIndex;
-use crate::api::RequestTag;
+use crate::api::{OwnerId, RequestTag};
 use crate::plan::{PageHash, PageId, PageIdentity, PageOperation};
 
 /// The hash of the preceding tokens, and the tokens of a page.
@@ -170,9 +170,9 @@ impl PagePool {
     }
 
     /// Panics if no page is available, which the reservations prevent.
-    pub fn allocate_page(&mut self) -> PageId {
+    pub fn allocate_page(&mut self, owner: &OwnerId) -> PageId {
         if self.free_pages.is_empty() {
-            self.evict_page(self.eviction_queue.find_victim(self.now_ns).expect("every allocated page is reserved"));
+            self.evict_page(self.eviction_queue.find_victim(Some(owner)).expect("every allocated page is reserved"));
         }
         let page = self.free_pages.pop_first().expect("a page is free");
         self.pages[page as usize].reference_count = 1;

@@ -281,11 +281,11 @@ impl DiskIndex {
 
     /// Evicts by the policy of the memory, until at most `max_byte_count` bytes are left, or until `new_page`, for which
     /// that makes room, is gone.
-    pub fn evict_pages(&mut self, max_byte_count: u64, new_page: Option<PageLocator>, now_ns: i64) {
+    pub fn evict_pages(&mut self, max_byte_count: u64, new_page: Option<PageLocator>) {
         while (self.byte_count > max_byte_count || self.pages.len() > MAX_PAGE_COUNT)
             && new_page.is_none_or(|locator| self.contains_page(locator))
         {
-            let slot = self.eviction_queue.find_victim(now_ns).expect("a forest has a leaf");
+            let slot = self.eviction_queue.find_victim(None).expect("a forest has a leaf");
             let Some(Entry::Page { locator, .. }) = self.get_entry(slot) else {
                 unreachable!("slot {slot} holds a page")
             };

@@ -166,7 +166,7 @@ impl KvDisk {
         self.update_state(|state| {
             (state.writes, state.queued_byte_count, state.has_released_request) = (VecDeque::new(), 0, true);
             state.clear_count += 1;
-            state.index.evict_pages(0, None, 0);
+            state.index.evict_pages(0, None);
         });
     }
 

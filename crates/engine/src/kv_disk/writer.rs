@@ -58,7 +58,7 @@ impl<'a> Writer<'a> {
             if let Some(write) = state.writes.front() {
                 let max_byte_count = writer.max_byte_count.saturating_sub(get_file_byte_count(write.bytes.len()));
                 let locator = write.locator;
-                state.index.evict_pages(max_byte_count, Some(locator), shared.get_time_ns());
+                state.index.evict_pages(max_byte_count, Some(locator));
                 drop(state);
                 writer.flush_index();
                 writer.write_next_page();
@@ -94,7 +94,7 @@ impl<'a> Writer<'a> {
 
     fn set_limit(&mut self, max_byte_count: u64, duration: Duration) {
         (self.max_byte_count, self.next_space_check_at) = (max_byte_count, Instant::now() + duration);
-        self.shared.lock_state().index.evict_pages(max_byte_count, None, self.shared.get_time_ns());
+        self.shared.lock_state().index.evict_pages(max_byte_count, None);
     }
 
     fn flush_index(&mut self) {

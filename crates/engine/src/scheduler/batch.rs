@@ -7,14 +7,12 @@ use super::assignment::{AttentionWork, count_kv_reads};
 use super::cost_model::StepLoad;
 use super::prefill::find_greatest_count;
 use super::sequence::Sequence;
-use super::time_share::{DecodeLoad, IDLE_STEP_NS};
+use super::time_share::{DecodeLoad, IDLE_STEP_FACTOR, IDLE_STEP_NS};
 use crate::api::{GenerationEvent, Refusal};
 use crate::block_manager::BlockManager;
 use crate::draft::DraftPrices;
 use crate::plan::{PlannedSegment, SegmentOutcome, StepOutcome};
 
-/// While nothing decodes on a slow group, a step may take this multiple of the time of a step without rows.
-const IDLE_STEP_FACTOR: f64 = 4.0;
 /// The least prefill rows in a step whose decode alone misses the floor. They also show the cost model what rows cost.
 const MIN_SLOW_STEP_PREFILL_ROW_COUNT: f64 = 16.0;
 /// Predictions hold only near measured loads, so beside decode, prefill starts at this size and at most doubles per step.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::Scheduler;
 use super::assignment::AttentionWork;
 use super::cost_model::StepLoad;
-use super::time_share::IDLE_STEP_NS;
+use super::time_share::{IDLE_STEP_FACTOR, IDLE_STEP_NS};
 use crate::api::{GenerationEvent, GenerationId, Refusal};
 use crate::plan::{PlannedSegment, StepOutcome};
 
@@ -14,8 +14,8 @@ use crate::plan::{PlannedSegment, StepOutcome};
 pub const FIRST_CHUNK_ROW_COUNT: usize = 128;
 /// A chunk has this many rows whatever their predicted time. They also show the cost model what rows cost.
 const MIN_CHUNK_ROW_COUNT: usize = 16;
-/// The duration of a step of a spare prefill while nothing decodes. A new request waits for its end.
-const SPARE_STEP_NS: f64 = 50e6;
+/// The duration of a step while no request has a slot. A new request waits for its end.
+const IDLE_CHUNK_STEP_NS: f64 = 50e6;
 /// The last layer only stores KV, so it costs about this fraction of another.
 const LAST_LAYER_COST: f64 = 0.25;
 
@@ -68,9 +68,7 @@ impl Scheduler<'_> {
             return None;
         };
         let (first_layer_index, credit_ns) = (chunk.next_layer_index, &mut self.time_credit.chunk_ns);
-        let is_spare = self.sequences.iter().any(|other| other.generation.id == chunk.id && other.is_prefill_only);
-        let idle_step_ns = if is_spare { SPARE_STEP_NS } else { IDLE_STEP_NS };
-        *credit_ns = if is_idle { idle_step_ns } else { credit_ns.min(max_pause_ns.max(chunk.layer_ns)) };
+        *credit_ns = if is_idle { IDLE_CHUNK_STEP_NS } else { credit_ns.min(max_pause_ns.max(chunk.layer_ns)) };
         let credit_ns = *credit_ns;
         let fits = |end| self.get_layer_cost(&(first_layer_index..end)) * chunk.layer_ns <= credit_ns;
         if !is_idle && (self.was_chunk_step || !fits(first_layer_index + 1)) {
@@ -89,6 +87,9 @@ impl Scheduler<'_> {
         let (id, first_position) = (sequence.generation.id, sequence.computed_count);
         let get_load = |row_count| StepLoad::default().add_prefill(first_position, row_count);
         let predict_layer_ns = |row_count| self.cost_models.chunk.predict_ns(&get_load(row_count)) / total_cost;
+        // On a slow group, the fixed cost of a layer alone may reach the limit.
+        let max_layer_ns =
+            if has_streams { max_layer_ns } else { max_layer_ns.max(IDLE_STEP_FACTOR * predict_layer_ns(1)) };
         let row_limit = self.options.max_prefill_row_count.min(super::MAX_STEP_ROW_COUNT);
         let row_limit = if has_streams { row_limit.min(self.chunk_row_limit) } else { row_limit };
         let max_row_count = find_greatest_count(MIN_CHUNK_ROW_COUNT.min(row_limit), row_limit, |row_count| {

@@ -14,10 +14,14 @@ const MAX_COMPETING_DECODE_COUNT: usize = 3;
 const MAX_PREFILL_RATIO: f64 = 2.0;
 /// The longest intended gap between two steps of a stream, unless decode alone takes half of it.
 const MAX_GAP_NS: f64 = 200e6;
-/// The duration of a step while nothing decodes. It bounds the delay of a new request or a cancellation.
+/// The longest step while nothing decodes. It bounds the delay of a new request or a cancellation.
 pub const IDLE_STEP_NS: f64 = 400e6;
+/// On a slow group, such a step may take this multiple of its time without rows.
+pub const IDLE_STEP_FACTOR: f64 = 4.0;
 /// Short prompts may take this much beyond their share, so that a follow-up turn starts within a few steps.
 const MAX_BURST_NS: f64 = 500e6;
+/// A burst lengthens a step by at most this fraction.
+const MAX_BURST_RATIO: f64 = 0.6;
 /// The part of the prefill time that long prompts keep however many short ones arrive.
 const MIN_CHUNK_FRACTION: f64 = 0.3;
 
@@ -32,6 +36,11 @@ pub struct DecodeLoad {
 }
 
 impl DecodeLoad {
+    /// Returns the time that short prompts may add to a step beyond their share.
+    pub fn get_max_burst_ns(&self) -> f64 {
+        MAX_BURST_RATIO * self.step_ns
+    }
+
     /// Returns the most prefill time between two steps.
     pub fn get_max_pause_ns(&self) -> f64 {
         (MAX_GAP_NS - self.step_ns).max(self.step_ns)
@@ -68,9 +77,9 @@ impl Default for TimeCredit {
 }
 
 impl TimeCredit {
-    /// Returns the time by which short prompts may lengthen a step. A burst at most doubles it.
+    /// Returns the time by which short prompts may lengthen a step.
     pub fn get_short_prompt_time_ns(&self, decode: &DecodeLoad, granted_ns: f64) -> f64 {
-        granted_ns.max(self.burst_ns.min(decode.step_ns))
+        granted_ns.max(self.burst_ns.min(decode.get_max_burst_ns()))
     }
 
     /// Records a step that granted `granted_ns` to prefill, of which short prompts used `used_ns`.

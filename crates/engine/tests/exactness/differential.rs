@@ -97,6 +97,15 @@ impl Traffic {
         }
         generation.cache_scope = [u8::from(self.rng.random_bool(0.1)); 32];
         generation.owner = [self.rng.random_range(0..3); 32];
+        if self.rng.random_bool(0.15) {
+            generation.policy.class = caldera_engine::ServiceClass::Batch;
+        }
+        if self.rng.random_bool(0.15) {
+            // A spare prefill of a document, which later requests read.
+            let (id, prompt) = (!generation.id, self.documents.choose(&mut self.rng).unwrap().as_slice().into());
+            let Generation { request_tag, owner, .. } = generation;
+            client.scheduler.prefill_prompt(Generation { id, request_tag, owner, prompt, ..Generation::default() });
+        }
         generation.prompt = prompt.into();
         client.scheduler.submit(generation.clone()).unwrap();
         let (tokens, next_index, is_active, is_deleted) = (Vec::new(), 0, true, false);

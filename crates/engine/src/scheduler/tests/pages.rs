@@ -15,9 +15,9 @@ use crate::scheduler::SchedulerOptions;
 const SECRET_TOKEN_ID: u32 = 950;
 
 fn restart_random_epoch(simulation: &mut Simulation, generator: &mut ChaCha8Rng, page_count: usize) {
-    simulation.interrupt_step((0..NODE_COUNT).filter(|_| generator.random_bool(0.5)).collect());
-    let replaced_nodes: Vec<_> = (0..NODE_COUNT).filter(|_| generator.random_bool(0.2)).collect();
-    simulation.members = NodeSet::from_count(NODE_COUNT).without(generator.random_range(0..3 * NODE_COUNT));
+    simulation.interrupt_step((0..RANK_COUNT).filter(|_| generator.random_bool(0.5)).collect());
+    let replaced_nodes: Vec<_> = (0..RANK_COUNT).filter(|_| generator.random_bool(0.2)).collect();
+    simulation.members = NodeSet::from_count(RANK_COUNT).without(generator.random_range(0..3 * RANK_COUNT));
     simulation.restart_epoch(&replaced_nodes, page_count + generator.random_range(0..4));
 }
 
@@ -73,8 +73,8 @@ fn run_random_traffic(seed: u64) -> SchedulerStatistics {
     assert_eq!((statistics.reserved_page_count, statistics.queued_count), (0, 0));
     (0..60).for_each(|id| simulation.delete_request(id));
     simulation.run_until_idle();
-    if simulation.members.len() < NODE_COUNT {
-        simulation.members = NodeSet::from_count(NODE_COUNT);
+    if simulation.members.len() < RANK_COUNT {
+        simulation.members = NodeSet::from_count(RANK_COUNT);
         simulation.restart_epoch(&[], page_count);
     }
     simulation.run_until_idle();
@@ -181,8 +181,8 @@ fn a_deletion_leaves_no_slot_with_a_token_of_the_deleted_request() {
         };
         assert_erased(&mut simulation);
         // An absent node erases its copy when it returns.
-        if simulation.members.len() < NODE_COUNT {
-            simulation.members = NodeSet::from_count(NODE_COUNT);
+        if simulation.members.len() < RANK_COUNT {
+            simulation.members = NodeSet::from_count(RANK_COUNT);
             simulation.restart_epoch(&[], 0);
             assert_erased(&mut simulation);
         }
@@ -245,4 +245,20 @@ fn a_spare_prefill_yields_to_requests_and_is_erased_with_its_own() {
     [0, 3].into_iter().for_each(|id| simulation.delete_request(id));
     simulation.run_until_idle();
     assert!(!simulation.nodes.iter().any(|node| node.contains_token(SECRET_TOKEN_ID)));
+}
+
+/// The memory holds eight documents, and each follow-up comes after two new ones.
+#[test]
+fn finished_conversations_give_way_to_active_ones_of_any_size() {
+    let mut simulation = Simulation::new(200, disable_speculation());
+    let create_document = |owner: u64| create_prompt(owner, [300, 2500, 700, 1500][owner as usize % 4]);
+    for owner in 0..100 {
+        simulation.run_request(2 * owner, owner as u8, &create_document(owner));
+        if let Some(earlier_owner) = owner.checked_sub(2) {
+            let document = create_document(earlier_owner);
+            let cached_count =
+                simulation.run_request(2 * owner + 1, earlier_owner as u8, &[&document[..], &[1, 2]].concat());
+            assert_eq!(cached_count as usize, document.len(), "owner {earlier_owner}");
+        }
+    }
 }

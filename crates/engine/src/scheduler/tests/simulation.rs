@@ -19,7 +19,7 @@ use crate::plan::{NodeLoad, PlannedSegment, SegmentOutcome, StepOutcome, StepPla
 use crate::queue::WaitingSet;
 use crate::scheduler::{CostModels, GroupPlacement, GroupShape, Scheduler, SchedulerOptions};
 
-pub const NODE_COUNT: usize = 4;
+pub const RANK_COUNT: usize = 4;
 pub const FAILING_TOKEN_ID: u32 = 999;
 pub const SECOND_NS: u64 = 1_000_000_000;
 const LAYER_COUNT: usize = 96;
@@ -140,7 +140,7 @@ fn form_epoch(
         },
         placement: GroupPlacement {
             members,
-            work_shares: vec![1; NODE_COUNT],
+            work_shares: vec![1; RANK_COUNT],
             replica_sets,
             standby_nodes: members,
             min_kv_token_count: 0,
@@ -152,8 +152,8 @@ fn form_epoch(
 
 impl Simulation {
     pub fn new(page_count: usize, options: SchedulerOptions) -> Self {
-        let mut nodes: Vec<_> = (0..NODE_COUNT).map(|node| Node::new(node, page_count)).collect();
-        let members = NodeSet::from_count(NODE_COUNT);
+        let mut nodes: Vec<_> = (0..RANK_COUNT).map(|node| Node::new(node, page_count)).collect();
+        let members = NodeSet::from_count(RANK_COUNT);
         let scheduler = form_epoch(&mut nodes, members, options, SchedulerStatistics::default(), 0);
         let (fixed_step_ns, row_ns) = (14_000_000, 300_000);
         Self { scheduler, nodes, members, now_ns: 0, fixed_step_ns, row_ns, records: BTreeMap::new(), chunk: None }
@@ -233,7 +233,7 @@ impl Simulation {
                 self.assert_tables_match();
             }
             let outcome =
-                StepOutcome { segments, loads: vec![NodeLoad::default(); NODE_COUNT], ..StepOutcome::default() };
+                StepOutcome { segments, loads: vec![NodeLoad::default(); RANK_COUNT], ..StepOutcome::default() };
             self.scheduler.complete_step(outcome, start_ns, self.now_ns);
         }
         self.scheduler.take_events().into_iter().for_each(|event| self.record_event(event));
@@ -308,7 +308,7 @@ impl Simulation {
 
     fn execute_plan(&mut self, plan: &StepPlan) -> Vec<SegmentOutcome> {
         self.members.iter().for_each(|node| self.apply_operations(node, plan));
-        let participants = plan.assignment.get_participants(NODE_COUNT);
+        let participants = plan.assignment.get_participants(RANK_COUNT);
         for transfer in &plan.transfers {
             for holders in list_kv_holders().map(|holders| holders & participants) {
                 let source = (holders - transfer.missing_nodes).first().unwrap();
@@ -353,7 +353,7 @@ impl Simulation {
         if segment.sampling.is_empty() {
             return SegmentOutcome { has_failed, ..SegmentOutcome::default() };
         }
-        let readers = segment.attention_split.select_nodes(NodeSet::from_count(NODE_COUNT));
+        let readers = segment.attention_split.select_nodes(NodeSet::from_count(RANK_COUNT));
         assert!(
             readers.is_subset(participants) && list_kv_holders().iter().all(|&holders| !(holders & readers).is_empty())
         );
