@@ -1,9 +1,26 @@
-//! Chooses how the rows of a batch are divided. Its inputs are equal on all ranks, so all make the same choice.
+//! Chooses how the rows of a batch are divided. Its inputs are equal on all ranks, and it uses only basic IEEE 754
+//! operations, so all ranks make the same choice. The constants are fitted in journal/micro-batches.md.
 
-use caldera_checkpoint::ModelConfig;
-use caldera_collective::Communicator;
+use caldera_checkpoint::{AttentionKind, ModelConfig};
+use caldera_collective::{Communicator, CostEstimate};
 
 use super::Segment;
+
+/// What one thread achieves while all others work too.
+const THREAD_BYTES_PER_US: f64 = 8e3;
+const THREAD_MULTIPLICATIONS_PER_US: f64 = 1e5;
+const THREAD_ROUTER_MULTIPLICATIONS_PER_US: f64 = 4e4;
+const THREAD_NORMALIZED_VALUES_PER_US: f64 = 400.0;
+/// The size of a 4-bit weight, and of an 8-bit value in the message of a row owner.
+const BYTES_PER_WEIGHT: f64 = 0.5625;
+const BYTES_PER_GATHERED_VALUE: f64 = 1.25;
+/// The fork-joins and polls that row owners, or a second micro-batch, add to a layer.
+const ROW_OWNER_OVERHEAD_US: f64 = 30.0;
+const MICRO_BATCH_OVERHEAD_US: f64 = 100.0;
+/// With more rows, the first micro-batch reads nearly all experts, and leaves none to hide its reduction.
+const MAX_JOINT_ROW_COUNT: usize = 256;
+/// A segment with fewer rows stays in one micro-batch, because two would each read its KV.
+const MIN_SPLIT_SEGMENT_ROW_COUNT: usize = 128;
 
 /// How the rows of a batch are divided. It never changes a result, but all ranks must use the same one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,8 +33,128 @@ pub struct BatchLayout {
     pub has_joint_experts: bool,
 }
 
+/// Returns the row nearest to the middle of the batch at which it may be split.
+fn find_split_row(segments: &[Segment], row_count: usize) -> Option<usize> {
+    let (middle_row, mut end_row) = (row_count / 2, 0);
+    let find_nearest_row = |segment: &Segment| {
+        let (first_row, length) = (end_row, segment.token_ids.len());
+        end_row += length;
+        if length < MIN_SPLIT_SEGMENT_ROW_COUNT { first_row } else { middle_row.clamp(first_row, end_row) }
+    };
+    let rows =
+        segments.iter().map(find_nearest_row).filter(|row| (row_count.div_ceil(4)..=3 * row_count / 4).contains(row));
+    rows.min_by_key(|row| row.abs_diff(middle_row))
+}
+
+/// The times of one rank in one layer that depend on the layout, in microseconds.
+struct LayerModel<'a> {
+    config: &'a ModelConfig,
+    communicator: &'a Communicator,
+    member_count: f64,
+    thread_count: f64,
+}
+
+impl LayerModel<'_> {
+    /// Returns the time to multiply `row_count` rows by `weight_count` weights, of which `read_count` come from memory.
+    fn estimate_product_us(&self, read_count: f64, weight_count: f64, row_count: usize) -> f64 {
+        let read_us = read_count * BYTES_PER_WEIGHT / THREAD_BYTES_PER_US;
+        let multiply_us = weight_count * row_count as f64 / THREAD_MULTIPLICATIONS_PER_US;
+        // The shorter of the two is half hidden.
+        (read_us.max(multiply_us) + 0.5 * read_us.min(multiply_us)) / self.thread_count
+    }
+
+    /// A rank may read the query heads of its replicas too.
+    fn estimate_projection_us(&self, row_count: usize) -> f64 {
+        let ModelConfig { hidden_size, head_count, kv_head_count, head_size, value_size, ref attention, .. } =
+            *self.config;
+        let weight_count = (hidden_size * head_count * (head_size + value_size)) as f64;
+        let group_count = match attention {
+            AttentionKind::Latent(_) => self.member_count,
+            _ => self.member_count.min(kv_head_count as f64),
+        };
+        self.estimate_product_us(weight_count / group_count, weight_count / self.member_count, row_count)
+    }
+
+    fn estimate_dense_us(&self, row_count: usize) -> f64 {
+        let ffn_size = self.config.get_dense_ffn_size(self.config.layer_count - 1);
+        let weight_count = (3 * self.config.hidden_size * ffn_size) as f64 / self.member_count;
+        self.estimate_product_us(weight_count, weight_count, row_count)
+    }
+
+    fn estimate_expert_us(&self, row_count: usize) -> f64 {
+        let Some(experts) = &self.config.experts else { return 0.0 };
+        let weight_count = (3 * self.config.hidden_size * experts.ffn_size) as f64 / self.member_count;
+        let (expert_count, active_count) = (experts.expert_count as f64, experts.active_count as f64);
+        // Approximates the number of distinct experts under skewed routing.
+        let pair_count = row_count as f64 * active_count;
+        let read_count = pair_count * expert_count / (pair_count + expert_count - active_count);
+        self.estimate_product_us(read_count * weight_count, active_count * weight_count, row_count)
+    }
+
+    /// Returns the time of both norms and the router.
+    fn estimate_input_us(&self, row_count: usize, has_row_owners: bool) -> f64 {
+        let own_row_count =
+            if has_row_owners { (row_count as f64 / self.member_count).ceil() } else { row_count as f64 };
+        let hidden_size = self.config.hidden_size as f64;
+        let router_weight_count =
+            hidden_size * self.config.experts.as_ref().map_or(0, |experts| experts.expert_count) as f64;
+        let row_us = 2.0 * hidden_size / THREAD_NORMALIZED_VALUES_PER_US
+            + router_weight_count / THREAD_ROUTER_MULTIPLICATIONS_PER_US;
+        let read_us = router_weight_count * size_of::<f32>() as f64 / THREAD_BYTES_PER_US;
+        let overhead_us = if has_row_owners { ROW_OWNER_OVERHEAD_US } else { 0.0 };
+        overhead_us + (read_us + own_row_count * row_us) / self.thread_count
+    }
+
+    /// Returns the cost of the collectives between two stages.
+    fn estimate_collectives(&self, row_count: usize, has_row_owners: bool) -> CostEstimate {
+        let value_count = row_count * self.config.hidden_size;
+        if !has_row_owners {
+            return self.communicator.estimate_all_reduce(value_count);
+        }
+        let scatter = self.communicator.estimate_reduce_scatter(value_count);
+        let gather = self.communicator.estimate_all_gather((value_count as f64 * BYTES_PER_GATHERED_VALUE) as usize);
+        CostEstimate { duration_us: scatter.duration_us + gather.duration_us, cpu_us: scatter.cpu_us + gather.cpu_us }
+    }
+
+    fn estimate_layer_us(&self, row_count: usize, layout: BatchLayout) -> f64 {
+        let micro_batch_count = if layout.split_row.is_some() { 2 } else { 1 };
+        let part_row_count = row_count.div_ceil(micro_batch_count);
+        let collectives = self.estimate_collectives(part_row_count, layout.has_row_owners);
+        let (projection_us, dense_us) =
+            (self.estimate_projection_us(part_row_count), self.estimate_dense_us(part_row_count));
+        let (input_us, expert_us) =
+            (self.estimate_input_us(part_row_count, layout.has_row_owners), self.estimate_expert_us(part_row_count));
+        let part_us = input_us + projection_us + dense_us + 2.0 * collectives.cpu_us;
+        let idle_us = collectives.duration_us - collectives.cpu_us;
+        if layout.split_row.is_none() {
+            return part_us + expert_us + 2.0 * idle_us;
+        }
+        // With joint experts, only those that the first micro-batch did not read run during its reduction.
+        let second_expert_us =
+            if layout.has_joint_experts { self.estimate_expert_us(row_count) - expert_us } else { expert_us };
+        let stages_us = [projection_us + input_us, dense_us + second_expert_us];
+        let exposed_us: f64 = stages_us.iter().map(|stage_us| (idle_us - stage_us).max(0.0)).sum();
+        MICRO_BATCH_OVERHEAD_US + 2.0 * part_us + expert_us + second_expert_us + exposed_us
+    }
+}
+
 impl BatchLayout {
-    pub(super) fn choose_fastest(_config: &ModelConfig, _communicator: &Communicator, _segments: &[Segment]) -> Self {
-        Self::default()
+    pub(super) fn choose_fastest(config: &ModelConfig, communicator: &Communicator, segments: &[Segment]) -> Self {
+        let (member_count, thread_count) =
+            (communicator.get_topology().get_members().len(), communicator.get_link_model().thread_count);
+        let row_count = segments.iter().map(|segment| segment.token_ids.len()).sum();
+        if member_count == 1 {
+            return Self::default();
+        }
+        let model =
+            LayerModel { config, communicator, member_count: member_count as f64, thread_count: thread_count as f64 };
+        let split_row = find_split_row(segments, row_count);
+        let has_joint_experts = split_row.is_some() && config.experts.is_some() && row_count <= MAX_JOINT_ROW_COUNT;
+        let splits = [(None, false), (split_row, has_joint_experts)];
+        let layouts = splits.into_iter().flat_map(|(split_row, has_joint_experts)| {
+            [false, true].map(|has_row_owners| Self { split_row, has_row_owners, has_joint_experts })
+        });
+        let estimates = layouts.map(|layout| (model.estimate_layer_us(row_count, layout), layout));
+        estimates.min_by(|left, right| left.0.total_cmp(&right.0)).expect("there are four layouts").1
     }
 }
