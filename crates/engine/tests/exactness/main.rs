@@ -7,6 +7,7 @@ mod drafts;
 mod float_control;
 mod generation;
 mod group;
+mod layouts;
 mod logits;
 mod model;
 mod recovery;

@@ -1,0 +1,139 @@
+//! What a batch reports besides its logits is the same in every layout, also after an interrupted pass.
+
+use std::cell::Cell;
+
+use caldera_collective::{LinkEmulation, Topology, connect_local_group};
+use caldera_engine::Numerics;
+use caldera_kernels::{Kernels, KvCache};
+use caldera_model::{
+    AttentionSplit, BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Partition, RankWeights, Segment,
+    StepTimer,
+};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+
+use crate::model::{TestModel, create_token_ids};
+
+const RANK_COUNT: usize = 3;
+const SEGMENT_ROW_COUNT: usize = 7;
+const ROW_OWNERS: BatchLayout = BatchLayout { split_row: None, has_row_owners: true, has_joint_experts: false };
+const LAYOUTS: [BatchLayout; 3] = [
+    ROW_OWNERS,
+    BatchLayout { split_row: Some(10), has_row_owners: false, has_joint_experts: true },
+    BatchLayout { split_row: Some(14), has_row_owners: true, has_joint_experts: true },
+];
+
+struct TestRank {
+    shard: ModelShard,
+    batch: BatchState,
+}
+
+/// The bits of the hidden states of the output rows that have not failed, and the failed rows.
+type BatchResult = (Vec<u32>, Vec<bool>);
+
+fn load_ranks(models: [&TestModel; RANK_COUNT]) -> [TestRank; RANK_COUNT] {
+    std::array::from_fn(|rank| {
+        let (checkpoint, config) = (&models[rank].checkpoint, models[rank].checkpoint.get_config().clone());
+        let share = Partition::new(&config, RANK_COUNT).unwrap().get_share(rank).clone();
+        let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
+        let weights = RankWeights::load(checkpoint, &share, options).unwrap();
+        let shard = ModelShard { config, share, weights, kernels: Kernels::detect(), numerics: Numerics::default() };
+        TestRank { shard, batch: BatchState::default() }
+    })
+}
+
+/// Runs three sequences with two output rows each. Rank 0 aborts before its collective `abort_index`.
+fn run_batch(ranks: &mut [TestRank], token_ids: &[u32], layout: BatchLayout, abort_index: Option<usize>) {
+    let create_segment = |(token_ids, pages)| Segment {
+        token_ids,
+        first_position: 0,
+        pages,
+        attention_split: AttentionSplit::Heads,
+        output_row_count: 2,
+    };
+    let segments: &Vec<_> = &token_ids.chunks(SEGMENT_ROW_COUNT).zip([0, 1, 2].chunks(1)).map(create_segment).collect();
+    let mut communicators =
+        connect_local_group(&Topology::mesh(RANK_COUNT).unwrap(), LinkEmulation::default(), WaitPolicy::Park);
+    std::thread::scope(|scope| {
+        for (TestRank { shard, batch }, communicator) in ranks.iter_mut().zip(&mut communicators) {
+            scope.spawn(move || {
+                let (monitor, collective_count) = (communicator.get_monitor(), Cell::new(0));
+                let on_progress = &|| {
+                    if shard.share.rank == 0
+                        && Some(collective_count.replace(collective_count.get() + 1)) == abort_index
+                    {
+                        monitor.abort();
+                    }
+                };
+                let (pool, timer) = (ThreadPool::new(&PoolOptions::with_parked_threads(2)), &mut StepTimer::default());
+                let kv_cache = &mut KvCache::new(shard.get_kv_shape(), segments.len()).unwrap();
+                let executor = Executor::with_single_rank(shard, &pool, kv_cache, timer);
+                let mut executor = Executor { communicator: Some(communicator), on_progress, ..executor };
+                executor.begin_batch(batch, segments, layout);
+                let result = executor.run_batches(&mut [(batch, 0..shard.config.layer_count)]);
+                assert_eq!(result.is_err(), abort_index.is_some());
+            });
+        }
+    });
+}
+
+fn compute_result(ranks: &mut [TestRank], token_ids: &[u32], layout: BatchLayout) -> BatchResult {
+    run_batch(ranks, token_ids, layout, None);
+    let has_failed = |row| ranks.iter().any(|rank| rank.batch.list_row_failures().nth(row).unwrap());
+    let failures: Vec<_> = (0..token_ids.len()).map(has_failed).collect();
+    let list_bits = |rank: &TestRank| -> Vec<_> {
+        let output_failures = failures.chunks(SEGMENT_ROW_COUNT).flat_map(|rows| &rows[SEGMENT_ROW_COUNT - 2..]);
+        let rows = rank.batch.list_hidden_states().zip(output_failures).filter(|(_, has_failed)| !**has_failed);
+        rows.flat_map(|(row, _)| row).map(|value| value.to_bits()).collect()
+    };
+    for rank in &ranks[1..] {
+        assert!(list_bits(rank) == list_bits(&ranks[0]) && rank.batch.get_checksum() == ranks[0].batch.get_checksum());
+    }
+    (list_bits(&ranks[0]), failures)
+}
+
+/// The model has F32 matrices, so row owners send floats. The embedding of token 0 overflows.
+#[test]
+fn hidden_states_and_failed_rows_do_not_depend_on_the_layout() {
+    let model = TestModel::generate_overflowing("tiny-moe", "token_embd.weight");
+    let (mut ranks, mut token_ids) = (load_ranks([&model; RANK_COUNT]), create_token_ids(1, 3 * SEGMENT_ROW_COUNT));
+    token_ids[SEGMENT_ROW_COUNT + 3] = 0;
+    let expected = compute_result(&mut ranks, &token_ids, BatchLayout::default());
+    assert_eq!(expected.0.len(), 4 * model.checkpoint.get_config().hidden_size);
+    assert!(expected.1.iter().enumerate().all(|(row, &has_failed)| has_failed == (10..14).contains(&row)));
+    for layout in LAYOUTS {
+        assert!(compute_result(&mut ranks, &token_ids, layout) == expected, "{layout:?}");
+    }
+}
+
+#[test]
+fn an_interrupted_pass_leaves_nothing_in_the_next_batch() {
+    let model = TestModel::generate("tiny-moe");
+    let (mut ranks, token_ids) = (load_ranks([&model; RANK_COUNT]), create_token_ids(1, 3 * SEGMENT_ROW_COUNT));
+    let expected = compute_result(&mut ranks, &token_ids, BatchLayout::default());
+    for (layout, collective_count) in LAYOUTS.into_iter().zip([5, 5, 10]) {
+        for abort_index in 0..collective_count {
+            run_batch(&mut ranks, &create_token_ids(2, token_ids.len()), layout, Some(abort_index));
+            assert!(ranks.iter().all(|rank| rank.batch.get_next_layer_index().is_none()));
+            assert!(compute_result(&mut ranks, &token_ids, layout) == expected, "{layout:?} after {abort_index}");
+        }
+    }
+}
+
+/// One bit differs on rank 2, which does not own the row of the changed embedding.
+#[test]
+fn checksums_detect_different_replicated_weights_with_row_owners() {
+    let (model, token_ids) = (TestModel::generate("tiny-moe"), create_token_ids(1, 3 * SEGMENT_ROW_COUNT));
+    let cases = [
+        ("token_embd.weight", token_ids[0] as usize),
+        ("blk.0.attn_norm.weight", 3),
+        ("blk.1.ffn_norm.weight", 3),
+        ("blk.0.ffn_gate_inp.weight", 3),
+    ];
+    for (tensor_name, row) in cases {
+        let changed_model = TestModel::generate_edited("tiny-moe", tensor_name, |rows| rows[row][2] ^= 1);
+        let mut ranks = load_ranks([&model, &model, &changed_model]);
+        run_batch(&mut ranks, &token_ids, ROW_OWNERS, None);
+        let checksums = ranks.map(|rank| rank.batch.get_checksum());
+        assert!(checksums[0] == checksums[1] && checksums[0] != checksums[2], "{tensor_name}");
+    }
+}
