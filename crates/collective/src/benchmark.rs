@@ -122,7 +122,7 @@ pub fn measure_all_reduce(
         median_us: samples_ns[samples_ns.len() / 2] as f64 / 1e3,
         mean_us: samples_ns.iter().sum::<u64>() as f64 / samples_ns.len() as f64 / 1e3,
         p99_us: samples_ns[samples_ns.len() * 99 / 100] as f64 / 1e3,
-        estimate_us: communicator.estimate_all_reduce(value_count).duration_us,
+        estimate_us: communicator.estimate_all_reduce_us(value_count),
         wrong_result_count,
     }))
 }

@@ -20,9 +20,7 @@ use crate::frame::{FrameId, LinkKeys, MAX_PAYLOAD_BYTE_COUNT, Operation};
 use crate::monitor::LinkMonitor;
 use crate::packing::BLOCK_VALUE_COUNT;
 use crate::routing::Router;
-use crate::schedule::{
-    BYTES_PER_VALUE, CostEstimate, LinkModel, RankPlan, Schedule, ScheduleCost, ScheduleTable, generate_schedules,
-};
+use crate::schedule::{AllReduceEstimator, LinkModel, RankPlan, Schedule, generate_schedules};
 use crate::times::{CollectiveTimes, OperationTimer};
 use crate::topology::Topology;
 use crate::wait::WaitContext;
@@ -59,12 +57,9 @@ pub struct Communicator {
     times: CollectiveTimes,
     /// The total of the links at the last `take_times`.
     sent_byte_count: u64,
-    /// One for each of `costs`, and then that of the reduce-scatter.
+    /// One for each all-reduce schedule, and then that of the reduce-scatter.
     plans: Vec<RankPlan>,
-    costs: Vec<ScheduleCost>,
-    scatter_cost: ScheduleCost,
-    link_model: LinkModel,
-    schedule_table: ScheduleTable,
+    estimator: AllReduceEstimator,
     forced_plan_index: Option<usize>,
     reducer: Reducer,
     broadcast_router: Router,
@@ -96,7 +91,6 @@ impl Communicator {
         let connections = links.into_iter().map(|link| Connection::new(link, &options).map(CachePadded::new));
         let connections = connections.collect::<Result<Vec<_>, _>>()?;
         let (schedules, scatter) = (generate_schedules(topology), Schedule::create_reduce_scatter(topology));
-        let costs: Vec<_> = schedules.iter().map(|schedule| ScheduleCost::new(schedule, topology)).collect();
         Ok(Self {
             monitor: Arc::new(LinkMonitor::new(connections.iter().map(|link| link.create_monitored_link()).collect())),
             connections,
@@ -104,11 +98,8 @@ impl Communicator {
             channels: Default::default(),
             times: CollectiveTimes::default(),
             sent_byte_count: 0,
-            scatter_cost: ScheduleCost::new(&scatter, topology),
             plans: schedules.iter().chain([&scatter]).map(|schedule| RankPlan::new(schedule, topology, rank)).collect(),
-            schedule_table: ScheduleTable::new(&costs, &LinkModel::default()),
-            costs,
-            link_model: LinkModel::default(),
+            estimator: AllReduceEstimator::new(topology, LinkModel::default()),
             forced_plan_index: None,
             reducer: Reducer::new(peers.len()),
             broadcast_router: Router::new(Operation::Broadcast, topology, rank),
@@ -136,7 +127,12 @@ impl Communicator {
     }
 
     pub fn get_link_model(&self) -> LinkModel {
-        self.link_model
+        *self.estimator.get_link_model()
+    }
+
+    /// Its predictions are equal on all ranks.
+    pub fn get_estimator(&self) -> &AllReduceEstimator {
+        &self.estimator
     }
 
     /// Measures every link, and selects the schedules from the combined measurements of all ranks. It is a collective.
@@ -161,14 +157,13 @@ impl Communicator {
         for connection in &mut self.connections {
             connection.is_peer_slow = measurements[connection.peer_rank].get_thread_count() < max_thread_count;
         }
-        self.link_model = combine_measurements(&measurements);
-        self.schedule_table = ScheduleTable::new(&self.costs, &self.link_model);
+        self.estimator.set_link_model(combine_measurements(&measurements));
         Ok(())
     }
 
     /// Returns the names of the all-reduce schedules for this topology.
     pub fn list_schedules(&self) -> Vec<String> {
-        self.plans[..self.costs.len()].iter().map(|plan| plan.name.clone()).collect()
+        self.plans[..self.estimator.costs.len()].iter().map(|plan| plan.name.clone()).collect()
     }
 
     /// Overrides the cost model, for tests and benchmarks. All ranks must pass the same `name`.
@@ -176,7 +171,7 @@ impl Communicator {
         let find_plan = |name| {
             let create_error =
                 || format!("unknown schedule {name:?}, expected one of {}", self.list_schedules().join(", "));
-            self.plans[..self.costs.len()]
+            self.plans[..self.estimator.costs.len()]
                 .iter()
                 .position(|plan| plan.name == name)
                 .ok_or_else(|| CollectiveError::InvalidArgument(create_error()))
@@ -190,21 +185,9 @@ impl Communicator {
         &self.plans[self.select_plan(value_count)].name
     }
 
-    /// Returns the cost model's prediction, which is equal on all ranks.
-    pub fn estimate_all_reduce(&self, value_count: usize) -> CostEstimate {
-        if self.connections.is_empty() {
-            return CostEstimate::default();
-        }
-        self.costs[self.select_plan(value_count)].estimate_cost(&self.link_model, value_count)
-    }
-
-    pub fn estimate_reduce_scatter(&self, value_count: usize) -> CostEstimate {
-        self.scatter_cost.estimate_cost(&self.link_model, value_count)
-    }
-
-    /// `byte_count` is the total of all messages. They take the paths of a reduce-scatter in reverse.
-    pub fn estimate_all_gather(&self, byte_count: usize) -> CostEstimate {
-        self.estimate_reduce_scatter((byte_count as f64 / BYTES_PER_VALUE) as usize)
+    /// Returns the cost model's duration of `all_reduce` for `value_count` values, also with a forced schedule.
+    pub fn estimate_all_reduce_us(&self, value_count: usize) -> f64 {
+        self.estimator.costs[self.select_plan(value_count)].estimate_us(self.estimator.get_link_model(), value_count)
     }
 
     /// Starts a step, whose ID must exceed that of the last one and be equal on all ranks. Unfinished operations are
@@ -362,7 +345,7 @@ impl Communicator {
             (router.get_round_count(), OperationTimer::default(), get_monotonic_ns());
         router.route_messages(Some(pool), context, (id, 0..2 * round_count), &mut self.connections, get_outgoing)?;
         timer.record_call(start_ns, &mut self.connections);
-        timer.add_to_times(round_count, &self.link_model, &mut self.times);
+        timer.add_to_times(round_count, self.estimator.get_link_model(), &mut self.times);
         Ok(())
     }
 
@@ -393,8 +376,9 @@ impl Communicator {
     }
 
     fn select_plan(&self, value_count: usize) -> usize {
-        let forced_index = self.forced_plan_index.filter(|&index| self.costs[index].supports_value_count(value_count));
-        forced_index.unwrap_or_else(|| self.schedule_table.select_schedule(value_count))
+        let forced_index =
+            self.forced_plan_index.filter(|&index| self.estimator.costs[index].supports_value_count(value_count));
+        forced_index.unwrap_or_else(|| self.estimator.select_schedule(value_count))
     }
 
     /// Runs a reduce-scatter, or an all-reduce if `chunk_bounds` is empty.
@@ -411,7 +395,7 @@ impl Communicator {
         self.check_argument(value_count <= MAX_VALUE_COUNT, describe)?;
         let (operation, plan_index) = match chunk_bounds {
             [] => (Operation::AllReduce, self.select_plan(value_count)),
-            _ => (Operation::ReduceScatter, self.costs.len()),
+            _ => (Operation::ReduceScatter, self.estimator.costs.len()),
         };
         let plan = &mut self.plans[plan_index];
         if plan.thread_links.len() != pool.get_thread_count() {
@@ -458,7 +442,7 @@ impl Communicator {
             pending.timer.record_call(start_ns, &mut self.connections);
         }
         if phases.end == 2 * shape.round_count {
-            pending.timer.add_to_times(shape.round_count, &self.link_model, &mut self.times);
+            pending.timer.add_to_times(shape.round_count, self.estimator.get_link_model(), &mut self.times);
             return Ok(Poll::Ready(()));
         }
         for link in 0..self.connections.len() {

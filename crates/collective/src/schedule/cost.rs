@@ -12,7 +12,7 @@ use crate::segment::SegmentHeader;
 use crate::topology::Topology;
 
 /// The typical packed size of a partial sum.
-pub(crate) const BYTES_PER_VALUE: f64 = 1.75;
+const BYTES_PER_VALUE: f64 = 1.75;
 /// Barriers, and the skew between ranks that each round adds.
 const ROUND_OVERHEAD_US: f64 = 1.0;
 /// Receiving a small frame costs less than sending it, because the sender runs most of the TCP stack.
@@ -119,7 +119,7 @@ impl ScheduleCost {
         segment.get_max_byte_count() * self.max_frame_segment_count <= MAX_PAYLOAD_BYTE_COUNT
     }
 
-    pub(crate) fn estimate_cost(&self, model: &LinkModel, value_count: usize) -> CostEstimate {
+    fn estimate_cost(&self, model: &LinkModel, value_count: usize) -> CostEstimate {
         let instant_links = LinkModel { latency_us: 0.0, gbps: f64::INFINITY, ..*model };
         CostEstimate {
             duration_us: self.estimate_us(model, value_count),
@@ -165,22 +165,62 @@ impl ScheduleCost {
     }
 }
 
-/// Estimates all-reduces on a group that need not exist.
+/// Estimates the collectives of a group, which need not exist, and selects its all-reduce schedules.
 pub struct AllReduceEstimator {
-    costs: Vec<ScheduleCost>,
+    /// One for each of `generate_schedules`.
+    pub(crate) costs: Vec<ScheduleCost>,
+    scatter_cost: ScheduleCost,
+    table: ScheduleTable,
     model: LinkModel,
+    member_count: usize,
 }
 
 impl AllReduceEstimator {
     pub fn new(topology: &Topology, model: LinkModel) -> Self {
-        let costs = generate_schedules(topology).iter().map(|schedule| ScheduleCost::new(schedule, topology)).collect();
-        Self { costs, model }
+        let costs: Vec<_> =
+            generate_schedules(topology).iter().map(|schedule| ScheduleCost::new(schedule, topology)).collect();
+        let scatter_cost = ScheduleCost::new(&Schedule::create_reduce_scatter(topology), topology);
+        Self {
+            table: ScheduleTable::new(&costs, &model),
+            costs,
+            scatter_cost,
+            model,
+            member_count: topology.get_members().len(),
+        }
     }
 
-    /// Returns the duration of the fastest schedule for a blocking all-reduce of `value_count` values.
+    pub(crate) fn set_link_model(&mut self, model: LinkModel) {
+        (self.table, self.model) = (ScheduleTable::new(&self.costs, &model), model);
+    }
+
+    pub fn get_link_model(&self) -> &LinkModel {
+        &self.model
+    }
+
+    pub fn get_member_count(&self) -> usize {
+        self.member_count
+    }
+
+    pub(crate) fn select_schedule(&self, value_count: usize) -> usize {
+        self.table.select_schedule(value_count)
+    }
+
+    /// Returns the duration of the fastest schedule for an all-reduce of `value_count` values.
     pub fn estimate_us(&self, value_count: usize) -> f64 {
-        let estimates = self.costs.iter().map(|cost| cost.estimate_us(&self.model, value_count));
-        estimates.fold(f64::INFINITY, f64::min)
+        self.estimate_all_reduce(value_count).duration_us
+    }
+
+    pub fn estimate_all_reduce(&self, value_count: usize) -> CostEstimate {
+        self.costs[self.select_schedule(value_count)].estimate_cost(&self.model, value_count)
+    }
+
+    pub fn estimate_reduce_scatter(&self, value_count: usize) -> CostEstimate {
+        self.scatter_cost.estimate_cost(&self.model, value_count)
+    }
+
+    /// `byte_count` is the total of all messages. They take the paths of a reduce-scatter in reverse.
+    pub fn estimate_all_gather(&self, byte_count: usize) -> CostEstimate {
+        self.estimate_reduce_scatter((byte_count as f64 / BYTES_PER_VALUE) as usize)
     }
 }
 

@@ -13,7 +13,6 @@ mod tests;
 use std::collections::BTreeMap;
 
 pub use cost::{AllReduceEstimator, CostEstimate, LinkModel};
-pub(crate) use cost::{BYTES_PER_VALUE, ScheduleCost, ScheduleTable};
 pub(crate) use plan::{RankPlan, ReceivedSegment, RoundPlan, Sum};
 
 use crate::topology::{RankSet, Topology, TopologyKind, iterate_ranks};

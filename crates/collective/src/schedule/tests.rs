@@ -4,6 +4,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::cost::{ScheduleCost, ScheduleTable};
 use super::*;
 use crate::topology::MAX_RANK_COUNT;
 

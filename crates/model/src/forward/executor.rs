@@ -12,7 +12,7 @@ use caldera_system::ThreadPool;
 
 use super::micro_batch::MicroBatch;
 use super::task::{SharedState, TaskContext};
-use super::{BatchLayout, BatchState, Segment, StepTimer, run_layers};
+use super::{BatchLayout, BatchState, LayoutEstimate, Segment, StepTimer, run_layers};
 use crate::layers::{LayerContext, project_prediction_input};
 use crate::{Assignment, ModelShard};
 
@@ -86,8 +86,9 @@ impl<'a> Executor<'a> {
 
     /// Returns the fastest layout for `segments`. It is equal on all ranks.
     pub fn choose_layout(&self, segments: &[Segment]) -> BatchLayout {
-        let choose_layout = |communicator| BatchLayout::choose_fastest(&self.shard.config, communicator, segments);
-        self.communicator.as_deref().map(choose_layout).unwrap_or_default()
+        let Some(communicator) = &self.communicator else { return BatchLayout::default() };
+        let segment_lengths: Vec<_> = segments.iter().map(|segment| segment.token_ids.len()).collect();
+        LayoutEstimate::choose_fastest(&self.shard.config, communicator.get_estimator(), &segment_lengths).layout
     }
 
     /// Replaces the rows of `batch` with the embeddings of `segments`, which it copies.

@@ -2,9 +2,7 @@
 //! operations, so all ranks make the same choice. The constants are fitted in journal/micro-batches.md.
 
 use caldera_checkpoint::{AttentionKind, ModelConfig};
-use caldera_collective::{Communicator, CostEstimate};
-
-use super::Segment;
+use caldera_collective::{AllReduceEstimator, CostEstimate};
 
 /// What one thread achieves while all others work too.
 const THREAD_BYTES_PER_US: f64 = 8e3;
@@ -33,23 +31,37 @@ pub struct BatchLayout {
     pub has_joint_experts: bool,
 }
 
+/// The predicted times of one rank in one layer, in microseconds, without attention to the KV cache.
+#[derive(Clone, Copy, Debug)]
+pub struct LayoutEstimate {
+    pub layout: BatchLayout,
+    /// Norms and the router.
+    pub input_us: f64,
+    /// The attention projections and the MLP.
+    pub product_us: f64,
+    /// The part of the collectives that no computation hides.
+    pub wait_us: f64,
+}
+
 /// Returns the row nearest to the middle of the batch at which it may be split.
-fn find_split_row(segments: &[Segment], row_count: usize) -> Option<usize> {
+fn find_split_row(segment_lengths: &[usize], row_count: usize) -> Option<usize> {
     let (middle_row, mut end_row) = (row_count / 2, 0);
-    let find_nearest_row = |segment: &Segment| {
-        let (first_row, length) = (end_row, segment.token_ids.len());
+    let find_nearest_row = |&length: &usize| {
+        let first_row = end_row;
         end_row += length;
         if length < MIN_SPLIT_SEGMENT_ROW_COUNT { first_row } else { middle_row.clamp(first_row, end_row) }
     };
-    let rows =
-        segments.iter().map(find_nearest_row).filter(|row| (row_count.div_ceil(4)..=3 * row_count / 4).contains(row));
+    let rows = segment_lengths
+        .iter()
+        .map(find_nearest_row)
+        .filter(|row| (row_count.div_ceil(4)..=3 * row_count / 4).contains(row));
     rows.min_by_key(|row| row.abs_diff(middle_row))
 }
 
 /// The times of one rank in one layer that depend on the layout, in microseconds.
 struct LayerModel<'a> {
     config: &'a ModelConfig,
-    communicator: &'a Communicator,
+    estimator: &'a AllReduceEstimator,
     member_count: f64,
     thread_count: f64,
 }
@@ -109,14 +121,14 @@ impl LayerModel<'_> {
     fn estimate_collectives(&self, row_count: usize, has_row_owners: bool) -> CostEstimate {
         let value_count = row_count * self.config.hidden_size;
         if !has_row_owners {
-            return self.communicator.estimate_all_reduce(value_count);
+            return self.estimator.estimate_all_reduce(value_count);
         }
-        let scatter = self.communicator.estimate_reduce_scatter(value_count);
-        let gather = self.communicator.estimate_all_gather((value_count as f64 * BYTES_PER_GATHERED_VALUE) as usize);
+        let scatter = self.estimator.estimate_reduce_scatter(value_count);
+        let gather = self.estimator.estimate_all_gather((value_count as f64 * BYTES_PER_GATHERED_VALUE) as usize);
         CostEstimate { duration_us: scatter.duration_us + gather.duration_us, cpu_us: scatter.cpu_us + gather.cpu_us }
     }
 
-    fn estimate_layer_us(&self, row_count: usize, layout: BatchLayout) -> f64 {
+    fn estimate_layout(&self, row_count: usize, layout: BatchLayout) -> LayoutEstimate {
         let micro_batch_count = if layout.split_row.is_some() { 2 } else { 1 };
         let part_row_count = row_count.div_ceil(micro_batch_count);
         let collectives = self.estimate_collectives(part_row_count, layout.has_row_owners);
@@ -124,37 +136,44 @@ impl LayerModel<'_> {
             (self.estimate_projection_us(part_row_count), self.estimate_dense_us(part_row_count));
         let (input_us, expert_us) =
             (self.estimate_input_us(part_row_count, layout.has_row_owners), self.estimate_expert_us(part_row_count));
-        let part_us = input_us + projection_us + dense_us + 2.0 * collectives.cpu_us;
-        let idle_us = collectives.duration_us - collectives.cpu_us;
         if layout.split_row.is_none() {
-            return part_us + expert_us + 2.0 * idle_us;
+            let product_us = projection_us + dense_us + expert_us;
+            return LayoutEstimate { layout, input_us, product_us, wait_us: 2.0 * collectives.duration_us };
         }
         // With joint experts, only those that the first micro-batch did not read run during its reduction.
         let second_expert_us =
             if layout.has_joint_experts { self.estimate_expert_us(row_count) - expert_us } else { expert_us };
-        let stages_us = [projection_us + input_us, dense_us + second_expert_us];
-        let exposed_us: f64 = stages_us.iter().map(|stage_us| (idle_us - stage_us).max(0.0)).sum();
-        MICRO_BATCH_OVERHEAD_US + 2.0 * part_us + expert_us + second_expert_us + exposed_us
+        let get_exposed_us = |stage_us: f64| (collectives.duration_us - collectives.cpu_us - stage_us).max(0.0);
+        let exposed_us = get_exposed_us(projection_us + input_us) + get_exposed_us(dense_us + second_expert_us);
+        LayoutEstimate {
+            layout,
+            input_us: 2.0 * input_us,
+            product_us: 2.0 * (projection_us + dense_us) + expert_us + second_expert_us,
+            wait_us: MICRO_BATCH_OVERHEAD_US + 4.0 * collectives.cpu_us + exposed_us,
+        }
     }
 }
 
-impl BatchLayout {
-    pub(super) fn choose_fastest(config: &ModelConfig, communicator: &Communicator, segments: &[Segment]) -> Self {
+impl LayoutEstimate {
+    /// Returns the fastest layout for segments of `segment_lengths` rows on the group of `estimator`.
+    pub fn choose_fastest(config: &ModelConfig, estimator: &AllReduceEstimator, segment_lengths: &[usize]) -> Self {
         let (member_count, thread_count) =
-            (communicator.get_topology().get_members().len(), communicator.get_link_model().thread_count);
-        let row_count = segments.iter().map(|segment| segment.token_ids.len()).sum();
-        if member_count == 1 {
-            return Self::default();
-        }
-        let model =
-            LayerModel { config, communicator, member_count: member_count as f64, thread_count: thread_count as f64 };
-        let split_row = find_split_row(segments, row_count);
+            (estimator.get_member_count() as f64, estimator.get_link_model().thread_count as f64);
+        let (model, row_count) =
+            (LayerModel { config, estimator, member_count, thread_count }, segment_lengths.iter().sum());
+        let split_row = find_split_row(segment_lengths, row_count);
         let has_joint_experts = split_row.is_some() && config.experts.is_some() && row_count <= MAX_JOINT_ROW_COUNT;
-        let splits = [(None, false), (split_row, has_joint_experts)];
-        let layouts = splits.into_iter().flat_map(|(split_row, has_joint_experts)| {
-            [false, true].map(|has_row_owners| Self { split_row, has_row_owners, has_joint_experts })
-        });
-        let estimates = layouts.map(|layout| (model.estimate_layer_us(row_count, layout), layout));
-        estimates.min_by(|left, right| left.0.total_cmp(&right.0)).expect("there are four layouts").1
+        let layouts =
+            [(None, false), (split_row, has_joint_experts)].into_iter().flat_map(|(split_row, has_joint_experts)| {
+                [false, true].map(|has_row_owners| BatchLayout { split_row, has_row_owners, has_joint_experts })
+            });
+        let estimates = layouts
+            .take(if member_count > 1.0 { usize::MAX } else { 1 })
+            .map(|layout| model.estimate_layout(row_count, layout));
+        estimates.min_by(|left, right| left.get_total_us().total_cmp(&right.get_total_us())).expect("there is a layout")
+    }
+
+    pub fn get_total_us(&self) -> f64 {
+        self.input_us + self.product_us + self.wait_us
     }
 }

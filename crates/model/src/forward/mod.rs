@@ -22,7 +22,7 @@ use caldera_collective::CollectiveError;
 
 pub use self::batch::BatchState;
 pub use self::executor::Executor;
-pub use self::layout::BatchLayout;
+pub use self::layout::{BatchLayout, LayoutEstimate};
 use self::micro_batch::MicroBatch;
 pub use self::segment::{AttentionSplit, Segment};
 use self::task::TaskContext;

@@ -51,13 +51,15 @@ impl RangeQueue {
         self.byte_count < max_byte_count
     }
 
-    /// Returns false if the queue is exhausted. `buffer` is the memory that contains the ranges.
-    fn prefetch_chunk(&mut self, buffer: &[u8]) -> bool {
+    /// Returns false if the queue is exhausted. `buffers` are the memory that contains the ranges.
+    fn prefetch_chunk(&mut self, buffers: &[&[u8]]) -> bool {
         let Some(range) = self.ranges.get_mut(self.next_index) else { return false };
         let end = range.end.min(range.start + CHUNK_BYTE_COUNT);
-        let offsets =
-            [std::mem::replace(&mut range.start, end), end].map(|address| address.wrapping_sub(buffer.as_ptr().addr()));
-        load_into_cache(buffer.get(offsets[0]..offsets[1]).unwrap_or_default());
+        let addresses = [std::mem::replace(&mut range.start, end), end];
+        for buffer in buffers {
+            let offsets = addresses.map(|address| address.wrapping_sub(buffer.as_ptr().addr()));
+            load_into_cache(buffer.get(offsets[0]..offsets[1]).unwrap_or_default());
+        }
         self.next_index += usize::from(end == range.end);
         true
     }
@@ -98,12 +100,18 @@ impl Prefetcher {
             reads.list_kv(thread, &mut queues);
             return true;
         }
-        queues.weights.prefetch_chunk(reads.shard.weights.get_arena())
-            || queues.kv.prefetch_chunk(reads.kv_cache.get_bytes())
+        queues.weights.prefetch_chunk(&[reads.shard.weights.get_arena(), reads.get_router_bytes()])
+            || queues.kv.prefetch_chunk(&[reads.kv_cache.get_bytes()])
     }
 }
 
 impl UpcomingReads<'_> {
+    /// A router may be a narrower copy outside the arena.
+    fn get_router_bytes(&self) -> &[u8] {
+        let Stage::Mlp(layer_index) = self.stage else { return &[] };
+        self.shard.weights.layers[layer_index].router.as_ref().map_or(&[], |router| router.matrix.get_bytes())
+    }
+
     fn list_weights(&self, thread: PoolThread, queue: &mut RangeQueue) {
         let Self { shard, rows, .. } = *self;
         queue.clear();
