@@ -1,7 +1,7 @@
 from collections.abc import Iterator
 
 import pytest
-from local_group import LONG_REPLY_MESSAGES, LONG_REPLY_TOKEN_COUNT, Group, start_group, wait_until
+from local_group import LONG_REPLY_MESSAGES, LONG_REPLY_TOKEN_COUNT, TOOL_MODEL, Group, start_group, wait_until
 
 
 @pytest.fixture(scope="session")
@@ -15,6 +15,19 @@ def group(shared_group: Group) -> Group:
     """Eight ranks that have recovered from the previous test."""
     wait_until(shared_group.is_serving, "the group serves")
     return shared_group
+
+
+@pytest.fixture(scope="session")
+def shared_tool_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group]:
+    with start_group(2, tmp_path_factory.mktemp("tools"), TOOL_MODEL, ["--quantize=q8_0"]) as group:
+        yield group
+
+
+@pytest.fixture
+def tool_group(shared_tool_group: Group) -> Group:
+    """Two ranks with a model that calls tools."""
+    wait_until(shared_tool_group.is_serving, "the group serves")
+    return shared_tool_group
 
 
 @pytest.fixture(scope="session")

@@ -1,11 +1,13 @@
 """Runs `caldera up` for the client tests.
 
-CALDERA_BINARY (default: target/release/caldera), CALDERA_TEST_MODEL and CALDERA_TEST_PORT override the defaults.
+CALDERA_BINARY (default: target/release/caldera), CALDERA_TEST_MODEL, CALDERA_TEST_TOOL_MODEL and CALDERA_TEST_PORT
+override the defaults.
 """
 
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -23,6 +25,7 @@ from openai.types.chat import ChatCompletionMessageParam
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("CALDERA_BINARY", str(REPOSITORY / "target/release/caldera"))
 MODEL = os.environ.get("CALDERA_TEST_MODEL", "hf:HuggingFaceTB/SmolLM2-135M-Instruct")
+TOOL_MODEL = os.environ.get("CALDERA_TEST_TOOL_MODEL", "hf:ibm-granite/granite-3.1-1b-a400m-instruct")
 FIRST_PORT = int(os.environ.get("CALDERA_TEST_PORT", "17100"))
 # Covers the download of the model.
 START_TIMEOUT_S = 600
@@ -134,3 +137,30 @@ def wait_for_key_status(group: Group, key: str, expected_code: int) -> None:
     wait_until(
         lambda: all(fetch_status_code(url, key) == expected_code for url in urls), f"all nodes answer {expected_code}"
     )
+
+
+def write_nginx_config(directory: Path, port: int, upstream_url: str) -> Path:
+    """nginx cannot create temporary files, so a request fails if nginx buffers it on disk."""
+    [location] = re.findall(r"```nginx\n(.*?)```", (REPOSITORY / "docs/clients.md").read_text(), re.DOTALL)
+    temporary_path = directory / "not-a-directory"
+    temporary_path.touch()
+    modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    temporary_paths = "".join(f"{module}_temp_path {temporary_path};" for module in modules)
+    path = directory / "nginx.conf"
+    path.write_text(
+        f"user {directory.owner()} {directory.group()}; daemon off; master_process off; pid nginx.pid; events {{}}"
+        f"http {{ access_log off; {temporary_paths}"
+        f"server {{ listen 127.0.0.1:{port}; {location.replace('http://127.0.0.1:8080', upstream_url)} }} }}"
+    )
+    return path
+
+
+@contextlib.contextmanager
+def start_nginx(directory: Path, upstream_url: str) -> Iterator[str]:
+    """Yields the URL of a proxy with the settings of docs/clients.md."""
+    port = find_free_ports(1)
+    config_path, url = write_nginx_config(directory, port, upstream_url), f"http://127.0.0.1:{port}"
+    with run_process(["nginx", "-e", "stderr", "-p", str(directory), "-c", str(config_path)]) as process:
+        wait_until(lambda: process.poll() is not None or fetch_status_code(f"{url}/health") == 200, "nginx serves")
+        assert process.poll() is None, "nginx exited"
+        yield url

@@ -1,23 +1,32 @@
 """The embedded pages in Chromium. Each test leaves screenshots in its temporary directory."""
 
+import contextlib
+import json
 import os
 import re
 import shutil
 import signal
+import subprocess
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 from local_group import (
+    BINARY,
     LONG_REPLY_PROMPT,
     LONG_REPLY_TOKEN_COUNT,
     Group,
+    find_free_ports,
     run_keys_command,
+    run_process,
     start_group,
+    start_nginx,
     wait_for_key_status,
+    wait_until,
 )
-from playwright.sync_api import Page, Route, expect, sync_playwright
+from playwright.sync_api import Error, Page, Route, expect, sync_playwright
 
 TIMEOUT_MS = 120_000
 
@@ -29,10 +38,14 @@ def page() -> Iterator[Page]:
     expect.set_options(timeout=TIMEOUT_MS)
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(viewport={"width": 1200, "height": 800})
+        page = browser.new_page(
+            viewport={"width": 1200, "height": 800},
+            ignore_https_errors=True,
+            permissions=["clipboard-read", "clipboard-write"],
+        )
         page.on("pageerror", lambda error: problems.append(error.message))
         page.on("console", lambda log: problems.append(log.text) if "Content Security Policy" in log.text else None)
-        page.on("request", lambda request: None if "//127.0.0.1:" in request.url else problems.append(request.url))
+        page.on("request", lambda request: None if "//127.0.0." in request.url else problems.append(request.url))
         yield page
         browser.close()
     assert problems == []
@@ -46,6 +59,32 @@ def send_prompt(page: Page, prompt: str) -> None:
     page.route("**/v1/chat/completions", make_reply_reproducible)
     page.get_by_label("Message").fill(prompt)
     page.keyboard.press("Enter")
+
+
+def wait_for_tokens(page: Page) -> None:
+    page.wait_for_selector(".status:has-text('Writing')", timeout=TIMEOUT_MS)
+
+
+def click_button(page: Page, name: str) -> None:
+    page.get_by_role("button", name=name, exact=True).last.click(timeout=TIMEOUT_MS)
+
+
+def copy_reply(page: Page) -> str:
+    """Waits for the end of the reply."""
+    click_button(page, "Copy")
+    expect(page.get_by_role("button", name="Copied")).to_be_visible()
+    return str(page.evaluate("navigator.clipboard.readText()"))
+
+
+def delete_conversation(page: Page) -> None:
+    click_button(page, "Delete conversation")
+    click_button(page, "Delete")
+    expect(page.locator(".message")).to_have_count(0)
+
+
+def sign_in(page: Page, key: str) -> None:
+    page.get_by_label("API key").fill(key)
+    click_button(page, "Sign in")
 
 
 def test_cluster_view_shows_sessions_and_an_outage(group: Group, page: Page, tmp_path: Path) -> None:
@@ -67,7 +106,11 @@ def test_cluster_view_shows_sessions_and_an_outage(group: Group, page: Page, tmp
     expect(page.locator("#sessions > div", has_text="tokens/s")).to_have_count(len(streams))
     expect(page.locator("#ranks tr", has_text=re.compile(r"% of .* ms"))).to_have_count(8)
     assert "canary" not in page.content()
+    expect(page.locator("#tiles > div", has_text="KV reserved")).to_contain_text(re.compile(r"[1-9]\d*%"))
     page.screenshot(path=tmp_path / "serving.png")
+    page.set_viewport_size({"width": 360, "height": 740})
+    page.screenshot(path=tmp_path / "phone.png", full_page=True)
+    assert page.evaluate("[...document.querySelectorAll('html, .card')].every((e) => e.scrollWidth <= e.clientWidth)")
     for stream in streams:
         stream.close()
 
@@ -78,17 +121,22 @@ def test_cluster_view_shows_sessions_and_an_outage(group: Group, page: Page, tmp
     expect(page.locator("#tiles")).to_contain_text("8 of 8")
     expect(page.get_by_role("alert")).to_be_hidden()
 
+    page.route(f"{group.get_url(1)}/**", lambda route: route.abort())
+    page.get_by_role("alert").get_by_role("link", name="node-3").click()
+    expect(page.locator("#summary")).to_contain_text("seen from node-3")
+
 
 def test_chat_stops_continues_and_survives_the_crash_of_its_node(
     group: Group, page: Page, expected_text: str, tmp_path: Path
 ) -> None:
     page.goto(f"{group.get_url(2)}/chat")
     send_prompt(page, LONG_REPLY_PROMPT)
-    status, content = page.get_by_role("status"), page.locator(".assistant .content")
-    page.wait_for_selector(".status:has-text('Writing')", timeout=TIMEOUT_MS)
+    status = page.get_by_role("status")
+    wait_for_tokens(page)
     page.get_by_role("button", name="Stop").dispatch_event("click")
     expect(status).to_contain_text("Stopped")
-    assert expected_text.startswith(content.text_content() or "?") and content.text_content() != expected_text
+    partial_text = copy_reply(page)
+    assert expected_text.startswith(partial_text) and partial_text != expected_text
     page.screenshot(path=tmp_path / "stopped.png")
 
     page.get_by_role("button", name="Continue").click()
@@ -100,57 +148,190 @@ def test_chat_stops_continues_and_survives_the_crash_of_its_node(
         f"Cut off at the length limit. This reply is incomplete. {LONG_REPLY_TOKEN_COUNT} tokens"
     )
     group.assert_epoch_replaced(epoch)
-    assert content.text_content() == expected_text
-
-
-def disconnect_node_during_reply(page: Page, group: Group, rank: int) -> None:
-    """The node returns to its group, but stays unreachable for the page, as if it had been replaced."""
-    page.goto(f"{group.get_url(rank)}/chat")
-    pid = page.request.get(f"{group.get_url(rank)}/v1/cluster").json()["nodes"][rank]["pid"]
-    send_prompt(page, LONG_REPLY_PROMPT)
-    page.wait_for_selector(".status:has-text('Writing')", timeout=TIMEOUT_MS)
-    page.route(f"{group.get_url(rank)}/**", lambda route: route.abort())
-    os.kill(pid, signal.SIGKILL)
-    expect(page.get_by_role("status")).to_contain_text("Retrying")
+    assert copy_reply(page) == expected_text
 
 
 def test_chat_resumes_on_another_node(group: Group, page: Page, expected_text: str) -> None:
-    disconnect_node_during_reply(page, group, rank=4)
-    expect(page.get_by_role("status")).to_contain_text(f"incomplete. {LONG_REPLY_TOKEN_COUNT} tokens")
-    assert page.locator(".assistant .content").text_content() == expected_text
-    expect(page.get_by_label("API key")).to_be_hidden()
+    page.goto(f"{group.get_url(4)}/chat")
+    pid = group.fetch_status()["nodes"][4]["pid"]
+    send_prompt(page, LONG_REPLY_PROMPT)
+    wait_for_tokens(page)
+    # The node returns to its group, but stays unreachable for the page, as if it had been replaced.
+    page.route(f"{group.get_url(4)}/**", lambda route: route.abort())
+    os.kill(pid, signal.SIGKILL)
+    expect(page.get_by_role("status")).to_contain_text("Retrying")
+    assert copy_reply(page) == expected_text
     send_prompt(page, "Thank you.")
     expect(page.get_by_role("status").nth(1)).to_contain_text(re.compile("Complete|Cut off"))
-    page.get_by_role("button", name="Delete conversation").click()
-    expect(page.locator(".message")).to_have_count(0)
+    delete_conversation(page)
 
 
-def test_chat_asks_for_the_key_to_resume_on_another_node(page: Page, expected_text: str, tmp_path: Path) -> None:
-    with start_group(2, tmp_path / "data") as group:
-        other_key, key = (run_keys_command(group, "create", name) for name in ("bob", "alice"))
-        wait_for_key_status(group, "none", 401)
-        wait_for_key_status(group, key, 200)
-        browser = page.context.browser
-        assert browser is not None
-        # Like a browser's own prompt, this gives the key to one origin only.
-        page = browser.new_page(http_credentials={"username": "", "password": key, "origin": group.get_url(1)})
-        disconnect_node_during_reply(page, group, rank=1)
-        expect(page.get_by_label("API key")).to_be_visible()
-        page.screenshot(path=tmp_path / "key.png")
-        with page.expect_response(lambda response: response.status == 404, timeout=TIMEOUT_MS):
-            page.get_by_label("API key").fill(other_key)
-        page.get_by_label("API key").fill(key)
-        expect(page.get_by_role("status")).to_contain_text(f"incomplete. {LONG_REPLY_TOKEN_COUNT} tokens")
-        assert page.locator(".assistant .content").text_content() == expected_text
-
-
-def test_chat_shows_markup_as_text_and_deletes_its_requests(group: Group, page: Page) -> None:
+def test_conversation_survives_a_reload_and_a_link(group: Group, page: Page, expected_text: str) -> None:
     page.goto(f"{group.get_url()}/chat")
-    prompt = "Repeat this: <img src=x> <b>bold</b>"
     with page.expect_response("**/v1/chat/completions") as response:
-        send_prompt(page, prompt)
+        send_prompt(page, LONG_REPLY_PROMPT)
     request_url = f"{group.get_url()}/v1/requests/{response.value.headers['x-request-id']}"
-    expect(page.locator(".user")).to_have_text(prompt)
-    page.get_by_role("button", name="Delete conversation").click(timeout=TIMEOUT_MS)
-    expect(page.locator(".message")).to_have_count(0)
+    wait_for_tokens(page)
+    with page.expect_response("**/stream?starting_after=*"):
+        page.reload()
+    assert copy_reply(page) == expected_text
+    page.get_by_role("link", name="Cluster").click()
+    page.get_by_role("link", name="Chat").click()
+    assert copy_reply(page) == expected_text
+
+    click_button(page, "Delete conversation")
+    click_button(page, "Cancel")
+    assert page.request.get(request_url).status == 200
+    delete_conversation(page)
     assert page.request.get(request_url).status == 404
+
+
+def test_long_text_stays_in_the_box(group: Group, page: Page, tmp_path: Path) -> None:
+    page.goto(f"{group.get_url()}/chat")
+    prompt_input = page.get_by_label("Message")
+    initial_height = prompt_input.evaluate("(input) => input.offsetHeight")
+    send_prompt(page, "Say hello.")
+    expect(page.get_by_role("status")).to_contain_text(re.compile("Complete|Cut off"))
+    long_text = "A bell for a bicycle. " * 3000
+    send_prompt(page, long_text)
+    expect(page.get_by_role("alert")).to_contain_text("too long for the model")
+    expect(prompt_input).to_have_value(long_text)
+    assert prompt_input.evaluate("(input) => input.offsetHeight") > 3 * initial_height
+    page.screenshot(path=tmp_path / "too-long.png")
+    click_button(page, "New conversation")
+    click_button(page, "Start a new one")
+    expect(page.locator(".message")).to_have_count(0)
+    expect(prompt_input).to_have_value(long_text)
+
+
+def test_double_click_sends_one_message(group: Group, page: Page) -> None:
+    page.goto(f"{group.get_url()}/chat")
+    page.get_by_label("Message").fill(LONG_REPLY_PROMPT)
+    page.get_by_role("button", name="Send").dblclick()
+    wait_for_tokens(page)
+    expect(page.locator(".user")).to_have_count(1)
+
+
+def test_message_stopped_in_an_outage_is_marked_as_not_sent(group: Group, page: Page, tmp_path: Path) -> None:
+    page.goto(f"{group.get_url()}/chat")
+    with group.pause_rank(5):
+        wait_until(lambda: group.fetch_status()["state"] == "forming", "the outage is detected")
+        send_prompt(page, "Say hello.")
+        expect(page.get_by_role("status")).to_contain_text("A machine is unavailable")
+        click_button(page, "Stop")
+        expect(page.get_by_role("status")).to_contain_text("Not sent")
+        page.screenshot(path=tmp_path / "not-sent.png")
+    click_button(page, "Send again")
+    expect(page.get_by_role("status")).to_contain_text(re.compile("Complete|Cut off"))
+
+
+def test_chat_names_a_drain_and_a_full_disk(group: Group, page: Page) -> None:
+    drain_command = [BINARY, "drain", "--config", str(group.data_directory)]
+    page.goto(f"{group.get_url()}/chat")
+    subprocess.run(drain_command, check=True)
+    try:
+        send_prompt(page, "Say hello.")
+        expect(page.get_by_role("status")).to_contain_text("stopping for maintenance")
+        error = {"code": "disk_full", "retryable": True}
+        page.route("**/v1/chat/completions", lambda route: route.fulfill(status=503, json={"error": error}))
+        expect(page.get_by_role("status")).to_contain_text("disk is full")
+    finally:
+        subprocess.run([*drain_command, "--cancel"], check=True)
+
+
+MARKDOWN_REPLY = """## Claim chart
+| Element | Reference |
+|---|---|
+| **a bell** | column 2 \\| line 4 |
+
+3. A bell, *wherein* 2*3*4 is `x<y`:
+   - a dome
+7. A bicycle.
+
+```
+<b>code</b>
+```
+<img src=http://example.invalid/a> ![b](http://example.invalid/b) [c](javascript:alert(1))"""
+
+
+def test_markdown_is_rendered_without_html_or_links(group: Group, page: Page, tmp_path: Path) -> None:
+    choice = {"token_index": 0, "delta": {"content": MARKDOWN_REPLY}, "finish_reason": "stop"}
+    body = f"data: {json.dumps({'choices': [choice]})}\n\ndata: [DONE]\n\n"
+    page.route("**/v1/chat/completions", lambda route: route.fulfill(body=body, headers={"x-request-id": "req-0"}))
+    page.goto(f"{group.get_url()}/chat")
+    page.get_by_label("Message").fill("<b>Chart</b> the claim.")
+    page.keyboard.press("Enter")
+    assert copy_reply(page) == MARKDOWN_REPLY
+    page.screenshot(path=tmp_path / "markdown.png")
+    content = page.locator(".content")
+    expect(page.locator(".user")).to_have_text("<b>Chart</b> the claim.")
+    expect(content.locator("td")).to_have_text(["a bell", "column 2 | line 4"])
+    expect(content.locator("ol > li[value='3'] > p")).to_have_text("A bell, wherein 2*3*4 is x<y:")
+    expect(content.locator("ol > li[value='7'], ol ul li, pre")).to_have_text(["a dome", "A bicycle.", "<b>code</b>"])
+    expect(content.locator("> p")).to_have_text(MARKDOWN_REPLY.splitlines()[-1])
+    expect(content.locator("a, img, b")).to_have_count(0)
+
+
+def test_sign_in_revocation_and_sign_out_behind_a_proxy(page: Page, expected_text: str, tmp_path: Path) -> None:
+    with start_group(2, tmp_path / "data") as group, start_nginx(tmp_path, group.get_url()) as url:
+        other_key, key = (run_keys_command(group, "create", name) for name in ("bob", "alice"))
+        wait_for_key_status(group, key, 200)
+        wait_for_key_status(group, "none", 401)
+        page.goto(url)
+        sign_in(page, "wrong")
+        expect(page.get_by_role("dialog")).to_contain_text("This key is not valid")
+        page.screenshot(path=tmp_path / "sign-in.png")
+        sign_in(page, key)
+        expect(page.locator("#tiles")).to_contain_text("2 of 2")
+        page.get_by_role("link", name="Chat").click()
+        send_prompt(page, LONG_REPLY_PROMPT)
+        assert copy_reply(page) == expected_text
+
+        run_keys_command(group, "revoke", "alice")
+        wait_for_key_status(group, key, 401)
+        send_prompt(page, "Thank you.")
+        expect(page.get_by_role("dialog")).to_contain_text("revoked")
+        sign_in(page, other_key)
+        expect(page.get_by_role("status").nth(1)).to_contain_text(re.compile("Complete|Cut off"))
+
+        click_button(page, "Sign out")
+        click_button(page, "Sign out")
+        expect(page.get_by_label("API key")).to_be_visible()
+        expect(page.locator(".message")).to_have_count(0)
+        assert other_key not in page.evaluate("JSON.stringify(sessionStorage)")
+
+
+def test_chat_moves_to_another_node_over_tls(group: Group, page: Page, expected_text: str, tmp_path: Path) -> None:
+    model = tomllib.loads((group.data_directory / "cluster.toml").read_text())["settings"]["model"]
+    port = find_free_ports(2)
+    command = [BINARY, "init", f"--output={tmp_path}/site", f"--data-dir={tmp_path}", f"--model={model}"]
+    command += ["--node=a=127.0.0.1", "--node=b=127.0.0.2", "--shared-network"]
+    subprocess.run([*command, f"--api-port={port}", f"--cluster-port={port + 1}"], check=True)
+    node_options = {}
+    for name in "ab":
+        path = tmp_path / f"site/bundles/{name}/cluster.toml"
+        settings = '[api]\ntls = true\n[settings]\nthreads = 1\nwait = "park"\nkv_memory = "128MiB"'
+        path.write_text(path.read_text().replace("[settings]", settings))
+        node_options[name] = [f"--config={path}", f"--name={name}"]
+    url = f"https://127.0.0.2:{port}"
+
+    def is_serving() -> bool:
+        with contextlib.suppress(Error):
+            return page.request.get(f"{url}/health").ok
+        return False
+
+    with run_process([BINARY, "node", *node_options["a"]]), run_process([BINARY, "node", *node_options["b"]]) as node:
+        wait_until(is_serving, "the group serves")
+        key = subprocess.check_output([BINARY, "keys", "create", "alice", *node_options["b"]], text=True).strip()
+        wait_until(lambda: page.request.get(f"{url}/v1/models").status == 401, "the node requires a key")
+        page.goto(f"{url}/chat")
+        sign_in(page, key)
+        expect(page.locator("#model")).not_to_be_empty()
+        send_prompt(page, LONG_REPLY_PROMPT)
+        wait_for_tokens(page)
+        page.route(f"{url}/**", lambda route: route.abort())
+        node.kill()
+        node.wait()
+        expect(page.get_by_role("status")).to_contain_text("Retrying")
+        with run_process([BINARY, "node", *node_options["b"]]):
+            assert copy_reply(page) == expected_text

@@ -77,8 +77,8 @@ def test_python_sdk_gets_an_answer_with_logprobs(group: Group) -> None:
 
 def test_python_sdk_raises_for_an_unsupported_parameter(group: Group) -> None:
     with pytest.raises(openai.BadRequestError) as raised:
-        group.create_client().chat.completions.create(model="caldera", messages=LONG_REPLY_MESSAGES, n=2)
-    assert raised.value.param == "n"
+        group.create_client().completions.create(model="caldera", prompt="A method", suffix="of claim 1")
+    assert raised.value.param == "suffix"
 
 
 @pytest.mark.parametrize("killed_rank", [0, 3])

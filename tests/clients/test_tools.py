@@ -1,7 +1,4 @@
-"""Tool calls of a real model, through the official SDKs.
-
-The default model has no tool template. Set CALDERA_TEST_MODEL=hf:ibm-granite/granite-3.1-1b-a400m-instruct.
-"""
+"""Tool calls of a real model, through the official SDKs."""
 
 import json
 import subprocess
@@ -25,15 +22,8 @@ REQUEST: dict[str, Any] = {"model": "caldera", "messages": [QUESTION], "tools": 
 
 
 @pytest.fixture
-def client(group: Group) -> openai.OpenAI:
-    client = group.create_client(rank=1)
-    try:
-        client.chat.completions.create(max_tokens=1, **REQUEST)
-    except openai.BadRequestError as error:
-        if error.param != "tools":
-            raise
-        pytest.skip("the model's chat template has no tools")
-    return client
+def client(tool_group: Group) -> openai.OpenAI:
+    return tool_group.create_client(rank=1)
 
 
 def check_weather_call(choice: Any) -> None:
@@ -52,12 +42,12 @@ def test_python_sdk_gets_a_call_and_an_answer_from_its_result(client: openai.Ope
     assert "17" in answer.message.content
 
 
-def test_python_sdk_assembles_a_streamed_call_across_a_crash(client: openai.OpenAI, group: Group) -> None:
+def test_python_sdk_assembles_a_streamed_call_across_a_crash(client: openai.OpenAI, tool_group: Group) -> None:
     with client.chat.completions.stream(**REQUEST) as stream:
         next(iter(stream))
-        epoch = group.kill_rank(3)
+        epoch = tool_group.kill_rank(0)
         check_weather_call(stream.get_final_completion().choices[0].model_dump())
-    group.assert_epoch_replaced(epoch)
+    tool_group.assert_epoch_replaced(epoch)
 
 
 def test_javascript_sdk_assembles_a_streamed_call(client: openai.OpenAI) -> None:

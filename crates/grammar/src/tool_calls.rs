@@ -1,6 +1,6 @@
 //! The grammar of a reply to a request with tools, for each format in which models write calls.
 
-use caldera_text::ToolCallFormat;
+use caldera_text::{CallMarkers, DEEPSEEK_MARKERS, KIMI_MARKERS, ToolCallFormat};
 use serde_json::{Map, Value, json};
 
 use crate::lark::{GrammarWriter, quote_alternatives, quote_literal};
@@ -74,6 +74,7 @@ pub fn write_tool_reply(
             let further_calls = if is_single { String::new() } else { format!(r#"("," {call})*"#) };
             writer.add_rule(&format!(r#"{call} | SPACE "[" {call} {further_calls} SPACE "]""#))
         }
+        ToolCallFormat::Kimi | ToolCallFormat::DeepSeek if !is_single => writer.add_rule(&format!("{call}+")),
         _ => call,
     };
     // The end of the turn may replace the last end marker.
@@ -116,8 +117,23 @@ fn write_call(writer: &mut GrammarWriter, call_rules: &CallRules) -> Result<Stri
                 write_tagged_arguments(writer, &function, &QWEN_CODER_TAGS)?,
                 writer.add_marked_rule("SPACE", &["</function>"])
             ),
-            #[allow(unreachable_patterns)]
-            _ => return Err(GrammarError::UnsupportedToolFormat),
+            ToolCallFormat::Kimi => {
+                let id = format!("{} /[0-9]{{1,4}}/", quote_literal(&format!("functions.{name}:")));
+                write_marked_call(writer, &function, &KIMI_MARKERS, &id, ("", ""))
+            }
+            // The second form is that of the models before V3.1.
+            ToolCallFormat::DeepSeek => format!(
+                "{} | {}",
+                write_marked_call(writer, &function, &DEEPSEEK_MARKERS, &quote_literal(name), ("", "")),
+                write_marked_call(
+                    writer,
+                    &function,
+                    &DEEPSEEK_MARKERS,
+                    r#""function""#,
+                    (&format!("{name}\n```json\n"), "\n```")
+                )
+            ),
+            ToolCallFormat::Dsml => return Err(GrammarError::UnsupportedToolFormat),
         });
         check_size(writer)?;
     }
@@ -136,17 +152,40 @@ fn check_size(writer: &GrammarWriter) -> Result<(), GrammarError> {
     }
 }
 
-fn write_json_call(writer: &mut GrammarWriter, function: &Function, arguments_key: &str) -> String {
+fn write_json_arguments(writer: &mut GrammarWriter, function: &Function) -> String {
     let mut schema = match function.parameters {
         Some(Value::Null) => json!({"additionalProperties": false}),
         Some(schema @ Value::Object(_)) => schema.clone(),
         _ => json!({}),
     };
     schema["type"] = "object".into();
+    writer.add_rule(&format_json_expression(&schema))
+}
+
+/// `head` is the expression between the start marker and the separator. `fences` are the texts around the arguments.
+fn write_marked_call(
+    writer: &mut GrammarWriter,
+    function: &Function,
+    markers: &CallMarkers,
+    head: &str,
+    fences: (&str, &str),
+) -> String {
+    let head = writer.add_terminal(head);
+    format!(
+        "{} {} {} {} {}",
+        writer.add_marked_rule("SPACE", &[markers.start]),
+        writer.add_marked_rule(&head, &[markers.separator]),
+        quote_literal(fences.0),
+        write_json_arguments(writer, function),
+        writer.add_marked_rule(&quote_literal(fences.1), &[markers.end])
+    )
+}
+
+fn write_json_call(writer: &mut GrammarWriter, function: &Function, arguments_key: &str) -> String {
     let name = quote_literal(&quote_literal(function.name));
     let head = writer
         .add_terminal(&format!(r#"SPACE "{{" SPACE "\"name\":" SPACE {name} "," SPACE "\"{arguments_key}\":" SPACE"#));
-    format!(r#"{head} {} SPACE "}}""#, writer.add_rule(&format_json_expression(&schema)))
+    format!(r#"{head} {} SPACE "}}""#, write_json_arguments(writer, function))
 }
 
 /// Enforced arguments come in the order of the schema's `properties`.

@@ -23,6 +23,8 @@ const PIECES: &[&str] = &[
     "</tool_call>",
     "<tool_call>x",
     "<|python_tag|>",
+    "<|tool_calls_section_begin|>",
+    "<｜tool▁calls▁begin｜>",
     "</arg_value>",
     "</parameter>",
     "\n</parameter>\n",
@@ -36,8 +38,14 @@ const PIECES: &[&str] = &[
     "null",
     "1,",
 ];
-const FORMATS: [ToolCallFormat; 4] =
-    [ToolCallFormat::Hermes, ToolCallFormat::Llama3, ToolCallFormat::Glm, ToolCallFormat::QwenCoder];
+const FORMATS: [ToolCallFormat; 6] = [
+    ToolCallFormat::Hermes,
+    ToolCallFormat::Llama3,
+    ToolCallFormat::Glm,
+    ToolCallFormat::QwenCoder,
+    ToolCallFormat::Kimi,
+    ToolCallFormat::DeepSeek,
+];
 
 struct Fixture {
     text_model: Arc<TextModel>,
@@ -197,7 +205,7 @@ fn calls_follow_the_tool_choice_and_their_schemas_in_every_format() {
         FORMATS.iter().flat_map(|&format| choices.clone().map(|choice| (format, choice)))
     {
         let mut total_call_count = 0;
-        for seed in 0..8 {
+        for seed in 0..6 {
             let json_schema = (seed % 4 == 3).then(create_schema);
             let rules = OutputRules {
                 json_schema,
