@@ -15,7 +15,7 @@ use crate::workload::record::read_records;
 pub struct ReferenceArguments {
     #[command(flatten)]
     model: ModelArguments,
-    /// JSON Lines, each with a /v1/completions request in `body` and its output in `token_ids`
+    /// JSON Lines, each with a completion or chat completion request in `body` and its output in `token_ids`
     #[arg(long, value_name = "FILE")]
     records: PathBuf,
     /// The group's cluster file, if it sets [settings.sampling] or max_output_tokens
