@@ -175,7 +175,7 @@ impl<'a> BufferedReduction<'a> {
     #[inline(always)]
     fn flush_sums<S: Simd>(&self, simd: S, stripe_index: usize, buffer: &mut NarrowBuffer) {
         let prefetch_distance = FLUSH_PREFETCH_ROW_COUNT * self.output.row_length * size_of::<i64>();
-        let _guard = self.stripes[stripe_index].lock.lock().expect("a panic in a task aborts the process");
+        let _guard = self.output.lock_sums(&self.stripes[stripe_index].lock);
         let rows = buffer.sums.chunks_mut(self.get_row_stride()).zip(&mut buffer.is_row_used);
         for (row, (narrow_sums, is_used)) in rows.enumerate() {
             if !std::mem::take(is_used) {

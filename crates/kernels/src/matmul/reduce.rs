@@ -146,7 +146,12 @@ fn run_reduced_projections(
         sums.len(),
         failures.len()
     );
-    let output = Output { sums: SharedSlice::new(sums), failures: SharedSlice::new(failures), row_length };
+    let output = Output {
+        sums: SharedSlice::new(sums),
+        failures: SharedSlice::new(failures),
+        row_length,
+        wait_policy: pool.get_wait_policy(),
+    };
     let jobs = plan.jobs.as_slice();
     if should_buffer_sums(input, jobs, row_count) {
         return BufferedReduction::run_jobs(kernels, pool, (input, &output), jobs, plan.panel_count, &plan.workload);

@@ -1,10 +1,10 @@
 //! The tile kernel of the reduced product, which rounds each slice's contribution to an integer.
 
 use std::ops::Range;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Mutex, MutexGuard};
 
-use caldera_system::{SharedSlice, prefetch_into_l1};
+use caldera_system::{Backoff, SharedSlice, WaitPolicy, prefetch_into_l1};
 
 use super::block::{Format, Tile};
 use super::prefetch::{Prefetcher, prefetch_line};
@@ -53,6 +53,7 @@ pub(super) struct Output<'a> {
     pub(super) sums: SharedSlice<'a, i64>,
     pub(super) failures: SharedSlice<'a, i64>,
     pub(super) row_length: usize,
+    pub(super) wait_policy: WaitPolicy,
 }
 
 impl Output<'_> {
@@ -64,6 +65,17 @@ impl Output<'_> {
         let start = row as usize * self.row_length + panel_index * PANEL_WIDTH;
         // SAFETY: the caller guarantees exclusive access.
         unsafe { self.sums.get_mut(start..start + PANEL_WIDTH) }
+    }
+
+    /// Polls, because a thread that slept in `Mutex::lock` would wake up long after a holder's few microseconds.
+    pub(super) fn lock_sums<'l>(&self, lock: &'l Mutex<()>) -> MutexGuard<'l, ()> {
+        let mut backoff = Backoff::new(self.wait_policy);
+        loop {
+            match lock.try_lock() {
+                Ok(guard) => return guard,
+                Err(_) => backoff.wait(),
+            }
+        }
     }
 
     fn mark_failed(&self, row: u32) {
@@ -279,7 +291,7 @@ impl ReducedTile<'_, '_> {
     #[cold]
     #[inline(never)]
     fn run_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
-        let _guard = self.product.narrow_target.as_ref().map(|target| target.lock.lock());
+        let _guard = self.product.narrow_target.as_ref().map(|target| self.product.output.lock_sums(target.lock));
         simd.vectorize(
             #[inline(always)]
             || self.reduce_wide(simd, panel_offset, blocks),
