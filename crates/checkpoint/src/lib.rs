@@ -27,7 +27,7 @@ pub use caldera_kernels::WeightType;
 pub use checkpoint::{Checkpoint, OpenOptions, TokenizerSource};
 pub use config::{ExpertConfig, ModelConfig, Scoring};
 pub use error::CheckpointError;
-pub use generate::{GeneratedAttention, GeneratedShape, WeightTypeMix, generate_model};
+pub use generate::{GeneratedAttention, GeneratedShape, WeightTypeMix, generate_model, list_router_gains};
 pub use gguf::{Metadata, MetadataValue};
 pub use parallel::run_in_parallel;
 pub use roles::{IndexerTensors, LatentTensors, LayerTensors, MlpTensors, ModelTensors, PredictionTensors};

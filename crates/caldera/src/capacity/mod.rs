@@ -2,9 +2,10 @@
 
 mod hardware;
 mod prediction;
+mod routing;
 mod step;
 #[cfg(test)]
 mod tests;
 
 pub use hardware::{Hardware, MachineRates, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs, measure_link_costs};
-pub use prediction::{Limit, Planner, Prediction, Target};
+pub use prediction::{Drafting, Limit, Planner, Prediction, Target};

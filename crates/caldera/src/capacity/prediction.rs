@@ -16,6 +16,8 @@ use super::step::{StepLoad, StepModel, StepParts};
 const TURN_TOKEN_COUNT: usize = 64;
 /// Starting a node process, connecting it and forming the group, without loading weights.
 const RESTART_S: f64 = 0.3;
+/// Longer chains are rarely accepted whole.
+const MAX_DRAFT_COUNT: usize = 8;
 /// The capacity table has a row for each session count up to this one, or up to twice the target's.
 const MIN_CAPACITY_ROW_COUNT: usize = 32;
 
@@ -26,6 +28,34 @@ pub struct Target {
     /// The mean over the sessions, which share no prefix.
     pub context_length: usize,
     pub tokens_per_s: f64,
+    /// As in `GeneratedShape`.
+    pub routing_skew: f32,
+    pub drafting: Option<Drafting>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Drafting {
+    /// The probability that a draft is accepted if all before it were.
+    pub acceptance: f64,
+    /// The weights that one pass of the drafter reads. Every machine holds them, and drafts for its share of the sessions.
+    pub weight_byte_count: u64,
+}
+
+/// A decode step with the number of drafts that gives the highest rate.
+#[derive(Debug, Serialize)]
+pub struct DecodeStep {
+    pub step: StepParts,
+    pub draft_ms: f64,
+    /// Includes `draft_ms`.
+    pub step_ms: f64,
+    pub draft_count: usize,
+    pub tokens_per_step: f64,
+}
+
+impl DecodeStep {
+    pub fn get_tokens_per_s(&self) -> f64 {
+        1e3 * self.tokens_per_step / self.step_ms
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -86,8 +116,8 @@ pub struct Prediction {
     pub target: Target,
     pub hardware: Hardware,
     pub memory: Vec<RankMemory>,
-    pub step: StepParts,
-    pub step_ms: f64,
+    #[serde(flatten)]
+    pub decode: DecodeStep,
     pub first_token: FirstTokenTimes,
     pub recovery: RecoveryTimes,
     /// Entry `i` is for `i + 1` sessions.
@@ -116,7 +146,7 @@ impl<'a> Planner<'a> {
         hardware: Hardware,
         target: Target,
     ) -> Result<Self> {
-        Ok(Self { steps: StepModel::new(checkpoint, numerics, topology, hardware)?, target })
+        Ok(Self { steps: StepModel::new(checkpoint, numerics, topology, hardware, target.routing_skew)?, target })
     }
 
     /// Returns an error if the weights of a rank do not fit in its memory.
@@ -124,7 +154,7 @@ impl<'a> Planner<'a> {
         let Target { session_count, context_length, .. } = self.target;
         let ranks = 0..self.steps.partition.get_rank_count();
         let memory = ranks.map(|rank| self.predict_memory(rank)).collect::<Result<Vec<_>>>()?;
-        let step = self.steps.predict_step(StepLoad { session_count, context_length, ..StepLoad::default() });
+        let decode = self.predict_decode(session_count, context_length);
         let turn_position = context_length.saturating_sub(TURN_TOKEN_COUNT);
         let first_token = FirstTokenTimes {
             turn_token_count: context_length - turn_position,
@@ -136,12 +166,36 @@ impl<'a> Planner<'a> {
         let recovery = self.predict_recovery(&memory, first_token.uncached_idle_s);
         let session_counts = 1..=MIN_CAPACITY_ROW_COUNT.max(2 * session_count);
         let capacity = session_counts.map(|count| self.predict_capacity(&memory, count)).collect();
-        let (target, hardware, step_ms) = (self.target, self.steps.hardware, step.get_total_ms());
-        Ok(Prediction { target, hardware, memory, step, step_ms, first_token, recovery, capacity })
+        Ok(Prediction {
+            target: self.target,
+            hardware: self.steps.hardware,
+            memory,
+            decode,
+            first_token,
+            recovery,
+            capacity,
+        })
+    }
+
+    fn predict_decode(&self, session_count: usize, context_length: usize) -> DecodeStep {
+        let Drafting { acceptance, weight_byte_count } =
+            self.target.drafting.unwrap_or(Drafting { acceptance: 0.0, weight_byte_count: 0 });
+        let predict_with_drafts = |draft_count: usize| {
+            let step =
+                self.steps.predict_step(StepLoad { session_count, context_length, draft_count, ..StepLoad::default() });
+            let draft_ms = draft_count as f64 * self.steps.predict_read_ns(weight_byte_count as f64) / 1e6;
+            let tokens_per_step = (0..=draft_count).map(|index| libm::pow(acceptance, index as f64)).sum();
+            DecodeStep { step, draft_ms, step_ms: step.get_total_ms() + draft_ms, draft_count, tokens_per_step }
+        };
+        let steps = (0..=if acceptance > 0.0 { MAX_DRAFT_COUNT } else { 0 }).map(predict_with_drafts);
+        steps
+            .max_by(|left, right| left.get_tokens_per_s().total_cmp(&right.get_tokens_per_s()))
+            .expect("0 is a draft count")
     }
 
     fn predict_memory(&self, rank: usize) -> Result<RankMemory> {
-        let buffer_byte_count = NodePlan::predict_buffer_byte_count(self.steps.get_config().hidden_size);
+        let buffer_byte_count = NodePlan::predict_buffer_byte_count(self.steps.get_config().hidden_size)
+            + self.target.drafting.map_or(0, |drafting| drafting.weight_byte_count as usize);
         let token_count = self.target.session_count * self.target.context_length.next_multiple_of(PAGE_TOKEN_COUNT);
         let demand = MemoryDemand {
             checkpoint: self.steps.checkpoint,
@@ -181,9 +235,9 @@ impl<'a> Planner<'a> {
         if session_count == 0 {
             return prefill_ms / 1e3;
         }
-        let context_length = self.target.context_length;
-        let decode_ms = self.predict_step_ms(StepLoad { session_count, context_length, ..StepLoad::default() });
-        let decode = DecodeLoad { sequence_count: session_count, step_ns: 1e6 * decode_ms, tokens_per_step: 1.0 };
+        let DecodeStep { step_ms: decode_ms, tokens_per_step, .. } =
+            self.predict_decode(session_count, self.target.context_length);
+        let decode = DecodeLoad { sequence_count: session_count, step_ns: 1e6 * decode_ms, tokens_per_step };
         let burst_ms = if end - start <= MAX_SHORT_PROMPT_TOKEN_COUNT { decode.get_max_burst_ns() / 1e6 } else { 0.0 };
         let step_count = (prefill_ms / burst_ms.max(options.get_prefill_time_ns(&decode, 1.0) / 1e6)).ceil();
         (prefill_ms + step_count * decode_ms) / 1e3
@@ -212,9 +266,7 @@ impl<'a> Planner<'a> {
         let memory_page_count = kv_token_count / PAGE_TOKEN_COUNT / session_count;
         let model_context_length = self.steps.get_config().context_length;
         let model_page_count = model_context_length.div_ceil(PAGE_TOKEN_COUNT);
-        let get_rate = |context_length| {
-            1e3 / self.predict_step_ms(StepLoad { session_count, context_length, ..StepLoad::default() })
-        };
+        let get_rate = |context_length| self.predict_decode(session_count, context_length).get_tokens_per_s();
         let page_count = find_greatest(0, memory_page_count.min(model_page_count), |page_count| {
             get_rate(page_count * PAGE_TOKEN_COUNT) >= self.target.tokens_per_s
         });

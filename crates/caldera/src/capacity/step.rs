@@ -10,6 +10,7 @@ use caldera_model::{Numerics, Partition, RankShare};
 use serde::Serialize;
 
 use super::hardware::Hardware;
+use super::routing::RoutingModel;
 
 /// The share of the probed bandwidth and int8 rate that a step reaches. Its matrices are smaller than the probe's, its
 /// threads wait for each other, and row-parallel products also round each slice.
@@ -38,13 +39,20 @@ const SKEW_SHARE: f64 = 0.1;
 /// The same for a step with prefill. Both are fitted to measured runs.
 const PREFILL_SKEW_SHARE: f64 = 0.3;
 
-/// The rows of one step: one for each decoding session, and a chunk of one prompt.
+/// The rows of one step: one and its drafts for each decoding session, and a chunk of one prompt.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StepLoad {
     pub session_count: usize,
     pub context_length: usize,
+    pub draft_count: usize,
     pub prefill_row_count: usize,
     pub prefill_position: usize,
+}
+
+impl StepLoad {
+    fn count_decode_rows(&self) -> usize {
+        self.session_count * (1 + self.draft_count)
+    }
 }
 
 /// Milliseconds per step, in the parts that `caldera bench workload` measures.
@@ -113,6 +121,8 @@ pub struct StepModel<'a> {
     pub hardware: Hardware,
     pub numerics: Numerics,
     all_reduces: AllReduceEstimator,
+    /// `None` for a dense model.
+    routing: Option<RoutingModel>,
     /// One rank for each distinct combination of share sizes.
     distinct_ranks: Vec<usize>,
 }
@@ -123,6 +133,7 @@ impl<'a> StepModel<'a> {
         numerics: Numerics,
         topology: &Topology,
         hardware: Hardware,
+        routing_skew: f32,
     ) -> Result<Self> {
         let config = checkpoint.get_config();
         let partition = Partition::new(config, topology.get_rank_count())?;
@@ -133,7 +144,8 @@ impl<'a> StepModel<'a> {
             (share.owned_heads.len(), share.kv_heads.len(), ffn_sizes.map(|size| share.get_ffn_channels(size).len()))
         });
         let all_reduces = AllReduceEstimator::new(topology, hardware.link);
-        Ok(Self { checkpoint, partition, hardware, numerics, all_reduces, distinct_ranks })
+        let routing = config.experts.as_ref().map(|experts| RoutingModel::new(experts, routing_skew));
+        Ok(Self { routing, checkpoint, partition, hardware, numerics, all_reduces, distinct_ranks })
     }
 
     pub fn get_config(&self) -> &ModelConfig {
@@ -158,6 +170,10 @@ impl<'a> StepModel<'a> {
         libm::hypot(work.byte_count / memory_gb_per_s, work.mac_count / int8_gmac_per_s) / KERNEL_EFFICIENCY
     }
 
+    pub fn predict_read_ns(&self, byte_count: f64) -> f64 {
+        self.predict_work_ns(Work { byte_count, mac_count: 0.0 })
+    }
+
     /// Returns the duration of a stage's matrix products, whose first weights the preceding all-reduce prefetched.
     fn predict_stage_ns(&self, work: Work) -> f64 {
         let has_all_reduce = self.partition.get_rank_count() > 1;
@@ -179,7 +195,7 @@ impl<'a> StepModel<'a> {
     fn predict_spill_ns(&self, row_count: usize) -> f64 {
         let byte_count = (row_count * self.get_config().hidden_size * size_of::<i64>()) as f64;
         let cached_byte_count = self.hardware.link.thread_count as f64 * CACHE_BYTE_COUNT;
-        self.predict_work_ns(Work { byte_count: 2.0 * (byte_count - cached_byte_count).max(0.0), mac_count: 0.0 })
+        self.predict_read_ns(2.0 * (byte_count - cached_byte_count).max(0.0))
     }
 
     /// Returns the same time as `predict_call_ns` for a call that updates the sums.
@@ -190,8 +206,8 @@ impl<'a> StepModel<'a> {
     /// Each replica computes all heads of `assigned_count` sessions. All other rows are split by heads.
     fn predict_rank_step(&self, share: &RankShare, load: StepLoad, assigned_count: usize) -> StepParts {
         let (config, tensors) = (self.get_config(), self.checkpoint.get_tensors());
-        let row_count = load.session_count + load.prefill_row_count;
-        let output_row_count = load.session_count.max(1);
+        let row_count = load.count_decode_rows() + load.prefill_row_count;
+        let output_row_count = load.count_decode_rows().max(1);
         let all_reduce_ns = [row_count, output_row_count].map(|row_count| self.predict_all_reduce_ns(row_count));
         let mut parts = StepParts::default();
         for (layer_index, layer) in tensors.layers.iter().enumerate() {
@@ -239,7 +255,7 @@ impl<'a> StepModel<'a> {
         kept_row_count: usize,
     ) -> (f64, f64) {
         let (config, layer) = (self.get_config(), &self.checkpoint.get_tensors().layers[layer_index]);
-        let row_count = load.session_count + load.prefill_row_count;
+        let row_count = load.count_decode_rows() + load.prefill_row_count;
         let read_heads = if assigned_count > 0 { &share.stored_heads } else { &share.owned_heads };
         let read_share = read_heads.len() as f64 / config.head_count as f64;
         let owned_share = share.owned_heads.len() as f64 / config.head_count as f64;
@@ -270,15 +286,15 @@ impl<'a> StepModel<'a> {
 
         let replica_count = self.partition.get_replica_count().unwrap_or(1);
         let read_session_count = (load.session_count - (replica_count - 1) * assigned_count) as f64;
-        let (session_count, prefill_row_count) =
-            (load.session_count as f64, (kept_row_count - load.session_count) as f64);
+        let (decode_row_count, prefill_row_count) =
+            (load.count_decode_rows() as f64, (kept_row_count - load.count_decode_rows()) as f64);
         let (context_length, prefill_length) =
             (load.context_length as f64, (load.prefill_position + load.prefill_row_count / 2) as f64);
         // Returns the duration if each row does `token_work` for each of at most `limit` tokens of its context.
         let predict_tokens_ns = |token_work: Work, limit: f64| {
             let (decode_length, attended_length) = (context_length.min(limit), prefill_length.min(limit));
             let prefill_read_length = (prefill_row_count * attended_length).min(prefill_length);
-            self.predict_work_ns(token_work.scale(read_session_count * decode_length, session_count * decode_length))
+            self.predict_work_ns(token_work.scale(read_session_count * decode_length, decode_row_count * decode_length))
                 + self.predict_work_ns(token_work.scale(prefill_read_length, prefill_row_count * attended_length))
         };
         let count_token_bytes =
@@ -319,9 +335,7 @@ impl<'a> StepModel<'a> {
             call_ns += predict_calls_ns(dense, row_count);
         }
         if let (Some(router), Some(expert), Some(experts)) = (&layer.router, layer.experts.first(), &config.experts) {
-            // Rows choose their experts uniformly and independently, which touches the most weights.
-            let skip_probability = 1.0 - experts.active_count as f64 / experts.expert_count as f64;
-            let touched_count = experts.expert_count as f64 * (1.0 - libm::pow(skip_probability, row_count as f64));
+            let touched_count = self.routing.as_ref().map_or(0.0, |routing| routing.count_selected_experts(row_count));
             let product_count = row_count * experts.active_count;
             work = work + self.get_mlp_work(expert, share).scale(touched_count, product_count as f64);
             call_ns += self.predict_work_ns(self.get_tensor_work(router).scale(1.0, row_count as f64));

@@ -35,7 +35,7 @@ struct Case {
 
 impl Case {
     fn new(session_count: usize, context_length: usize) -> Self {
-        let target = Target { session_count, context_length, tokens_per_s: 25.0 };
+        let target = Target { session_count, context_length, tokens_per_s: 25.0, routing_skew: 0.0, drafting: None };
         Self { rank_count: 8, topology: TopologyKind::Mesh, hardware: create_hardware(), target }
     }
 
@@ -66,11 +66,11 @@ fn each_hop_of_each_all_reduce_costs_the_link_latency() {
     for (topology, hop_count) in [(TopologyKind::Mesh, 1.0), (TopologyKind::Cliques, 2.0), (TopologyKind::Cube, 3.0)] {
         let [near_ms, far_ms] = [50.0, 100.0].map(|latency_us| {
             let hardware = Hardware { link: LinkModel { latency_us, ..LinkModel::default() }, ..create_hardware() };
-            Case { topology, hardware, ..Case::new(1, 64) }.predict(&checkpoint).step_ms
+            Case { topology, hardware, ..Case::new(1, 64) }.predict(&checkpoint).decode.step_ms
         });
         assert_near(far_ms - near_ms, hop_count * 192.0 * 0.05, 0.03);
     }
-    assert_eq!(Case { rank_count: 1, ..Case::new(1, 64) }.predict(&checkpoint).step.wait_ms, 0.0);
+    assert_eq!(Case { rank_count: 1, ..Case::new(1, 64) }.predict(&checkpoint).decode.step.wait_ms, 0.0);
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn a_step_reads_only_the_selected_experts() {
     let router_ms = 4.0 * 128.0 * 4096.0 * 4.0 / 1e6;
     // 16 rows that each select 8 of 128 experts touch 82.4 of them on average.
     for (session_count, expert_count) in [(1, 8.0), (16, 82.4), (256, 128.0)] {
-        let step = Case { hardware, ..Case::new(session_count, 64) }.predict(&checkpoint).step;
+        let step = Case { hardware, ..Case::new(session_count, 64) }.predict(&checkpoint).decode.step;
         assert_near(step.mlp_ms, expert_count * expert_ms + router_ms, 0.1);
     }
 }
@@ -92,7 +92,7 @@ fn both_replicas_store_each_session_and_one_reads_it() {
     let prediction = Case { hardware, ..Case::new(16, 64_000) }.predict(&create_checkpoint("narrow-96"));
     let kv_byte_count = 16 * 64_000 * 96 * 84;
     assert!(prediction.memory.iter().all(|rank| rank.kv_byte_count == kv_byte_count));
-    assert_near(prediction.step.attention_ms, kv_byte_count as f64 / 2.0 / 1e6, 0.01);
+    assert_near(prediction.decode.step.attention_ms, kv_byte_count as f64 / 2.0 / 1e6, 0.01);
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn the_longest_context_holds_the_rate_and_one_more_page_does_not() {
     let capacity = Case::new(16, 64).predict(&checkpoint).capacity;
     assert!(capacity.is_sorted_by(|fewer, more| fewer.max_context_length >= more.max_context_length));
     assert_eq!(capacity[15].limit, Limit::StepTime);
-    let get_step_ms = |context_length| Case::new(16, context_length).predict(&checkpoint).step_ms;
+    let get_step_ms = |context_length| Case::new(16, context_length).predict(&checkpoint).decode.step_ms;
     assert!(get_step_ms(capacity[15].max_context_length) <= 40.0);
     assert!(get_step_ms(capacity[15].max_context_length + PAGE_TOKEN_COUNT) > 40.0);
 }
@@ -130,4 +130,34 @@ fn a_cache_hit_shortens_the_first_token_time_and_other_sessions_lengthen_it() {
     let times = Case::new(16, 4096).predict(&create_checkpoint("narrow-96")).first_token;
     assert!(10.0 * times.cached_idle_s < times.uncached_idle_s);
     assert!(times.cached_idle_s < times.cached_busy_s && times.uncached_idle_s < times.uncached_busy_s);
+}
+
+#[test]
+fn routing_skew_gives_the_expert_counts_of_full_width() {
+    let checkpoint = create_checkpoint("full-width");
+    let experts = checkpoint.get_config().experts.as_ref().unwrap();
+    for (routing_skew, row_count, expert_count) in [(0.0, 16, 106.0), (0.3, 1, 8.0), (0.3, 16, 87.0), (0.3, 64, 176.0)]
+    {
+        assert_near(
+            routing::RoutingModel::new(experts, routing_skew).count_selected_experts(row_count),
+            expert_count,
+            0.02,
+        );
+    }
+}
+
+#[test]
+fn drafts_are_fewer_with_more_sessions_or_a_slower_drafter() {
+    let checkpoint = create_checkpoint("full-width");
+    let hardware = Hardware { link: LinkModel { latency_us: 1200.0, ..LinkModel::default() }, ..create_hardware() };
+    let predict_decode = |session_count, weight_byte_count| {
+        let mut case = Case { hardware, ..Case::new(session_count, 18_000) };
+        case.target.drafting = Some(Drafting { acceptance: 0.7, weight_byte_count });
+        case.predict(&checkpoint).decode
+    };
+    let (alone, plain) = (predict_decode(1, 0), Case { hardware, ..Case::new(1, 18_000) }.predict(&checkpoint).decode);
+    assert!(alone.get_tokens_per_s() > 1.2 * plain.get_tokens_per_s() && plain.draft_count == 0);
+    assert_near(alone.tokens_per_step, (1.0 - libm::pow(0.7, 1.0 + alone.draft_count as f64)) / 0.3, 1e-9);
+    assert!(predict_decode(32, 0).draft_count < alone.draft_count);
+    assert_eq!(predict_decode(1, 1 << 30).draft_count, 0);
 }

@@ -11,7 +11,7 @@ use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, Args};
 
 use crate::capacity::{
-    Hardware, Limit, MachineRates, Planner, Prediction, Target, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs,
+    Drafting, Hardware, Limit, MachineRates, Planner, Prediction, Target, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs,
     measure_link_costs,
 };
 use crate::model_source::{KernelArguments, open_headers, parse_weight_type};
@@ -40,6 +40,15 @@ pub struct PlanArguments {
     /// The rate that each session must hold
     #[arg(long, value_name = "RATE", default_value_t = 25.0, value_parser = parse_rate)]
     min_tokens_per_s: f64,
+    /// The probability that a draft token is accepted, such as 0.7 [default: no drafts]
+    #[arg(long, value_name = "RATE", value_parser = |text: &str| parse_number(text, 0.0, 1.0))]
+    acceptance: Option<f64>,
+    /// The weights that the drafter reads for each token, such as 400MB [default: none, as with prompt lookup]
+    #[arg(long, value_name = "SIZE", requires = "acceptance")]
+    draft_size: Option<ByteSize>,
+    /// How much more popular some experts are than others, as in generate-model [default: that of the shape, or 0]
+    #[arg(long, value_name = "SKEW", value_parser = |text: &str| parse_number(text, 0.0, 3.0))]
+    routing_skew: Option<f64>,
     #[command(flatten)]
     kernels: KernelArguments,
     /// Print one JSON object
@@ -118,17 +127,17 @@ fn create_count_parser(max_count: u64) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(1..=max_count)
 }
 
-fn parse_number(text: &str, min_value: f64) -> Result<f64, String> {
-    let value = text.trim().parse().ok().filter(|value| (min_value..=1e9).contains(value));
-    value.ok_or_else(|| format!("use a number from {min_value} to 1e9"))
+fn parse_number(text: &str, min_value: f64, max_value: f64) -> Result<f64, String> {
+    let value = text.trim().parse().ok().filter(|value| (min_value..=max_value).contains(value));
+    value.ok_or_else(|| format!("use a number from {min_value} to {max_value}"))
 }
 
 fn parse_rate(text: &str) -> Result<f64, String> {
-    parse_number(text, 0.001)
+    parse_number(text, 0.001, 1e9)
 }
 
 fn parse_latency(text: &str) -> Result<f64, String> {
-    parse_number(text, 0.0)
+    parse_number(text, 0.0, 1e9)
 }
 
 impl DimensionArguments {
@@ -200,10 +209,12 @@ impl HardwareArguments {
 }
 
 pub fn run(arguments: &PlanArguments) -> Result<()> {
+    let mut routing_skew = arguments.routing_skew.map(|skew| skew as f32);
     let checkpoint = match (&arguments.model, &arguments.shape) {
         (Some(model), _) => open_headers(model, arguments.quantize)?,
         (None, name) => {
             let preset = GeneratedShape::from_name(&name.as_deref().unwrap_or_default().to_lowercase())?;
+            routing_skew.get_or_insert(preset.routing_skew);
             Checkpoint::from_shape(&arguments.dimensions.override_shape(preset)?)?
         }
     };
@@ -213,7 +224,15 @@ pub fn run(arguments: &PlanArguments) -> Result<()> {
         context_length <= max_context_length,
         "--context is {context_length}, and the model supports {max_context_length} tokens"
     );
-    let target = Target { session_count: arguments.sessions, context_length, tokens_per_s: arguments.min_tokens_per_s };
+    let weight_byte_count = arguments.draft_size.map_or(0, |size| size.0.min(1 << 50));
+    let drafting = arguments.acceptance.map(|acceptance| Drafting { acceptance, weight_byte_count });
+    let target = Target {
+        session_count: arguments.sessions,
+        context_length,
+        tokens_per_s: arguments.min_tokens_per_s,
+        routing_skew: routing_skew.unwrap_or(0.0),
+        drafting,
+    };
     let topology = arguments.hardware.topology.build_topology(arguments.hardware.ranks)?;
     let hardware = arguments.hardware.resolve_hardware(&arguments.kernels)?;
     let prediction =
@@ -272,17 +291,22 @@ fn get_limit_name(limit: Limit) -> &'static str {
 }
 
 fn print_prediction(prediction: &Prediction) {
-    let Prediction { target, memory, step, step_ms, first_token, recovery, capacity, .. } = prediction;
-    let Target { session_count, context_length, tokens_per_s } = *target;
+    let Prediction { target, memory, decode, first_token, recovery, capacity, .. } = prediction;
+    let (step, step_ms) = (decode.step, decode.step_ms);
+    let Target { session_count, context_length, tokens_per_s, .. } = *target;
     let verdict = match memory.iter().all(|rank| rank.kv_byte_count <= rank.kv_capacity_byte_count) {
         false => "do NOT fit in KV memory".to_owned(),
-        true if 1e3 / step_ms >= tokens_per_s => format!("hold {tokens_per_s} tokens/s"),
+        true if decode.get_tokens_per_s() >= tokens_per_s => format!("hold {tokens_per_s} tokens/s"),
         true => format!("do NOT hold {tokens_per_s} tokens/s"),
     };
+    let drafts = match decode.draft_count {
+        0 => String::new(),
+        draft_count => format!(" and yields {:.2} tokens from {draft_count} drafts", decode.tokens_per_step),
+    };
     println!(
-        "{session_count} sessions of {context_length} tokens {verdict}: a step takes {step_ms:.1} ms, \
+        "{session_count} sessions of {context_length} tokens {verdict}: a step takes {step_ms:.1} ms{drafts}, \
          which is {:.1} tokens/s each.\n",
-        1e3 / step_ms
+        decode.get_tokens_per_s()
     );
 
     let memory_rows = memory.iter().enumerate().map(|(rank, memory)| {
@@ -309,9 +333,10 @@ fn print_prediction(prediction: &Prediction) {
         ("sampling", step.sampling_ms),
         ("wait", step.wait_ms),
     ];
+    let parts = parts.into_iter().chain(target.drafting.map(|_| ("drafter", decode.draft_ms)));
     let part_rows =
         parts.map(|(name, ms)| [name.to_owned(), format!("{ms:.2}"), format!("{:.0}%", 100.0 * ms / step_ms)]);
-    println!("{}", format_table(["STEP PART", "MS", "SHARE"], part_rows.into_iter()));
+    println!("{}", format_table(["STEP PART", "MS", "SHARE"], part_rows));
 
     let prompts = [
         (

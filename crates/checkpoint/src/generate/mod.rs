@@ -12,6 +12,7 @@ use std::sync::Mutex;
 
 pub use shape::{GeneratedAttention, GeneratedShape, WeightTypeMix};
 use values::JOB_ROW_COUNT;
+pub use values::list_router_gains;
 
 use crate::error::{CheckpointError, Result};
 use crate::gguf::{Header, encode_header};

@@ -56,7 +56,7 @@ fn add_embedding(seed: u64, token_id: usize, scale: f32, values: &mut [f32]) {
 
 /// Returns the quantiles of a log-normal distribution, shuffled by `layer_index`, so that every layer and seed has the
 /// same skew.
-pub(super) fn list_router_gains(expert_count: usize, routing_skew: f32, layer_index: usize) -> Vec<f32> {
+pub fn list_router_gains(expert_count: usize, routing_skew: f32, layer_index: usize) -> Vec<f32> {
     let get_gain = |index: usize| {
         let quantile = find_normal_quantile((index as f64 + 0.5) / expert_count as f64);
         libm::exp(f64::from(routing_skew) * quantile) as f32
