@@ -16,6 +16,8 @@ use super::step::{StepLoad, StepModel, StepParts};
 const TURN_TOKEN_COUNT: usize = 64;
 /// Starting a node process, connecting it and forming the group, without loading weights.
 const RESTART_S: f64 = 0.3;
+/// One thread copies the decrypted KV pages into the cache, and takes its page faults.
+const KV_LOAD_GB_PER_S: f64 = 1.0;
 /// Longer chains are rarely accepted whole.
 const MAX_DRAFT_COUNT: usize = 8;
 /// The capacity table has a row for each session count up to this one, or up to twice the target's.
@@ -85,11 +87,14 @@ pub struct FirstTokenTimes {
 pub struct RecoveryTimes {
     /// Restarting a node and loading its weights.
     pub restart_s: f64,
-    /// Whether every KV head has a second copy, so that one rank's KV is copied and not recomputed.
+    /// Whether every KV head has a second copy, so that streams do not wait for one rank's KV.
     pub has_kv_replicas: bool,
     /// From the crash of one node process until every session continues.
     pub one_rank_s: f64,
+    /// With the KV read from disk.
     pub all_ranks_s: f64,
+    /// The same if the disks hold no KV.
+    pub recompute_s: f64,
 }
 
 /// What keeps the contexts from being longer.
@@ -248,15 +253,17 @@ impl<'a> Planner<'a> {
         let find_max_gb =
             |get_size: fn(&RankMemory) -> u64| memory.iter().map(get_size).max().unwrap_or(0) as f64 / 1e9;
         let restart_s = RESTART_S + find_max_gb(|rank| rank.weight_byte_count) / hardware.disk_gb_per_s;
-        let all_ranks_s = restart_s + session_count as f64 * context_prefill_s;
         let mut kv_heads = 0..self.steps.get_config().kv_head_count;
         let has_kv_replicas = memory.iter().all(|rank| rank.standby_byte_count > 0)
             || kv_heads.all(|kv_head| self.steps.partition.get_kv_holders(kv_head).len() > 1);
-        // Only full pages are copied, so each session recomputes half a page on average.
+        // Only full pages survive, so each session recomputes half a page on average.
         let partial_page_s =
             self.predict_prefill_s(0, context_length, context_length + session_count * PAGE_TOKEN_COUNT / 2);
+        let load_s = find_max_gb(|rank| rank.kv_byte_count) / hardware.disk_gb_per_s.min(KV_LOAD_GB_PER_S);
+        let all_ranks_s = restart_s + load_s + partial_page_s;
+        let recompute_s = restart_s + session_count as f64 * context_prefill_s;
         let one_rank_s = if has_kv_replicas { restart_s + partial_page_s } else { all_ranks_s };
-        RecoveryTimes { restart_s, has_kv_replicas, one_rank_s, all_ranks_s }
+        RecoveryTimes { restart_s, has_kv_replicas, one_rank_s, all_ranks_s, recompute_s }
     }
 
     fn predict_capacity(&self, memory: &[RankMemory], session_count: usize) -> Capacity {

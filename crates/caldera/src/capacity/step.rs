@@ -6,7 +6,7 @@ use anyhow::Result;
 use caldera_checkpoint::{Checkpoint, LayerTensors, MlpTensors, ModelConfig, Tensor};
 use caldera_collective::{AllReduceEstimator, Topology};
 use caldera_kernels::{ActivationForms, BLOCK_WIDTH, KvLayer, PAGE_TOKEN_COUNT, TokenMajorShape};
-use caldera_model::{Numerics, Partition, RankShare};
+use caldera_model::{BatchLayout, LayoutEstimate, Numerics, Partition, RankShare};
 use serde::Serialize;
 
 use super::hardware::Hardware;
@@ -206,22 +206,34 @@ impl<'a> StepModel<'a> {
     /// Each replica computes all heads of `assigned_count` sessions. All other rows are split by heads.
     fn predict_rank_step(&self, share: &RankShare, load: StepLoad, assigned_count: usize) -> StepParts {
         let (config, tensors) = (self.get_config(), self.checkpoint.get_tensors());
-        let row_count = load.count_decode_rows() + load.prefill_row_count;
-        let output_row_count = load.count_decode_rows().max(1);
-        let all_reduce_ns = [row_count, output_row_count].map(|row_count| self.predict_all_reduce_ns(row_count));
+        let mut segment_lengths = vec![1 + load.draft_count; load.session_count];
+        segment_lengths.extend(Some(load.prefill_row_count).filter(|&row_count| row_count > 0));
+        // The engine's own choice, with its own estimate of the collectives that computation does not hide.
+        let LayoutEstimate { layout, wait_us, .. } =
+            LayoutEstimate::choose_fastest(config, &self.all_reduces, &segment_lengths);
+        let (row_count, output_row_count) = (segment_lengths.iter().sum::<usize>(), load.count_decode_rows().max(1));
+        let micro_batch_count = 1 + usize::from(layout.split_row.is_some());
+        let owner_count = if layout.has_row_owners { share.rank_count } else { 1 };
         let mut parts = StepParts::default();
         for (layer_index, layer) in tensors.layers.iter().enumerate() {
             // After its last KV is stored, a row without logits is dropped.
             let is_last = layer_index + 1 == config.layer_count;
             let kept_row_count = if is_last { output_row_count } else { row_count };
             let (projection_ns, attention_ns) =
-                self.predict_attention_ns(layer_index, share, load, assigned_count, kept_row_count);
-            let norm_ns = [row_count, kept_row_count].map(|count| self.predict_sum_call_ns(count));
+                self.predict_attention_ns(layer_index, share, load, assigned_count, kept_row_count, micro_batch_count);
+            let norm_ns = [row_count, kept_row_count].map(|count| {
+                self.predict_call_ns(count.div_ceil(owner_count), config.hidden_size) + self.predict_spill_ns(count)
+            });
             parts.norm_ms += (norm_ns[0] + norm_ns[1]) / 1e6;
             parts.projection_ms += projection_ns / 1e6;
             parts.attention_ms += attention_ns / 1e6;
-            parts.mlp_ms += self.predict_mlp_ns(layer, share, kept_row_count) / 1e6;
-            parts.wait_ms += 2.0 * all_reduce_ns[usize::from(is_last)] / 1e6;
+            parts.mlp_ms += self.predict_mlp_ns(layer, share, kept_row_count, layout) / 1e6;
+            if share.rank_count > 1 {
+                parts.wait_ms += match kept_row_count == row_count {
+                    true => wait_us / 1e3 + 2.0 * self.predict_spill_ns(row_count) / 1e6,
+                    false => 2.0 * self.predict_all_reduce_ns(kept_row_count) / 1e6,
+                };
+            }
         }
         let vocabulary_share = share.vocabulary.len() as f64 / config.vocabulary_size as f64;
         let head =
@@ -253,6 +265,7 @@ impl<'a> StepModel<'a> {
         load: StepLoad,
         assigned_count: usize,
         kept_row_count: usize,
+        micro_batch_count: usize,
     ) -> (f64, f64) {
         let (config, layer) = (self.get_config(), &self.checkpoint.get_tensors().layers[layer_index]);
         let row_count = load.count_decode_rows() + load.prefill_row_count;
@@ -279,7 +292,7 @@ impl<'a> StepModel<'a> {
             + sum_work(kv_tensors).scale(kv_share, kv_share * row_count as f64)
             + index_work.scale(1.0, rank_share * kept_row_count as f64);
         let qkv_width = (share.owned_heads.len() + 2 * share.kv_heads.len()) * config.head_size;
-        let projection_ns = self.predict_stage_ns(projections)
+        let projection_ns = self.predict_stage_ns(projections.scale(micro_batch_count as f64, 1.0))
             + self.predict_call_ns(row_count, qkv_width)
             + self.predict_sum_call_ns(kept_row_count)
             + call_count * CALL_NS;
@@ -324,21 +337,26 @@ impl<'a> StepModel<'a> {
         (projection_ns, attention_ns)
     }
 
-    fn predict_mlp_ns(&self, layer: &LayerTensors, share: &RankShare, row_count: usize) -> f64 {
+    fn predict_mlp_ns(&self, layer: &LayerTensors, share: &RankShare, row_count: usize, layout: BatchLayout) -> f64 {
         let config = self.get_config();
+        let micro_batch_count = if layout.split_row.is_some() { row_count.min(2) } else { 1 };
         let predict_calls_ns = |mlp: &MlpTensors, row_count| {
             self.predict_call_ns(row_count, share.get_ffn_channels(mlp.gate.row_count).len())
         };
         let (mut work, mut call_ns) = (Work::default(), self.predict_sum_call_ns(row_count));
         if let Some(dense) = &layer.dense {
-            work = work + self.get_mlp_work(dense, share).scale(1.0, row_count as f64);
+            work = work + self.get_mlp_work(dense, share).scale(micro_batch_count as f64, row_count as f64);
             call_ns += predict_calls_ns(dense, row_count);
         }
         if let (Some(router), Some(expert), Some(experts)) = (&layer.router, layer.experts.first(), &config.experts) {
-            let touched_count = self.routing.as_ref().map_or(0.0, |routing| routing.count_selected_experts(row_count));
+            let read_count = if layout.has_joint_experts { 1 } else { micro_batch_count };
+            let count_selected = |routing: &RoutingModel| routing.count_selected_experts(row_count / read_count);
+            let touched_count = read_count as f64 * self.routing.as_ref().map_or(0.0, count_selected);
+            let routed_count = if layout.has_row_owners { row_count.div_ceil(share.rank_count) } else { row_count };
             let product_count = row_count * experts.active_count;
             work = work + self.get_mlp_work(expert, share).scale(touched_count, product_count as f64);
-            call_ns += self.predict_work_ns(self.get_tensor_work(router).scale(1.0, row_count as f64));
+            call_ns +=
+                self.predict_work_ns(self.get_tensor_work(router).scale(micro_batch_count as f64, routed_count as f64));
             call_ns += predict_calls_ns(expert, product_count);
         }
         self.predict_stage_ns(work) + call_ns

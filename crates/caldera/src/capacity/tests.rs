@@ -117,10 +117,11 @@ fn kv_memory_and_the_model_also_limit_the_context() {
 }
 
 #[test]
-fn a_rank_without_a_replica_recomputes_every_context() {
+fn a_rank_without_a_replica_reads_every_context_from_disk() {
     let checkpoint = create_checkpoint("narrow-96");
     let replicated = Case::new(16, 16_000).predict(&checkpoint).recovery;
-    assert!(replicated.has_kv_replicas && 10.0 * replicated.one_rank_s < replicated.all_ranks_s);
+    assert!(replicated.has_kv_replicas && 10.0 * replicated.all_ranks_s < replicated.recompute_s);
+    assert_near(replicated.all_ranks_s - replicated.one_rank_s, 16.0 * 16_000.0 * 96.0 * 84.0 / 1e9, 1e-6);
     let unreplicated = Case { rank_count: 4, ..Case::new(16, 16_000) }.predict(&checkpoint).recovery;
     assert!(!unreplicated.has_kv_replicas && unreplicated.one_rank_s == unreplicated.all_ranks_s);
 }

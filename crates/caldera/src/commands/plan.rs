@@ -350,11 +350,12 @@ fn print_prediction(prediction: &Prediction) {
     let busy_title = format!("WHILE {} DECODE", session_count - 1);
     println!("{}", format_table(["FIRST TOKEN", "IDLE GROUP", &busy_title], prompt_rows.into_iter()));
 
-    let kv_source = if recovery.has_kv_replicas { "copied from a replica" } else { "recomputed (no replica)" };
+    let kv_source = if recovery.has_kv_replicas { "held by a replica" } else { "read from disk (no replica)" };
     let recoveries = [
         ("restart and load weights".to_owned(), recovery.restart_s),
         (format!("one rank, KV {kv_source}"), recovery.one_rank_s),
-        ("all ranks, KV recomputed".to_owned(), recovery.all_ranks_s),
+        ("all ranks, KV read from disk".to_owned(), recovery.all_ranks_s),
+        ("all ranks, KV recomputed".to_owned(), recovery.recompute_s),
     ];
     let recovery_rows = recoveries.map(|(name, duration_s)| [name, format_duration(duration_s)]);
     println!("{}", format_table(["RECOVERY", "TIME"], recovery_rows.into_iter()));
