@@ -1,0 +1,250 @@
+//! Latent, windowed and sparse attention, at lengths where a stripe has several spans and threads share a query.
+
+use std::ops::Range;
+
+use caldera_kernels::{
+    ActivationForms, Activations, AttendedTokens, HeadLayout, HeadSource, IndexQueries, Kernels, KvCache, KvLayer,
+    KvShape, KvType, PAGE_TOKEN_COUNT, TokenBatch, TokenInput, TokenMajorShape, TokenQueries, TokenSelections,
+    TokenSequence,
+};
+use caldera_system::{PoolOptions, ThreadPool};
+
+use super::fixture::{convert_to_bits, generate_values};
+
+const TOKEN_COUNT: usize = 4400;
+const QUERY_POSITIONS: Range<usize> = TOKEN_COUNT - 7..TOKEN_COUNT;
+const HEAD_COUNT: usize = 5;
+const HEAD_SIZE: usize = 64;
+const TOP_K: usize = 200;
+const SCORE_SCALE: f32 = 0.15;
+const SINKS: [f32; HEAD_COUNT] = [-3.0, 0.0, 2.0, 5.0, 9.0];
+
+/// The columns of the inputs in a token's row. The key queries, value queries and index queries have `HEAD_COUNT` heads.
+const KEY: usize = 0;
+const VALUE: usize = HEAD_SIZE;
+const INDEX_KEY: usize = 2 * HEAD_SIZE;
+const INDEX_WEIGHTS: usize = 3 * HEAD_SIZE;
+const KEY_QUERIES: usize = 4 * HEAD_SIZE;
+const VALUE_QUERIES: usize = KEY_QUERIES + HEAD_COUNT * HEAD_SIZE;
+const INDEX_QUERIES: usize = VALUE_QUERIES + HEAD_COUNT * HEAD_SIZE;
+const ROW_WIDTH: usize = INDEX_QUERIES + HEAD_COUNT * HEAD_SIZE;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Latent,
+    Sparse,
+    /// With sinks.
+    Window(usize),
+}
+
+const KINDS: [Kind; 4] = [Kind::Latent, Kind::Sparse, Kind::Window(129), Kind::Window(3000)];
+
+struct Driver {
+    kind: Kind,
+    kernels: Kernels,
+    pool: ThreadPool,
+    cache: KvCache,
+    batch: TokenBatch,
+    selections: TokenSelections,
+}
+
+impl Driver {
+    fn new(kind: Kind, kv_type: KvType, kernels: Kernels, thread_count: usize) -> Self {
+        let shape = TokenMajorShape {
+            head_count: 1,
+            key_size: HEAD_SIZE,
+            value_size: HEAD_SIZE,
+            is_value_in_key: !matches!(kind, Kind::Window(_)),
+            index_key_size: if kind == Kind::Sparse { HEAD_SIZE } else { 0 },
+        };
+        let shape = KvShape { kv_type, kv_head_count: 1, layers: vec![KvLayer::TokenMajor(shape)] };
+        let mut cache = KvCache::new(shape, list_pages().len()).unwrap();
+        list_pages().into_iter().for_each(|page| cache.poison_page(page));
+        let pool = ThreadPool::new(&PoolOptions::with_parked_threads(thread_count));
+        Self { kind, kernels, pool, cache, batch: TokenBatch::default(), selections: TokenSelections::new(TOP_K) }
+    }
+
+    fn store_tokens(&mut self, inputs: &[f32], positions: Range<usize>) {
+        let get_source =
+            |column| HeadSource::new(&inputs[positions.start * ROW_WIDTH + column..], ROW_WIDTH, HEAD_SIZE);
+        self.batch.set_sequences(vec![TokenSequence {
+            pages: list_pages(),
+            first_position: positions.start,
+            rows: 0..positions.len(),
+            query_rows: 0..positions.len(),
+            query_heads: 0..HEAD_COUNT,
+        }]);
+        let index_keys = (self.kind == Kind::Sparse).then(|| get_source(INDEX_KEY));
+        let tokens = TokenInput { keys: get_source(KEY), values: get_source(VALUE), index_keys };
+        self.kernels.store_tokens(&self.pool, &mut self.batch, &mut self.cache, 0, tokens);
+    }
+
+    /// Stores the tokens at `positions`, and returns their outputs.
+    fn attend_tokens(&mut self, inputs: &[f32], positions: Range<usize>) -> Vec<f32> {
+        self.store_tokens(inputs, positions.clone());
+        let get_source =
+            |column| HeadSource::new(&inputs[positions.start * ROW_WIDTH + column..], ROW_WIDTH, HEAD_SIZE);
+        let tokens = match self.kind {
+            Kind::Latent => AttendedTokens::All,
+            Kind::Window(length) => AttendedTokens::Window(length),
+            Kind::Sparse => {
+                let queries = IndexQueries {
+                    queries: get_source(INDEX_QUERIES),
+                    weights: HeadSource { size: HEAD_COUNT, ..get_source(INDEX_WEIGHTS) },
+                    rows: &Vec::from_iter(0..positions.len() as u32),
+                };
+                self.kernels.select_tokens(
+                    &self.pool,
+                    &mut self.batch,
+                    (&self.cache, 0),
+                    queries,
+                    &mut self.selections,
+                );
+                AttendedTokens::Selected(&self.selections)
+            }
+        };
+        let is_windowed = matches!(self.kind, Kind::Window(_));
+        let queries = TokenQueries {
+            key_queries: get_source(KEY_QUERIES),
+            value_queries: (!is_windowed).then(|| get_source(VALUE_QUERIES)),
+            stored_heads: &[0; HEAD_COUNT],
+            score_scale: SCORE_SCALE,
+            tokens,
+            sinks: is_windowed.then_some(&SINKS),
+            output_scale: 1.0,
+            output_layout: HeadLayout::Columns,
+        };
+        let mut output = Activations::new(positions.len(), HEAD_COUNT * HEAD_SIZE, ActivationForms::ALL);
+        self.kernels.attend_tokens(&self.pool, &mut self.batch, (&self.cache, 0), queries, &mut output);
+        (0..positions.len()).flat_map(|row| output.get_float_row(row).to_vec()).collect()
+    }
+
+    /// Returns the outputs at `QUERY_POSITIONS`, computed in calls of `chunk_length` rows.
+    fn compute_outputs(&mut self, inputs: &[f32], chunk_length: usize) -> Vec<f32> {
+        self.store_tokens(inputs, 0..QUERY_POSITIONS.start);
+        let starts = QUERY_POSITIONS.step_by(chunk_length);
+        starts.flat_map(|start| self.attend_tokens(inputs, start..TOKEN_COUNT.min(start + chunk_length))).collect()
+    }
+}
+
+fn list_pages() -> Vec<u32> {
+    (0..TOKEN_COUNT.div_ceil(PAGE_TOKEN_COUNT) as u32).rev().collect()
+}
+
+/// Returns the dot product of `head` of the queries at `position` and the vector of `token`.
+fn compute_dot(inputs: &[f32], [position, query_column, head]: [usize; 3], [token, column]: [usize; 2]) -> f64 {
+    let query = &inputs[position * ROW_WIDTH + query_column + head * HEAD_SIZE..][..HEAD_SIZE];
+    query.iter().zip(&inputs[token * ROW_WIDTH + column..]).map(|(&left, &right)| f64::from(left * right)).sum()
+}
+
+fn compute_naive_head(kind: Kind, inputs: &[f32], position: usize, head: usize, tokens: &[usize]) -> Vec<f64> {
+    let is_windowed = matches!(kind, Kind::Window(_));
+    let mut output = vec![0.0; HEAD_SIZE];
+    let mut sum = if is_windowed { libm::exp(SINKS[head].into()) } else { 0.0 };
+    for &token in tokens {
+        let mut dot = compute_dot(inputs, [position, KEY_QUERIES, head], [token, KEY]);
+        if !is_windowed {
+            dot += compute_dot(inputs, [position, VALUE_QUERIES, head], [token, VALUE]);
+        }
+        let weight = libm::exp(dot * f64::from(SCORE_SCALE));
+        sum += weight;
+        for (channel, &value) in output.iter_mut().zip(&inputs[token * ROW_WIDTH + VALUE..]) {
+            *channel += weight * f64::from(value);
+        }
+    }
+    output.into_iter().map(|channel| channel / sum).collect()
+}
+
+#[test]
+fn outputs_are_close_to_naive_attention() {
+    let inputs = generate_values(1, TOKEN_COUNT * ROW_WIDTH);
+    for (kv_type, tolerance) in [(KvType::K8V8, 0.04), (KvType::K12V8, 0.03), (KvType::K16V16, 0.001)] {
+        for kind in KINDS {
+            let mut driver = Driver::new(kind, kv_type, Kernels::detect(), 3);
+            let outputs = driver.compute_outputs(&inputs, QUERY_POSITIONS.len());
+            for (index, actual) in outputs.chunks(HEAD_SIZE).enumerate() {
+                let (row, head) = (index / HEAD_COUNT, index % HEAD_COUNT);
+                let position = QUERY_POSITIONS.start + row;
+                let tokens: Vec<_> = match kind {
+                    Kind::Latent => (0..=position).collect(),
+                    Kind::Window(length) => (position + 1 - length..=position).collect(),
+                    Kind::Sparse => driver.selections.get_row(row).iter().map(|&token| token as usize).collect(),
+                };
+                let expected = compute_naive_head(kind, &inputs, position, head, &tokens);
+                let errors = actual.iter().zip(&expected).map(|(&left, right)| f64::from(left) - right);
+                let squared_error: f64 = errors.map(|error| error * error).sum();
+                let error = (squared_error / expected.iter().map(|value| value * value).sum::<f64>()).sqrt();
+                assert!(error < tolerance, "{kind:?}, {kv_type:?}, row {row}, head {head}: relative error {error}");
+            }
+        }
+    }
+}
+
+#[test]
+fn bits_do_not_depend_on_kernels_threads_or_chunks() {
+    let inputs = generate_values(2, TOKEN_COUNT * ROW_WIDTH);
+    for kv_type in [KvType::K12V8, KvType::K16V16] {
+        for kind in KINDS {
+            let expected = Driver::new(kind, kv_type, Kernels::detect(), 1).compute_outputs(&inputs, 7);
+            for kernels in Kernels::list_available() {
+                for (thread_count, chunk_length) in [(2, 7), (6, 1)] {
+                    let actual =
+                        Driver::new(kind, kv_type, kernels, thread_count).compute_outputs(&inputs, chunk_length);
+                    let case = format!("{kind:?}, {kv_type:?}, {kernels:?}, {thread_count} threads");
+                    assert!(convert_to_bits(&actual) == convert_to_bits(&expected), "{case}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn indexer_selects_the_greatest_scores() {
+    let inputs = generate_values(3, TOKEN_COUNT * ROW_WIDTH);
+    for (kv_type, tolerance) in [(KvType::K12V8, 1.5), (KvType::K16V16, 0.03)] {
+        let mut driver = Driver::new(Kind::Sparse, kv_type, Kernels::detect(), 3);
+        driver.compute_outputs(&inputs, QUERY_POSITIONS.len());
+        for (row, position) in QUERY_POSITIONS.enumerate() {
+            let compute_score = |token| -> f64 {
+                let weights = inputs[position * ROW_WIDTH + INDEX_WEIGHTS..][..HEAD_COUNT].iter().enumerate();
+                let compute_term = |head| compute_dot(&inputs, [position, INDEX_QUERIES, head], [token, INDEX_KEY]);
+                weights.map(|(head, &weight)| f64::from(weight) * compute_term(head).max(0.0)).sum()
+            };
+            let mut scores: Vec<_> = (0..=position).map(compute_score).collect();
+            scores.sort_by(|left, right| right.total_cmp(left));
+            let selection = driver.selections.get_row(row);
+            assert!(selection.is_sorted_by(|left, right| left < right) && selection[TOP_K - 1] as usize <= position);
+            for &token in selection {
+                let shortfall = scores[TOP_K - 1] - compute_score(token as usize);
+                assert!(shortfall < tolerance, "{kv_type:?}: token {token} is {shortfall} below the threshold");
+            }
+        }
+    }
+}
+
+#[test]
+fn indexer_prefers_the_earliest_of_equal_scores() {
+    let mut inputs = generate_values(4, TOKEN_COUNT * ROW_WIDTH);
+    inputs.chunks_mut(ROW_WIDTH).for_each(|row| row[INDEX_KEY..][..HEAD_SIZE].fill(0.0));
+    let mut driver = Driver::new(Kind::Sparse, KvType::K12V8, Kernels::detect(), 2);
+    driver.compute_outputs(&inputs, 1);
+    assert_eq!(driver.selections.get_row(0), Vec::from_iter(0..TOP_K as u32));
+}
+
+#[test]
+fn erased_slots_do_not_depend_on_their_tokens() {
+    let export_erased_page = |seed| {
+        let mut inputs = generate_values(seed, PAGE_TOKEN_COUNT * ROW_WIDTH);
+        inputs[..21 * ROW_WIDTH].fill(0.5);
+        let (mut driver, page) = (Driver::new(Kind::Sparse, KvType::K12V8, Kernels::detect(), 1), list_pages()[0]);
+        driver.store_tokens(&inputs, 0..PAGE_TOKEN_COUNT);
+        [22, 21, 20].map(|first_token| {
+            let mut bytes = Vec::new();
+            driver.cache.erase_slots(page, first_token);
+            driver.cache.export_head_page(page, 0, &mut bytes);
+            bytes
+        })
+    };
+    let (first, second) = (export_erased_page(5), export_erased_page(6));
+    assert!(first[0] != second[0] && first[1] == second[1] && first[1] != first[2]);
+}
