@@ -74,7 +74,7 @@ def add_attention(writer: gguf.GGUFWriter, config: Any) -> None:
         is_windowed = [layer_type == "sliding_attention" for layer_type in config.layer_types]
         kv_head_count, value_size = [kv_head_count * (1 + flag) for flag in is_windowed], config.v_head_dim
         writer.add_sliding_window(config.sliding_window)
-        writer.add_sliding_window_pattern(list(map(int, is_windowed)))
+        writer.add_array(f"{writer.arch}.attention.sliding_window_pattern", list(map(int, is_windowed)))
         writer.add_float32(f"{writer.arch}.attention.value_scale", config.attention_value_scale)
     if hasattr(config, "kv_lora_rank"):
         kv_head_count, key_size, value_size = 1, config.kv_lora_rank + config.qk_rope_head_dim, config.kv_lora_rank

@@ -69,7 +69,7 @@ PRESETS += ["Q6_K", "IQ4_NL", "IQ4_XS", "MXFP4_MOE"]
 def float_model_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """Rows of 96 and 192 weights make llama-quantize substitute types for K-quants. Beside it is imatrix.gguf."""
     directory = tmp_path_factory.mktemp("presets")
-    sizes = {"hidden_size": 256, "moe_intermediate_size": 96, "num_hidden_layers": 8, "num_experts": 3}
+    sizes: dict[str, Any] = {"hidden_size": 256, "moe_intermediate_size": 96, "num_hidden_layers": 8, "num_experts": 3}
     path = save_model(create_model("qwen3_moe", query_key_gain=LOW_QUERY_KEY_GAIN, **sizes), "gguf", directory)
     (directory / "text.txt").write_text(TEXT)
     options: tuple[str | Path, ...] = ("--ctx-size", "64", "--threads", "1", "--no-ppl")

@@ -10,6 +10,7 @@ mod checkpoint;
 mod config;
 mod error;
 mod file;
+mod fp8;
 mod generate;
 pub mod gguf;
 mod hash;

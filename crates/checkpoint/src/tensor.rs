@@ -8,6 +8,7 @@ use caldera_kernels::{WeightType, dequantize_row, is_finite_row};
 
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
+use crate::fp8::BlockScales;
 use crate::quantize::quantize_row;
 
 /// One entry of a file's tensor directory.
@@ -15,6 +16,8 @@ use crate::quantize::quantize_row;
 pub struct TensorEntry {
     pub name: String,
     pub stored_type: WeightType,
+    /// The file has one FP8 byte for each weight, and another tensor has the scales. `stored_type` is then F32.
+    pub is_fp8: bool,
     /// Outermost dimension first, as in PyTorch.
     pub shape: Vec<usize>,
     /// From the start of the file.
@@ -33,6 +36,7 @@ impl TensorEntry {
         );
         let weight_count = shape.iter().try_fold(1usize, |product, &size| product.checked_mul(size));
         match weight_count {
+            Some(weight_count @ 1..0x1_0000_0000_0000) if self.is_fp8 => Ok(weight_count as u64),
             Some(weight_count @ 1..0x1_0000_0000_0000) => Ok(self.stored_type.get_row_byte_count(weight_count) as u64),
             _ => Err(refusal!("tensor {name:?} has invalid shape {shape:?}")),
         }
@@ -64,6 +68,12 @@ pub(crate) fn validate_disjoint(entries: &[TensorEntry]) -> Result<()> {
 #[derive(Default)]
 pub(crate) struct TensorTable {
     entries: BTreeMap<String, (TensorEntry, Arc<SourceFile>)>,
+    /// The rows and columns that share a scale in FP8 tensors.
+    pub fp8_block_shape: Option<[usize; 2]>,
+}
+
+fn get_scale_name(name: &str) -> String {
+    format!("{name}_scale_inv")
 }
 
 impl TensorTable {
@@ -88,20 +98,44 @@ impl TensorTable {
         let (entry, file) = self.entries.remove(name).ok_or_else(|| refusal!("tensor {name:?} is missing"))?;
         ensure!(entry.shape == shape, "tensor {name:?} has shape {:?}, expected {shape:?}", entry.shape);
         let (&column_count, outer_shape) = shape.split_last().expect("every role has at least one dimension");
-        Ok(Tensor {
+        let mut tensor = Tensor {
             weight_type: entry.stored_type,
             row_count: outer_shape.iter().product(),
             column_count,
             stored_type: entry.stored_type,
             offset: entry.offset,
             transposition: None,
+            block_scales: None,
             name: entry.name.into(),
             file,
-        })
+        };
+        if entry.is_fp8 {
+            tensor.block_scales = Some(Arc::new(self.take_block_scales(&tensor, shape)?));
+            tensor.set_quantization(WeightType::Q8_0);
+        }
+        Ok(tensor)
+    }
+
+    fn take_block_scales(&mut self, tensor: &Tensor, shape: &[usize]) -> Result<BlockScales> {
+        let name = &tensor.name;
+        let block_shape @ [block_height, block_width] = self
+            .fp8_block_shape
+            .ok_or_else(|| refusal!("tensor {name:?} is FP8, but config.json has no quantization_config"))?;
+        let scale_shape = match *shape {
+            [rows, columns] => vec![rows.div_ceil(block_height), columns.div_ceil(block_width)],
+            [count, rows, columns] if rows.is_multiple_of(block_height) => {
+                vec![count, rows / block_height, columns.div_ceil(block_width)]
+            }
+            _ => return Err(refusal!("FP8 tensor {name:?} of shape {shape:?} has no blocks of {block_shape:?}")),
+        };
+        let scales = self.take(&get_scale_name(name), &scale_shape)?;
+        ensure!(scales.block_scales.is_none(), "the scales of tensor {name:?} must be F32, F16 or BF16");
+        Ok(BlockScales { scales, block_shape, matrix_offset: tensor.offset, column_count: tensor.column_count })
     }
 
     pub fn discard(&mut self, name: &str) {
         self.entries.remove(name);
+        self.entries.remove(&get_scale_name(name));
     }
 
     pub fn list_names(&self) -> impl Iterator<Item = &str> {
@@ -119,6 +153,8 @@ pub struct Tensor {
     stored_type: WeightType,
     offset: u64,
     pub(crate) transposition: Option<Transposition>,
+    /// Present if the file has FP8.
+    block_scales: Option<Arc<BlockScales>>,
     pub(crate) name: Arc<str>,
     pub(crate) file: Arc<SourceFile>,
 }
@@ -145,7 +181,11 @@ impl Tensor {
     }
 
     pub fn get_stored_row_byte_count(&self) -> usize {
-        self.stored_type.get_row_byte_count(self.column_count)
+        self.count_stored_bytes(self.column_count)
+    }
+
+    fn count_stored_bytes(&self, weight_count: usize) -> usize {
+        if self.block_scales.is_some() { weight_count } else { self.stored_type.get_row_byte_count(weight_count) }
     }
 
     /// Returns whether the weights have at least 8 bits both in the file and after quantization at load.
@@ -212,8 +252,11 @@ impl Tensor {
         let ReadBuffers { stored, values, converted } = buffers;
         if let Some(Transposition { first_column, column_count }) = self.transposition {
             values.resize(column_count * self.column_count, 0.0);
-            self.file.read_range(self.offset, self.stored_type.get_row_byte_count(values.len()), stored)?;
-            dequantize_row(self.stored_type, stored, values);
+            self.file.read_range(self.offset, self.count_stored_bytes(values.len()), stored)?;
+            match &self.block_scales {
+                Some(scales) => scales.decode_rows(stored, self.offset, 0..column_count, values)?,
+                None => dequantize_row(self.stored_type, stored, values),
+            }
             converted.clear();
             for column in first_column..first_column + self.row_count {
                 let row: Vec<f32> = values[column..].iter().step_by(column_count).copied().collect();
@@ -224,17 +267,26 @@ impl Tensor {
         let stored_row_byte_count = self.get_stored_row_byte_count();
         self.file.read_range(self.offset, self.row_count * stored_row_byte_count, stored)?;
         let output_type = self.weight_type;
-        if self.stored_type == output_type {
+        if self.stored_type == output_type && self.block_scales.is_none() {
             return Ok(stored);
         }
-        let (start, end) = (columns.start / 32 * 32, columns.end.next_multiple_of(32));
-        values.resize(end - start, 0.0);
+        let (start, end) = (columns.start / 32 * 32, columns.end.next_multiple_of(32).min(self.column_count));
+        match &self.block_scales {
+            Some(scales) => scales.decode_rows(stored, self.offset, start..end, values)?,
+            None => {
+                values.resize(self.row_count * (end - start), 0.0);
+                let blocks = self.count_stored_bytes(start)..self.count_stored_bytes(end);
+                for (row, target) in
+                    stored.chunks_exact(stored_row_byte_count).zip(values.chunks_mut((end - start).max(1)))
+                {
+                    dequantize_row(self.stored_type, &row[blocks.clone()], target);
+                }
+            }
+        }
         converted.clear();
-        for (row_index, row) in stored.chunks_exact(stored_row_byte_count).enumerate() {
-            let blocks = &row[self.stored_type.get_row_byte_count(start)..self.stored_type.get_row_byte_count(end)];
+        for (row_index, row) in values.chunks((end - start).max(1)).enumerate() {
             converted.resize(row_index * self.get_row_byte_count() + output_type.get_row_byte_count(start), 0);
-            dequantize_row(self.stored_type, blocks, values);
-            quantize_row(self.weight_type, values, converted);
+            quantize_row(output_type, row, converted);
         }
         converted.resize(self.row_count * self.get_row_byte_count(), 0);
         Ok(converted)

@@ -26,7 +26,10 @@ const MAX_JSON_VALUE_COUNT: usize = 1 << 20;
 pub(crate) fn validate_config(directory: &Path) -> Result<()> {
     let file = SourceFile::open(&directory.join("config.json"), Content::Weights)?;
     let json = read_json(&file, 0, file.identity.byte_count)?;
-    config::read_config(&json).map(|_| ()).map_err(|error| error.add_path(&file.path))
+    config::get_fp8_block_shape(&json)
+        .and_then(|_| config::read_config(&json))
+        .map(|_| ())
+        .map_err(|error| error.add_path(&file.path))
 }
 
 pub(crate) fn open_model(directory: &Path, content: Content) -> Result<ModelFiles> {
@@ -37,6 +40,7 @@ pub(crate) fn open_model(directory: &Path, content: Content) -> Result<ModelFile
     let weight_file_name = config::get_weight_file_name(&json).map_err(add_path)?;
 
     let mut table = TensorTable::default();
+    table.fp8_block_shape = config::get_fp8_block_shape(&json).map_err(add_path)?;
     let mut files = vec![config_file];
     for path in list_weight_files(directory, weight_file_name.as_deref())? {
         let file = SourceFile::open(&path, content)?;

@@ -103,7 +103,7 @@ fn damaged_weight_file_is_refused() {
         fs::write(&path, &bytes[..byte_count]).unwrap();
         assert_refused(open_path(directory.path()), "model.safetensors");
     }
-    for (dtype, expected) in [("F8_E4M3", "unsupported type F8_E4M3"), ("F16", "disagree with its shape")] {
+    for (dtype, expected) in [("F8_E5M2", "unsupported type F8_E5M2"), ("F16", "disagree with its shape")] {
         write_weights(&path, &TENSOR_SHAPES, dtype);
         assert_refused(open_path(directory.path()), expected);
     }
