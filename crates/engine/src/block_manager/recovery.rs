@@ -3,13 +3,13 @@
 //! The tables may differ by the operations of the last plan, a restarted node's table is empty, and that of a
 //! returning node is from an earlier epoch.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::HashMap;
 
 use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::api::RequestTag;
-use crate::plan::{PageHash, PageId, PageIdentity};
+use crate::plan::{PageId, PageIdentity};
 
 /// A sealed page in the table of one node.
 #[derive(Serialize, Deserialize)]
@@ -35,9 +35,12 @@ pub struct RecoveredPage {
 /// What all nodes know about one hash.
 struct KnownPage {
     identity: PageIdentity,
-    holders: BTreeMap<PageId, NodeSet>,
-    request_tags: BTreeSet<RequestTag>,
+    /// The pages that hold it, each with the nodes that have it there.
+    holders: Vec<(PageId, NodeSet)>,
+    request_tags: Vec<RequestTag>,
     idle_ns: u64,
+    /// An index in the list of known pages.
+    parent_index: Option<usize>,
     /// The page that serves it in the new epoch.
     recovered_page: Option<(PageId, NodeSet)>,
     has_recovered_child: bool,
@@ -50,84 +53,104 @@ pub fn merge_reports<'a>(
     kv_holders: &[NodeSet],
     page_count: usize,
 ) -> Vec<RecoveredPage> {
-    let mut known_pages = collect_known_pages(reports);
-    let hashes = list_parents_first(&known_pages);
+    let (mut known_pages, indexes) = collect_known_pages(reports, page_count);
     // A returning node may have another hash in a page that the others have reused. The larger number of nodes wins.
-    let mut max_holder_counts = HashMap::new();
-    for (&page, nodes) in known_pages.values().flat_map(|known_page| &known_page.holders) {
-        max_holder_counts.entry(page).and_modify(|count| *count = nodes.len().max(*count)).or_insert(nodes.len());
+    let mut max_holder_counts = vec![0; page_count];
+    for &(page, nodes) in known_pages.iter().flat_map(|known_page| &known_page.holders) {
+        max_holder_counts[page as usize] = nodes.len().max(max_holder_counts[page as usize]);
     }
-    let mut taken_pages = HashSet::new();
-    for hash in &hashes {
-        let KnownPage { identity, holders, .. } = &known_pages[hash];
-        let has_parent = identity.parent_hash.is_none_or(|parent| known_pages[&parent].recovered_page.is_some());
-        let candidates = holders.iter().map(|(&page, &nodes)| (page, nodes)).filter(|&(page, nodes)| {
+    let mut are_taken = vec![false; page_count];
+    for &index in &indexes {
+        let KnownPage { holders, parent_index, .. } = &known_pages[index];
+        let has_parent = parent_index.is_none_or(|parent_index| known_pages[parent_index].recovered_page.is_some());
+        let candidates = holders.iter().copied().filter(|&(page, nodes)| {
             let is_complete = kv_holders.iter().all(|&holders| !(holders & nodes).is_empty());
-            let is_available = nodes.len() == max_holder_counts[&page] && !taken_pages.contains(&page);
-            has_parent && is_complete && is_available && (page as usize) < page_count
+            has_parent && is_complete && nodes.len() == max_holder_counts[page as usize] && !are_taken[page as usize]
         });
-        let recovered_page = candidates.max_by_key(|(_, nodes)| nodes.len());
-        taken_pages.extend(recovered_page.map(|(page, _)| page));
-        known_pages.get_mut(hash).expect("the hash is known").recovered_page = recovered_page;
+        if let Some((page, nodes)) = candidates.max_by_key(|(_, nodes)| nodes.len()) {
+            are_taken[page as usize] = true;
+            known_pages[index].recovered_page = Some((page, nodes));
+        }
     }
 
     let kv_nodes = kv_holders.iter().fold(NodeSet::EMPTY, |nodes, &holders| nodes | holders);
     let mut recovered_pages = Vec::new();
-    for hash in hashes.iter().rev() {
-        let KnownPage { identity, mut request_tags, idle_ns, recovered_page, has_recovered_child, .. } =
-            known_pages.remove(hash).expect("the hash is known");
+    for &index in indexes.iter().rev() {
+        let KnownPage { identity, idle_ns, parent_index, recovered_page, has_recovered_child, .. } = known_pages[index];
+        let mut request_tags = std::mem::take(&mut known_pages[index].request_tags);
+        request_tags.sort_unstable();
+        request_tags.dedup();
         let recovered_page = recovered_page.filter(|_| has_recovered_child || !request_tags.is_empty());
-        if let Some(parent) = identity.parent_hash.and_then(|parent| known_pages.get_mut(&parent)) {
+        if let Some(parent) = parent_index.map(|parent_index| &mut known_pages[parent_index]) {
             parent.idle_ns = parent.idle_ns.min(idle_ns);
             match recovered_page {
                 Some(_) => parent.has_recovered_child = true,
-                None => parent.request_tags.extend(std::mem::take(&mut request_tags)),
+                None => parent.request_tags.append(&mut request_tags),
             }
         }
         if let Some((page, nodes)) = recovered_page {
-            let (missing_nodes, request_tags) = (kv_nodes - nodes, request_tags.into_iter().collect());
-            recovered_pages.push(RecoveredPage { page, identity, missing_nodes, request_tags, idle_ns });
+            recovered_pages.push(RecoveredPage {
+                page,
+                identity,
+                missing_nodes: kv_nodes - nodes,
+                request_tags,
+                idle_ns,
+            });
         }
     }
     recovered_pages.reverse();
     recovered_pages
 }
 
+/// Also returns the indexes of the known pages that descend from a root, in breadth-first order.
 fn collect_known_pages<'a>(
     reports: impl IntoIterator<Item = (NodeId, &'a [ReportedPage])>,
-) -> HashMap<PageHash, KnownPage> {
-    let mut known_pages = HashMap::new();
+    page_count: usize,
+) -> (Vec<KnownPage>, Vec<usize>) {
+    let (mut known_pages, mut indexes_by_hash) = (Vec::<KnownPage>::new(), HashMap::new());
+    // The nodes nearly always agree on a page, so this spares all but the first a lookup by hash.
+    let mut indexes_by_page = vec![None::<usize>; page_count];
     for (node, report) in reports {
         for &ReportedPage { page, identity, is_present, ref request_tags, idle_ns } in report {
-            let known_page = known_pages.entry(identity.hash).or_insert_with(|| KnownPage {
-                identity,
-                holders: BTreeMap::new(),
-                request_tags: BTreeSet::new(),
-                idle_ns,
-                recovered_page: None,
-                has_recovered_child: false,
-            });
-            if is_present {
-                known_page.holders.entry(page).or_default().insert(node);
+            let last_index = indexes_by_page.get(page as usize).copied().flatten();
+            let index = last_index.filter(|&index| known_pages[index].identity.hash == identity.hash);
+            let index = index.unwrap_or_else(|| *indexes_by_hash.entry(identity.hash).or_insert(known_pages.len()));
+            if index == known_pages.len() {
+                known_pages.push(KnownPage {
+                    identity,
+                    holders: Vec::new(),
+                    request_tags: Vec::new(),
+                    idle_ns,
+                    parent_index: None,
+                    recovered_page: None,
+                    has_recovered_child: false,
+                });
             }
+            let known_page = &mut known_pages[index];
             known_page.request_tags.extend(request_tags);
             known_page.idle_ns = known_page.idle_ns.min(idle_ns);
+            if is_present && (page as usize) < page_count {
+                indexes_by_page[page as usize] = Some(index);
+                match known_page.holders.iter_mut().find(|(other, _)| *other == page) {
+                    Some((_, nodes)) => nodes.insert(node),
+                    None => known_page.holders.push((page, NodeSet::from_node(node))),
+                }
+            }
         }
     }
-    known_pages
-}
 
-/// Returns the hashes that descend from a root, in breadth-first order.
-fn list_parents_first(known_pages: &HashMap<PageHash, KnownPage>) -> Vec<PageHash> {
-    let mut children = HashMap::<_, BTreeSet<_>>::new();
-    for (&hash, known_page) in known_pages {
-        children.entry(known_page.identity.parent_hash).or_default().insert(hash);
+    let (mut indexes, mut children) = (Vec::new(), vec![Vec::new(); known_pages.len()]);
+    for (index, known_page) in known_pages.iter_mut().enumerate() {
+        known_page.parent_index = known_page.identity.parent_hash.and_then(|hash| indexes_by_hash.get(&hash).copied());
+        match known_page.parent_index {
+            Some(parent_index) => children[parent_index].push(index),
+            None => indexes.extend(known_page.identity.parent_hash.is_none().then_some(index)),
+        }
     }
-    let mut hashes: Vec<_> = children.remove(&None).into_iter().flatten().collect();
-    let mut index = 0;
-    while let Some(&hash) = hashes.get(index) {
-        hashes.extend(children.remove(&Some(hash)).into_iter().flatten());
-        index += 1;
+    let mut visited_count = 0;
+    while let Some(&index) = indexes.get(visited_count) {
+        indexes.append(&mut children[index]);
+        visited_count += 1;
     }
-    hashes
+    (known_pages, indexes)
 }
