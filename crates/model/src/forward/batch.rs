@@ -1,5 +1,6 @@
 //! The state of a batch, from its embeddings to its logits. It may stop between two layers and continue in a later step.
 
+use super::output_head::OutputHead;
 use super::{BatchLayout, Segment};
 use std::cell::RefCell;
 
@@ -18,6 +19,7 @@ pub struct BatchState {
     micro_batch_count: usize,
     joint_experts: Option<RefCell<JointExperts>>,
     has_joint_experts: bool,
+    output_head: OutputHead,
     /// They hold the rows and have planned the attention, so they cannot change within a batch.
     pub(super) participants: NodeSet,
     /// `None` before the first batch, and after a failed collective.
@@ -33,6 +35,7 @@ impl BatchState {
         let row_count = segments.iter().map(|segment| segment.token_ids.len()).sum();
         let split_row = layout.split_row.unwrap_or(row_count).min(row_count);
         let has_row_owners = layout.has_row_owners && context.get_participants().len() > 1;
+        self.output_head.row_count = 0;
         self.participants = context.get_participants();
         (self.micro_batch_count, self.next_layer_index) = (0, Some(0));
         for rows in [0..split_row, split_row..row_count].into_iter().filter(|rows| !rows.is_empty()) {
@@ -66,6 +69,12 @@ impl BatchState {
         (&mut self.buffers[..self.micro_batch_count], self.joint_experts.as_ref().filter(|_| self.has_joint_experts))
     }
 
+    pub(super) fn compute_logits(&mut self, context: &LayerContext) {
+        let inputs: Vec<_> =
+            self.buffers[..self.micro_batch_count].iter().map(|micro_batch| &micro_batch.input).collect();
+        self.output_head.compute_logits(context, &inputs);
+    }
+
     /// Returns the layer with which the batch continues, or the layer count if it is complete. Returns `None` if the
     /// batch has to begin again.
     pub fn get_next_layer_index(&self) -> Option<usize> {
@@ -79,7 +88,7 @@ impl BatchState {
 
     /// Returns this rank's share of the logits for each output row, after `Executor::compute_logits`.
     pub fn list_logits(&self) -> impl Iterator<Item = &[f32]> {
-        self.get_micro_batches().iter().flat_map(MicroBatch::list_logits)
+        self.output_head.list_logits()
     }
 
     /// Returns, for each row of a complete batch, whether this rank saw a non-finite or out-of-range value in it. A row

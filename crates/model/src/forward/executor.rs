@@ -147,8 +147,7 @@ impl<'a> Executor<'a> {
     /// Runs the output head on the output rows of a complete batch.
     pub fn compute_logits(&mut self, batch: &mut BatchState) {
         assert_eq!(batch.next_layer_index, Some(self.shard.config.layer_count), "the batch is not complete");
-        let context = self.get_layer_context();
-        batch.get_micro_batches_mut().iter_mut().for_each(|micro_batch| micro_batch.compute_logits(&context));
+        batch.compute_logits(&self.get_layer_context());
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use caldera_collective::CollectiveError;
-use caldera_kernels::{Activations, Projection};
+use caldera_kernels::Activations;
 
 use super::checksum::Checksum;
 use super::prefetch::{Prefetcher, UpcomingReads};
@@ -31,7 +31,6 @@ pub struct MicroBatch {
     prefetcher: Prefetcher,
     /// For each row, including those that the last layer removes. It is complete after `finish_rows`.
     failures: Vec<bool>,
-    logits: Vec<f32>,
 }
 
 impl MicroBatch {
@@ -57,7 +56,6 @@ impl MicroBatch {
             expert_pairs: Vec::new(),
             row_owners: None,
             message: Vec::new(),
-            logits: Vec::new(),
         }
     }
 
@@ -78,7 +76,6 @@ impl MicroBatch {
         self.input.rows.extend(0..rows.len() as u32);
         self.segments.copy_rows(segments, rows);
         self.failures.clear();
-        self.logits.clear();
         self.checksum = Checksum::default();
         self.prefetcher.begin_batch(context.pool.get_thread_count());
         self.residual.embed_tokens(context, &self.segments.token_ids, self.get_own_rows());
@@ -200,24 +197,6 @@ impl MicroBatch {
         for (&row, has_failed) in self.segments.output_rows.iter().zip(self.residual.list_failures()) {
             self.failures[row] = has_failed;
         }
-    }
-
-    pub fn compute_logits(&mut self, context: &LayerContext) {
-        let ModelShard { config, weights, share, .. } = context.shard;
-        let width = share.list_vocabulary(&context.assignment).iter().map(Range::len).sum();
-        self.logits.resize(self.input.rows.len() * width, 0.0);
-        let standby = context.assignment.absent_node.and_then(|owner| weights.get_standby().outputs[owner].as_ref());
-        let matrices = [(&weights.output, 0)].into_iter().chain(standby.map(|matrix| (matrix, share.vocabulary.len())));
-        let jobs = matrices.map(|(matrix, output_column)| Projection { matrix, rows: &self.input.rows, output_column });
-        context.project(&self.input.activations, &jobs.collect::<Vec<_>>(), &mut self.logits, width);
-        if config.logit_multiplier != 1.0 {
-            self.logits.iter_mut().for_each(|logit| *logit *= config.logit_multiplier);
-        }
-        context.record_part(|times| &mut times.sampling_ns);
-    }
-
-    pub fn list_logits(&self) -> impl Iterator<Item = &[f32]> {
-        self.logits.chunks(self.logits.len().checked_div(self.input.rows.len()).unwrap_or(0).max(1))
     }
 
     pub fn get_failures(&self) -> &[bool] {

@@ -9,6 +9,7 @@ mod checksum;
 mod executor;
 mod layout;
 mod micro_batch;
+mod output_head;
 mod prefetch;
 mod residual;
 mod row_owners;
