@@ -117,6 +117,8 @@ define_settings! {
     /// Copies of other nodes' weights, with which the group balances its load and can do without one node. Default: true
     /// with `max_missing_nodes = 1`, and otherwise if they leave enough KV memory. See journal/standby-copies.md.
     standby_copies: bool,
+    /// Whether a step that waits for a paused node is planned again without it. It needs standby copies. Default: true.
+    step_retry: bool,
     /// Time from the end of a request to its erasure.
     request_retention_s: u64,
     /// Time for which a stream stays open without a group.

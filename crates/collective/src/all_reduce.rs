@@ -100,6 +100,11 @@ impl Reducer {
         }
     }
 
+    /// An abandoned operation may have left the threads at different barriers.
+    pub(crate) fn reset_barriers(&mut self) {
+        self.barrier_counts.iter_mut().for_each(|count| *count.get_mut() = 0);
+    }
+
     pub(crate) fn run_phases(
         &mut self,
         pool: &ThreadPool,
@@ -130,13 +135,12 @@ impl Reducer {
             inboxes: SharedSlice::new(&mut buffers.inboxes),
             pieces: SharedSlice::new(&mut self.pieces),
         };
-        let monitor = execution.call.context.monitor;
         pool.run(|thread_index| {
             if let Err(error) = execution.run_thread(thread_index) {
                 execution.call.context.monitor.record_error(error);
             }
         });
-        monitor.check_running()
+        execution.call.context.check_running()
     }
 }
 
@@ -314,7 +318,7 @@ impl Execution<'_> {
         self.barrier_counts.iter().map(|count| count.load(Ordering::Acquire)).min() >= Some(barrier_count)
     }
 
-    /// A barrier that also ends when the communicator fails. The caller must then access no shared memory.
+    /// A barrier that also ends when the operation fails. The caller must then access no shared memory.
     fn wait_for_threads(&self, waiter: &Waiter<'_>, thread_index: usize) -> Result<(), CollectiveError> {
         let barrier_count = self.enter_barrier(thread_index);
         waiter.wait_until(|| self.is_barrier_complete(barrier_count))

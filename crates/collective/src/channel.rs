@@ -122,7 +122,7 @@ pub(crate) fn poll_channels(
     channels: &mut [Channel],
     wait: Wait<'_>,
 ) -> Result<(), CollectiveError> {
-    context.monitor.check_running()?;
+    context.check_running()?;
     let frame_counts: [_; CHANNEL_COUNT] = std::array::from_fn(|channel| {
         channels[channel]
             .pending
@@ -173,7 +173,7 @@ pub(crate) fn poll_channels(
             context.monitor.record_error(error);
         }
     });
-    context.monitor.check_running()?;
+    context.check_running()?;
     // The time counts for one operation, preferably one that it completed a round of.
     let timed_channel = (0..CHANNEL_COUNT)
         .filter(|channel| waiting_channels >> channel & 1 == 1)

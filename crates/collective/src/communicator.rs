@@ -9,18 +9,18 @@ use caldera_system::{ThreadPool, WaitPolicy, get_monotonic_ns};
 use crossbeam_utils::CachePadded;
 
 use crate::all_reduce::{ReduceCall, Reducer};
+use crate::broadcast::Broadcaster;
 use crate::calibration::{Measurements, combine_measurements, measure_links};
 use crate::channel::{
-    ALL_CHANNEL_COUNT, BLOCKING_CHANNEL, BROADCAST_CHANNEL, CHANNEL_COUNT, Channel, OperationShape, PendingOperation,
-    Wait, poll_channels,
+    BLOCKING_CHANNEL, BROADCAST_CHANNEL, CHANNEL_COUNT, Channel, OperationShape, PendingOperation, Wait, poll_channels,
 };
 use crate::connection::{Connection, LinkEmulation};
 use crate::error::{CollectiveError, LinkError};
 use crate::frame::{FrameId, LinkKeys, MAX_PAYLOAD_BYTE_COUNT, Operation};
 use crate::monitor::LinkMonitor;
 use crate::packing::BLOCK_VALUE_COUNT;
-use crate::routing::Router;
-use crate::schedule::{AllReduceEstimator, LinkModel, RankPlan, Schedule, generate_schedules};
+use crate::routes::Routes;
+use crate::schedule::{AllReduceEstimator, LinkModel};
 use crate::times::{CollectiveTimes, OperationTimer};
 use crate::topology::Topology;
 use crate::wait::WaitContext;
@@ -40,7 +40,7 @@ pub struct Link {
 #[derive(Clone, Debug)]
 pub struct CommunicatorOptions {
     pub rank: usize,
-    /// Its members take part in all operations.
+    /// Its members take part in all operations, unless one is excluded.
     pub topology: Topology,
     pub epoch: u64,
     pub emulation: LinkEmulation,
@@ -53,19 +53,16 @@ pub struct Communicator {
     connections: Vec<CachePadded<Connection>>,
     monitor: Arc<LinkMonitor>,
     step_id: u64,
-    channels: [Channel; ALL_CHANNEL_COUNT],
+    channels: [Channel; BROADCAST_CHANNEL],
     times: CollectiveTimes,
     /// The total of the links at the last `take_times`.
     sent_byte_count: u64,
-    /// One for each all-reduce schedule, and then that of the reduce-scatter.
-    plans: Vec<RankPlan>,
-    estimator: AllReduceEstimator,
+    routes: Routes,
+    /// Those of the other ranks that have been excluded, or of none.
+    inactive_routes: Vec<Routes>,
     forced_plan_index: Option<usize>,
     reducer: Reducer,
-    broadcast_router: Router,
-    exchange_router: Router,
-    gather_router: Router,
-    all_gather_routers: [Router; CHANNEL_COUNT],
+    broadcaster: Broadcaster,
 }
 
 fn replace_bytes(target: &mut Vec<u8>, bytes: &[u8]) {
@@ -90,7 +87,6 @@ impl Communicator {
         links.sort_by_key(|link| link_order.iter().position(|&peer| peer == link.peer_rank));
         let connections = links.into_iter().map(|link| Connection::new(link, &options).map(CachePadded::new));
         let connections = connections.collect::<Result<Vec<_>, _>>()?;
-        let (schedules, scatter) = (generate_schedules(topology), Schedule::create_reduce_scatter(topology));
         Ok(Self {
             monitor: Arc::new(LinkMonitor::new(connections.iter().map(|link| link.create_monitored_link()).collect())),
             connections,
@@ -98,14 +94,11 @@ impl Communicator {
             channels: Default::default(),
             times: CollectiveTimes::default(),
             sent_byte_count: 0,
-            plans: schedules.iter().chain([&scatter]).map(|schedule| RankPlan::new(schedule, topology, rank)).collect(),
-            estimator: AllReduceEstimator::new(topology, LinkModel::default()),
+            routes: Routes::new(topology, rank, None, LinkModel::default()).expect("a topology is connected"),
+            inactive_routes: Vec::new(),
             forced_plan_index: None,
             reducer: Reducer::new(peers.len()),
-            broadcast_router: Router::new(Operation::Broadcast, topology, rank),
-            exchange_router: Router::new(Operation::Exchange, topology, rank),
-            gather_router: Router::new(Operation::Gather, topology, rank),
-            all_gather_routers: std::array::from_fn(|_| Router::new(Operation::AllGather, topology, rank)),
+            broadcaster: Broadcaster::new(topology, rank),
             options,
         })
     }
@@ -127,18 +120,18 @@ impl Communicator {
     }
 
     pub fn get_link_model(&self) -> LinkModel {
-        *self.estimator.get_link_model()
+        *self.routes.estimator.get_link_model()
     }
 
     /// Its predictions are equal on all ranks.
     pub fn get_estimator(&self) -> &AllReduceEstimator {
-        &self.estimator
+        &self.routes.estimator
     }
 
     /// Measures every link, and selects the schedules from the combined measurements of all ranks. It is a collective.
     pub fn calibrate(&mut self, pool: &ThreadPool) -> Result<(), CollectiveError> {
         let id = self.begin_operation(BLOCKING_CHANNEL, Operation::Calibration)?;
-        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy };
+        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy, step_id: self.step_id };
         let CommunicatorOptions { rank, ref topology, .. } = self.options;
         let measurements = measure_links(topology, rank, pool.get_thread_count(), &mut self.connections, context, id)
             .map_err(|error| self.monitor.record_error(error))?;
@@ -157,13 +150,14 @@ impl Communicator {
         for connection in &mut self.connections {
             connection.is_peer_slow = measurements[connection.peer_rank].get_thread_count() < max_thread_count;
         }
-        self.estimator.set_link_model(combine_measurements(&measurements));
+        self.routes.estimator.set_link_model(combine_measurements(&measurements));
+        self.inactive_routes.clear();
         Ok(())
     }
 
     /// Returns the names of the all-reduce schedules for this topology.
     pub fn list_schedules(&self) -> Vec<String> {
-        self.plans[..self.estimator.costs.len()].iter().map(|plan| plan.name.clone()).collect()
+        self.routes.plans[..self.routes.estimator.costs.len()].iter().map(|plan| plan.name.clone()).collect()
     }
 
     /// Overrides the cost model, for tests and benchmarks. All ranks must pass the same `name`.
@@ -171,7 +165,7 @@ impl Communicator {
         let find_plan = |name| {
             let create_error =
                 || format!("unknown schedule {name:?}, expected one of {}", self.list_schedules().join(", "));
-            self.plans[..self.estimator.costs.len()]
+            self.routes.plans[..self.routes.estimator.costs.len()]
                 .iter()
                 .position(|plan| plan.name == name)
                 .ok_or_else(|| CollectiveError::InvalidArgument(create_error()))
@@ -182,12 +176,48 @@ impl Communicator {
 
     /// Returns the name of the schedule that `all_reduce` uses for `value_count` values.
     pub fn get_schedule_name(&self, value_count: usize) -> &str {
-        &self.plans[self.select_plan(value_count)].name
+        &self.routes.plans[self.select_plan(value_count)].name
     }
 
     /// Returns the cost model's duration of `all_reduce` for `value_count` values, also with a forced schedule.
     pub fn estimate_all_reduce_us(&self, value_count: usize) -> f64 {
-        self.estimator.costs[self.select_plan(value_count)].estimate_us(self.estimator.get_link_model(), value_count)
+        self.routes.estimator.costs[self.select_plan(value_count)]
+            .estimate_us(self.routes.estimator.get_link_model(), value_count)
+    }
+
+    /// Leaves one member out of the following operations, or none. All members call it between the same two steps, and
+    /// the leader before its next broadcast, which still reaches every member. An excluded leader also takes part in
+    /// exchanges and gathers.
+    pub fn set_excluded_rank(&mut self, excluded_rank: Option<usize>) -> Result<(), CollectiveError> {
+        if excluded_rank == self.routes.excluded_rank {
+            return Ok(());
+        }
+        let routes = match self.inactive_routes.iter().position(|routes| routes.excluded_rank == excluded_rank) {
+            Some(index) => Some(self.inactive_routes.swap_remove(index)),
+            None => Routes::new(&self.options.topology, self.options.rank, excluded_rank, self.get_link_model()),
+        };
+        self.check_argument(routes.is_some(), || {
+            format!("the members are not connected without rank {excluded_rank:?}")
+        })?;
+        self.inactive_routes.extend(routes.map(|routes| std::mem::replace(&mut self.routes, routes)));
+        self.forced_plan_index = None;
+        Ok(())
+    }
+
+    fn is_excluded(&self) -> bool {
+        self.routes.excluded_rank == Some(self.options.rank)
+    }
+
+    /// An excluded rank may share its cores, and then the kernel wakes it sooner if it does not spin.
+    fn get_wait_policy(&self) -> WaitPolicy {
+        if self.is_excluded() { WaitPolicy::Park } else { self.options.wait_policy }
+    }
+
+    /// Writes what the sockets accept of the bytes that are still queued, such as those for an excluded rank.
+    pub fn flush_links(&mut self) -> Result<(), CollectiveError> {
+        let mut results =
+            self.connections.iter_mut().map(|connection| connection.flush_channel(BROADCAST_CHANNEL as u8));
+        results.try_for_each(|result| result.map(drop)).map_err(|error| self.monitor.record_error(error))
     }
 
     /// Starts a step, whose ID must exceed that of the last one and be equal on all ranks. Unfinished operations are
@@ -195,7 +225,8 @@ impl Communicator {
     pub fn begin_step(&mut self, step_id: u64) -> Result<(), CollectiveError> {
         self.check_argument(step_id > self.step_id, || format!("step {step_id} follows step {}", self.step_id))?;
         self.step_id = step_id;
-        self.channels[..BROADCAST_CHANNEL].iter_mut().for_each(Channel::begin_step);
+        self.reducer.reset_barriers();
+        self.channels.iter_mut().for_each(Channel::begin_step);
         self.connections.iter_mut().for_each(|connection| connection.begin_step(step_id));
         Ok(())
     }
@@ -236,7 +267,7 @@ impl Communicator {
         wait: Wait<'_>,
     ) -> Poll<Result<(), CollectiveError>> {
         self.check_channel(channel)?;
-        let member_count = self.options.topology.get_members().len();
+        let member_count = self.routes.participant_count;
         let is_valid = bounds.len() == member_count + 1
             && (bounds[0], bounds[member_count]) == (0, values.len())
             && bounds.is_sorted()
@@ -258,13 +289,14 @@ impl Communicator {
     ) -> Poll<Result<(), CollectiveError>> {
         self.check_channel(channel)?;
         self.check_message(message)?;
-        let round_count = self.all_gather_routers[channel].get_round_count();
+        let round_count = self.routes.all_gather_routers[channel].get_round_count();
         let shape = OperationShape { operation: Operation::AllGather, plan_index: 0, round_count, size: message.len() };
         let count_frames =
-            |this: &Self, round, link| this.all_gather_routers[channel].count_received_frames(round, link);
+            |this: &Self, round, link| this.routes.all_gather_routers[channel].count_received_frames(round, link);
         let run_phases = |this: &mut Self, id, phases| {
-            let context = WaitContext { monitor: &this.monitor, policy: this.options.wait_policy };
-            let router = &mut this.all_gather_routers[channel];
+            let context =
+                WaitContext { monitor: &this.monitor, policy: this.options.wait_policy, step_id: this.step_id };
+            let router = &mut this.routes.all_gather_routers[channel];
             router.route_messages(Some(pool), context, (id, phases), &mut this.connections, |_| message)
         };
         self.advance_operation(channel, shape, wait, count_frames, run_phases)?.map(Ok)
@@ -273,24 +305,27 @@ impl Communicator {
     /// Returns the message of `source` in the last all-gather on `channel`, or `None` unless it is another member.
     /// Panics if that all-gather has not completed.
     pub fn get_gathered_message(&self, channel: usize, source: usize) -> Option<&[u8]> {
-        self.all_gather_routers[channel].find_gathered_message(source)
+        self.routes.all_gather_routers[channel].find_gathered_message(source)
     }
 
     /// Writes and reads the frames of all unfinished operations. If it waits, it returns once one of them can continue.
     pub fn poll_links(&mut self, pool: &ThreadPool, wait: Wait<'_>) -> Result<(), CollectiveError> {
-        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy };
+        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy, step_id: self.step_id };
         poll_channels(pool, context, &mut self.connections, &mut self.channels[..CHANNEL_COUNT], wait)
     }
 
     /// Replaces `message` on every rank by that of the leader. Only the calling thread waits, so the pool's workers can park.
+    /// A rank skips the messages that a later one has overtaken, which is possible only if the excluded rank changes.
     pub fn broadcast(&mut self, _pool: &ThreadPool, message: &mut Vec<u8>) -> Result<(), CollectiveError> {
-        let id = self.begin_operation(BROADCAST_CHANNEL, Operation::Broadcast)?;
-        self.check_message(message)?;
-        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy };
-        let phases = 0..2 * self.broadcast_router.get_round_count();
-        self.broadcast_router.route_messages(None, context, (id, phases), &mut self.connections, |_| message)?;
-        self.broadcast_router.deliver_messages(|_, payload| replace_bytes(message, payload));
-        Ok(())
+        self.monitor.check_running()?;
+        let context = WaitContext { monitor: &self.monitor, policy: self.get_wait_policy(), step_id: 0 };
+        let result = if self.options.rank == self.options.topology.get_leader() {
+            self.check_message(message)?;
+            self.broadcaster.send_message(context, &mut self.connections, self.routes.excluded_rank, message)
+        } else {
+            self.broadcaster.receive_message(context, &mut self.connections, message)
+        };
+        result.map_err(|error| self.monitor.record_error(error))
     }
 
     /// Sets `incoming[s]` on rank `d` to `outgoing[d]` of rank `s`, for all members `s` and `d`. Both slices have an entry
@@ -307,7 +342,7 @@ impl Communicator {
         outgoing.iter().try_for_each(|message| self.check_message(message))?;
         self.route_messages(pool, id, |rank| &outgoing[rank])?;
         incoming.iter_mut().for_each(Vec::clear);
-        self.exchange_router.deliver_messages(|source, payload| replace_bytes(&mut incoming[source], payload));
+        self.routes.exchange_router.deliver_messages(|source, payload| replace_bytes(&mut incoming[source], payload));
         replace_bytes(&mut incoming[self.options.rank], &outgoing[self.options.rank]);
         Ok(())
     }
@@ -327,7 +362,7 @@ impl Communicator {
             replace_bytes(&mut incoming[self.options.rank], message);
         }
         self.route_messages(pool, id, |_| message)?;
-        self.gather_router.deliver_messages(|source, payload| replace_bytes(&mut incoming[source], payload));
+        self.routes.gather_router.deliver_messages(|source, payload| replace_bytes(&mut incoming[source], payload));
         Ok(())
     }
 
@@ -338,22 +373,22 @@ impl Communicator {
         id: FrameId,
         get_outgoing: impl Fn(usize) -> &'a [u8] + Sync,
     ) -> Result<(), CollectiveError> {
+        let context = WaitContext { monitor: &self.monitor, policy: self.get_wait_policy(), step_id: self.step_id };
+        let pool = Some(pool).filter(|_| !self.is_excluded());
         let is_gather = id.operation == Operation::Gather as u8;
-        let router = if is_gather { &mut self.gather_router } else { &mut self.exchange_router };
-        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy };
+        let router = if is_gather { &mut self.routes.gather_router } else { &mut self.routes.exchange_router };
         let (round_count, mut timer, start_ns) =
             (router.get_round_count(), OperationTimer::default(), get_monotonic_ns());
-        router.route_messages(Some(pool), context, (id, 0..2 * round_count), &mut self.connections, get_outgoing)?;
+        router.route_messages(pool, context, (id, 0..2 * round_count), &mut self.connections, get_outgoing)?;
         timer.record_call(start_ns, &mut self.connections);
-        timer.add_to_times(round_count, self.estimator.get_link_model(), &mut self.times);
+        timer.add_to_times(round_count, self.routes.estimator.get_link_model(), &mut self.times);
         Ok(())
     }
 
     fn begin_operation(&mut self, channel: usize, operation: Operation) -> Result<FrameId, CollectiveError> {
         self.monitor.check_running()?;
-        let step_id = if channel == BROADCAST_CHANNEL { 0 } else { self.step_id };
         let sequence = self.channels[channel].take_sequence();
-        Ok(FrameId { step_id, channel: channel as u8, sequence, operation: operation as u8, round: 0 })
+        Ok(FrameId { step_id: self.step_id, channel: channel as u8, sequence, operation: operation as u8, round: 0 })
     }
 
     /// An invalid argument fails the communicator, because the other ranks would wait for this one forever.
@@ -376,9 +411,10 @@ impl Communicator {
     }
 
     fn select_plan(&self, value_count: usize) -> usize {
-        let forced_index =
-            self.forced_plan_index.filter(|&index| self.estimator.costs[index].supports_value_count(value_count));
-        forced_index.unwrap_or_else(|| self.estimator.select_schedule(value_count))
+        let forced_index = self
+            .forced_plan_index
+            .filter(|&index| self.routes.estimator.costs[index].supports_value_count(value_count));
+        forced_index.unwrap_or_else(|| self.routes.estimator.select_schedule(value_count))
     }
 
     /// Runs a reduce-scatter, or an all-reduce if `chunk_bounds` is empty.
@@ -393,21 +429,24 @@ impl Communicator {
         let value_count = values.len();
         let describe = || format!("a reduction of {value_count} values exceeds the limit of {MAX_VALUE_COUNT}");
         self.check_argument(value_count <= MAX_VALUE_COUNT, describe)?;
+        self.check_argument(!self.is_excluded(), || "an excluded rank takes part in no reduction".to_owned())?;
         let (operation, plan_index) = match chunk_bounds {
             [] => (Operation::AllReduce, self.select_plan(value_count)),
-            _ => (Operation::ReduceScatter, self.estimator.costs.len()),
+            _ => (Operation::ReduceScatter, self.routes.estimator.costs.len()),
         };
-        let plan = &mut self.plans[plan_index];
+        let plan = &mut self.routes.plans[plan_index];
         if plan.thread_links.len() != pool.get_thread_count() {
             plan.assign_links(pool.get_thread_count());
         }
         let shape = OperationShape { operation, plan_index, round_count: plan.rounds.len(), size: value_count };
-        let count_frames =
-            |this: &Self, round: usize, link: usize| this.plans[plan_index].rounds[round].receives[link].len().min(1);
+        let count_frames = |this: &Self, round: usize, link: usize| {
+            this.routes.plans[plan_index].rounds[round].receives[link].len().min(1)
+        };
         self.advance_operation(channel, shape, wait, count_frames, |this, id, phases| {
-            let context = WaitContext { monitor: &this.monitor, policy: this.options.wait_policy };
+            let context =
+                WaitContext { monitor: &this.monitor, policy: this.options.wait_policy, step_id: this.step_id };
             let call = ReduceCall {
-                plan: &this.plans[plan_index],
+                plan: &this.routes.plans[plan_index],
                 chunk_bounds,
                 phases,
                 id,
@@ -442,7 +481,7 @@ impl Communicator {
             pending.timer.record_call(start_ns, &mut self.connections);
         }
         if phases.end == 2 * shape.round_count {
-            pending.timer.add_to_times(shape.round_count, self.estimator.get_link_model(), &mut self.times);
+            pending.timer.add_to_times(shape.round_count, self.routes.estimator.get_link_model(), &mut self.times);
             return Ok(Poll::Ready(()));
         }
         for link in 0..self.connections.len() {

@@ -18,6 +18,7 @@ use crate::monitor::{LinkCounters, MonitoredLink};
 use crate::socket::{PollSet, configure_socket};
 
 /// A peer runs ahead by at most one step, and by one operation in each channel, which is far fewer frames than this.
+/// Broadcasts do not count, since the leader does not wait for an excluded rank.
 const MAX_EARLY_FRAME_COUNT: usize = 1024;
 /// A later due time means that the peer has another clock, or that the frame is corrupt.
 const MAX_EMULATED_DELAY_NS: u64 = 600_000_000_000;
@@ -82,8 +83,12 @@ fn is_same_stream(left: FrameId, right: FrameId) -> bool {
     (left.step_id, left.channel) == (right.step_id, right.channel)
 }
 
+fn is_broadcast(id: FrameId) -> bool {
+    usize::from(id.channel) == BROADCAST_CHANNEL
+}
+
 fn is_stale(id: FrameId, step_id: u64) -> bool {
-    id.step_id < step_id && usize::from(id.channel) != BROADCAST_CHANNEL
+    id.step_id < step_id && !is_broadcast(id)
 }
 
 impl Connection {
@@ -117,9 +122,12 @@ impl Connection {
         CollectiveError::Link { peer_rank: self.peer_rank, error }
     }
 
-    /// Discards the frames of earlier steps. Their queued bytes are still written, because the peer's nonce counts them.
+    /// Discards the frames of earlier steps. Their queued bytes are still written, because the peer's nonce counts them,
+    /// but no operation waits for that.
     pub(crate) fn begin_step(&mut self, step_id: u64) {
         self.step_id = step_id;
+        self.channel_end_offsets[..BROADCAST_CHANNEL].fill(0);
+        self.timing = CallTiming::default();
         self.early_frames.retain(|frame| !is_stale(frame.get_id(), step_id));
     }
 
@@ -166,6 +174,10 @@ impl Connection {
         Ok(self.is_written(channel))
     }
 
+    pub(crate) fn count_queued_bytes(&self) -> usize {
+        self.writer.get_queued_bytes().len()
+    }
+
     fn is_written(&self, channel: u8) -> bool {
         self.written_byte_count >= self.channel_end_offsets[usize::from(channel)]
     }
@@ -176,7 +188,15 @@ impl Connection {
         self.find_frame(expected, frame).map_err(|error| self.attribute_error(error))
     }
 
-    fn find_frame(&mut self, expected: FrameId, frame: &mut Frame) -> Result<bool, LinkError> {
+    /// Moves the next broadcast to `frame` and returns true, if one has arrived and is due.
+    pub(crate) fn try_receive_broadcast(&mut self, frame: &mut Frame) -> Result<bool, CollectiveError> {
+        let id = FrameId { channel: BROADCAST_CHANNEL as u8, ..FrameId::default() };
+        self.take_next_frame(id, frame).map_err(|error| self.attribute_error(error))
+    }
+
+    /// Moves the next frame with the step and the channel of `expected` to `frame`.
+    #[inline]
+    fn take_next_frame(&mut self, expected: FrameId, frame: &mut Frame) -> Result<bool, LinkError> {
         let early_index = self.early_frames.iter().position(|frame| is_same_stream(frame.get_id(), expected));
         if let Some(early_frame) = early_index.and_then(|index| self.early_frames.remove(index)) {
             self.spare_frames.push(mem::replace(frame, early_frame));
@@ -192,6 +212,13 @@ impl Connection {
                 self.keep_early_frame(early_frame)?;
             }
         }
+        Ok(true)
+    }
+
+    fn find_frame(&mut self, expected: FrameId, frame: &mut Frame) -> Result<bool, LinkError> {
+        if !self.take_next_frame(expected, frame)? {
+            return Ok(false);
+        }
         let actual = frame.get_id();
         LinkError::check_field("sequence number", actual.sequence, expected.sequence)?;
         LinkError::check_field("operation", actual.operation.into(), expected.operation.into())?;
@@ -203,7 +230,9 @@ impl Connection {
     fn keep_early_frame(&mut self, frame: Frame) -> Result<(), LinkError> {
         if is_stale(frame.get_id(), self.step_id) {
             self.spare_frames.push(frame);
-        } else if self.early_frames.len() < MAX_EARLY_FRAME_COUNT {
+        } else if self.early_frames.len() < MAX_EARLY_FRAME_COUNT
+            || self.early_frames.iter().filter(|frame| !is_broadcast(frame.get_id())).count() < MAX_EARLY_FRAME_COUNT
+        {
             self.early_frames.push_back(frame);
         } else {
             return Err(LinkError::Malformed("too many frames precede the expected one"));

@@ -7,6 +7,9 @@ use std::io;
 pub enum CollectiveError {
     #[error("the communicator was aborted")]
     Aborted,
+    /// The only error after which the communicator continues, with the next step.
+    #[error("the step was abandoned")]
+    StepAbandoned,
     #[error("link to rank {peer_rank}: {error}")]
     Link { peer_rank: usize, error: LinkError },
     #[error("invalid argument: {0}")]
@@ -18,7 +21,7 @@ impl CollectiveError {
     pub fn get_peer_rank(&self) -> Option<usize> {
         match self {
             Self::Link { peer_rank, .. } => Some(*peer_rank),
-            Self::Aborted | Self::InvalidArgument(_) => None,
+            Self::Aborted | Self::StepAbandoned | Self::InvalidArgument(_) => None,
         }
     }
 }

@@ -7,6 +7,7 @@
 #[allow(unsafe_code)]
 mod all_reduce;
 pub mod benchmark;
+mod broadcast;
 mod calibration;
 mod channel;
 mod communicator;
@@ -18,6 +19,7 @@ mod monitor;
 pub mod packing;
 #[allow(unsafe_code)]
 mod prefetch;
+mod routes;
 mod routing;
 mod schedule;
 pub mod segment;

@@ -1,4 +1,4 @@
-//! The part of a communicator that other threads may use: abort and statistics.
+//! The part of a communicator that other threads may use: abort, the abandonment of a step, and statistics.
 
 use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -67,17 +67,33 @@ pub(crate) struct MonitoredLink {
 pub struct LinkMonitor {
     links: Vec<MonitoredLink>,
     error: OnceLock<CollectiveError>,
+    abandoned_step_id: AtomicU64,
 }
 
 impl LinkMonitor {
     pub(crate) fn new(mut links: Vec<MonitoredLink>) -> Self {
         links.sort_by_key(|link| link.peer_rank);
-        Self { links, error: OnceLock::new() }
+        Self { links, error: OnceLock::new(), abandoned_step_id: AtomicU64::new(0) }
     }
 
     /// Makes the current and every later operation fail, and shuts down all links, which fails the peers too.
     pub fn abort(&self) {
         self.record_error(CollectiveError::Aborted);
+    }
+
+    /// Makes the operations of all steps up to `step_id` fail on this rank, with `CollectiveError::StepAbandoned`.
+    pub fn abandon_step(&self, step_id: u64) {
+        self.abandoned_step_id.fetch_max(step_id, Ordering::Relaxed);
+    }
+
+    #[inline]
+    pub(crate) fn is_abandoned(&self, step_id: u64) -> bool {
+        (1..=self.abandoned_step_id.load(Ordering::Relaxed)).contains(&step_id)
+    }
+
+    /// Returns the total of all links.
+    pub fn count_received_frames(&self) -> u64 {
+        self.links.iter().map(|link| link.counters.received_frame_count.get()).sum()
     }
 
     /// Returns true after `abort` or after any operation failed.
@@ -119,6 +135,9 @@ impl LinkMonitor {
     /// Fails the communicator and returns its first error, of which later errors are consequences.
     #[cold]
     pub(crate) fn record_error(&self, error: CollectiveError) -> CollectiveError {
+        if error == CollectiveError::StepAbandoned {
+            return error;
+        }
         let first_error = self.error.get_or_init(|| error).clone();
         for stream in self.links.iter().filter_map(|link| link.stream.upgrade()) {
             // This fails only if the connection is already closed.

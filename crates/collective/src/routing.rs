@@ -1,4 +1,4 @@
-//! Broadcast, exchange, gather and all-gather: byte messages forwarded along shortest paths, one hop per round.
+//! Exchange, gather and all-gather: byte messages forwarded along shortest paths, one hop per round.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -28,7 +28,6 @@ struct LinkRound {
 
 /// One rank's part of a routed operation, with its buffers.
 pub(crate) struct Router {
-    operation: Operation,
     rank: usize,
     /// Indexed by round and link.
     rounds: Vec<Vec<LinkRound>>,
@@ -46,26 +45,26 @@ pub(crate) fn split_links<'a, T>(mut links: &'a mut [T], pool: &ThreadPool) -> i
 }
 
 impl Router {
-    pub(crate) fn new(operation: Operation, topology: &Topology, rank: usize) -> Self {
-        let has_one_root = matches!(operation, Operation::Broadcast | Operation::Gather);
+    /// `peers` has the rank at the end of each link, which need not be a member of `topology`.
+    pub(crate) fn new(operation: Operation, topology: &Topology, rank: usize, peers: &[usize]) -> Self {
+        let has_one_root = operation == Operation::Gather;
         // (round, message, sender, receiver)
         let mut hops = BTreeSet::new();
         for destination in topology.iterate_members().take(if has_one_root { 1 } else { usize::MAX }) {
             let next_hops = topology.compute_next_hops(1 << destination);
             for source in topology.iterate_members() {
                 let mut path: Vec<_> = std::iter::successors(Some(source), |&rank| next_hops[rank]).collect();
-                if matches!(operation, Operation::Broadcast | Operation::AllGather) {
+                if operation == Operation::AllGather {
                     path.reverse();
                 }
                 let message = MessageId { source: path[0], destination };
                 hops.extend(path.windows(2).enumerate().map(|(round, pair)| (round, message, pair[0], pair[1])));
             }
         }
-        let peers = topology.get_link_order(rank);
         let mut rounds: Vec<Vec<LinkRound>> = Vec::new();
         for (round, message, sender, receiver) in hops {
             rounds.resize_with(round + 1, || peers.iter().map(|_| LinkRound::default()).collect());
-            for (link, &peer) in rounds[round].iter_mut().zip(&peers) {
+            for (link, &peer) in rounds[round].iter_mut().zip(peers) {
                 if (sender, receiver) == (rank, peer) {
                     link.sends.push(message);
                 } else if (sender, receiver) == (peer, rank) {
@@ -73,7 +72,7 @@ impl Router {
                 }
             }
         }
-        Self { operation, rank, rounds }
+        Self { rank, rounds }
     }
 
     pub(crate) fn get_round_count(&self) -> usize {
@@ -141,7 +140,7 @@ impl Router {
                 Some(pool) => pool.run_with(split_links(connections, pool).zip(split_links(links, pool)), run_thread),
                 None => run_thread(0, (&mut *connections, links)),
             }
-            context.monitor.check_running()?;
+            context.check_running()?;
         }
         Ok(())
     }
@@ -149,7 +148,7 @@ impl Router {
     /// Calls `deliver(source, payload)` for each message that the last `route_messages` brought to this rank.
     pub(crate) fn deliver_messages(&mut self, mut deliver: impl FnMut(usize, &[u8])) {
         for (message, frame) in self.rounds.iter_mut().flatten().flat_map(|link| &mut link.receives) {
-            if message.destination == self.rank || self.operation == Operation::Broadcast {
+            if message.destination == self.rank {
                 deliver(message.source, frame.get_payload());
             }
             frame.release_large_buffer();

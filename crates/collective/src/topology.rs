@@ -146,6 +146,12 @@ impl Topology {
             .check_connected()
     }
 
+    /// Returns the graph of the other members, if `rank` is a member and their own cables connect them.
+    pub fn remove_member(&self, rank: usize) -> Option<Self> {
+        let members = self.get_members();
+        members.contains(rank).then(|| self.select_members(members.without(rank)).ok())?
+    }
+
     fn check_connected(self) -> Result<Self, TopologyError> {
         let distances = self.compute_distances(1 << self.get_leader());
         match self.iterate_members().find(|&rank| distances[rank] == usize::MAX) {

@@ -22,12 +22,28 @@ const TIMER_SLACK_NS: u64 = 50_000;
 const MAX_SLEEP_NS: u64 = 1_000_000;
 /// Bounds the delay of an abort that does not wake `poll`.
 const MAX_BLOCK_MS: i32 = 100;
+/// Bounds the delay with which a thread leaves an abandoned step.
+const MAX_STEP_BLOCK_MS: i32 = 2;
 
 /// What all threads of one operation share.
 #[derive(Clone, Copy)]
 pub(crate) struct WaitContext<'a> {
     pub(crate) monitor: &'a LinkMonitor,
     pub(crate) policy: WaitPolicy,
+    /// 0 for an operation that belongs to no step.
+    pub(crate) step_id: u64,
+}
+
+impl WaitContext<'_> {
+    #[inline]
+    pub(crate) fn check_running(&self) -> Result<(), CollectiveError> {
+        self.monitor.check_running()?;
+        if self.monitor.is_abandoned(self.step_id) { Err(CollectiveError::StepAbandoned) } else { Ok(()) }
+    }
+
+    pub(crate) fn get_max_block_ms(&self) -> i32 {
+        if self.step_id == 0 { MAX_BLOCK_MS } else { MAX_STEP_BLOCK_MS }
+    }
 }
 
 /// One thread's wait for its links.
@@ -79,7 +95,7 @@ impl<'a> Waiter<'a> {
             if is_complete {
                 return Ok(());
             }
-            self.pause_polling(&mut wait, connections, &is_receiving, MAX_BLOCK_MS)?;
+            self.pause_polling(&mut wait, connections, &is_receiving, self.context.get_max_block_ms())?;
         }
     }
 
@@ -91,7 +107,7 @@ impl<'a> Waiter<'a> {
         is_receiving: &[bool],
         timeout_ms: i32,
     ) -> Result<(), CollectiveError> {
-        self.context.monitor.check_running()?;
+        self.context.check_running()?;
         if self.run_idle() {
             return Ok(());
         }
@@ -107,7 +123,7 @@ impl<'a> Waiter<'a> {
     pub(crate) fn wait_until(&self, is_ready: impl Fn() -> bool) -> Result<(), CollectiveError> {
         let (mut start_ns, mut backoff) = (None, Backoff::new(self.context.policy));
         while !is_ready() {
-            self.context.monitor.check_running()?;
+            self.context.check_running()?;
             if self.run_idle() {
                 continue;
             }

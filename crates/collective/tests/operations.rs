@@ -322,3 +322,65 @@ fn idle_callback_runs_until_it_returns_false_and_counters_match() {
     );
     assert_eq!(first.sent_frame_count, 1);
 }
+
+/// The paused rank has neither forwarded the first broadcast nor sent its part of the first reduction. It is on the only
+/// shortest path to some ranks of the ring.
+#[test]
+fn the_other_ranks_abandon_a_step_and_continue_without_a_paused_rank() {
+    for (kind, paused_rank) in TopologyKind::ALL.into_iter().flat_map(|kind| [1, 4, 7].map(|rank| (kind, rank))) {
+        let group = connect_local_group(&kind.build_topology(8).unwrap(), LinkEmulation::default(), WaitPolicy::Park);
+        let (monitors, resumed) =
+            (Vec::from_iter(group.iter().map(|rank| rank.get_monitor())), std::sync::Barrier::new(2));
+        let value_count = 600_000;
+        run_ranks(group, |communicator, pool| {
+            let (rank, mut step_id) = (communicator.get_rank(), 0);
+            if rank == paused_rank {
+                resumed.wait();
+            }
+            while step_id < 3 {
+                let mut message = vec![step_id + 1];
+                if rank == 0 {
+                    communicator.set_excluded_rank(Some(paused_rank).filter(|_| step_id == 1)).unwrap();
+                }
+                communicator.broadcast(pool, &mut message).unwrap();
+                step_id = message[0];
+                let excluded_rank = Some(paused_rank).filter(|_| step_id == 2);
+                communicator.set_excluded_rank(excluded_rank).unwrap();
+                communicator.begin_step(step_id.into()).unwrap();
+                let mut values = generate_values(step_id.into(), rank, value_count);
+                let result = std::thread::scope(|scope| {
+                    if (rank, step_id) == (0, 1) {
+                        scope.spawn(|| {
+                            std::thread::sleep(Duration::from_millis(30));
+                            monitors.iter().for_each(|monitor| monitor.abandon_step(1));
+                        });
+                    }
+                    (excluded_rank != Some(rank)).then(|| communicator.all_reduce(pool, &mut values))
+                });
+                match (step_id, result) {
+                    (1, result) => assert_eq!(result, Some(Err(CollectiveError::StepAbandoned))),
+                    (_, None) => {}
+                    (_, Some(result)) => {
+                        let absent_values =
+                            excluded_rank.map(|rank| generate_values(step_id.into(), rank, value_count));
+                        values
+                            .iter_mut()
+                            .zip(absent_values.into_iter().flatten())
+                            .for_each(|(sum, value)| *sum = sum.wrapping_add(value));
+                        assert!(
+                            result.is_ok() && values == compute_sum(step_id.into(), 8, value_count),
+                            "{kind} {result:?}"
+                        );
+                        communicator.gather(pool, &[], &mut vec![Vec::new(); 8]).unwrap();
+                    }
+                }
+                if (rank, step_id) == (0, 2) {
+                    resumed.wait();
+                }
+            }
+            // The links stay open until every rank has finished.
+            communicator.broadcast(pool, &mut Vec::new()).unwrap();
+            communicator.exchange(pool, &vec![Vec::new(); 8], &mut vec![Vec::new(); 8]).unwrap();
+        });
+    }
+}

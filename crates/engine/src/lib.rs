@@ -2,6 +2,7 @@
 
 mod api;
 mod block_manager;
+mod control;
 mod draft;
 mod kv_disk;
 mod monitor;
@@ -14,6 +15,7 @@ mod scheduler;
 pub use api::*;
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
+pub use control::{ControlMessage, EpochControl};
 pub use draft::{DraftModelOptions, MAX_DRAFT_COUNT};
 pub use kv_disk::{KvDisk, KvDiskOptions};
 pub use monitor::{
@@ -23,7 +25,7 @@ pub use queue::WaitingSet;
 pub use rank::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 pub use rank::{EpochError, LoadError, Rank, RankOptions, StandbyLoader};
 pub use reference::Reference;
-pub use scheduler::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions};
+pub use scheduler::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits};
 
 /// Returns a hash of everything besides a request itself that its tokens depend on.
 pub fn compute_fingerprint(content_hash: &[u8; 32], Numerics { precision, kv_type }: Numerics) -> [u8; 32] {

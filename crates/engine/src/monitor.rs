@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use caldera_model::StepTimes;
-use caldera_system::NodeSet;
+use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::api::GenerationId;
@@ -48,6 +48,11 @@ pub struct SchedulerStatistics {
     pub incomplete_page_count: usize,
     /// Pages copied to a rank that had been replaced, absent or excluded.
     pub copied_page_total: u64,
+    /// The member that the steps do without, because it keeps stalling or has gone silent.
+    pub excluded_node: Option<NodeId>,
+    pub exclusion_total: u64,
+    /// Steps that were planned again without a silent node.
+    pub abandoned_step_total: u64,
     pub preemption_total: u64,
     /// How often a prefill chunk stopped between two layers.
     pub chunk_pause_total: u64,

@@ -30,6 +30,8 @@ pub struct PageIdentity {
 #[derive(Serialize, Deserialize)]
 pub enum LeaderMessage {
     Step(Box<StepPlan>),
+    /// The operations of an abandoned plan, for the ranks to which the silent one did not forward it.
+    Abandoned(Box<StepPlan>),
     /// The ranks' hidden states differed: the epoch ends and all cached KV is discarded.
     Diverged,
 }
@@ -137,8 +139,9 @@ pub struct StepReport {
 /// What one node spent on a step, without its waits for other nodes.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct NodeLoad {
-    pub compute_ns: u64,
-    /// The parts of `compute_ns` for the attention stages, and for the MLP stages without the router.
+    /// Computing without drafts, and the CPU time of collectives.
+    pub busy_ns: u64,
+    /// The parts of `busy_ns` for the attention stages, and for the MLP stages without the router.
     pub attention_ns: u64,
     pub expert_ns: u64,
     pub expert_byte_count: u64,

@@ -111,6 +111,9 @@ pub struct GroupArguments {
     /// Hold no copies of other ranks' weights, which halves the memory. Every step then needs every rank
     #[arg(long)]
     no_standby_copies: bool,
+    /// Wait for a paused rank instead of planning the step again without it
+    #[arg(long)]
+    no_step_retry: bool,
     /// Time from the end of a request to its erasure
     #[arg(long, value_name = "SECONDS")]
     request_retention_s: Option<u64>,
@@ -179,6 +182,7 @@ impl GroupArguments {
             speculation: self.no_speculation.then_some(false),
             max_missing_nodes: self.max_missing_nodes,
             standby_copies: self.no_standby_copies.then_some(false),
+            step_retry: self.no_step_retry.then_some(false),
             request_retention_s: self.request_retention_s,
             outage_grace_s: self.outage_grace_s,
             ..Settings::default()

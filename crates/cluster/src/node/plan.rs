@@ -8,7 +8,7 @@ use caldera_checkpoint::{Checkpoint, ModelConfig, OpenOptions};
 use caldera_engine::{DraftModelOptions, Numerics, RankOptions, SchedulerOptions};
 use caldera_kernels::{Kernels, KvType, WeightType};
 use caldera_model::{Partition, RankWeights};
-use caldera_system::CpuTopology;
+use caldera_system::{CpuTopology, WaitPolicy};
 
 use self::threads::plan_threads;
 use super::draft_plan::plan_draft_model;
@@ -47,12 +47,14 @@ impl NodePlan {
         let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
         let buffer_byte_count = Self::predict_buffer_byte_count(checkpoint.get_config().hidden_size);
         let defaults = SchedulerOptions::default();
-        let scheduler = SchedulerOptions {
+        let mut scheduler = SchedulerOptions {
             peak_session_count: settings.peak_sessions.unwrap_or(defaults.peak_session_count),
             min_tokens_per_s: settings.min_tokens_per_s.unwrap_or(defaults.min_tokens_per_s),
             queue_limit: settings.queue_limit.unwrap_or(defaults.queue_limit),
             max_prefill_row_count: settings.max_prefill_tokens.unwrap_or(defaults.max_prefill_row_count),
             is_speculation_enabled: settings.speculation.unwrap_or(defaults.is_speculation_enabled),
+            is_step_retry_enabled: settings.step_retry.unwrap_or(defaults.is_step_retry_enabled),
+            ..defaults
         };
         let used_byte_count = weight_byte_count + buffer_byte_count + settings.kv_memory.unwrap_or_default().0 as usize;
         let spare_byte_count = (available_memory.0 as usize).saturating_sub(used_byte_count);
@@ -77,6 +79,10 @@ impl NodePlan {
         let memory = demand.plan_memory()?;
 
         let pool = plan_threads(&mut settings, CpuTopology::detect(), is_local)?;
+        if is_local && pool.wait_policy == WaitPolicy::Park {
+            // The nodes share cores, so every one of them stalls.
+            scheduler.stall_limits = None;
+        }
         let rank_options = RankOptions {
             rank,
             work_shares,

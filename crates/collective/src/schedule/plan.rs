@@ -89,7 +89,11 @@ impl Planner<'_> {
 
 impl RankPlan {
     pub(crate) fn new(schedule: &Schedule, topology: &Topology, rank: usize) -> Self {
-        let peers = topology.get_link_order(rank);
+        Self::with_links(schedule, topology, rank, &topology.get_link_order(rank))
+    }
+
+    /// `peers` has the rank at the end of each link, which need not be a member of `topology`.
+    pub(crate) fn with_links(schedule: &Schedule, topology: &Topology, rank: usize, peers: &[usize]) -> Self {
         let find_link = |peer_rank| peers.iter().position(|&peer| peer == peer_rank).expect("transfers use cables");
         let (all_ranks, is_chunk_stored) = (topology.get_all_ranks(), vec![false; schedule.chunk_count]);
         let mut planner = Planner { schedule, rank, all_ranks, received: BTreeMap::new(), is_chunk_stored };

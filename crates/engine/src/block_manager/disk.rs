@@ -97,6 +97,12 @@ impl DiskCatalog {
         catalog
     }
 
+    /// The loads in progress have reads for other participants, so the next `match_prefix` ends them and starts new ones.
+    pub fn set_excluded_nodes(&mut self, excluded_nodes: NodeSet) {
+        self.excluded_nodes = excluded_nodes;
+        self.loads.values_mut().for_each(|load| load.end_index = load.loaded_count);
+    }
+
     fn apply_change(&mut self, node: NodeId, FileChange { locator, kv_head, is_stored }: FileChange) {
         let holders = self.files.entry(locator).or_insert_with(|| vec![NodeSet::EMPTY; self.kv_holders.len()]);
         if let Some(nodes) = holders.get_mut(usize::from(kv_head)) {
@@ -257,6 +263,7 @@ impl BlockManager {
         let holders = disks.kv_holders.iter().fold(NodeSet::EMPTY, |sum, &nodes| sum | nodes) - disks.excluded_nodes;
         for load in disks.loads.values_mut() {
             let loaded_count = holders.iter().map(|node| find_loaded_count(node, load).unwrap_or(0)).min().unwrap_or(0);
+            let loaded_count = loaded_count.min(load.end_index);
             if loaded_count > load.loaded_count {
                 (load.loaded_count, disks.last_progress) = (loaded_count, (now_ns, 0));
             }

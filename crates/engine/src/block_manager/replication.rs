@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use caldera_model::ReplicaSet;
-use caldera_system::NodeSet;
+use caldera_system::{NodeId, NodeSet};
 
 use super::BlockManager;
 use crate::api::GenerationId;
@@ -46,6 +46,20 @@ impl Replication {
 }
 
 impl BlockManager {
+    /// Returns whether the other members can compute the query heads of `node` on every page.
+    pub fn can_exclude_node(&self, node: NodeId) -> bool {
+        let GroupReplicas { members, replica_sets, .. } = &self.replication.group;
+        let available_nodes = members.without(node) - self.pool.get_incomplete_nodes();
+        let mut sets = replica_sets.iter().filter(|set| set.nodes.contains(node));
+        sets.all(|set| !set.select_widest_split(available_nodes).is_empty())
+    }
+
+    /// The other members must satisfy `can_exclude_node`. No chunk may be in progress.
+    pub fn set_participants(&mut self, participants: NodeSet) {
+        self.replication.participants = participants;
+        self.disks.set_excluded_nodes(self.replication.get_excluded_nodes());
+    }
+
     /// Returns the nodes that lack a page of the sequence, once the planned transfers are done.
     pub fn get_missing_nodes(&self, id: GenerationId) -> NodeSet {
         self.tables[&id].missing_nodes
@@ -103,5 +117,12 @@ impl BlockManager {
         for page in std::mem::take(&mut self.replication.transferred_pages) {
             self.pool.set_missing_nodes(page, self.pool.get_missing_nodes(page) - self.replication.participants);
         }
+    }
+
+    /// Records that the step with the planned transfers was abandoned, so that they may not have happened.
+    pub fn abandon_transfers(&mut self) {
+        self.replication.transferred_pages.clear();
+        let incomplete_nodes = self.pool.get_incomplete_nodes();
+        self.tables.values_mut().for_each(|table| table.missing_nodes = incomplete_nodes);
     }
 }

@@ -110,7 +110,7 @@ impl Rank {
         }
     }
 
-    /// Must follow the plan's page operations and transfers.
+    /// Must follow the plan's operations and transfers.
     pub(super) fn execute_disk_plan(
         &mut self,
         communicator: &mut Communicator,
@@ -121,7 +121,6 @@ impl Rank {
             let identities = received.filter_map(|transfer| self.page_table.get_identity(transfer.page));
             self.disk_state.unsaved_hashes.extend(identities.map(|identity| identity.hash));
         }
-        plan.disk.operations.iter().for_each(|operation| self.apply_disk_operation(operation));
         self.outgoing.iter_mut().for_each(Vec::clear);
         if !self.disk_state.loads.is_empty() {
             self.take_finished_reads(plan);
@@ -133,7 +132,7 @@ impl Rank {
         Ok(())
     }
 
-    fn apply_disk_operation(&mut self, operation: &DiskOperation) {
+    pub(super) fn apply_disk_operation(&mut self, operation: &DiskOperation) {
         match (operation, &self.disk_state.disk) {
             (DiskOperation::StartLoad { id, pages }, _) => self.start_load(*id, pages),
             (DiskOperation::EndLoad { id }, disk) => {
@@ -237,7 +236,7 @@ impl Rank {
         result
     }
 
-    fn save_pages(&mut self) {
+    pub(super) fn save_pages(&mut self) {
         let Some(disk) = &self.disk_state.disk else { return };
         let mut saved_byte_count = 0;
         while saved_byte_count < STEP_SAVE_BYTE_COUNT

@@ -1,5 +1,7 @@
 //! The start of an epoch: the members tell the leader what they hold, and it tells them which pages survive.
 
+use std::sync::Arc;
+
 use caldera_collective::Communicator;
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::Partition;
@@ -9,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::api::GroupLimits;
 use crate::block_manager::{GroupDisks, GroupMemory, GroupReplicas, RecoveredPage, ReportedPage, merge_reports};
+use crate::control::EpochControl;
 use crate::draft::DraftModel;
 use crate::kv_disk::DiskInventory;
 use crate::scheduler::{GroupPlacement, GroupShape};
@@ -77,7 +80,7 @@ impl Rank {
         communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
         let mut message = Vec::new();
         if self.is_leader() {
-            message = encode_message(&self.plan_epoch(communicator.get_link_model().gbps)?);
+            message = encode_message(&self.plan_epoch(communicator)?);
         }
         communicator.broadcast(&self.pool, &mut message)?;
         let start: EpochStart = decode_message(&message, self.get_leader())?;
@@ -89,6 +92,11 @@ impl Rank {
         self.restore_disk_pages(&start.recovered_pages);
         self.has_diverged = false;
         Ok(start.limits)
+    }
+
+    /// Lets the next epoch do without a node that stalls or goes silent. All members call it before `join_epoch`, or none.
+    pub fn set_control(&mut self, control: Arc<EpochControl>) {
+        self.control = Some(control);
     }
 
     fn create_partition(&self, standby_nodes: NodeSet) -> Partition {
@@ -113,7 +121,7 @@ impl Rank {
         }
     }
 
-    fn plan_epoch(&mut self, link_gbps: f64) -> Result<EpochStart, EpochError> {
+    fn plan_epoch(&mut self, communicator: &Communicator) -> Result<EpochStart, EpochError> {
         let (reports, config, members) = (self.decode_reports()?, &self.shard.config, self.members);
         let standby_nodes = reports.select_nodes(|report| report.has_standby_copies);
         let partition = self.create_partition(standby_nodes);
@@ -134,7 +142,8 @@ impl Rank {
         let head_page_byte_count = self.shard.get_kv_shape().get_head_page_byte_count();
         let max_head_count = members.iter().map(|node| partition.get_share(node).kv_heads.len()).max().unwrap_or(1);
         let count_pages = |byte_count: usize| (byte_count / (max_head_count * head_page_byte_count)).max(1);
-        let background_byte_count = link_gbps.min(MAX_TRANSFER_GBPS) / 8.0 * BACKGROUND_TRANSFER_NS;
+        let background_byte_count =
+            communicator.get_link_model().gbps.min(MAX_TRANSFER_GBPS) / 8.0 * BACKGROUND_TRANSFER_NS;
         let get_inventory = |(node, report): &(NodeId, RankReport)| {
             report.disk.as_ref().map(|disk| (*node, if has_diverged { DiskInventory::default() } else { disk.clone() }))
         };
@@ -155,8 +164,12 @@ impl Rank {
         // Q and the attention output of one query group, at about half a byte per weight.
         let group_weight_byte_count =
             config.layer_count * config.hidden_size * config.head_size * config.head_count / config.kv_head_count;
+        // An excluded node could not report that it is ready without `control`.
+        let is_removable =
+            |&node: &NodeId| self.control.is_some() && communicator.get_topology().remove_member(node).is_some();
         let placement = GroupPlacement {
             members,
+            removable_nodes: members.iter().filter(is_removable).collect(),
             work_shares: self.options.work_shares.clone(),
             replica_sets: partition.list_replica_sets(),
             standby_nodes: reports.select_nodes(|report| report.is_standby_loaded),

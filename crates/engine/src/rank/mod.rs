@@ -5,6 +5,7 @@ mod commitment;
 mod disk;
 mod drafting;
 mod epoch;
+mod excluded;
 pub(crate) mod page_table;
 mod pages;
 mod sampling;
@@ -29,10 +30,12 @@ use serde::de::DeserializeOwned;
 pub use self::benchmark::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 use self::commitment::KvCommitment;
 use self::disk::DiskState;
+use self::excluded::ThreadProbe;
 use self::page_table::PageTable;
 use self::sampling::SamplingWorker;
 pub use self::standby::StandbyLoader;
 use self::step_bound::StepBound;
+use crate::control::EpochControl;
 use crate::draft::{DraftModel, DraftModelOptions};
 use crate::monitor::{RankMonitor, SchedulerStatistics};
 use crate::scheduler::{CostModels, GroupShape, SchedulerOptions};
@@ -107,6 +110,9 @@ pub struct Rank {
     timer: StepTimer,
     step_bound: StepBound,
     monitor: Arc<RankMonitor>,
+    control: Option<Arc<EpochControl>>,
+    /// `Some` while this rank is excluded from the steps.
+    thread_probe: Option<ThreadProbe>,
     has_diverged: bool,
     /// What `join_epoch` hands to `run_epoch` on the leader.
     group_shape: Option<GroupShape>,
@@ -193,6 +199,8 @@ impl Rank {
             timer: StepTimer::default(),
             step_bound: StepBound::default(),
             monitor,
+            control: None,
+            thread_probe: None,
             has_diverged: false,
             group_shape: None,
             cost_models: None,

@@ -14,6 +14,8 @@ use crate::plan::{NodeLoad, SegmentOutcome, StepOutcome, StepPlan, StepReport};
 /// Masks are computed during the forward pass. The step waits this much longer for them, so that no grammar delays the
 /// other requests. A row whose mask is late is computed again in the next step.
 const MASK_TIMEOUT: Duration = Duration::from_millis(1);
+/// An excluded leader starts to wait when the forward pass of the other ranks starts.
+const EXCLUDED_MASK_TIMEOUT: Duration = Duration::from_millis(15);
 
 /// One thread's sampler and its buffer for a whole row of logits.
 pub(super) struct SamplingWorker {
@@ -36,12 +38,14 @@ impl Rank {
         }
         let (own_rank, rank_count) = (self.options.rank, self.partition.get_rank_count());
         self.outgoing.iter_mut().for_each(Vec::clear);
-        for (row, logits) in self.batch.list_logits().enumerate() {
+        let is_participant = self.is_participant(plan);
+        for (row, logits) in self.batch.list_logits().enumerate().filter(|_| is_participant) {
             self.outgoing[sampling_ranks[row]].extend_from_slice(bytemuck::cast_slice(logits));
         }
         let leader_rank = self.get_leader();
         if own_rank == leader_rank {
-            let (deadline, mut sets_by_rank) = (Instant::now() + MASK_TIMEOUT, vec![Vec::new(); rank_count]);
+            let timeout = if is_participant { MASK_TIMEOUT } else { EXCLUDED_MASK_TIMEOUT };
+            let (deadline, mut sets_by_rank) = (Instant::now() + timeout, vec![Vec::new(); rank_count]);
             self.mask_errors.clear();
             for (row, sampling) in samplings.clone().enumerate() {
                 let result = sampling.wait_for_token_sets(Some(deadline));
@@ -55,6 +59,9 @@ impl Rank {
         self.timer.record_part(|times| &mut times.sampling_ns);
         communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
+        if !is_participant {
+            return Ok(Vec::new());
+        }
 
         let own_rows: Vec<_> =
             samplings.zip(sampling_ranks).filter(|&(_, &rank)| rank == own_rank).map(|(row, _)| row).collect();
@@ -90,24 +97,23 @@ impl Rank {
         Ok(tokens_by_worker.concat())
     }
 
-    /// No token leaves unless every participant reports the leader's hidden state.
+    /// No token leaves unless every participant reports the same hidden state.
     pub(super) fn collect_outcomes(
         &self,
         plan: &StepPlan,
         sampling_ranks: &[usize],
-        checksum: u64,
     ) -> Result<StepOutcome, EpochError> {
         let rank_count = self.partition.get_rank_count();
         let (mut tokens_by_rank, mut proposals_by_rank) =
             (vec![Vec::new().into_iter(); rank_count], vec![Vec::new().into_iter(); rank_count]);
         let mut outcome = StepOutcome { loads: vec![NodeLoad::default(); rank_count], ..StepOutcome::default() };
-        let mut failed_rows = BTreeSet::new();
+        let (mut failed_rows, mut checksum) = (BTreeSet::new(), None);
         for rank in self.get_participants(plan) {
             let report: StepReport = decode_message(&self.incoming[rank], rank)?;
             if report.step_id != plan.step_id {
                 return Err(EpochError::InvalidMessage { rank });
             }
-            if report.hidden_state_checksum != checksum {
+            if report.hidden_state_checksum != *checksum.get_or_insert(report.hidden_state_checksum) {
                 return Err(EpochError::Diverged { rank });
             }
             outcome.disk_reports.push((rank, report.disk));

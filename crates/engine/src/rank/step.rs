@@ -2,7 +2,7 @@
 
 use caldera_collective::Communicator;
 use caldera_model::{Executor, Segment, StepTimes};
-use caldera_system::{NodeSet, get_monotonic_ns};
+use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
 
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::plan::{NodeLoad, StepOutcome, StepPlan, StepReport};
@@ -15,14 +15,23 @@ impl Rank {
         plan: &StepPlan,
     ) -> Result<StepOutcome, EpochError> {
         self.monitor.set_in_step(true);
+        communicator.set_excluded_rank(self.get_excluded_node(plan))?;
         communicator.begin_step(plan.step_id)?;
-        if let Some(draft_model) = &mut self.draft_model {
-            plan.released_draft_ids.iter().for_each(|&id| draft_model.release_context(id));
+        self.apply_operations(plan);
+        if self.is_participant(plan) {
+            self.thread_probe = None;
+        } else {
+            self.report_excluded_status(plan.step_id);
+            if !self.is_leader() {
+                self.save_pages();
+                self.monitor.set_in_step(false);
+                return Ok(StepOutcome::default());
+            }
         }
         self.prepare_pages(communicator, plan)?;
         let outcome = if plan.segments.is_empty() {
-            // Tells the leader that every rank has applied the page operations.
-            let report = encode_message(&self.take_disk_report());
+            // Tells the leader that every participant has applied the page operations.
+            let report = if self.is_participant(plan) { encode_message(&self.take_disk_report()) } else { Vec::new() };
             communicator.gather(&self.pool, &report, &mut self.incoming)?;
             let nodes = self.get_participants(plan).iter().filter(|_| self.is_leader());
             let disk_reports = nodes.map(|node| Ok((node, decode_message(&self.incoming[node], node)?)));
@@ -32,7 +41,7 @@ impl Rank {
         };
         self.timer.times.add_collective_times(communicator.take_times());
         let mut statistics = self.monitor.lock_statistics();
-        statistics.step_count += u64::from(!plan.segments.is_empty());
+        statistics.step_count += u64::from(!plan.segments.is_empty() && self.is_participant(plan));
         statistics.times = self.timer.times;
         statistics.used_page_count = self.page_table.get_used_count();
         self.monitor.set_in_step(false);
@@ -43,10 +52,19 @@ impl Rank {
         plan.assignment.get_participants(self.partition.get_rank_count())
     }
 
+    pub(super) fn is_participant(&self, plan: &StepPlan) -> bool {
+        plan.assignment.absent_node != Some(self.options.rank)
+    }
+
+    /// Returns the member that is no participant.
+    pub(super) fn get_excluded_node(&self, plan: &StepPlan) -> Option<NodeId> {
+        plan.assignment.absent_node.filter(|&node| self.members.contains(node))
+    }
+
     fn measure_load(&self, previous_times: &StepTimes) -> NodeLoad {
         let get_increase = |get_total: fn(&StepTimes) -> u64| get_total(&self.timer.times) - get_total(previous_times);
         NodeLoad {
-            compute_ns: get_increase(StepTimes::get_compute_ns),
+            busy_ns: get_increase(|times| times.get_compute_ns() + times.wait_cpu_ns),
             attention_ns: get_increase(StepTimes::get_attention_stage_ns),
             expert_ns: get_increase(|times| times.mlp_ns - times.router_ns),
             expert_byte_count: get_increase(|times| times.expert_byte_count),
@@ -55,9 +73,34 @@ impl Rank {
     }
 
     fn run_segments(&mut self, communicator: &mut Communicator, plan: &StepPlan) -> Result<StepOutcome, EpochError> {
+        let sampling_ranks = plan.list_sampling_ranks(self.partition.get_rank_count());
+        let mut report = Vec::new();
+        self.timer.start_step();
+        if self.is_participant(plan) {
+            report = encode_message(&self.compute_segments(communicator, plan, &sampling_ranks)?);
+        } else {
+            // An excluded leader still sends the token masks.
+            self.sample_own_rows(communicator, plan, &sampling_ranks)?;
+        }
+        communicator.gather(&self.pool, &report, &mut self.incoming)?;
+        self.timer.record_part(|times| &mut times.wait_ns);
+        if self.is_participant(plan)
+            && plan.chunk_layers.as_ref().is_none_or(|layers| layers.len() == self.shard.config.layer_count)
+        {
+            self.step_bound.finish_step(get_monotonic_ns());
+        }
+        if self.is_leader() { self.collect_outcomes(plan, &sampling_ranks) } else { Ok(StepOutcome::default()) }
+    }
+
+    fn compute_segments(
+        &mut self,
+        communicator: &mut Communicator,
+        plan: &StepPlan,
+        sampling_ranks: &[usize],
+    ) -> Result<StepReport, EpochError> {
         let bound_ns = self.step_bound.start_step(plan, self.shard.config.layer_count, get_monotonic_ns());
         self.monitor.set_cpu_time_bound(bound_ns);
-        self.timer.start_step();
+        self.timer.times.add_collective_times(communicator.take_times());
         let previous_times = self.timer.times;
         let segments = plan.segments.iter().map(|planned| Segment {
             token_ids: &planned.token_ids,
@@ -87,9 +130,8 @@ impl Rank {
             executor.run_batches(&mut [(&mut self.chunk, layers.clone())])?;
         }
 
-        let sampling_ranks = plan.list_sampling_ranks(self.partition.get_rank_count());
-        let tokens = self.sample_own_rows(communicator, plan, &sampling_ranks)?;
-        let (draft_proposals, draft_times) = self.propose_drafts(plan, &sampling_ranks, &tokens);
+        let tokens = self.sample_own_rows(communicator, plan, sampling_ranks)?;
+        let (draft_proposals, draft_times) = self.propose_drafts(plan, sampling_ranks, &tokens);
         let (mut hidden_state_checksum, mut failed_rows) = (0, Vec::new());
         if layers.end == layer_count {
             let batch = if plan.chunk_layers.is_some() { &self.chunk } else { &self.batch };
@@ -98,7 +140,8 @@ impl Rank {
             failed_rows.extend(failures.filter_map(|(row, has_failed)| has_failed.then_some(row)));
         }
         let disk = self.take_disk_report();
-        let report = StepReport {
+        self.timer.times.add_collective_times(communicator.take_times());
+        Ok(StepReport {
             step_id: plan.step_id,
             draft_proposals,
             draft_times,
@@ -107,16 +150,6 @@ impl Rank {
             failed_rows,
             tokens,
             disk,
-        };
-        communicator.gather(&self.pool, &encode_message(&report), &mut self.incoming)?;
-        self.timer.record_part(|times| &mut times.wait_ns);
-        if layers.len() == layer_count {
-            self.step_bound.finish_step(get_monotonic_ns());
-        }
-        if self.is_leader() {
-            self.collect_outcomes(plan, &sampling_ranks, hidden_state_checksum)
-        } else {
-            Ok(StepOutcome::default())
-        }
+        })
     }
 }

@@ -4,17 +4,20 @@ use std::convert::Infallible;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
-use caldera_collective::Communicator;
+use caldera_collective::{CollectiveError, Communicator};
 use caldera_system::get_monotonic_ns;
 
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::api::SchedulerPort;
 use crate::draft::DraftModel;
-use crate::plan::LeaderMessage;
+use crate::kv_disk::DiskPlan;
+use crate::plan::{LeaderMessage, StepOutcome, StepPlan};
 use crate::scheduler::{CostModels, Scheduler};
 
 /// How often an idle leader checks whether the epoch has ended.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The leader pings the followers once it has received no frame for the mean time of a layer, or for this time.
+const MIN_PING_DELAY_NS: u64 = 2_500_000;
 
 impl Rank {
     /// Executes steps until the epoch ends, and returns the cause. `port` is `Some` on the leader only.
@@ -32,6 +35,7 @@ impl Rank {
             None => self.run_follower(communicator),
         };
         self.monitor.set_in_step(false);
+        (self.control, self.thread_probe) = (None, None);
         self.draft_model.iter_mut().for_each(DraftModel::release_all_contexts);
         if let Some(statistics) = &mut self.monitor.lock_statistics().scheduler {
             statistics.sessions.clear();
@@ -50,13 +54,39 @@ impl Rank {
 
     fn run_follower(&mut self, communicator: &mut Communicator) -> Result<Infallible, EpochError> {
         self.monitor.lock_statistics().scheduler = None;
-        let mut message = Vec::new();
+        let (mut message, mut last_step_id) = (Vec::new(), 0);
         loop {
             communicator.broadcast(&self.pool, &mut message)?;
             match decode_message(&message, self.get_leader())? {
-                LeaderMessage::Step(plan) => self.execute_plan(communicator, &plan)?,
+                LeaderMessage::Abandoned(plan) if plan.step_id == last_step_id => {}
+                LeaderMessage::Step(plan) | LeaderMessage::Abandoned(plan) if plan.step_id != last_step_id + 1 => {
+                    return Err(EpochError::InvalidMessage { rank: self.get_leader() });
+                }
+                LeaderMessage::Step(plan) => {
+                    last_step_id = plan.step_id;
+                    self.attempt_plan(communicator, &plan)?;
+                }
+                LeaderMessage::Abandoned(plan) => {
+                    last_step_id = plan.step_id;
+                    self.apply_operations(&plan);
+                }
                 LeaderMessage::Diverged => return Err(EpochError::Diverged { rank: self.get_leader() }),
-            };
+            }
+        }
+    }
+
+    /// Returns `None` if the step was abandoned.
+    fn attempt_plan(
+        &mut self,
+        communicator: &mut Communicator,
+        plan: &StepPlan,
+    ) -> Result<Option<StepOutcome>, EpochError> {
+        match self.execute_plan(communicator, plan) {
+            Err(EpochError::Collective(CollectiveError::StepAbandoned)) => {
+                self.monitor.set_in_step(false);
+                Ok(None)
+            }
+            result => result.map(Some),
         }
     }
 
@@ -70,13 +100,18 @@ impl Rank {
         let totals = self.scheduler_totals.clone();
         let (options, waiting_set) = (self.options.scheduler.clone(), port.waiting_set.clone());
         let mut scheduler = Scheduler::new(options, group, cost_models, waiting_set, totals, get_monotonic_ns());
-        let link_monitor = communicator.get_monitor();
+        let (link_monitor, control) = (communicator.get_monitor(), self.control.clone());
+        let mut layer_ns = 0;
         loop {
             // Planning counts as part of a step, so that a hang in it is detected too.
             self.monitor.set_in_step(true);
             port.commands.try_iter().for_each(|command| scheduler.handle_command(command));
             let start_ns = get_monotonic_ns();
+            if let Some((node, status)) = control.as_ref().and_then(|control| control.get_status()) {
+                scheduler.record_excluded_status(node, status, start_ns);
+            }
             let Some(plan) = scheduler.plan_step(start_ns) else {
+                communicator.flush_links()?;
                 self.publish_state(&mut scheduler, port);
                 self.monitor.set_in_step(false);
                 match port.commands.recv_timeout(IDLE_POLL_INTERVAL) {
@@ -86,13 +121,33 @@ impl Rank {
                 }
                 continue;
             };
+            communicator.set_excluded_rank(self.get_excluded_node(&plan))?;
             let message = LeaderMessage::Step(Box::new(plan));
             communicator.broadcast(&self.pool, &mut encode_message(&message))?;
             // Publishes the previous step's events during the latency of the broadcast.
             self.publish_state(&mut scheduler, port);
             let LeaderMessage::Step(plan) = message else { unreachable!("the message was built from a plan") };
-            let outcome = self.execute_plan(communicator, &plan)?;
-            scheduler.complete_step(outcome, start_ns, get_monotonic_ns());
+            if let Some(control) = &control {
+                control.begin_watch(plan.step_id, scheduler.list_abandonment_nodes(), MIN_PING_DELAY_NS.max(layer_ns));
+            }
+            let outcome = self.attempt_plan(communicator, &plan)?;
+            let (silent_node, end_ns) = (control.as_ref().and_then(|control| control.end_watch()), get_monotonic_ns());
+            if let Some(outcome) = outcome {
+                if plan.chunk_layers.is_none() && !plan.segments.is_empty() {
+                    // A step that has waited for a pause must not delay the detection of the next one.
+                    layer_ns = (2 * layer_ns.max(MIN_PING_DELAY_NS))
+                        .min((end_ns - start_ns) / self.shard.config.layer_count as u64);
+                }
+                scheduler.complete_step(outcome, start_ns, end_ns);
+            } else {
+                let silent_node = silent_node.expect("the leader abandons only the step that it watches");
+                scheduler.abandon_step(silent_node);
+                communicator.set_excluded_rank(Some(silent_node))?;
+                let disk = DiskPlan { operations: plan.disk.operations, ..DiskPlan::default() };
+                let operations = StepPlan { disk, transfers: Vec::new(), segments: Vec::new(), ..*plan };
+                communicator
+                    .broadcast(&self.pool, &mut encode_message(&LeaderMessage::Abandoned(Box::new(operations))))?;
+            }
         }
     }
 

@@ -77,7 +77,9 @@ impl Rank {
                         .map_err(|_| EpochError::InvalidMessage { rank: source_rank })?;
                 }
             }
-            batch.iter().for_each(|transfer| self.page_table.record_transfer(transfer.page));
+            if participants.contains(own_rank) {
+                batch.iter().for_each(|transfer| self.page_table.record_transfer(transfer.page));
+            }
             self.monitor.record_progress();
         }
         Ok(())

@@ -8,6 +8,7 @@ mod assignment;
 mod batch;
 mod cost_model;
 mod forced_tokens;
+mod participants;
 mod prefill;
 mod prefill_queue;
 mod sequence;
@@ -22,10 +23,12 @@ use std::ops::Range;
 
 use caldera_checkpoint::ModelConfig;
 
-pub use self::assignment::{Assigner, AttentionWork, GroupPlacement};
+use self::assignment::StallTracker;
+pub use self::assignment::{Assigner, AttentionWork, ExcludedStatus, GroupPlacement, StallLimits};
 use self::batch::Batch;
 use self::cost_model::CostModel;
 pub use self::cost_model::StepLoad;
+use self::participants::Exclusion;
 use self::prefill::{Chunk, FIRST_CHUNK_ROW_COUNT};
 use self::prefill_queue::PrefillQueue;
 pub use self::sequence::MAX_SHORT_PROMPT_TOKEN_COUNT;
@@ -56,6 +59,10 @@ pub struct SchedulerOptions {
     /// The most prompt tokens in one step.
     pub max_prefill_row_count: usize,
     pub is_speculation_enabled: bool,
+    /// When a member that keeps stalling is left out of the steps. `None` never leaves one out for that.
+    pub stall_limits: Option<StallLimits>,
+    /// Whether a step that waits for a silent member is planned again without it.
+    pub is_step_retry_enabled: bool,
 }
 
 impl Default for SchedulerOptions {
@@ -66,6 +73,8 @@ impl Default for SchedulerOptions {
             queue_limit: 128,
             max_prefill_row_count: MAX_STEP_ROW_COUNT,
             is_speculation_enabled: true,
+            stall_limits: Some(StallLimits::default()),
+            is_step_retry_enabled: true,
         }
     }
 }
@@ -110,6 +119,8 @@ pub struct Scheduler<'a> {
     limits: GroupLimits,
     layer_count: usize,
     assigner: Assigner,
+    stall_tracker: StallTracker,
+    exclusion: Option<Exclusion>,
     cost_models: &'a mut CostModels,
     blocks: BlockManager,
     /// Running and waiting ones, in order of arrival.
@@ -147,6 +158,8 @@ impl<'a> Scheduler<'a> {
     ) -> Self {
         let blocks = BlockManager::new(&group.memory, now_ns);
         Self {
+            stall_tracker: StallTracker::new(options.stall_limits),
+            exclusion: None,
             options,
             limits: group.limits,
             layer_count: group.layer_count,
@@ -168,7 +181,7 @@ impl<'a> Scheduler<'a> {
             last_prefill_row_count: 0,
             last_step_id: 0,
             last_order: 0,
-            statistics,
+            statistics: SchedulerStatistics { excluded_node: None, ..statistics },
         }
     }
 
@@ -223,9 +236,10 @@ impl<'a> Scheduler<'a> {
         self.waiting_set.remove_generation(id);
     }
 
-    /// Returns `None` if there is nothing to do. Otherwise `complete_step` must be the next call.
+    /// Returns `None` if there is nothing to do. Otherwise `complete_step` or `abandon_step` must be the next call.
     pub fn plan_step(&mut self, now_ns: u64) -> Option<StepPlan> {
         self.blocks.set_time(now_ns);
+        self.exclude_stalling_node(now_ns);
         self.extend_reservations();
         self.match_prefixes();
         self.remove_spare_prefills(|sequence| !sequence.is_long_prompt());
@@ -255,7 +269,8 @@ impl<'a> Scheduler<'a> {
         let page_operations = self.blocks.take_operations(paused_chunk.map(|chunk| chunk.id));
         let disk = self.blocks.take_disk_plan(&page_operations);
         let released_draft_ids = std::mem::take(&mut self.draft_nodes.released_ids);
-        if released_draft_ids.is_empty()
+        if !self.take_exclusion_poll(now_ns)
+            && released_draft_ids.is_empty()
             && page_operations.is_empty()
             && !disk.is_active
             && transfers.is_empty()
@@ -305,6 +320,10 @@ impl<'a> Scheduler<'a> {
         let duration_ns = is_timed.then_some((end_ns - start_ns) as f64);
         self.was_chunk_step = matches!(work, StepWork::Chunk(_));
         self.assigner.record_loads(&outcome.loads, self.was_chunk_step);
+        if self.assigner.get_participants().len() == outcome.loads.len() {
+            self.stall_tracker
+                .record_step(&outcome.loads, end_ns - start_ns, |node| self.assigner.count_replicas(node));
+        }
         match work {
             StepWork::Batch(batch) => self.complete_batch(&batch, outcome, duration_ns, end_ns),
             StepWork::Chunk(layers) => self.complete_chunk_step(layers, &outcome, duration_ns),

@@ -156,10 +156,14 @@ impl Scheduler<'_> {
     /// Asks the draft models for the drafts of the step after `batch`, whose `segments` these are.
     pub(super) fn request_drafts(&mut self, batch: &Batch, segments: &mut [PlannedSegment]) {
         let nodes = &mut self.draft_nodes;
-        let mut free_counts = nodes.context_counts.clone();
+        let participants = self.assigner.get_participants();
+        let get_count = |(node, &count): (NodeId, &usize)| if participants.contains(node) { count } else { 0 };
+        let mut free_counts: Vec<_> = nodes.context_counts.iter().enumerate().map(get_count).collect();
         for sequence in &mut self.sequences {
             match &sequence.drafts.context {
-                Some(context) if sequence.has_slot => free_counts[context.node] -= 1,
+                Some(context) if sequence.has_slot && participants.contains(context.node) => {
+                    free_counts[context.node] -= 1
+                }
                 _ => nodes.release_context(sequence.generation.id, &mut sequence.drafts),
             }
         }

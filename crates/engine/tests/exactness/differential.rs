@@ -14,6 +14,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::constraints::{add_constraint, follow_cycle};
+use crate::control::STRICT_STALL_LIMITS;
 use crate::group::{Client, Group, list_page_files};
 use crate::model::{MODEL_NAMES, TestModel, Token, create_generation, create_token_ids};
 
@@ -178,6 +179,8 @@ impl Traffic {
                 saved_indexes.choose(&mut self.rng).into_iter().for_each(|&index| self.delete_request(client, index))
             }
             11 => saved_indexes.first().into_iter().for_each(|&index| self.delete_request(client, index)),
+            12..16 => client.network.pause_node(self.rng.random_range(1..4)),
+            16..18 => client.network.resume_node(),
             _ if !active_indexes.is_empty() => self.receive_event(client),
             _ => {}
         }
@@ -230,6 +233,7 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
         let standby_probability = *[0.0, 0.7, 1.0, 1.0].choose(rng).unwrap();
         group.standby_nodes = (0..rank_count).filter(|_| rng.random_bool(standby_probability)).collect();
         group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
+        group.scheduler_options.stall_limits = rng.random_bool(0.5).then_some(STRICT_STALL_LIMITS);
         group.draft_model = rng.random_bool(0.5).then(|| model.create_draft_model(rng.random_range(1..3)));
         if is_slow {
             (group.scheduler_options.min_tokens_per_s, group.scheduler_options.peak_session_count) = (1e6, 3);
@@ -323,5 +327,6 @@ fn random_traffic_and_faults_give_the_reference_output() {
     assert!(statistics.iter().any(|&(_, read_page_count)| read_page_count > 0));
     assert!(has_occurred(|statistics| statistics.cached_token_total));
     assert!(has_occurred(|statistics| statistics.copied_page_total));
+    assert!(has_occurred(|statistics| statistics.exclusion_total));
     assert!(has_occurred(|statistics| statistics.accepted_draft_token_total));
 }

@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 use caldera_collective::{Communicator, LinkEmulation, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{
     DiskStatistics, DraftModelOptions, EpochError, Generation, GenerationEvent, KvDisk, KvDiskOptions, Numerics, Rank,
-    RankOptions, Refusal, RequestTag, SchedulerHandle, SchedulerOptions, SchedulerStatistics, create_scheduler,
+    RankMonitor, RankOptions, Refusal, RequestTag, SchedulerHandle, SchedulerOptions, SchedulerStatistics,
+    create_scheduler,
 };
 use caldera_kernels::{Kernels, KvType};
 use caldera_model::Partition;
 use caldera_system::{NodeSet, PoolOptions, WaitPolicy};
 use tempfile::{TempDir, tempdir};
 
+use crate::control::ControlNetwork;
 use crate::model::{TestModel, Token};
 
 const EVENT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -32,6 +34,7 @@ pub struct Stream {
 
 pub struct Client {
     pub scheduler: SchedulerHandle,
+    pub network: Arc<ControlNetwork>,
     /// Set by the first `run_until`.
     pub recovered_tags: Vec<RequestTag>,
     batches: Receiver<Vec<GenerationEvent>>,
@@ -167,7 +170,11 @@ impl Group {
             standby_nodes: NodeSet::EMPTY,
             absent_rank: None,
             // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.
-            scheduler_options: SchedulerOptions { min_tokens_per_s: 0.001, ..SchedulerOptions::default() },
+            scheduler_options: SchedulerOptions {
+                min_tokens_per_s: 0.001,
+                stall_limits: None,
+                ..SchedulerOptions::default()
+            },
             disk_byte_count: 0,
             fingerprint: [0; 32],
             draft_model: None,
@@ -268,6 +275,7 @@ impl Group {
     /// Runs an epoch over new connections, and aborts it as soon as `run_client` returns.
     pub fn run_epoch<T>(&mut self, run_client: impl FnOnce(&mut Client) -> T) -> T {
         let mut communicators = self.connect_members();
+        let network = ControlNetwork::connect(&communicators);
         std::thread::scope(|scope| {
             let guard = EpochGuard(communicators.iter().map(|communicator| communicator.get_monitor()).collect());
             let ((scheduler_sender, schedulers), (batch_sender, batches)) = (mpsc::channel(), mpsc::channel());
@@ -275,6 +283,7 @@ impl Group {
             let mut threads = Vec::new();
             for (rank, communicator) in list_members(&mut self.ranks, self.absent_rank).zip(&mut communicators) {
                 let leader_senders = leader_senders.take();
+                rank.set_control(network.get_control(communicator.get_rank()));
                 threads.push(scope.spawn(move || {
                     // A short epoch may end before a follower has joined it.
                     let limits = match rank.join_epoch(communicator) {
@@ -291,6 +300,7 @@ impl Group {
             }
             let mut client = Client {
                 scheduler: schedulers.recv().unwrap(),
+                network: network.clone(),
                 recovered_tags: Vec::new(),
                 batches,
                 events: VecDeque::new(),
@@ -321,6 +331,10 @@ impl Group {
 
     /// The totals cover the life of the current leader.
     pub fn get_statistics(&self) -> SchedulerStatistics {
-        self.ranks[self.get_members().first().unwrap()].get_monitor().get_statistics().scheduler.unwrap_or_default()
+        self.get_leader_monitor().get_statistics().scheduler.unwrap_or_default()
+    }
+
+    pub fn get_leader_monitor(&self) -> Arc<RankMonitor> {
+        self.ranks[self.get_members().first().unwrap()].get_monitor()
     }
 }

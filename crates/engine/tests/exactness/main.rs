@@ -1,6 +1,7 @@
 //! A request's logits and tokens depend only on the model and the request.
 
 mod constraints;
+mod control;
 mod differential;
 mod disk;
 mod drafts;

@@ -1,13 +1,15 @@
 //! Decides which node computes what in a step. No choice changes a result. See journal/standby-copies.md.
 
 mod attention;
+mod exclusion;
 mod experts;
 
 use caldera_model::{Assignment, AttentionSplit, ReplicaSet};
-use caldera_system::NodeSet;
+use caldera_system::{NodeId, NodeSet};
 
 pub use self::attention::{AttentionWork, count_kv_reads};
 use self::attention::{ReplicaBalancer, assign_replicas};
+pub use self::exclusion::{ExcludedStatus, StallLimits, StallTracker};
 use self::experts::ExpertBalancer;
 use crate::plan::NodeLoad;
 
@@ -16,6 +18,8 @@ use crate::plan::NodeLoad;
 pub struct GroupPlacement {
     /// All nodes, or all but one.
     pub members: NodeSet,
+    /// The members without which the cables still connect the others.
+    pub removable_nodes: NodeSet,
     /// The relative speed of each node, member or not.
     pub work_shares: Vec<usize>,
     pub replica_sets: Vec<ReplicaSet>,
@@ -28,6 +32,8 @@ pub struct GroupPlacement {
 pub struct Assigner {
     node_count: usize,
     members: NodeSet,
+    removable_nodes: NodeSet,
+    excluded_node: Option<NodeId>,
     standby_nodes: NodeSet,
     replica_balancers: Vec<ReplicaBalancer>,
     /// For batches, which memory bounds, and for chunks, which arithmetic bounds.
@@ -41,6 +47,8 @@ impl Assigner {
         Self {
             node_count: work_shares.len(),
             members,
+            removable_nodes: placement.removable_nodes,
+            excluded_node: None,
             standby_nodes,
             replica_balancers: placement.replica_sets.iter().map(create_balancer).collect(),
             expert_balancers: [(); 2].map(|()| ExpertBalancer::new(work_shares)),
@@ -49,7 +57,25 @@ impl Assigner {
 
     /// Returns the nodes that compute the next step.
     pub fn get_participants(&self) -> NodeSet {
-        self.members
+        self.members - NodeSet::from_iter(self.excluded_node)
+    }
+
+    /// Returns the participants whose weights the others have. Only one node can be absent or excluded at a time.
+    pub fn list_replaceable_nodes(&self) -> NodeSet {
+        let participants = self.get_participants();
+        let is_covered = |&node: &NodeId| participants.without(node).is_subset(self.standby_nodes);
+        self.removable_nodes.iter().filter(|_| participants.len() == self.node_count).filter(is_covered).collect()
+    }
+
+    /// `node` must be one of `list_replaceable_nodes`.
+    pub fn set_excluded_node(&mut self, node: Option<NodeId>) {
+        self.excluded_node = node;
+    }
+
+    /// Returns the number of nodes that can compute the query heads of `node`, which is one of them.
+    pub fn count_replicas(&self, node: NodeId) -> usize {
+        let mut sets = self.replica_balancers.iter().map(|balancer| balancer.replicas.nodes);
+        sets.find(|nodes| nodes.contains(node)).expect("every node is in a replica set").len()
     }
 
     pub fn get_assignment(&self, is_chunk: bool) -> Assignment {

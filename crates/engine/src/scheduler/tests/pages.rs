@@ -52,6 +52,12 @@ fn run_random_traffic(seed: u64) -> SchedulerStatistics {
             0..2 => simulation.cancel_request(target_id),
             2..4 => simulation.delete_request(target_id),
             4..6 => restart_random_epoch(&mut simulation, &mut generator, page_count),
+            6..8 => {
+                let nodes = (0..RANK_COUNT).filter(|_| generator.random_bool(0.5)).collect();
+                simulation.abandon_step(generator.random_range(1..RANK_COUNT), nodes);
+            }
+            8 => simulation.stalling_node = Some(generator.random_range(0..RANK_COUNT)),
+            9 => (simulation.stalling_node, simulation.silent_node) = (None, None),
             _ => {}
         }
     }
@@ -90,6 +96,9 @@ fn random_traffic_and_faults_keep_every_hash_and_token_right() {
     let sum_totals = |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().map(get_total).sum::<u64>();
     assert!(sum_totals(|totals| totals.preemption_total) > 0 && sum_totals(|totals| totals.copied_page_total) > 0);
     assert!(sum_totals(|totals| totals.cached_token_total) > 0);
+    assert!(
+        (1..sum_totals(|totals| totals.exclusion_total)).contains(&sum_totals(|totals| totals.abandoned_step_total))
+    );
     let accepted_count = sum_totals(|totals| totals.accepted_draft_token_total);
     assert!((1..sum_totals(|totals| totals.drafted_token_total)).contains(&accepted_count));
 }

@@ -17,7 +17,7 @@ use crate::block_manager::{GroupMemory, GroupReplicas, merge_reports};
 use crate::monitor::SchedulerStatistics;
 use crate::plan::{NodeLoad, PlannedSegment, SegmentOutcome, StepOutcome, StepPlan};
 use crate::queue::WaitingSet;
-use crate::scheduler::{CostModels, GroupPlacement, GroupShape, Scheduler, SchedulerOptions};
+use crate::scheduler::{CostModels, ExcludedStatus, GroupPlacement, GroupShape, Scheduler, SchedulerOptions};
 
 pub const RANK_COUNT: usize = 4;
 pub const FAILING_TOKEN_ID: u32 = 999;
@@ -102,6 +102,10 @@ pub struct Simulation {
     /// A step takes this time, and `row_ns` for each row, and time in proportion to its contexts.
     pub fixed_step_ns: u64,
     pub row_ns: u64,
+    /// This node adds `fixed_step_ns` to each step that it takes part in.
+    pub stalling_node: Option<NodeId>,
+    /// This node reports no status while it is excluded.
+    pub silent_node: Option<NodeId>,
     pub records: BTreeMap<GenerationId, Record>,
     /// The segment and the next layer of the nodes' chunk.
     chunk: Option<(PlannedSegment, usize)>,
@@ -140,6 +144,7 @@ fn form_epoch(
         },
         placement: GroupPlacement {
             members,
+            removable_nodes: members,
             work_shares: vec![1; RANK_COUNT],
             replica_sets,
             standby_nodes: members,
@@ -156,7 +161,18 @@ impl Simulation {
         let members = NodeSet::from_count(RANK_COUNT);
         let scheduler = form_epoch(&mut nodes, members, options, SchedulerStatistics::default(), 0);
         let (fixed_step_ns, row_ns) = (14_000_000, 300_000);
-        Self { scheduler, nodes, members, now_ns: 0, fixed_step_ns, row_ns, records: BTreeMap::new(), chunk: None }
+        Self {
+            scheduler,
+            nodes,
+            members,
+            now_ns: 0,
+            fixed_step_ns,
+            row_ns,
+            stalling_node: None,
+            silent_node: None,
+            records: BTreeMap::new(),
+            chunk: None,
+        }
     }
 
     /// Starts a new epoch, in which each of `replaced_nodes` has an empty memory of `page_count` pages.
@@ -182,6 +198,24 @@ impl Simulation {
             plan.segments.iter().for_each(|segment| self.nodes[node].write_segment(segment, 0));
             self.nodes[node].assert_hashes_match(self.now_ns);
         }
+    }
+
+    /// Plans a step, and abandons it if `silent_node` may be excluded. Only `nodes` have then filled the first layer, and
+    /// no transfer has happened. Returns whether the step was abandoned.
+    pub fn abandon_step(&mut self, silent_node: NodeId, nodes: NodeSet) -> bool {
+        let Some(plan) = self.scheduler.plan_step(self.now_ns) else { return false };
+        if !self.scheduler.list_abandonment_nodes().contains(silent_node) {
+            self.complete_plan(&plan);
+            return false;
+        }
+        self.members.iter().for_each(|node| self.apply_operations(node, &plan));
+        for node in nodes & self.members {
+            self.nodes[node].table.begin_segments(&plan.segments);
+            plan.segments.iter().for_each(|segment| self.nodes[node].write_segment(segment, 0));
+        }
+        self.scheduler.abandon_step(silent_node);
+        self.silent_node = Some(silent_node);
+        true
     }
 
     pub fn register_generation(&mut self, generation: &Generation) {
@@ -224,20 +258,39 @@ impl Simulation {
 
     /// Returns false if the scheduler is idle.
     pub fn run_step(&mut self) -> bool {
-        let start_ns = self.now_ns;
-        let plan = self.scheduler.plan_step(start_ns);
-        if let Some(plan) = &plan {
-            let segments = self.execute_plan(plan);
-            self.scheduler.blocks.commit_transfers();
-            if self.is_checked() {
-                self.assert_tables_match();
-            }
-            let outcome =
-                StepOutcome { segments, loads: vec![NodeLoad::default(); RANK_COUNT], ..StepOutcome::default() };
-            self.scheduler.complete_step(outcome, start_ns, self.now_ns);
-        }
-        self.scheduler.take_events().into_iter().for_each(|event| self.record_event(event));
+        let plan = self.scheduler.plan_step(self.now_ns);
+        plan.iter().for_each(|plan| self.complete_plan(plan));
+        self.record_events();
         plan.is_some()
+    }
+
+    fn record_events(&mut self) {
+        self.scheduler.take_events().into_iter().for_each(|event| self.record_event(event));
+    }
+
+    fn complete_plan(&mut self, plan: &StepPlan) {
+        let start_ns = self.now_ns;
+        let segments = self.execute_plan(plan);
+        self.scheduler.blocks.commit_transfers();
+        if self.is_checked() {
+            self.assert_tables_match();
+        }
+        let (participants, mut loads) =
+            (plan.assignment.get_participants(RANK_COUNT), vec![NodeLoad::default(); RANK_COUNT]);
+        if let Some(node) = self.stalling_node.filter(|&node| participants.contains(node) && !segments.is_empty()) {
+            (loads[node].busy_ns, self.now_ns) = (self.fixed_step_ns, self.now_ns + self.fixed_step_ns);
+        }
+        let outcome = StepOutcome { segments, loads, ..StepOutcome::default() };
+        self.scheduler.complete_step(outcome, start_ns, self.now_ns);
+        for node in self.members - participants - NodeSet::from_iter(self.silent_node) {
+            let undisturbed_ns = if self.stalling_node == Some(node) { 0 } else { u64::MAX };
+            self.scheduler.record_excluded_status(
+                node,
+                ExcludedStatus { step_id: plan.step_id, undisturbed_ns },
+                self.now_ns,
+            );
+        }
+        self.record_events();
     }
 
     pub fn run_steps(&mut self, step_count: usize) {

@@ -1,0 +1,44 @@
+//! One rank's plans for the operations of a step, with all members or without one.
+
+use crate::channel::CHANNEL_COUNT;
+use crate::frame::Operation;
+use crate::routing::Router;
+use crate::schedule::{AllReduceEstimator, LinkModel, RankPlan, Schedule, generate_schedules};
+use crate::topology::Topology;
+
+pub(crate) struct Routes {
+    pub(crate) excluded_rank: Option<usize>,
+    pub(crate) participant_count: usize,
+    /// One for each all-reduce schedule, and then that of the reduce-scatter. The excluded rank has none.
+    pub(crate) plans: Vec<RankPlan>,
+    pub(crate) estimator: AllReduceEstimator,
+    pub(crate) exchange_router: Router,
+    pub(crate) gather_router: Router,
+    pub(crate) all_gather_routers: [Router; CHANNEL_COUNT],
+}
+
+impl Routes {
+    /// Returns `None` unless the members are connected without `excluded_rank`. The link indexes are those of `topology`.
+    pub(crate) fn new(
+        topology: &Topology,
+        rank: usize,
+        excluded_rank: Option<usize>,
+        model: LinkModel,
+    ) -> Option<Self> {
+        let peers = &topology.get_link_order(rank);
+        let participants = &excluded_rank.map_or(Some(topology.clone()), |rank| topology.remove_member(rank))?;
+        let messengers = if excluded_rank == Some(topology.get_leader()) { topology } else { participants };
+        let schedules =
+            generate_schedules(participants).into_iter().chain([Schedule::create_reduce_scatter(participants)]);
+        let schedules = schedules.filter(|_| excluded_rank != Some(rank));
+        Some(Self {
+            excluded_rank,
+            participant_count: participants.get_members().len(),
+            plans: schedules.map(|schedule| RankPlan::with_links(&schedule, participants, rank, peers)).collect(),
+            estimator: AllReduceEstimator::new(participants, model),
+            exchange_router: Router::new(Operation::Exchange, messengers, rank, peers),
+            gather_router: Router::new(Operation::Gather, messengers, rank, peers),
+            all_gather_routers: std::array::from_fn(|_| Router::new(Operation::AllGather, participants, rank, peers)),
+        })
+    }
+}

@@ -1,0 +1,209 @@
+//! Messages between the ranks of an epoch that bypass the data links and the compute threads. With them the leader finds
+//! a paused node, makes the others abandon a step, and learns when an excluded node is ready.
+//!
+//! Nothing is sent while steps advance. See journal/excluded-nodes.md.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use caldera_collective::{Communicator, LinkMonitor};
+use caldera_system::{NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::scheduler::ExcludedStatus;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(3);
+/// Applies once no step was watched for `IDLE_NS`.
+const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_NS: u64 = 1_000_000_000;
+/// A node is silent if it has not answered for this time, and all others have.
+const SILENCE_TIMEOUT_NS: u64 = 10_000_000;
+/// The pings are repeated at this interval while the step waits, since the node may pause after it has answered.
+const PING_INTERVAL_NS: u64 = 10_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ControlMessage {
+    Ping {
+        ping_id: u64,
+    },
+    Pong {
+        ping_id: u64,
+    },
+    Abandon {
+        step_id: u64,
+    },
+    /// The fields of `ExcludedStatus`.
+    Status {
+        step_id: u64,
+        undisturbed_ns: u64,
+    },
+}
+
+/// The leader's step in progress.
+struct WatchedStep {
+    step_id: u64,
+    /// The nodes whose silence abandons the step.
+    candidates: NodeSet,
+    /// The time without a frame after which the leader pings.
+    ping_delay_ns: u64,
+    /// The leader's count of received frames, and the tick at which it last changed.
+    progress: Option<(u64, u64)>,
+    /// When the last pings were sent, and the nodes that have not answered.
+    ping: Option<(u64, NodeSet)>,
+    silent_node: Option<NodeId>,
+}
+
+#[derive(Default)]
+struct ControlState {
+    step: Option<WatchedStep>,
+    last_ping_id: u64,
+    last_watch_ns: u64,
+    status: Option<(NodeId, ExcludedStatus)>,
+}
+
+pub struct EpochControl {
+    node: NodeId,
+    members: NodeSet,
+    links: Arc<LinkMonitor>,
+    send_message: Box<dyn Fn(NodeId, ControlMessage) + Send + Sync>,
+    state: Mutex<ControlState>,
+}
+
+impl EpochControl {
+    /// `send_message` must not block. It delivers to `handle_message` on another member, in order, or else ends the epoch.
+    pub fn new(
+        communicator: &Communicator,
+        send_message: impl Fn(NodeId, ControlMessage) + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            node: communicator.get_rank(),
+            members: communicator.get_topology().get_members(),
+            links: communicator.get_monitor(),
+            send_message: Box::new(send_message),
+            state: Mutex::default(),
+        }
+    }
+
+    pub fn handle_message(&self, source: NodeId, message: ControlMessage) {
+        match message {
+            ControlMessage::Ping { ping_id } => (self.send_message)(source, ControlMessage::Pong { ping_id }),
+            ControlMessage::Pong { ping_id } => {
+                let state = &mut *self.lock_state();
+                let ping = state.step.as_mut().and_then(|step| step.ping.as_mut());
+                ping.into_iter().filter(|_| ping_id == state.last_ping_id).for_each(|(_, nodes)| nodes.remove(source));
+            }
+            ControlMessage::Abandon { step_id } => self.links.abandon_step(step_id),
+            ControlMessage::Status { step_id, undisturbed_ns } => {
+                self.lock_state().status = Some((source, ExcludedStatus { step_id, undisturbed_ns }));
+            }
+        }
+    }
+
+    /// Must be called on the leader, and again after the returned time.
+    pub fn handle_tick(&self, now_ns: u64) -> Duration {
+        let followers = self.members.without(self.node);
+        let (message, is_idle) = {
+            let mut state = self.lock_state();
+            let message = state.check_step(followers, self.links.count_received_frames(), now_ns);
+            (message, now_ns.saturating_sub(state.last_watch_ns) > IDLE_NS)
+        };
+        if let Some(message) = message {
+            if let ControlMessage::Abandon { step_id } = message {
+                self.links.abandon_step(step_id);
+            }
+            followers.iter().for_each(|node| (self.send_message)(node, message));
+        }
+        if is_idle { IDLE_TICK_INTERVAL } else { TICK_INTERVAL }
+    }
+
+    /// Until `end_watch`, the step is abandoned if one of `candidates` goes silent.
+    pub(crate) fn begin_watch(&self, step_id: u64, candidates: NodeSet, ping_delay_ns: u64) {
+        let step = WatchedStep { step_id, candidates, ping_delay_ns, progress: None, ping: None, silent_node: None };
+        self.lock_state().step = Some(step).filter(|_| !candidates.is_empty());
+    }
+
+    /// Returns the node because of which the step was abandoned.
+    pub(crate) fn end_watch(&self) -> Option<NodeId> {
+        self.lock_state().step.take()?.silent_node
+    }
+
+    pub(crate) fn report_status(&self, ExcludedStatus { step_id, undisturbed_ns }: ExcludedStatus) {
+        let message = ControlMessage::Status { step_id, undisturbed_ns };
+        match self.members.first().filter(|&leader| leader != self.node) {
+            Some(leader) => (self.send_message)(leader, message),
+            None => self.handle_message(self.node, message),
+        }
+    }
+
+    /// Returns the last status that an excluded node has reported.
+    pub(crate) fn get_status(&self) -> Option<(NodeId, ExcludedStatus)> {
+        self.lock_state().status
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, ControlState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl ControlState {
+    /// Returns the message for all `followers`, if there is one.
+    fn check_step(&mut self, followers: NodeSet, frame_count: u64, now_ns: u64) -> Option<ControlMessage> {
+        let step = self.step.as_mut().filter(|step| step.silent_node.is_none())?;
+        self.last_watch_ns = now_ns;
+        let Some((_, progress_ns)) = step.progress.filter(|&(count, _)| count == frame_count) else {
+            step.progress = Some((frame_count, now_ns));
+            // The other nodes' last frames may arrive after the pings, which still show whether one node is silent.
+            step.ping.take_if(|(_, nodes)| nodes.is_empty());
+            return None;
+        };
+        match step.ping {
+            Some((ping_ns, nodes)) if !nodes.is_empty() => {
+                let is_silent = nodes.len() == 1 && now_ns.saturating_sub(ping_ns) >= SILENCE_TIMEOUT_NS;
+                step.silent_node = (nodes & step.candidates).first().filter(|_| is_silent);
+                step.silent_node.map(|_| ControlMessage::Abandon { step_id: step.step_id })
+            }
+            Some((ping_ns, _)) if now_ns.saturating_sub(ping_ns) < PING_INTERVAL_NS => None,
+            _ if now_ns.saturating_sub(progress_ns) < step.ping_delay_ns => None,
+            _ => {
+                (step.ping, self.last_ping_id) = (Some((now_ns, followers)), self.last_ping_id + 1);
+                Some(ControlMessage::Ping { ping_id: self.last_ping_id })
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the tick in milliseconds at which the step is abandoned, and the number of pings.
+    fn run_ticks(silent_nodes: &[NodeId], count_frames: impl Fn(u64) -> u64) -> (Option<u64>, u64) {
+        let (followers, candidates) = (NodeSet::from_count(4).without(0), NodeSet::from_iter([1, 2]));
+        let step = WatchedStep {
+            step_id: 9,
+            candidates,
+            ping_delay_ns: 4_000_000,
+            progress: None,
+            ping: None,
+            silent_node: None,
+        };
+        let mut state = ControlState { step: Some(step), ..ControlState::default() };
+        let tick_ms = (0..100).find(|&now_ms| {
+            let message = state.check_step(followers, count_frames(now_ms), now_ms * 1_000_000);
+            if let Some((_, nodes)) = &mut state.step.as_mut().unwrap().ping {
+                *nodes = silent_nodes.iter().copied().collect();
+            }
+            message == Some(ControlMessage::Abandon { step_id: 9 })
+        });
+        (tick_ms, state.last_ping_id)
+    }
+
+    #[test]
+    fn a_step_is_abandoned_only_if_it_waits_and_exactly_one_candidate_is_silent() {
+        assert_eq!(run_ticks(&[2], |now_ms| now_ms.min(20)), (Some(34), 1));
+        assert_eq!(run_ticks(&[2], |now_ms| now_ms / 3), (None, 0));
+        assert_eq!(run_ticks(&[], |_| 0), (None, 10));
+        assert_eq!(run_ticks(&[3], |_| 0), (None, 1));
+        assert_eq!(run_ticks(&[1, 2], |_| 0), (None, 1));
+    }
+}

@@ -1,0 +1,139 @@
+//! Decides when a member is left out of the steps, and when it returns. See journal/excluded-nodes.md.
+//!
+//! A node whose threads are often descheduled delays every collective, however little work it has.
+
+use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
+
+use crate::plan::NodeLoad;
+
+/// A node is excluded once it has delayed this many of the last 8 steps.
+const MIN_DELAYED_STEP_COUNT: u32 = 3;
+/// A step without a node is assumed to take at least this share longer, for its cold caches and the pages that it misses.
+const MIN_EXCLUSION_COST: f64 = 0.2;
+/// The readmission delay doubles up to this, for a node that stalls again within `STABLE_NS` of its return.
+const MAX_READMISSION_DELAY_NS: u64 = 30_000_000_000;
+const STABLE_NS: u64 = 10_000_000_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct StallLimits {
+    /// A node has delayed a step if the step would be shorter without it, by this multiple of the work that the others
+    /// would gain, and by at least `min_delay_ns`.
+    pub cost_ratio: f64,
+    pub min_delay_ns: u64,
+    /// The time for which the node's threads must run undisturbed before its first return.
+    pub readmission_delay_ns: u64,
+}
+
+impl Default for StallLimits {
+    fn default() -> Self {
+        Self { cost_ratio: 1.25, min_delay_ns: 3_000_000, readmission_delay_ns: 250_000_000 }
+    }
+}
+
+/// What an excluded node has told the leader last.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ExcludedStatus {
+    /// The node has applied the plans up to this one.
+    pub step_id: u64,
+    /// For how long its probes have found its threads undisturbed.
+    pub undisturbed_ns: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct NodeHistory {
+    /// A bit for each of the last steps, set if the node delayed it.
+    delayed_steps: u8,
+    readmission_delay_ns: u64,
+    readmission_ns: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct StallTracker {
+    /// `None` excludes no node for stalling.
+    limits: Option<StallLimits>,
+    nodes: [NodeHistory; MAX_RANK_COUNT],
+}
+
+impl StallTracker {
+    pub fn new(limits: Option<StallLimits>) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
+    /// Records a step of all nodes. `count_replicas` returns the number of nodes that share a node's attention.
+    pub fn record_step(&mut self, loads: &[NodeLoad], duration_ns: u64, count_replicas: impl Fn(NodeId) -> usize) {
+        let mut nodes: Vec<_> = (0..loads.len()).collect();
+        nodes.sort_by_key(|&node| loads[node].busy_ns);
+        let (Some(limits), &[.., second_node, slowest_node]) = (self.limits, &nodes[..]) else { return };
+        let delay_ns = loads[slowest_node].busy_ns - loads[second_node].busy_ns;
+        let NodeLoad { attention_ns, expert_ns, .. } = loads[nodes[(nodes.len() - 1) / 2]];
+        let added_ns = expert_ns / (nodes.len() as u64 - 1) + attention_ns / (count_replicas(slowest_node) as u64 - 1);
+        let cost_ns = (added_ns as f64).max(MIN_EXCLUSION_COST * duration_ns.saturating_sub(delay_ns) as f64);
+        let is_delayed = delay_ns >= limits.min_delay_ns && delay_ns as f64 >= limits.cost_ratio * cost_ns;
+        for (node, history) in self.nodes.iter_mut().enumerate() {
+            history.delayed_steps = history.delayed_steps << 1 | u8::from(is_delayed && node == slowest_node);
+        }
+    }
+
+    /// Returns the one of `candidates` that keeps stalling, and the time for which it must then run undisturbed.
+    pub fn take_stalling_node(&mut self, candidates: impl Fn() -> NodeSet, now_ns: u64) -> Option<(NodeId, u64)> {
+        let node =
+            self.nodes.iter().position(|history| history.delayed_steps.count_ones() >= MIN_DELAYED_STEP_COUNT)?;
+        // A node that must stay is often slow only because it computes for another one.
+        self.nodes.iter_mut().for_each(|history| history.delayed_steps = 0);
+        let limits = self.limits.filter(|_| candidates().contains(node))?;
+        let history = &mut self.nodes[node];
+        history.readmission_delay_ns = match history.readmission_ns {
+            Some(time_ns) if now_ns - time_ns < STABLE_NS => {
+                MAX_READMISSION_DELAY_NS.min(2 * history.readmission_delay_ns)
+            }
+            _ => 0,
+        }
+        .max(limits.readmission_delay_ns);
+        Some((node, history.readmission_delay_ns))
+    }
+
+    pub fn record_readmission(&mut self, node: NodeId, now_ns: u64) {
+        self.nodes[node].readmission_ns = Some(now_ns);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs steps of 70 ms in which node 5 is busy for `delays_ms` longer than the others.
+    fn find_stalling_node(tracker: &mut StallTracker, delays_ms: &[u64], now_ns: u64) -> Option<(NodeId, u64)> {
+        delays_ms.iter().find_map(|delay_ms| {
+            let load = NodeLoad {
+                busy_ns: 50_000_000,
+                attention_ns: 12_000_000,
+                expert_ns: 28_000_000,
+                ..NodeLoad::default()
+            };
+            let mut loads = [load; 8];
+            loads[5].busy_ns += delay_ms * 1_000_000;
+            tracker.record_step(&loads, (70 + delay_ms) * 1_000_000, |_| 2);
+            tracker.take_stalling_node(|| NodeSet::from_count(8), now_ns)
+        })
+    }
+
+    #[test]
+    fn only_repeated_delays_above_the_cost_of_an_exclusion_count() {
+        let tracker = &mut StallTracker::new(Some(StallLimits::default()));
+        assert_eq!(find_stalling_node(tracker, &[19; 20], 0), None);
+        assert_eq!(find_stalling_node(tracker, &[200, 0, 0, 0].repeat(5), 0), None);
+        assert_eq!(find_stalling_node(tracker, &[21, 0, 21, 21], 0), Some((5, 250_000_000)));
+        assert_eq!(find_stalling_node(&mut StallTracker::new(None), &[200; 20], 0), None);
+    }
+
+    #[test]
+    fn a_node_that_stalls_again_at_once_waits_twice_as_long() {
+        let tracker = &mut StallTracker::new(Some(StallLimits::default()));
+        let delays_ms = [0, 1, 2, 60].map(|now_s| {
+            let (node, delay_ns) = find_stalling_node(tracker, &[100; 3], now_s * 1_000_000_000).unwrap();
+            tracker.record_readmission(node, now_s * 1_000_000_000);
+            delay_ns / 1_000_000
+        });
+        assert_eq!(delays_ms, [250, 500, 1000, 250]);
+    }
+}
