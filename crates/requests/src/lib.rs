@@ -4,6 +4,7 @@
 //! checker run the production code. `service` drives them with tokio, and `store::worker` with one SQLite thread.
 
 mod api;
+mod catch_up;
 mod clients;
 mod epoch;
 mod leader;
@@ -21,6 +22,7 @@ mod tests;
 mod usage;
 
 pub use api::*;
+pub use catch_up::CopySource;
 pub use epoch::*;
 pub use listing::{RequestAction, RequestFilter, RequestListing, apply_action};
 pub use options::RequestOptions;

@@ -1,5 +1,6 @@
 //! Drives a `Node` with tokio and the store thread.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::path::Path;
 use std::pin::Pin;
@@ -14,7 +15,7 @@ use caldera_grammar::GrammarCompiler;
 use caldera_system::panic_guard::PanicGuard;
 use caldera_text::{OutputDecoder, OutputOptions, TextModel};
 use futures_util::Stream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::api::*;
@@ -30,6 +31,11 @@ use crate::store::files::StoreFiles;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
 use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
 use crate::usage::{Usage, UsageFilter};
+
+/// The `ReplyAddress::epoch_index` of a store command that belongs to no epoch.
+const NO_EPOCH_INDEX: u64 = u64::MAX;
+
+type DirectReplySender = oneshot::Sender<Result<StoreReply, String>>;
 
 struct Connections {
     counter: u64,
@@ -51,6 +57,8 @@ struct Shared {
     store_counters: Arc<StoreCounters>,
     /// `CheckSpace` has its own thread, so that a submission does not wait for a slow disk's syncs twice.
     space_checks: mpsc::Sender<ReplyAddress>,
+    /// By ticket, the callers of `execute_store_command`.
+    direct_replies: Mutex<BTreeMap<u64, DirectReplySender>>,
     last_epoch_counter: AtomicU64,
     /// Tells `run_epoch` that the node has failed or that its deadline has changed.
     epoch_changed: Notify,
@@ -94,6 +102,17 @@ impl Shared {
     }
 
     fn handle_store_result(&self, result: StoreResult<Vec<(ReplyAddress, StoreReply)>>) {
+        let mut senders = self.direct_replies.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = result.inspect_err(|error| {
+            std::mem::take(&mut *senders).into_values().for_each(|sender| drop(sender.send(Err(error.to_string()))));
+        });
+        let result = result.map(|mut replies| {
+            for (address, reply) in replies.extract_if(.., |(address, _)| address.epoch_index == NO_EPOCH_INDEX) {
+                let _ = senders.remove(&address.ticket).map(|sender| sender.send(Ok(reply)));
+            }
+            replies
+        });
+        drop(senders);
         self.update_node(|node| match result {
             Ok(replies) => replies.into_iter().for_each(|(address, reply)| node.handle_store_reply(address, reply)),
             Err(error) => node.handle_store_error(&error),
@@ -182,6 +201,7 @@ impl RequestService {
             store_jobs: jobs.clone(),
             store_counters,
             space_checks,
+            direct_replies: Mutex::default(),
             last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
             epoch_changed: Notify::new(),
         });
@@ -275,6 +295,19 @@ impl RequestService {
                 }
             }
         }
+    }
+
+    /// Runs a command on this node's store, whether or not the node is in an epoch.
+    pub(crate) async fn execute_store_command(&self, command: StoreCommand) -> StoreResult<StoreReply> {
+        if let StoreCommand::BeginEpoch { counter } = command {
+            self.shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
+        }
+        let ((sender, receiver), ticket) = (oneshot::channel(), rand::random());
+        self.shared.direct_replies.lock().unwrap_or_else(PoisonError::into_inner).insert(ticket, sender);
+        let address = Some(ReplyAddress { epoch_index: NO_EPOCH_INDEX, ticket });
+        // The store thread outlives `self`.
+        let _ = self.shared.store_jobs.send(Some(StoreJob { command, address }));
+        receiver.await.map_err(|error| error.to_string()).flatten().map_err(StoreError::Io)
     }
 
     async fn call_leader(

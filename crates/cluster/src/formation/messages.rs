@@ -151,6 +151,8 @@ pub struct Announcement {
     /// See `StoreState::is_caught_up`.
     pub is_caught_up: bool,
     pub waiver: Option<Waiver>,
+    /// The counter of the epoch from which this excluded node has recently copied the saved requests.
+    pub copied_epoch_counter: Option<u64>,
     /// `None` unless the node is waiting, and some valid member list contains it.
     pub preferred_members: Option<NodeSet>,
     /// The nonce of the first preferred member, as last heard. It proves that the sender has processed that node's

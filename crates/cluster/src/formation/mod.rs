@@ -121,6 +121,13 @@ impl Formation {
         (self.rules.get_all_nodes() - self.own.epoch.as_ref()?.members).first()
     }
 
+    /// Returns the epoch in which a peer serves while this node is in none.
+    pub fn find_epoch_without_self(&self) -> Option<&Epoch> {
+        let peers = self.list_announcements().into_iter().flatten().filter(|peer| peer.stage == Stage::Serving);
+        let epochs = peers.filter_map(|peer| peer.epoch.as_ref()).filter(|epoch| !epoch.members.contains(self.node));
+        epochs.max_by_key(|epoch| epoch.counter).filter(|_| self.own.epoch.is_none())
+    }
+
     pub fn get_last_end_ns(&self) -> u64 {
         self.last_end_ns
     }
@@ -233,6 +240,12 @@ impl Formation {
         self.update_and_announce(now_ns, |_| false);
     }
 
+    /// Reports the epoch from which this excluded node has copied the saved requests, or `None` if the copy failed.
+    pub fn handle_store_copy(&mut self, epoch_counter: Option<u64>, now_ns: u64) {
+        self.own.copied_epoch_counter = epoch_counter;
+        self.update_and_announce(now_ns, |_| false);
+    }
+
     /// Reports that the current epoch has connected its cables and merged the request store.
     pub fn handle_joined(&mut self, now_ns: u64) {
         if self.own.stage == Stage::Joining {
@@ -287,6 +300,7 @@ impl Formation {
 
     fn record_channel_loss(&mut self, id: ChannelId, cause: EndCause, now_ns: u64) {
         let reason = self.create_end_reason(cause, now_ns);
+        self.own.copied_epoch_counter = self.own.copied_epoch_counter.filter(|_| id.kind != ChannelKind::Control);
         if self.get_members().contains(id.peer_rank) {
             self.leave_epoch(reason, now_ns);
         } else if self.last_members.contains(id.peer_rank) && now_ns - self.last_end_ns < SILENCE_TIMEOUT_NS {
@@ -404,7 +418,9 @@ impl Formation {
     fn update_readmission(&mut self, now_ns: u64) {
         let (excluded_node, all_nodes) = (self.get_excluded_node(), self.rules.get_all_nodes());
         let candidate = excluded_node.and_then(|node| self.get_announcement(node));
-        let is_ready = candidate.is_some_and(|candidate| candidate.preferred_members == Some(all_nodes))
+        let has_copy = |candidate: &Announcement| candidate.copied_epoch_counter == Some(self.own.last_epoch_counter);
+        let is_ready = candidate
+            .is_some_and(|candidate| candidate.preferred_members == Some(all_nodes) && has_copy(candidate))
             && self.rules.check_members(all_nodes, &self.list_announcements()).is_ok();
         self.readmission.record_readiness(is_ready, now_ns);
         if let Some(peer_rank) = excluded_node

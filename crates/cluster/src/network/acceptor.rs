@@ -13,6 +13,7 @@ use super::channel::run_channel;
 use super::membership::Membership;
 use super::operator::{answer_probe, diagnose_node};
 use super::saved_requests::{answer_action, answer_usage};
+use super::store_copy::answer_store_copy;
 use super::tls::{HANDSHAKE_TIMEOUT, leave_server_tls};
 use super::wire::{Hello, Purpose, Welcome, write_message};
 use crate::formation::{ChannelId, ChannelKind};
@@ -79,6 +80,7 @@ async fn handle_connection(
             write_message(&mut stream, &membership.get_status()).await?;
         }
         Purpose::GetConfirmedApiKeys => write_message(&mut stream, &membership.get_confirmed_api_key_digest()).await?,
+        Purpose::CopyStore => answer_store_copy(&mut stream, membership.local.get_requests()).await?,
         Purpose::GrantWaiver(waiver) => write_message(&mut stream, &membership.grant_waiver(waiver)).await?,
         Purpose::Diagnose => write_message(&mut stream, &diagnose_node(&membership).await).await?,
         Purpose::Usage => answer_usage(&mut stream, membership.local.get_requests()).await?,
@@ -95,7 +97,7 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
         Purpose::GetStatus | Purpose::SetDraining(_) | Purpose::Diagnose | Purpose::SavedRequests | Purpose::Usage => {
             return Ok(());
         }
-        Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys => return Ok(()),
+        Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore => return Ok(()),
         Purpose::Channel(kind) => kind,
         Purpose::Data { .. } | Purpose::Probe => ChannelKind::Cable,
     };

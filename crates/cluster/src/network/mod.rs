@@ -9,6 +9,7 @@ pub mod operator;
 mod problem;
 mod saved_requests;
 mod status_view;
+mod store_copy;
 mod straggler;
 mod tls;
 mod wire;

@@ -19,8 +19,8 @@ impl Membership {
         }
         let nodes = self.list_node_statuses(state);
         let cause = self.describe_fault(state, &nodes);
-        if self.is_excluded(state) {
-            let cause = cause.unwrap_or_else(|| "it is about to be readmitted".to_owned());
+        if state.formation.find_epoch_without_self().is_some() {
+            let cause = cause.unwrap_or_else(|| describe_copy(state, self.rank));
             return format!("the other nodes serve without {}: {cause}", self.credentials.name);
         }
         let Some(cause) = cause else { return joining() };
@@ -37,16 +37,9 @@ impl Membership {
                 format!("it has failed repeatedly, and rejoins in {} s", delay_ns.div_ceil(1_000_000_000))
             }
             None => (self.describe_fault(state, &self.list_node_statuses(state)))
-                .unwrap_or_else(|| "it is connecting".to_owned()),
+                .unwrap_or_else(|| describe_copy(state, node)),
         };
         format!("serving without {}: {cause}", self.config.nodes[node].name)
-    }
-
-    /// Returns whether a peer is in an epoch without this node.
-    pub(super) fn is_excluded(&self, state: &State) -> bool {
-        let announcements = (0..self.config.nodes.len()).filter_map(|node| state.formation.get_announcement(node));
-        let mut epochs = announcements.filter_map(|announcement| announcement.epoch.as_ref());
-        state.epoch.is_none() && epochs.any(|epoch| !epoch.members.contains(self.rank))
     }
 
     /// Returns what prevents a full group.
@@ -113,6 +106,11 @@ impl Membership {
         };
         Some(format!("no group forms without {name}, because {cause}"))
     }
+}
+
+fn describe_copy(state: &State, excluded_node: NodeId) -> String {
+    let problem = state.reports[excluded_node].as_ref().and_then(|report| report.store_copy_problem.clone());
+    problem.unwrap_or_else(|| "it copies the saved requests, and then rejoins".to_owned())
 }
 
 /// Names the node instead of its cables if it is at one end of several slow cables, and of all of them.

@@ -72,8 +72,11 @@ impl Membership {
         let mismatch = report.zip(state.reports[self.rank].as_ref()).and_then(|(report, own_report)| {
             describe_identity_mismatch((&node.name, report), (&self.credentials.name, own_report))
         });
-        let is_excluded =
-            if rank == self.rank { self.is_excluded(state) } else { state.formation.get_excluded_node() == Some(rank) };
+        let is_excluded = if rank == self.rank {
+            state.formation.find_epoch_without_self().is_some()
+        } else {
+            state.formation.get_excluded_node() == Some(rank)
+        };
         let node_state = match state.formation.get_announcement(rank).map(|announcement| announcement.stage) {
             None if refusal.is_some() => NodeState::Refused,
             None => NodeState::Missing,

@@ -51,6 +51,8 @@ pub enum Purpose {
     GrantWaiver(Waiver),
     /// Answered with the digest of the API keys that all members have saved, if they have saved the same.
     GetConfirmedApiKeys,
+    /// Continues as `store_copy` defines.
+    CopyStore,
 }
 
 /// The acceptor's incarnation, or the reason for its refusal.
@@ -87,6 +89,8 @@ pub struct NodeReport {
     pub saved_api_key_digest: Option<u64>,
     pub is_draining: bool,
     pub is_disk_nearly_full: bool,
+    /// Why the latest copy of the saved requests to this node failed, while it is excluded.
+    pub store_copy_problem: Option<String>,
     pub load_progress: f64,
     /// The nodes for whose absence this node has loaded its standby copies.
     pub covered_absences: NodeSet,

@@ -26,6 +26,8 @@ const STORE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SHORT_EPOCH_DURATION: Duration = Duration::from_millis(200);
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Long enough for the other nodes to form a group without this one, which returns only once its store takes writes.
+const STORE_FAILURE_DELAY: Duration = Duration::from_millis(1500);
 
 pub struct EpochRunner {
     pub config: ClusterConfig,
@@ -43,13 +45,18 @@ impl EpochRunner {
         mut sessions: mpsc::UnboundedReceiver<EpochSession>,
     ) -> Result<()> {
         let stopped = self.membership.get_stop_token();
-        stopped.run_until_cancelled(rank_thread.wait_until_loaded()).await.transpose()?;
+        stopped.run_until_cancelled(self.copy_store_until(rank_thread.wait_until_loaded())).await.transpose()?;
         let mut retry_delay = Duration::ZERO;
         loop {
             self.membership.report_prepared(self.requests.announce_store_state());
-            let Some(Some(session)) = stopped.run_until_cancelled(sessions.recv()).await else { return Ok(()) };
+            let Some(Some(session)) = stopped.run_until_cancelled(self.copy_store_until(sessions.recv())).await else {
+                return Ok(());
+            };
             let start = Instant::now();
-            self.run_epoch(&rank_thread, session).await?;
+            let has_store_failed = self.run_epoch(&rank_thread, session).await?;
+            if has_store_failed && self.config.get_max_missing_count() > 0 {
+                sleep(STORE_FAILURE_DELAY).await;
+            }
             self.wait_for_store().await;
             retry_delay = match start.elapsed() < SHORT_EPOCH_DURATION {
                 true => (retry_delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY),
@@ -59,28 +66,39 @@ impl EpochRunner {
         }
     }
 
-    /// Returns when the epoch has ended and the rank and the request service have both left it.
-    async fn run_epoch(&self, rank_thread: &RankThread, session: EpochSession) -> Result<()> {
+    async fn copy_store_until<T>(&self, event: impl Future<Output = T>) -> T {
+        tokio::select! {
+            output = event => output,
+            never = self.membership.copy_store_while_excluded(&self.requests) => match never {},
+        }
+    }
+
+    /// Returns when the epoch has ended and the rank and the request service have both left it, with whether this node's
+    /// request store ended it.
+    async fn run_epoch(&self, rank_thread: &RankThread, session: EpochSession) -> Result<bool> {
         let (epoch_id, members, ended) = (session.id, session.members, session.ended.clone());
         let end_epoch = |cause: EndCause| self.membership.end_epoch(epoch_id, cause);
         let communicator = match ended.run_until_cancelled(self.create_communicator(epoch_id, members)).await {
             Some(Ok(communicator)) => communicator,
             Some(Err(error)) => {
                 end_epoch(EndCause::LinkFailed(format!("{error:#}")));
-                return Ok(());
+                return Ok(false);
             }
-            None => return Ok(()),
+            None => return Ok(false),
         };
         let link_monitor = communicator.get_monitor();
         let (joined, rank_ended) =
             rank_thread.start_epoch(communicator, members.first() == Some(self.plan.rank_options.rank));
         let run_requests = async {
-            let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await else { return };
+            let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await else { return false };
             self.observer.set_rank_joined();
             // Before the merge, so that a node that is caught up also has every confirmed revocation.
-            if ended.run_until_cancelled(self.membership.wait_for_api_key_agreement()).await.is_some() {
-                end_epoch(EndCause::Failed(self.run_requests(session, scheduler).await.to_string()));
+            if ended.run_until_cancelled(self.membership.wait_for_api_key_agreement()).await.is_none() {
+                return false;
             }
+            let end = self.run_requests(session, scheduler).await;
+            end_epoch(EndCause::Failed(end.to_string()));
+            matches!(end, EpochEnd::Store(_))
         };
         let supervise_rank = async {
             let mut rank_ended = std::pin::pin!(rank_ended);
@@ -97,9 +115,9 @@ impl EpochRunner {
                 format!("the compute thread did not stop within {RANK_STOP_TIMEOUT:?} of the end of its epoch")
             })
         };
-        let ((), rank_result) = tokio::join!(run_requests, supervise_rank);
+        let (has_store_failed, rank_result) = tokio::join!(run_requests, supervise_rank);
         self.observer.clear_epoch();
-        rank_result
+        rank_result.map(|()| has_store_failed)
     }
 
     async fn create_communicator(&self, epoch_id: u64, members: NodeSet) -> Result<Communicator> {

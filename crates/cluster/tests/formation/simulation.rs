@@ -130,7 +130,9 @@ impl Simulation {
             && match event {
                 Event::Connect { connection } => self.can_receive(connection, 0) && self.can_receive(connection, 1),
                 Event::Receive { connection, side } => self.can_receive(connection, side),
-                Event::Prepare { rank } | Event::Join { rank } | Event::Tick { rank } => self.is_running(rank),
+                Event::Prepare { rank } | Event::Join { rank } | Event::CopyStore { rank } | Event::Tick { rank } => {
+                    self.is_running(rank)
+                }
                 _ => true,
             }
     }

@@ -58,6 +58,10 @@ pub enum Event {
     Join {
         rank: usize,
     },
+    /// An excluded node copies the saved requests. The world ignores the data, so no property may rely on it.
+    CopyStore {
+        rank: usize,
+    },
     Tick {
         rank: usize,
     },
@@ -199,6 +203,11 @@ impl World {
                 self.get_stage(rank) == Stage::Joining
                     && self.get_epoch(rank).is_some_and(|epoch| self.has_all_members(epoch))
             }
+            Event::CopyStore { rank } => {
+                let formation = &self.processes[rank].formation;
+                let copied_counter = formation.get_own_announcement().copied_epoch_counter;
+                formation.find_epoch_without_self().is_some_and(|epoch| Some(epoch.counter) != copied_counter)
+            }
             Event::Reset { connection, side } => self.connections[connection].is_open[side],
             Event::Fail { rank } | Event::LoseStore { rank } => self.get_epoch(rank).is_some(),
             Event::Failover { absent_node } => {
@@ -219,7 +228,8 @@ impl World {
                 Event::Receive { connection, side: 1 },
             ]
         });
-        let rank_events = (0..self.processes.len()).flat_map(|rank| [Event::Prepare { rank }, Event::Join { rank }]);
+        let rank_events = (0..self.processes.len())
+            .flat_map(|rank| [Event::Prepare { rank }, Event::Join { rank }, Event::CopyStore { rank }]);
         connection_events.chain(rank_events).collect()
     }
 
@@ -270,6 +280,9 @@ impl World {
                 self.record_served_epoch(rank);
                 self.run_handler(rank, Formation::handle_joined);
             }
+            Event::CopyStore { rank } => self.run_handler(rank, |formation, now_ns| {
+                formation.handle_store_copy(formation.find_epoch_without_self().map(|epoch| epoch.counter), now_ns);
+            }),
             Event::Tick { rank } => self.run_handler(rank, Formation::handle_tick),
             Event::Fail { rank } => {
                 self.run_handler(rank, |formation, now_ns| formation.handle_failure(EndCause::StoreStalled, now_ns))

@@ -41,6 +41,12 @@ async fn second_node_leads_until_the_first_returns() {
     wait_until(TIMEOUT, "the node is loading", || nodes[2].get_status().nodes[0].state == NodeState::Loading).await;
     assert_eq!(nodes[2].get_status().epoch, status.epoch);
     nodes[0] = returning.finish_loading("aaaa");
+    nodes[0].membership.report_store_copy(Err(anyhow::anyhow!("the disk is full")));
+    wait_until(TIMEOUT, "the warning names the failed copy", || {
+        nodes[2].get_status().warning.is_some_and(|warning| warning.ends_with("saved requests: the disk is full"))
+    })
+    .await;
+    nodes[0].membership.report_store_copy(Ok(status.epoch.unwrap()));
     wait_until_serving(&nodes).await;
     assert_eq!(nodes[2].get_status().last_epoch_end.unwrap().reason, "node-1 (rank 1) readmitted node-0 (rank 0)");
 }
@@ -62,6 +68,7 @@ async fn cut_cable_excludes_one_of_its_ends_and_both_sides_say_why() {
     })
     .await;
     proxy.set_blocked([false; 2]);
+    nodes[2].membership.report_store_copy(Ok(nodes[0].get_status().epoch.unwrap()));
     wait_until_serving(&nodes).await;
 }
 

@@ -81,6 +81,8 @@ pub(crate) enum StoreCommand {
     BeginEpoch {
         counter: u64,
     },
+    /// Returns `Digests`.
+    GetDigests,
     /// Returns `Summaries`.
     ListBuckets(Vec<usize>),
     /// Returns `Records` for a non-empty prefix of the ranges, leaving out unknown IDs.
@@ -423,6 +425,9 @@ impl<D: Database> Store<D> {
                 // The commit also syncs what a killed process had written without syncing.
                 self.metadata.epoch_counter = self.metadata.epoch_counter.max(*counter);
                 self.is_dirty = true;
+                return self.execute_command(&StoreCommand::GetDigests);
+            }
+            StoreCommand::GetDigests => {
                 let file_byte_count = self.database.get_file_byte_count()?;
                 return Ok(StoreReply::Digests { digests: self.index.digests.clone(), file_byte_count });
             }

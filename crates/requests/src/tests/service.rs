@@ -365,3 +365,35 @@ async fn damaged_store_does_not_replace_the_only_good_copy_of_a_record() {
     assert_eq!(merge_services(open_services_with_damaged_copy(&directories), &directories).await.1, [false, false]);
     assert_stored_requests(&directories[1..], 3000, &[]).await;
 }
+
+impl CopySource for RequestService {
+    async fn exchange_message(&mut self, message: Vec<u8>) -> Result<Vec<u8>, String> {
+        self.answer_copy_query(&message).await.map_err(|error| error.to_string())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_outside_the_group_copies_requests_and_deletions_while_the_group_serves() {
+    let directories = create_directories(3);
+    let services = open_services(&directories);
+    let epoch = RunningEpoch::start(&services[..2]).await;
+    let mut ids = Vec::new();
+    for tag in 0..20 {
+        // Several of these do not fit in one reply.
+        let request = NewRequest { presentation: vec![1; 600 << 10], ..create_request(tag, 3) };
+        let mut stream = services[0].submit(request, Admission::Open).await.unwrap();
+        read_tokens(&mut stream, &mut Vec::new(), usize::MAX).await;
+        ids.push(stream.info.id);
+    }
+    let copy_records = async || services[2].copy_records(1, &mut services[1].clone()).await.unwrap();
+    assert_eq!(copy_records().await, 21, "the requests, and the marker of the epoch");
+    services[0].delete_request(OWNER, ids[0]).await.unwrap();
+    assert_eq!([copy_records().await, copy_records().await], [1, 0]);
+    assert!(!services[2].announce_store_state().is_caught_up);
+    epoch.end_epoch().await;
+
+    let epoch = RunningEpoch::start(&services[2..]).await;
+    assert_eq!(services[2].get_request(OWNER, ids[0]).await.err(), Some(RequestError::NotFound));
+    assert!(services[2].get_request(OWNER, ids[19]).await.unwrap().tokens == compute_reference(&create_request(19, 3)));
+    epoch.end_epoch().await;
+}
