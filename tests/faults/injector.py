@@ -72,6 +72,7 @@ class Injector:
             "isolate_leader": functools.partial(self.inject_partition, [0]),
             "isolate_worker": lambda: self.inject_partition([self.generator.choice(RANKS[1:])]),
             "partition_4_4": lambda: self.inject_partition(self.generator.sample(RANKS, len(RANKS) // 2)),
+            "failover_command": self.inject_failover_command,
             "kill_in_turn": self.inject_kills_in_turn,
         }
         # The outcome of the first two depends on timing, and in the others the heartbeats keep the full group valid.
@@ -81,7 +82,7 @@ class Injector:
             "stall_inside_frame",
             "close_inside_frame",
         ]
-        for kind in unpredictable_kinds if group.permits_reduced_groups() else ["kill_in_turn"]:
+        for kind in [*unpredictable_kinds, "failover_command"] if group.permits_reduced_groups() else ["kill_in_turn"]:
             del self.methods[kind]
         if surviving_rank == 0:
             del self.methods["kill_leader"]

@@ -189,6 +189,9 @@ impl SnapshotRegistry {
         });
         add("step_compute_seconds", "Recent compute time per step", &|node| Some(node.compute_ms_per_step? / 1e3));
         add("step_wait_seconds", "Recent time in collectives per step", &|node| Some(node.wait_ms_per_step? / 1e3));
+        add("standby_bytes", "Memory of the standby copies that are loaded", &|node| {
+            get_size(node, |rank| rank.standby.loaded_byte_count)
+        });
         add("weight_bytes", "Weight memory", &|node| get_size(node, |rank| rank.weight_byte_count));
         add("kv_capacity_bytes", "KV memory", &|node| {
             get_size(node, |rank| rank.kv_page_count * rank.kv_page_byte_count)
@@ -233,6 +236,11 @@ impl SnapshotRegistry {
         self.add_gauge("kv_usage_ratio", "Fraction of the KV pages that running requests have reserved", usage_ratio);
         self.add_gauge("kv_pages", "KV pages, as the minimum over all ranks", scheduler.kv_page_count as f64);
         self.add_gauge("kv_reserved_pages", "KV pages of running requests", scheduler.reserved_page_count as f64);
+        self.add_gauge(
+            "kv_incomplete_pages",
+            "Pages that a member lacks, until they are copied to it",
+            scheduler.incomplete_page_count as f64,
+        );
         self.add_gauge(
             "kv_cached_pages",
             "KV pages that only the prefix cache holds",

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use caldera_cluster::network::operator::OperatorClient;
 use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, LinkState, LinkStatus, NodeStatus};
+use caldera_engine::StandbyStatistics;
 use clap::Args;
 
 use crate::table::format_table;
@@ -103,6 +104,9 @@ fn print_group(status: &ClusterStatus) {
             scheduler.cached_page_count,
             scheduler.kv_page_count
         );
+        if scheduler.incomplete_page_count > 0 {
+            println!("KV pages that a member lacks, until they are copied: {}", scheduler.incomplete_page_count);
+        }
     }
 }
 
@@ -113,8 +117,19 @@ fn print_nodes(status: &ClusterStatus) {
         let straggler_note = (status.straggler_rank == Some(node.rank)).then_some("straggler");
         let disk_note = node.is_disk_nearly_full.then_some("disk full");
         let leader_note = (status.leader_rank == Some(node.rank)).then_some("leader");
-        let notes =
-            [leader_note, straggler_note, disk_note, node.is_draining.then_some("draining"), node.problem.as_deref()];
+        let standby_note = statistics.and_then(|statistics| match statistics.standby {
+            StandbyStatistics { byte_count: 0, .. } => (status.nodes.len() > 1).then(|| "no standby copies".to_owned()),
+            StandbyStatistics { byte_count, loaded_byte_count, .. } => (loaded_byte_count < byte_count)
+                .then(|| format!("standby copies {}%", loaded_byte_count * 100 / byte_count)),
+        });
+        let notes = [
+            leader_note,
+            straggler_note,
+            disk_note,
+            standby_note.as_deref(),
+            node.is_draining.then_some("draining"),
+            node.problem.as_deref(),
+        ];
         [
             node.rank.to_string(),
             node.name.clone(),

@@ -41,7 +41,7 @@ const READMISSION_STOPPING_TIMEOUT_NS: u64 = 5_000_000_000;
 /// Work for the caller, to be done in order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
-    Send(ChannelId, Heartbeat),
+    Send(ChannelId, Box<Heartbeat>),
     Close(ChannelId),
     /// The caller starts the epoch's work, and calls `handle_prepared` when that work has returned.
     StartEpoch(Epoch),
@@ -467,8 +467,8 @@ impl Formation {
                 continue;
             };
             let announcement = is_control.then(|| self.own.clone());
-            self.actions
-                .push(Action::Send(id, Heartbeat { sent_ns: now_ns, echo: channel.create_echo(now_ns), announcement }));
+            let heartbeat = Heartbeat { sent_ns: now_ns, echo: channel.create_echo(now_ns), announcement };
+            self.actions.push(Action::Send(id, Box::new(heartbeat)));
         }
     }
 }

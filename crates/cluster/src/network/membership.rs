@@ -344,7 +344,7 @@ impl Membership {
                 Action::Send(id, heartbeat) => {
                     let report =
                         (id.kind == ChannelKind::Control).then(|| Box::new(self.get_own_report(state).clone()));
-                    let message = ChannelMessage::Heartbeat { heartbeat: Box::new(heartbeat), report, is_tick };
+                    let message = ChannelMessage::Heartbeat { heartbeat, report, is_tick };
                     state.channels[&id].send_urgent(encode_frame(&message));
                 }
                 Action::Close(id) => {

@@ -20,7 +20,8 @@ pub struct RankTotals {
     wait_ns: u64,
     /// The part of `compute_ns` in which all ranks process the same rows. Attention and sampling are assigned by request.
     common_ns: u64,
-    weight_byte_count: usize,
+    /// The weights that the steps have read. Experts move between ranks, so their bytes are counted if there are any.
+    read_byte_count: u64,
 }
 
 impl From<&RankStatistics> for RankTotals {
@@ -30,7 +31,10 @@ impl From<&RankStatistics> for RankTotals {
             compute_ns: times.get_compute_ns(),
             wait_ns: times.wait_ns,
             common_ns: times.norm_ns + times.mlp_ns,
-            weight_byte_count: *weight_byte_count,
+            read_byte_count: match times.expert_byte_count {
+                0 => step_count.wrapping_mul(*weight_byte_count as u64),
+                byte_count => byte_count,
+            },
         }
     }
 }
@@ -74,16 +78,16 @@ impl StragglerDetector {
 
 /// Returns the rank that computed longest, if that delayed the steps and is not explained by a larger share of the work.
 fn find_slow_rank(start_totals: &[RankTotals], end_totals: &[RankTotals]) -> Option<usize> {
-    let list_ns_per_step = |select: fn(&RankTotals) -> u64| -> Vec<f64> {
+    let list_per_step = |select: fn(&RankTotals) -> u64| -> Vec<f64> {
         let divide = |(start, end): (&RankTotals, &RankTotals)| {
             select(end).saturating_sub(select(start)) as f64 / (end.step_count - start.step_count) as f64
         };
         start_totals.iter().zip(end_totals).map(divide).collect()
     };
-    let (compute_ns, wait_ns) =
-        (list_ns_per_step(|totals| totals.compute_ns), list_ns_per_step(|totals| totals.wait_ns));
-    let mut ns_per_weight_byte = list_ns_per_step(|totals| totals.common_ns);
-    ns_per_weight_byte.iter_mut().zip(end_totals).for_each(|(ns, totals)| *ns /= totals.weight_byte_count as f64);
+    let (compute_ns, wait_ns) = (list_per_step(|totals| totals.compute_ns), list_per_step(|totals| totals.wait_ns));
+    let mut ns_per_weight_byte = list_per_step(|totals| totals.common_ns);
+    let bytes_per_step = list_per_step(|totals| totals.read_byte_count);
+    ns_per_weight_byte.iter_mut().zip(bytes_per_step).for_each(|(ns, byte_count)| *ns /= byte_count.max(1.0));
 
     let rank = (0..compute_ns.len()).max_by(|&first, &second| compute_ns[first].total_cmp(&compute_ns[second]))?;
     let is_slow = |times: &[f64]| times[rank] > MIN_SLOWDOWN * compute_lower_median(times);
@@ -116,7 +120,7 @@ mod tests {
                 totals.common_ns += common_ms * 1_000_000;
                 totals.compute_ns += (common_ms + attention_ms) * 1_000_000;
                 totals.wait_ns += (network_ms + step.0 + step.1 - common_ms - attention_ms) * 1_000_000;
-                totals.weight_byte_count = weight_byte_count;
+                totals.read_byte_count += weight_byte_count as u64;
             }
             detector.record_totals(Some(totals.clone()), 2 * number * MIN_WINDOW_NS);
             // An idle second is no window.

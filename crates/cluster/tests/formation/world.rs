@@ -350,7 +350,7 @@ impl World {
                 Action::Send(id, heartbeat) => {
                     let (connection, side) = self.find_connection(rank, id);
                     if connection.is_open[1 - side] {
-                        connection.inboxes[1 - side].push_back(heartbeat);
+                        connection.inboxes[1 - side].push_back(*heartbeat);
                     }
                 }
                 Action::Close(id) => {

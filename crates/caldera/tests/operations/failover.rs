@@ -1,0 +1,128 @@
+//! Groups that serve without one machine.
+
+use caldera_cluster::GroupState;
+use rustix::process::Signal;
+
+use crate::faults::SLOW_LINKS;
+use crate::site::*;
+
+fn start_site(machine_count: usize, topology: &str, max_missing_count: usize) -> Site {
+    let site = Site::start(
+        machine_count,
+        topology,
+        &format!("{SLOW_LINKS}\nstandby_copies = true\nmax_missing_nodes = {max_missing_count}"),
+    );
+    wait_until_covered(&site);
+    site
+}
+
+fn wait_until_covered(site: &Site) {
+    wait_until(TIMEOUT, "any machine can be lost", || site.get_status(0).covered_ranks.len() == site.processes.len());
+}
+
+fn wait_until_reduced(site: &Site, absent_index: usize) {
+    let mut members = (0..site.processes.len()).filter(|&index| index != absent_index).peekable();
+    wait_until(TIMEOUT, "the other machines serve", || {
+        while members
+            .next_if(|&index| site.is_healthy(index) && site.get_status(index).state == GroupState::Reduced)
+            .is_some()
+        {}
+        members.peek().is_none()
+    });
+}
+
+fn read_text(site: &Site, index: usize, path: &str) -> String {
+    site.send_get(index, path).unwrap().text().unwrap()
+}
+
+#[test]
+fn streams_continue_without_a_killed_leader_or_a_frozen_worker_and_no_survivor_restarts() {
+    let mut site = start_site(8, "cliques", 1);
+    for (absent_index, is_killed) in [(0, true), (5, false)] {
+        let mut streams = [2, 7].map(|index| site.open_stream(index, 90 + index as u32, 150));
+        streams.iter_mut().for_each(|stream| stream.read_tokens(5).unwrap());
+        match is_killed {
+            true => drop(site.stop_node(absent_index, Signal::KILL)),
+            false => site.send_signal(absent_index, Signal::STOP),
+        }
+        wait_until_reduced(&site, absent_index);
+        let [finished_stream, mut open_stream] = streams;
+        site.finish_stream(finished_stream);
+        let text = get_text(site.run_on_machine(2, "status"), true);
+        assert!(text.starts_with("reduced: ") && text.contains(&format!("serving without ws{absent_index}")), "{text}");
+        let excluded_sample = format!("caldera_node_excluded{{node=\"ws{absent_index}\",rank=\"{absent_index}\"}} 1");
+        let metrics = read_text(&site, 2, "/metrics");
+        assert!(metrics.contains("caldera_group_serving 1") && metrics.contains(&excluded_sample), "{metrics}");
+
+        let mut later_stream = site.open_stream(3, 70, 400);
+        later_stream.read_tokens(5).unwrap();
+        open_stream.read_tokens(100).unwrap();
+        match is_killed {
+            true => site.start_node(absent_index),
+            false => site.send_signal(absent_index, Signal::CONT),
+        }
+        site.wait_until_serving();
+        site.resume_stream(absent_index, &mut later_stream);
+        site.finish_stream(open_stream);
+        site.finish_stream(later_stream);
+        wait_until_covered(&site);
+    }
+    let pids: Vec<_> = site.get_status(0).nodes.iter().map(|node| node.pid.unwrap()).collect();
+    assert_eq!(pids, (0..8).map(|index| site.get_pid(index)).collect::<Vec<_>>());
+    site.verify_outputs();
+}
+
+#[test]
+fn default_group_refuses_until_the_operator_runs_failover() {
+    let mut site = start_site(4, "mesh", 0);
+    assert!(get_text(site.run_on_machine(1, "failover --without ws0"), false).contains("stop it first"));
+    let mut stream = site.open_stream(2, 50, 300);
+    stream.read_tokens(5).unwrap();
+    site.stop_node(0, Signal::KILL);
+    std::thread::sleep(HALT_TIMEOUT);
+    assert!((1..4).all(|index| !site.is_healthy(index)));
+    assert!(get_text(site.run_on_machine(1, "failover --without ws3"), false).contains("ws0 does not answer"));
+    assert!(get_text(site.run_on_machine(1, "failover --without WS0"), true).contains("serves without ws0"));
+    site.finish_stream(stream);
+    site.verify_outputs();
+
+    site.start_node(0);
+    site.wait_until_serving();
+    site.stop_node(0, Signal::KILL);
+    std::thread::sleep(HALT_TIMEOUT);
+    assert!((1..4).all(|index| !site.is_healthy(index)), "the waiver ends with the full group");
+}
+
+#[test]
+fn deletion_and_revocation_in_a_reduced_group_reach_the_absent_machine() {
+    let mut site = start_site(3, "mesh", 1);
+    let stream = site.open_stream(1, 20, 5);
+    let request_path = format!("/v1/requests/{}", stream.id);
+    site.finish_stream(stream);
+    let [revoked_key, key] = ["alice", "bob"].map(|name| {
+        let output = site.run_on_machine(0, &format!("keys create {name} --name ws0"));
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    });
+    let get_code = |site: &Site, index: usize, key: &str| {
+        let response = site.http.get(site.get_url(index, &request_path)).bearer_auth(key).send();
+        response.map_or(0, |response| response.status().as_u16())
+    };
+    // The request is another owner's.
+    wait_until(TIMEOUT, "all machines have the keys", || (0..3).all(|index| get_code(&site, index, &key) == 404));
+    site.stop_node(0, Signal::KILL);
+    wait_until(TIMEOUT, "the others serve", || (1..3).all(|index| get_code(&site, index, &key) == 404));
+    let text = get_text(site.run_on_machine(1, "requests delete --all"), true);
+    assert!(text.contains("Deleted 1 request") && text.contains("ws0 is absent"), "{text}");
+    assert!(get_text(site.run_on_machine(0, "keys revoke bob --name ws0"), false).contains("no group has confirmed"));
+    get_text(site.run_on_machine(1, "keys revoke alice --name ws1"), true);
+
+    // Machine 2 alone carries both writes into the next group.
+    site.stop_node(1, Signal::KILL);
+    site.start_node(0);
+    wait_until(TIMEOUT, "the status asks for the operator", || {
+        get_text(site.run_on_machine(2, "status"), false).contains("run `caldera failover --without ws1`")
+    });
+    get_text(site.run_on_machine(2, "failover --without ws1"), true);
+    assert_eq!([&revoked_key, &key].map(|key| get_code(&site, 0, key)), [401, 401]);
+    assert_eq!(get_text(site.run_on_machine(0, "requests list"), true).lines().count(), 1);
+}
