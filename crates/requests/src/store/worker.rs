@@ -49,6 +49,11 @@ pub(crate) struct StoreWorker {
     has_merged_records: Option<bool>,
 }
 
+/// Checks the store in `directory`, and upgrades or rebuilds it, as a node does when it starts.
+pub fn repair_store(directory: &Path) -> StoreResult<()> {
+    StoreWorker::open(StoreFiles { directory: directory.to_owned(), min_free_byte_count: 0 }, Arc::default()).map(drop)
+}
+
 impl Drop for StoreWorker {
     fn drop(&mut self) {
         if let Some(Err(error)) = self.store.take().map(|store| store.database.close_cleanly()) {

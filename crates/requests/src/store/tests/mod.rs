@@ -2,6 +2,7 @@
 
 pub(crate) mod damage;
 mod formats;
+mod frames;
 mod images;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,47 @@
+# KV pages on disk
+
+## Problem
+
+A document of 64,000 tokens takes about 8 minutes to prefill on the 1T model, and its KV is 2 GB on each machine, which an SSD reads in a second.
+Yet every restart lost all KV, and so did the crash of one node if no other held its KV head. After SIGKILL of all nodes during `patents-16`,
+the streams waited over 5 minutes. KV is client text, so whatever reaches a disk must also leave it with its request.
+
+## Decisions
+
+None of the rejected options was built.
+
+**Each node owns its disk, and the leader mirrors it.** Nodes apply the page operations that they already get, and report each file that they
+add or remove.
+
+| Option | Why not |
+|---|---|
+| The leader decides each write and eviction, as for memory | Disks differ in size, fill up and fail alone, so the leader's catalog would need reports anyway, and a second recovery protocol |
+| No catalog: ask the nodes for each new prompt | One more step before every first token, and admission could not tell a document on disk from a cold one |
+
+A stale mirror only makes a read fail. The load then commits the pages before that one, and continues from the other copy or by prefill.
+
+**Keys come from the tokens.** Erasing a stored key in the deletion's transaction would need the keys in the request store, with a table
+of which requests share which page, and a write there for each sealed page. But the page hash already is a secret that only the saved requests
+can produce. So it is an input of the key, and the disk holds only a one-way hash of it. The deletion's transaction thereby removes the
+means to derive the key, also for a write that is still queued. A guess of the text could still be confirmed, so each file also has a random secret
+in the index, which is overwritten one step later.
+
+**One file for each head of a page, and one index.** A slab would be faster for small pages, but would need hole punching to return space, and a
+damaged file system block would be harder to isolate. Metadata in the files' headers would make a start open every file. The index has
+128-byte slots with their own checksums, and is never synced except after a deletion. After a power loss a page may therefore lack the entry of the
+request that retains it, so each page also names the request that created it; such a request contains the page, so keeping it is always right.
+
+**Loads go into the sequence's own pages.** Reader threads decrypt into buffers, and the rank's thread copies at most 64 MiB a step into the cache,
+which no other thread touches. The sequence is not ready meanwhile, as during a transfer. Pages are sealed as they arrive, so a second request that
+shares the beginning does not wait for the end.
+
+**Tokens are saved twice a second.** With the KV on disk, the wait after a crash became the up to 10 s of tokens that were generated again one
+step at a time. A log of tokens without a sync would remove that for SIGKILL, but not for a power loss or a lost leader, and would be a second file with
+client text. Unsynced commits in the store would make each power loss look like a damaged log. So the synced save became frequent, and backs off on a slow disk.
+The first factor was 20 times the last save's duration; on a busy machine one slow sync then cost over a second of tokens, so it is 5.
+
+## What went wrong
+
+- `cached_tokens` was 0 for a document from disk. The engine's tests read the last progress event, and the request's record kept the first. Only the
+  test on real processes found it.
+- To make room for a page that was itself the victim, the cache also evicted its parent. A document larger than the cache lost one page too many.
