@@ -165,29 +165,26 @@ fn verify_checksum(id: RequestId, data: &[u8]) -> Option<&[u8]> {
     (compute_checksum(id, encoding) == *checksum).then_some(encoding)
 }
 
-fn create_decode_error(id: RequestId) -> StoreError {
-    StoreError::UnsupportedValue(format!("a value of {id} in format 1 or 2"))
+/// Returns `None` for a damaged value. One with a valid checksum that does not decode is of another type, which a
+/// damaged index column or page pointer has selected.
+fn decode_value<T: DeserializeOwned>(id: RequestId, data: &[u8]) -> Option<T> {
+    postcard::from_bytes_exact(verify_checksum(id, data)?).ok()
 }
 
-fn decode_value<T: DeserializeOwned>(id: RequestId, data: &[u8]) -> StoreResult<Option<T>> {
-    verify_checksum(id, data).map(postcard::from_bytes_exact).transpose().map_err(|_| create_decode_error(id))
-}
-
-fn convert_row(id: RequestId, data: &[u8]) -> StoreResult<Option<Row>> {
+fn convert_row(id: RequestId, data: &[u8]) -> Option<StoreResult<Row>> {
     if data == &compute_checksum(id, &[])[..4] {
-        return decode_row(Frame { kind: FrameKind::Tombstone, key: &id.0, payload: &[] }).map(Some);
+        return Some(decode_row(Frame { kind: FrameKind::Tombstone, key: &id.0, payload: &[] }));
     }
-    let Some(encoding) = verify_checksum(id, data) else { return Ok(None) };
     let ((_, version, phase, cached_token_count, token_count, ended_at_ms), remainder) =
-        postcard::take_from_bytes::<([u8; 16], _, _, _, _, _)>(encoding).map_err(|_| create_decode_error(id))?;
+        postcard::take_from_bytes::<([u8; 16], _, _, _, _, _)>(verify_checksum(id, data)?).ok()?;
     // Format 2 appended these fields.
     let (release_limit, is_cancelling) = match remainder {
         [] => (0, false),
-        _ => postcard::from_bytes_exact(remainder).map_err(|_| create_decode_error(id))?,
+        _ => postcard::from_bytes_exact(remainder).ok()?,
     };
     let state = State { version, phase, cached_token_count, release_limit, is_cancelling };
     let payload = encode_named(&NamedRow { state, token_count, ended_at_ms });
-    decode_row(Frame { kind: FrameKind::Row, key: &id.0, payload: &payload }).map(Some)
+    Some(decode_row(Frame { kind: FrameKind::Row, key: &id.0, payload: &payload }))
 }
 
 /// Restores the header fields that are the same in every store, and makes SQLite take the page count from the file size.
@@ -234,11 +231,12 @@ impl LegacyReader {
         let mut content = SalvagedContent::default();
         let statement = "SELECT first_index, data FROM chunks WHERE id = ? ORDER BY first_index";
         for (first_index, data) in self.query_rows::<i64>(statement, [id.0])? {
-            if first_index < 0 {
-                let body = decode_value::<Body>(id, &data)?;
-                content.body = body.map(|body| decode_body(id, &encode_named(&body))).transpose()?;
-            } else if let Some((first_index, tokens)) = decode_value::<(u32, Vec<Token>)>(id, &data)? {
+            if let Some((first_index, tokens)) =
+                decode_value::<(u32, Vec<Token>)>(id, &data).filter(|_| first_index >= 0)
+            {
                 content.add_tokens(first_index, decode_tokens(id, &encode_named(&tokens))?);
+            } else if let Some(body) = decode_value::<Body>(id, &data) {
+                content.body = Some(decode_body(id, &encode_named(&body))?);
             }
         }
         Ok(content)
@@ -254,7 +252,7 @@ pub fn import_records(path: &Path, salvage: &mut Salvage) -> StoreResult<bool> {
         result => LegacyReader { connection: result?, is_complete },
     };
     for (id, data) in reader.query_rows("SELECT zeroblob(16), data FROM metadata", [])? {
-        if let Some(metadata) = decode_value::<Metadata>(RequestId(id), &data)? {
+        if let Some(metadata) = decode_value::<Metadata>(RequestId(id), &data) {
             salvage.add_metadata(decode_metadata(&encode_named(&metadata))?)?;
         }
     }
@@ -262,7 +260,7 @@ pub fn import_records(path: &Path, salvage: &mut Salvage) -> StoreResult<bool> {
         let statement = "SELECT id, data FROM requests WHERE id BETWEEN ? AND ?";
         for (id, data) in reader.query_rows(statement, get_bucket_bounds(bucket))? {
             let id = RequestId(id);
-            salvage.add_record(id, Vec::from_iter(convert_row(id, &data)?), reader.read_content(id)?)?;
+            salvage.add_record(id, Vec::from_iter(convert_row(id, &data).transpose()?), reader.read_content(id)?)?;
         }
     }
     let statement = "SELECT 0, CAST(quick_check AS BLOB) FROM pragma_quick_check(1)";

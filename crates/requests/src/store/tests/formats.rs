@@ -24,10 +24,11 @@ fn store_of_format_1_opens_whole_and_accepts_writes() {
 /// The first program with format 3 wrote the file. If this fails, a saved name has changed, or a new field lacks a default.
 #[test]
 fn store_of_format_3_opens_whole_and_accepts_writes() {
-    assert_store_opens_whole(include_bytes!("fixtures/format-3-phases.sqlite3"));
+    assert_store_opens_whole(FORMAT_3_STORE);
 }
 
 const FORMAT_1_STORE: &[u8] = include_bytes!("fixtures/format-1-phases.sqlite3");
+const FORMAT_3_STORE: &[u8] = include_bytes!("fixtures/format-3-phases.sqlite3");
 
 fn assert_store_opens_whole(bytes: &[u8]) {
     let (directory, new_directory) = (tempdir().unwrap(), tempdir().unwrap());
@@ -110,4 +111,21 @@ fn intact_value_with_an_unknown_field_is_refused_and_kept() {
         assert!(matches!(read_one_record(&mut worker, 1), Err(StoreError::UnsupportedValue(_))));
     }
     assert!(files.list_quarantined_databases().unwrap().is_empty());
+}
+
+/// The first page has the header and the schema.
+#[test]
+fn no_damage_keeps_a_store_of_any_format_from_opening() {
+    for seed in 0..damage::get_flip_count(200) {
+        let (mut random, directory) = (ChaCha8Rng::seed_from_u64(seed), tempdir().unwrap());
+        let mut bytes = [FORMAT_1_STORE, FORMAT_3_STORE][seed as usize % 2].to_vec();
+        for _ in 0..random.random_range(1..6) {
+            let page_offset = random.random_range(0..bytes.len() / 4096) * 4096;
+            let ranges = [0..130, 3400..4096, page_offset..page_offset + 30, page_offset + 3800..page_offset + 4096];
+            let range = ranges[random.random_range(0..4)].clone();
+            bytes[random.random_range(range)] = random.random();
+        }
+        fs::write(get_files(directory.path()).get_database_path(), bytes).unwrap();
+        worker::repair_store(directory.path()).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
 }
