@@ -73,3 +73,22 @@ with one rank per machine has nothing to choose, so this gains nothing there.
 The worst gap of `drafting` was 46-91 ms with placement and 42-76 ms without, and the p99 gap of `single` 21-29 against 18-29 ms (six runs
 each). A possible cause is that the migration thread is itself displaced between the two moves of a swap, while two spinning threads
 share a core. Keeping it on a spare core was not tried.
+
+## One rank per machine
+
+`caldera node` had no placement: it spun unpinned on all logical cores but two, beside the threads of the API, and its weights lay on whichever
+NUMA node the loading threads ran on. `up` pinned by core number, which on a machine with SMT puts two ranks on each physical core.
+
+Both now use `Placement`, which reads the topology from Linux. The test machines are virtual and report one cache, one NUMA node and no siblings, so
+the rules below are tested on a described topology, and **their effect on speed is not measured**.
+
+| Question | Choice | Reason |
+|---|---|---|
+| One thread for each physical core, or for each logical core? | Logical, as before, but physical cores fill first | One thread reaches 60-75% of the multiply-add rate, so a sibling can add up to a third in prefill. Stealing evens out the rest |
+| Which cores are left for the API? | Second siblings, from different caches | Every physical core and every cache's path to memory stays in use |
+| NUMA memory | Interleaved over the rank's nodes | Any thread steals any panel. Keeping each expert on one node would save the remote half of the reads, but needs stealing by node and a machine to measure it on |
+| A barrier for each cache | No | A fork-join takes 1.2 us on 28 threads, and so does a barrier now that waiters poll their own line ([matmul-streaming](matmul-streaming.md)) |
+| Always pin? | Not on a loopback address, under a quota, or with at most half of the physical cores | Several nodes on one machine would all choose the same cores |
+
+`loom` checks the source of the pool and the barrier for 2 threads with up to 4 preemptions, and the fork-join also for 3 threads with one. The wakeup
+now uses two fences instead of sequentially consistent accesses, which `loom` does not model.
