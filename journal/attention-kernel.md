@@ -309,5 +309,5 @@ pay on a machine whose cores run one thread each.
 
 The kernel now reaches 72-76% with several rows and in prefill, and up to 72% with one row, against a target of 80%. Without any cache miss it would
 reach 78%: the dot products take 1.09 times the roofline and the softmax 0.19. With one row it also needs 10 GB/s per thread, which is about what a
-thread of a busy machine gets, so both limits bind at once. Interleaving the softmax with the next tile's keys is the one untried idea. The same
-idea gained at most 2% in the matrix kernels ([matmul-streaming](matmul-streaming.md)).
+thread of a busy machine gets, so both limits bind at once. Interleaving the exponential with the next tile's keys is the one untried idea. The
+exponential is 6% of the time and 5 of its 13 instructions need the multiply ports, so it can gain 3% at most. The same idea gained at most 2% in the matrix kernels ([matmul-streaming](matmul-streaming.md)).

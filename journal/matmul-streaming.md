@@ -42,10 +42,22 @@ the alignment, except the pieces of 2 us. Later rows are relative to the rows ab
 | Stripes of 64 KiB instead of 32, and groups of 64 KiB instead of 16 | Down, 1 row; attention output, 1,024 rows | 0.88; 0.90 | 0.97; not run | 1.00 |
 | The 64-bit sums start at a cache line | Attention output and down, 1,024 rows | 0.85-0.89; 0.80-1.00 | | |
 | A panel's rows stay on one thread unless there are fewer panels than threads | Q, K and V, 16 rows; router, 16 rows | 0.83-0.91; 0.63-0.77 | | |
+| Prefetch into L1 instead of L2 | Experts, 1 and 16 rows; 64 rows | 0.95-0.97; 0.97-0.99 | | |
 | Barrier waiters poll a line that only the last arrival writes | One barrier | | 1.12 (0.48 us) | 0.53 (1.2 us) |
 
 With batches of 256, the last 54 of 310 experts had too few rows for the buffer of 32-bit sums, and added straight to memory. `Vec` aligns to 16
 bytes, so every vector access to the sums touched two lines, and the prefetch missed the fifth line of each panel's row.
+
+All changes together, on one Zen 5 machine, in two runs:
+
+| Rows | Gate and up | Down | Q, K and V | Attention output | Router |
+|---|---|---|---|---|---|
+| 1 | 0.80, 0.83 | 0.79, 0.82 | 0.74, 0.72 | 0.96, 0.85 | 0.66, 0.67 |
+| 16 | 0.89, 0.90 | 0.80, 0.81 | | | |
+| 64 | 0.87, 0.91 | 0.76, 0.84 | | | |
+| 1,024 | 0.99, 0.96 | 0.90, 0.92 | 1.01, 1.01 | 0.88, 0.87 | |
+
+The cost is up to 1.8 us per call (0.2 us with one row) on narrow-96's small matrices, whose layer takes over 150 us with its collectives.
 
 ## What failed
 
@@ -57,7 +69,8 @@ bytes, so every vector access to the sums touched two lines, and the prefetch mi
 | No overflow check for each contribution (assembly; an upper bound for checking a bound instead) | 0.96 |
 | Huge pages for activations and sums | No gain |
 | Stripes of 16 KiB | 1.08-1.17 against 32 KiB |
-| Sections of 8 KiB | Up to 1.10 in prefill |
+| Sections of 8 KiB | Up to 1.10 in prefill. Only for tasks of few rows: 0.93-0.99 with one row, and no gain with more |
+| Non-temporal prefetch | 0.95-1.00, like the L1 hint |
 | Chunks of 24 rows for float matrices | 1.15-1.40 for a router with 32 rows, which was then read twice |
 | The driver polls all workers' completion lines at once | 1.00 on 28 threads, 1.11 on 4. A fork-join takes 1.2 us on 28 threads, so a tree by cache domain has little to gain |
 
