@@ -207,6 +207,8 @@ fn unseeded_stream_with_logprobs_continues_across_a_leader_crash_and_replays_equ
     events.extend(stream.by_ref());
     assert_eq!(events.len(), 201);
     assert!(events[199]["choices"][0]["logprobs"].is_object());
+    let timings = events[200].as_object_mut().unwrap().remove("timings").unwrap();
+    assert!(timings["outage_ms"].as_u64() > Some(0), "{timings}");
     assert_eq!(group.resume_stream(0, &stream.request_id, 9).collect::<Vec<_>>(), events[10..]);
 }
 

@@ -20,7 +20,9 @@ impl TokenSet {
     pub(crate) fn update_values(&self, values: &mut [f32], is_member: bool, update: impl Fn(f32) -> f32) {
         for (values, &byte) in values.chunks_mut(8).zip(self.0.iter().chain(std::iter::repeat(&0))) {
             let selected_bits = if is_member { byte } else { !byte };
-            if selected_bits != 0 {
+            if selected_bits == u8::MAX {
+                values.iter_mut().for_each(|value| *value = update(*value));
+            } else if selected_bits != 0 {
                 for (bit_index, value) in values.iter_mut().enumerate() {
                     *value = if selected_bits >> bit_index & 1 == 1 { update(*value) } else { *value };
                 }

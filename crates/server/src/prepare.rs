@@ -12,7 +12,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::error::ApiError;
 use crate::next_turn::Conversation;
 use crate::overflow::refuse_certain_overflow;
-use crate::parse::{Chat, CompletionRequest, Endpoint, Prompt};
+use crate::parse::{CompletionRequest, Endpoint, Prompt};
 use crate::presentation::{ChoicePosition, Echo, Presentation};
 use crate::submit::FIRST_CHOICE_LABEL;
 use crate::{KeyLimits, Services};
@@ -95,14 +95,7 @@ impl CompletionRequest {
         text_model: &TextModel,
         grammars: &GrammarCompiler,
     ) -> Result<EncodedPrompt, ApiError> {
-        let forbids_calls = self.rules.tool_choice == ToolChoice::None;
-        // The tools stay in the prompt, so that its cached prefix stays valid, unless the template has none.
-        let (token_ids, mut output_options) = match (encode_prompt(text_model, prompt), prompt) {
-            (Err(error), Prompt::Chat(chat)) if forbids_calls && error.get_parameter() == "tools" => {
-                encode_prompt(text_model, &Prompt::Chat(Chat { tools: Vec::new(), ..chat.clone() }))
-            }
-            (result, _) => result,
-        }?;
+        let (token_ids, mut output_options) = encode_prompt(text_model, prompt)?;
         let tools = match prompt {
             Prompt::Chat(chat) if chat.continues_final_message && self.rules.json_schema.is_some() => {
                 let remedy = "a schema applies to a whole reply, so omit it when a final message is continued";
@@ -121,7 +114,7 @@ impl CompletionRequest {
                 };
                 ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
             })?;
-        if let Some(chat) = output_options.chat.as_mut().filter(|_| forbids_calls) {
+        if let Some(chat) = output_options.chat.as_mut().filter(|_| self.rules.tool_choice == ToolChoice::None) {
             chat.tool_call_format = None;
         }
         output_options.stop_strings = self.stop_strings.clone();
@@ -246,13 +239,19 @@ pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32
             (text_model.encode_prompt(text, *adds_special_tokens)?, OutputOptions::default())
         }
         Prompt::Chat(chat) => {
-            let ChatPrompt { token_ids, output_options } = text_model.encode_chat(&ChatInput {
+            let input = ChatInput {
                 messages: &chat.messages,
                 tools: &chat.tools,
                 template_arguments: Some(&chat.template_variables),
                 adds_special_tokens: chat.adds_special_tokens,
                 continues_final_message: chat.continues_final_message,
-            })?;
+            };
+            let ChatPrompt { token_ids, output_options } = match text_model.encode_chat(&input) {
+                Err(error) if chat.has_optional_tools && error.get_parameter() == "tools" => {
+                    text_model.encode_chat(&ChatInput { tools: &[], ..input })
+                }
+                result => result,
+            }?;
             let starts_in_reasoning = output_options.chat.as_ref().is_some_and(|chat| chat.starts_in_reasoning);
             if let Some(parameter) = chat.thinking_off_parameter.filter(|_| starts_in_reasoning) {
                 let problem = "cannot turn reasoning off, because the model's chat template always starts it";

@@ -16,7 +16,7 @@ mod unsupported;
 
 use std::collections::BTreeMap;
 
-use caldera_grammar::OutputRules;
+use caldera_grammar::{OutputRules, ToolChoice};
 use caldera_sampling::SamplingParameters;
 use caldera_text::SamplingDefaults;
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,8 @@ pub enum Prompt {
 pub struct Chat {
     pub messages: Vec<Value>,
     pub tools: Vec<Value>,
+    /// `tool_choice` is `none`. The tools stay in the prompt, so that its cached prefix stays valid, unless the template has none.
+    pub has_optional_tools: bool,
     pub template_variables: Map<String, Value>,
     pub adds_special_tokens: Option<bool>,
     /// The parameter that turns reasoning off, if one does.
@@ -152,6 +154,9 @@ pub fn parse_request(
         Endpoint::Responses => responses::parse_response_request(&body, &mut request),
         Endpoint::Messages => anthropic::parse_message_request(&body, &mut request),
     }?;
+    if let [Prompt::Chat(chat)] = &mut request.prompts[..] {
+        chat.has_optional_tools = request.rules.tool_choice == ToolChoice::None;
+    }
     Ok(request)
 }
 
@@ -179,7 +184,10 @@ fn hash_cache_partition(endpoint: Endpoint, body: &Fields) -> Result<Option<[u8;
 pub fn extract_prompt(body: &[u8]) -> Result<Prompt, ApiError> {
     let body = Fields::parse_body(body)?;
     if body.get_raw("prompt")?.is_none() {
-        return openai::parse_chat(&body).map(Prompt::Chat);
+        let mut rules = OutputRules::default();
+        openai::parse_tool_rules(&body, false, &mut rules)?;
+        let has_optional_tools = rules.tool_choice == ToolChoice::None;
+        return Ok(Prompt::Chat(Chat { has_optional_tools, ..openai::parse_chat(&body)? }));
     }
     let [prompt] = openai::parse_prompts(&body)?.try_into().map_err(|_| body.create_error("prompt", "one prompt"))?;
     Ok(prompt)
