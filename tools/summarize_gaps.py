@@ -52,9 +52,8 @@ def main() -> int:
             )
         if end > start:
             gap_start, gap_end = find_longest_gap(streams, start, end)
-            print(
-                f"{start - first_time:7.1f} s  no token for {end - start:.2f} s; longest gap {gap_end - gap_start:.2f} s"
-            )
+            lengths = f"no token for {end - start:.2f} s; longest gap {gap_end - gap_start:.2f} s"
+            print(f"{start - first_time:7.1f} s  {lengths}")
         serving_since = end
     errors = [record["error"] for record in records if record["error"]]
     is_equal = True
