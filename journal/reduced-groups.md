@@ -1,0 +1,86 @@
+# Groups without one node
+
+## Problem
+
+In 0.4.0 an epoch needed every node, and the first node always led. A destroyed machine stopped the service until the operator rewrote the
+cluster file and restarted the other seven, which discarded all KV: a predicted 2.2 hours of prefill at the peak. This entry is about who may
+form a group, and what happens to saved requests. [standby-copies.md](standby-copies.md) is about who computes the absent node's part.
+
+## Who may form a group
+
+| Option | Outcome |
+|---|---|
+| Raft for the request store | Not built. Computation needs at least seven of eight nodes anyway, so majority writes buy no availability, and a node with an old or empty disk breaks Raft's assumptions |
+| A majority, and a wait until the old leader's lease has expired | Model-checked, then dropped. The wait adds 1.4 s to each failover, needs a clock that counts suspension, and still lets a leased node answer 404 for a retry that the others have acknowledged |
+| At most one node missing, two members caught up, and a read barrier | Chosen. It needs no timing assumption for safety |
+
+"Caught up" is a property of the process, not of the disk, because a restarted process cannot tell its disk from an old copy. The price is that
+after a power failure seven nodes wait for the eighth, or for `caldera failover`.
+
+`max_missing_nodes` is 0 by default, because the fourth promise as first stated is refusal until the group is full. With 1, a confirmed request is
+on seven disks instead of eight, and a deletion does not reach the absent disk at once.
+
+The rules were first checked in abstract models of about 60 million states in all. Those found eleven traces against an earlier design. A, B and C are nodes:
+
+| | Trace | Rule |
+|---|---|---|
+| 1-3 | A replaced machine wakes; a group forms on old disks; one node dies and another restarts | None. They are the three documented limits |
+| 4 | Only A learns that the epoch serves, and dies. No group forms | A node is caught up when the merge is synced, not when it serves |
+| 5 | `failover` is followed by a failed formation, and the waiver is spent | The waiver lasts until a restart, a store loss or a full group |
+| 6 | With the link A-B cut, `ACD` and `BCD` abort each other for ever | Equal lists; leave a healthy epoch only for a larger one |
+| 7 | `AB` acknowledges a retry, and C, still leased, answers 404 | The read barrier |
+| 8 | Only A saves a cancellation. `BC` delivers a token, and A returns and cuts it | The higher version wins; cancellation is joined by OR; a record is confirmed in the current epoch before it is shown |
+| 9 | Only A saves an expiry. `BC` resumes the request, and A returns: 404 | Expiry takes two writes |
+| 10 | A submission reaches only A, and its retry only B. Both are acknowledged in turn | A retry saves its epoch counter |
+| 11 | Only A saves a submission. `BC` deletes by owner, and A revives it | Deletion markers |
+
+## What each rule is for, in the real code
+
+Each rule was removed in turn from the production code, and the tests were run (5,000 seeds of the request simulation).
+
+| Rule removed | Found by |
+|---|---|
+| Caught up (nodes always claim it) | The model of fault histories, in 3 faults; the formation simulation, at seed 51; the request simulation. All three stay as tests |
+| Caught up at the sync (4), lasting waiver (5) | Their scripted histories |
+| Leave only for a valid full list (6) | The formation simulation, at seed 75 |
+| The leader needs equal lists (6) | **Nothing.** A follower echoes only its preferred leader's nonce, which already implies the same leader |
+| An epoch is obsolete if a member is in another one with the same nonce | **Nothing.** It stays as a second check |
+| Barrier (7); version order, OR, confirmation (8); two writes (9); retry counter (10); markers, their ancestry, held end (11) | Their scripted traces, each. **The random schedules found none of these** |
+| A record with its last token completes | Its trace, and the random schedules at seed 993 |
+
+So random schedules are poor at faults that need three particular epochs in a row. They did allow a stricter checker: its two exemptions for old
+disks, a cut cancellation and a second request for one key, are gone, and 20,000 seeds pass.
+
+Announcements now carry connectivity, and the model of every event order for three nodes, which had 3.6 million states, no longer finished in 40 s. It now
+bounds the reorderings. At six it found that a node declined a valid proposal because a third node's outdated announcement had changed its preference,
+so that one restart cost three attempts. A node now accepts any proposal that has its nonce, if it is connected to the members.
+
+## Deletion markers
+
+| Option | Outcome |
+|---|---|
+| Discard every submission that a later epoch lacked | It needs no hashes, but cannot tell an unconfirmed request from a confirmed one that the others lost with their disks |
+| Erase matching requests of lower epoch counters | Counters start again after a loss of all disks, and an old deletion then erases new requests |
+| A list of earlier epoch IDs in each deletion | It grows, or else has a limit that a flapping node passes |
+| One marker for each epoch with its parents, and one for each deletion with its epoch | Chosen. Markers are rows without content, so merges, images and salvage carry them unchanged |
+
+Checking all records against all deletions at each formation would cost time in proportion to the store. Instead, a new request's end is not written until its
+submission is confirmed. An unconfirmed request is then always running, and only running requests are checked.
+
+## API keys
+
+Key lists were exchanged beside the epochs, and a node refused calls until it had every peer's list, which an absent node would block for ever. Moving keys into the request
+store would have broken `keys create` on a stopped node. Instead the members wait at formation until their lists have one digest.
+
+## Returning
+
+A replaced machine has an empty store, and a merge by image took 0.4 s for 72 MB, during which nobody is served. So an excluded node first copies records from a
+member on a connection of its own, and is readmitted only after a copy has succeeded. That also keeps a node with a failed disk out, without another rule.
+
+## Naming the culprit
+
+In 11 of 40 kills, 0.4.0 blamed a healthy node: that node had seen the death first and closed its data connections, and the first observation was logged. Causes now have an
+order of specificity, members exchange them, and the log line waits for one tick.
+
+Two overlapping pauses of 600 ms ended an epoch, because the second node counted its own pause as the first one's silence. Up to 800 ms of a node's own pause is now
+subtracted. The lease still counts real time.
