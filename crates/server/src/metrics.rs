@@ -236,6 +236,16 @@ impl SnapshotRegistry {
         self.add_gauge("kv_usage_ratio", "Fraction of the KV pages that running requests have reserved", usage_ratio);
         self.add_gauge("kv_pages", "KV pages, as the minimum over all ranks", scheduler.kv_page_count as f64);
         self.add_gauge("kv_reserved_pages", "KV pages of running requests", scheduler.reserved_page_count as f64);
+        self.add_counter(
+            "step_exclusions",
+            "Times that the steps began to do without a stalling member",
+            scheduler.exclusion_total,
+        );
+        self.add_counter(
+            "abandoned_steps",
+            "Steps that were planned again without a silent member",
+            scheduler.abandoned_step_total,
+        );
         self.add_gauge(
             "kv_incomplete_pages",
             "Pages that a member lacks, until they are copied to it",

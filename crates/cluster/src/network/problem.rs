@@ -7,6 +7,8 @@ use crate::config::ClusterConfig;
 use crate::formation::{ChannelId, ChannelKind, EndCause, EndReason, Obstacle};
 use crate::status::{LinkState, LinkStatus, NodeState, NodeStatus};
 
+const MAX_NAMED_CABLE_COUNT: usize = 4;
+
 impl Membership {
     /// Returns what keeps this node from serving, most fundamental cause first.
     pub(super) fn describe_problem(&self, state: &State) -> String {
@@ -121,7 +123,10 @@ pub fn describe_slow_links(links: &[LinkStatus]) -> Option<String> {
         return Some(format!("slow network: {name}, on {} cables", slow_links.len()));
     }
     let names: Vec<_> = slow_links.iter().map(|link| link.nodes.join(" to ")).collect();
-    Some(format!("slow cable: {}", names.join(", ")))
+    Some(match names.len() > MAX_NAMED_CABLE_COUNT {
+        true => format!("slow network: {} of {} cables", names.len(), links.len()),
+        false => format!("slow cable: {}", names.join(", ")),
+    })
 }
 
 fn describe_node(config: &ClusterConfig, rank: usize) -> String {

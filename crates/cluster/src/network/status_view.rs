@@ -27,6 +27,7 @@ impl Membership {
         let is_absent = |node: &&NodeStatus| matches!(node.state, NodeState::Missing | NodeState::Refused);
         let leader_statistics = leader_rank.and_then(|rank| state.reports[rank].as_ref()?.statistics.as_ref());
         let links = self.list_link_statuses(&state);
+        let scheduler = leader_statistics.and_then(|statistics| statistics.scheduler.clone());
         let can_be_lost =
             |&rank: &usize| matches!(state.formation.check_group_without(rank), Ok(()) | Err(Obstacle::NotPermitted));
         ClusterStatus {
@@ -34,6 +35,10 @@ impl Membership {
             problem: (group_state == GroupState::Forming).then(|| self.describe_problem(&state)),
             warning: excluded_rank
                 .map(|rank| self.describe_exclusion(&state, rank))
+                .or_else(|| {
+                    let name = &nodes.get(scheduler.as_ref()?.excluded_node?)?.name;
+                    Some(format!("{name} stalls, so the steps do without it for now; it still saves requests"))
+                })
                 .or_else(|| describe_slow_links(&links)),
             reporting_node: self.credentials.name.clone(),
             model: self.model_name.clone(),
@@ -56,7 +61,7 @@ impl Membership {
             straggler_rank: (state.straggler_detector.get_straggler_rank())
                 .and_then(|index| state.formation.get_members().iter().nth(index)),
             links,
-            scheduler: leader_statistics.and_then(|statistics| statistics.scheduler.clone()),
+            scheduler,
             nodes,
         }
     }
