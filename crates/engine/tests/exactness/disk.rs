@@ -11,13 +11,18 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use crate::group::{Client, Group, Stream, assert_expected_tokens, list_page_files};
 use crate::model::{MODEL_NAMES, TestModel, create_generation};
 
-/// Of the tiny models.
+/// Of the model `tiny`.
 const KV_HEAD_COUNT: usize = 4;
 const DOCUMENT_PAGE_COUNT: usize = 5;
 const DOCUMENT_TOKEN_COUNT: u32 = (DOCUMENT_PAGE_COUNT * PAGE_TOKEN_COUNT) as u32;
 
 /// Each page has two files for each KV head.
 const DOCUMENT_FILE_COUNT: usize = 2 * KV_HEAD_COUNT * DOCUMENT_PAGE_COUNT;
+
+/// A KV head with more than two holders has a file on each.
+fn count_document_files(model: &TestModel, rank_count: usize) -> usize {
+    DOCUMENT_PAGE_COUNT * rank_count.max(2 * model.checkpoint.get_config().kv_head_count)
+}
 
 fn load_group(model: &TestModel, rank_count: usize, page_count: usize) -> Group {
     Group::load_edited(model, Topology::mesh(rank_count).unwrap(), page_count, |group| group.disk_byte_count = 1 << 30)
@@ -54,7 +59,7 @@ fn create_saved_document(model: &TestModel, rank_count: usize) -> Group {
     let directories = group.list_directories();
     group.run_epoch(|client| {
         assert_eq!(ask_question(model, client, 1, 1), 0);
-        wait_for_file_count(&directories, |count| count == DOCUMENT_FILE_COUNT);
+        wait_for_file_count(&directories, |count| count == count_document_files(model, rank_count));
     });
     group.restart_all_ranks(model, Topology::mesh(rank_count).unwrap());
     group
@@ -63,14 +68,14 @@ fn create_saved_document(model: &TestModel, rank_count: usize) -> Group {
 /// With 4 ranks a KV head has one holder in memory, so its second file is a backup.
 #[test]
 fn document_survives_a_restart_with_any_one_disk_lost_and_regains_its_second_copy() {
-    for (model, rank_count) in MODEL_NAMES.map(TestModel::generate).iter().zip([4, 8]) {
+    for (model, rank_count) in MODEL_NAMES.map(TestModel::generate).iter().zip([4, 8, 3, 4]) {
         let mut group = create_saved_document(model, rank_count);
         let directories = group.list_directories();
         for rank in 0..rank_count {
             group.replace_rank(model, rank);
             group.run_epoch(|client| {
                 assert_eq!(ask_question(model, client, 1, 2 + rank as u64), DOCUMENT_TOKEN_COUNT, "rank {rank}");
-                wait_for_file_count(&directories, |count| count == DOCUMENT_FILE_COUNT);
+                wait_for_file_count(&directories, |count| count == count_document_files(model, rank_count));
             });
             group.restart_all_ranks(model, Topology::mesh(rank_count).unwrap());
         }

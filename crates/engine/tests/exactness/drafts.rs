@@ -49,3 +49,12 @@ fn wrong_drafts_of_a_model_and_of_an_mtp_layer_change_no_greedy_seeded_or_penali
         );
     }
 }
+
+#[test]
+fn mtp_layers_with_sparse_and_windowed_attention_change_no_output() {
+    for model in ["tiny-sparse", "tiny-windowed"].map(TestModel::generate_with_prediction_layer) {
+        let generations = (0..4).map(|id| create_generation(id, 1 + 60 * id as usize, 90)).collect();
+        let statistics = run_across_crash(&model, &model, generations);
+        assert!(statistics.draft_ns_total > 0 && statistics.drafted_token_total > 0, "{statistics:?}");
+    }
+}

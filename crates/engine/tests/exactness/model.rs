@@ -28,6 +28,13 @@ impl TestModel {
         Self::open(generate_file(preset_name))
     }
 
+    pub fn generate_with_prediction_layer(preset_name: &str) -> Self {
+        let shape = GeneratedShape { has_prediction_layer: true, ..GeneratedShape::from_name(preset_name).unwrap() };
+        let file = NamedTempFile::new().unwrap();
+        generate_model(&file, &shape, 1).unwrap();
+        Self::open(file)
+    }
+
     /// `edit_rows` receives the stored bytes of each row of `tensor_name`.
     pub fn generate_edited(preset_name: &str, tensor_name: &str, edit_rows: impl FnOnce(&mut [&mut [u8]])) -> Self {
         Self::edit_tensor(generate_file(preset_name), tensor_name, edit_rows)
