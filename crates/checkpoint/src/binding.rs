@@ -19,6 +19,8 @@ pub(crate) struct TensorNames {
     pub qkv: [&'static str; 3],
     /// The rows of all three in one tensor.
     pub fused_qkv: Option<&'static str>,
+    /// That tensor has one chunk for each KV head of the layers without a window, with query, key and value rows.
+    pub has_chunked_qkv: bool,
     pub query_key_norm: [&'static str; 2],
     /// Alternatives, with their suffixes.
     pub sinks: &'static [&'static str],
@@ -261,9 +263,14 @@ impl LayerBinder<'_> {
     fn take_qkv(&mut self, names: &TensorNames, sizes: [usize; 3]) -> Result<(Tensor, [Tensor; 2])> {
         let hidden_size = self.config.hidden_size;
         if let Some(name) = names.fused_qkv.filter(|name| self.has_weight(name)) {
-            let fused = self.take_weight(name, &[sizes.iter().sum(), hidden_size])?;
-            let select_part =
-                |index: usize| fused.select_rows(sizes[..index].iter().sum()..sizes[..=index].iter().sum());
+            let (row_count, name) = (sizes.iter().sum(), format!("{}{name}.weight", self.prefix));
+            let chunk_count = if names.has_chunked_qkv { self.config.kv_head_count } else { 1 };
+            let fused = self.table.take_chunked(&name, &[row_count, hidden_size], chunk_count)?;
+            let select_part = |index: usize| {
+                let starts = (0..chunk_count).map(|chunk| chunk * row_count + sizes[..index].iter().sum::<usize>());
+                let runs = starts.map(|start| start / chunk_count..(start + sizes[index]) / chunk_count);
+                Tensor::concatenate(runs.map(|rows| fused.select_rows(rows)).collect())
+            };
             return Ok((select_part(0), [select_part(1), select_part(2)]));
         }
         let mut take_part = |index: usize| self.take_weight(names.qkv[index], &[sizes[index], hidden_size]);

@@ -1,13 +1,16 @@
-//! FP8 (E4M3) weights, with one scale for each rectangular block of a matrix.
+//! The quantized formats of safetensors files, in which a second tensor holds the scales: FP8 (E4M3) and MXFP4.
 
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use crate::error::Result;
+use crate::file::SourceFile;
 use crate::tensor::Tensor;
 
+const MXFP4_BLOCK_BYTE_COUNT: usize = 16;
+
 /// The value of each byte: a sign, 4 bits of exponent with a bias of 7, and 3 bits of mantissa. There is no infinity.
-static VALUES: LazyLock<[f32; 256]> = LazyLock::new(|| {
+static FP8_VALUES: LazyLock<[f32; 256]> = LazyLock::new(|| {
     std::array::from_fn(|byte| {
         let magnitude = match (byte >> 3 & 15, byte & 7) {
             (15, 7) => f32::NAN,
@@ -19,31 +22,79 @@ static VALUES: LazyLock<[f32; 256]> = LazyLock::new(|| {
 });
 
 #[derive(Debug)]
-pub(crate) struct BlockScales {
-    /// One value for each block.
+pub(crate) enum SeparateScales {
+    Fp8(Fp8Scales),
+    Mxfp4(Mxfp4Scales),
+}
+
+#[derive(Debug)]
+pub(crate) struct Fp8Scales {
+    /// One value for each rectangular block.
     pub scales: Tensor,
-    /// The rows and columns of a block. The last blocks of a matrix may be smaller.
+    /// The rows and columns of a block. The last blocks of a chunk may be smaller.
     pub block_shape: [usize; 2],
+    /// Each chunk of this many rows was quantized by itself.
+    pub chunk_row_count: usize,
     /// The file offset of the matrix's first row, and the length of a row.
     pub matrix_offset: u64,
     pub column_count: usize,
 }
 
-impl BlockScales {
+impl Fp8Scales {
     /// Replaces `values` with `columns` of each of the `rows` that start at file offset `offset`.
     pub fn decode_rows(&self, rows: &[u8], offset: u64, columns: Range<usize>, values: &mut Vec<f32>) -> Result<()> {
         let [block_height, block_width] = self.block_shape;
         let first_row = (offset - self.matrix_offset) as usize / self.column_count;
-        let scale_rows = first_row / block_height..(first_row + rows.len() / self.column_count).div_ceil(block_height);
-        let (scales, table) = (self.scales.select_rows(scale_rows.clone()).read_values()?, &*VALUES);
+        let get_scale_row = |row: usize| {
+            let (chunk, chunk_row) = (row / self.chunk_row_count, row % self.chunk_row_count);
+            chunk * self.chunk_row_count.div_ceil(block_height) + chunk_row / block_height
+        };
+        let last_row = (first_row..first_row + rows.len() / self.column_count).next_back();
+        let scale_rows = last_row.map_or(0..0, |row| get_scale_row(first_row)..get_scale_row(row) + 1);
+        let (scales, table) = (self.scales.select_rows(scale_rows.clone()).read_values()?, &*FP8_VALUES);
         values.clear();
         for (row_index, row) in (first_row..).zip(rows.chunks_exact(self.column_count)) {
-            let row_scales = &scales[(row_index / block_height - scale_rows.start) * self.scales.column_count..];
+            let row_scales = &scales[(get_scale_row(row_index) - scale_rows.start) * self.scales.column_count..];
             for block in columns.start / block_width..columns.end.div_ceil(block_width) {
                 let bytes = &row[columns.start.max(block * block_width)..columns.end.min((block + 1) * block_width)];
                 values.extend(bytes.iter().map(|&byte| table[usize::from(byte)] * row_scales[block]));
             }
         }
+        Ok(())
+    }
+}
+
+/// One exponent byte for each 32 weights. A byte of the matrix has two adjacent weights, the first in its low nibble.
+#[derive(Debug)]
+pub(crate) struct Mxfp4Scales {
+    pub file: Arc<SourceFile>,
+    pub offset: u64,
+    /// The offset of the matrix's first row in its own file.
+    pub matrix_offset: u64,
+}
+
+impl Mxfp4Scales {
+    /// Returns the file range of the scales of the `byte_count` bytes of weights at `offset`.
+    pub fn locate_scales(&self, offset: u64, byte_count: usize) -> (u64, usize) {
+        (
+            self.offset + (offset - self.matrix_offset) / MXFP4_BLOCK_BYTE_COUNT as u64,
+            byte_count / MXFP4_BLOCK_BYTE_COUNT,
+        )
+    }
+
+    /// Converts `rows`, which were read at `offset`, to the blocks of GGUF.
+    pub fn convert_rows(&self, rows: &mut Vec<u8>, offset: u64) -> Result<()> {
+        let (mut scales, (scale_offset, block_count)) = (Vec::new(), self.locate_scales(offset, rows.len()));
+        self.file.read_range(scale_offset, block_count, &mut scales)?;
+        let mut blocks = Vec::with_capacity(rows.len() + block_count);
+        for (pairs, scale) in rows.as_chunks::<MXFP4_BLOCK_BYTE_COUNT>().0.iter().zip(scales) {
+            let (first_half, second_half) = pairs.split_at(MXFP4_BLOCK_BYTE_COUNT / 2);
+            blocks.push(scale);
+            for (first, second) in first_half.iter().zip(second_half) {
+                blocks.extend([first & 0x0f | second << 4, first >> 4 | second & 0xf0]);
+            }
+        }
+        *rows = blocks;
         Ok(())
     }
 }

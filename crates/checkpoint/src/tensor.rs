@@ -8,16 +8,23 @@ use caldera_kernels::{WeightType, dequantize_row, is_finite_row};
 
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
-use crate::fp8::BlockScales;
 use crate::quantize::quantize_row;
+use crate::separate_scales::{Fp8Scales, Mxfp4Scales, SeparateScales};
+
+/// The safetensors types with one byte for each element. They need a second tensor with their scales.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ByteType {
+    Fp8,
+    Unsigned,
+}
 
 /// One entry of a file's tensor directory.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TensorEntry {
     pub name: String,
     pub stored_type: WeightType,
-    /// The file has one FP8 byte for each weight, and another tensor has the scales. `stored_type` is then F32.
-    pub is_fp8: bool,
+    /// If it is present, `stored_type` is F32.
+    pub byte_type: Option<ByteType>,
     /// Outermost dimension first, as in PyTorch.
     pub shape: Vec<usize>,
     /// From the start of the file.
@@ -36,7 +43,7 @@ impl TensorEntry {
         );
         let weight_count = shape.iter().try_fold(1usize, |product, &size| product.checked_mul(size));
         match weight_count {
-            Some(weight_count @ 1..0x1_0000_0000_0000) if self.is_fp8 => Ok(weight_count as u64),
+            Some(weight_count @ 1..0x1_0000_0000_0000) if self.byte_type.is_some() => Ok(weight_count as u64),
             Some(weight_count @ 1..0x1_0000_0000_0000) => Ok(self.stored_type.get_row_byte_count(weight_count) as u64),
             _ => Err(refusal!("tensor {name:?} has invalid shape {shape:?}")),
         }
@@ -70,11 +77,12 @@ pub(crate) struct TensorTable {
     entries: BTreeMap<String, (TensorEntry, Arc<SourceFile>)>,
     /// The rows and columns that share a scale in FP8 tensors.
     pub fp8_block_shape: Option<[usize; 2]>,
+    /// Whether tensors of unsigned bytes are MXFP4.
+    pub has_mxfp4: bool,
 }
 
-fn get_scale_name(name: &str) -> String {
-    format!("{name}_scale_inv")
-}
+const FP8_SCALE_SUFFIX: &str = "_scale_inv";
+const MXFP4_SCALE_SUFFIX: &str = "_scale";
 
 impl TensorTable {
     pub fn insert(&mut self, entry: TensorEntry, file: &Arc<SourceFile>) -> Result<()> {
@@ -95,47 +103,81 @@ impl TensorTable {
 
     /// Removes tensor `name`, which must have `shape`, and returns it with all outer dimensions flattened into rows.
     pub fn take(&mut self, name: &str, shape: &[usize]) -> Result<Tensor> {
-        let (entry, file) = self.entries.remove(name).ok_or_else(|| refusal!("tensor {name:?} is missing"))?;
-        ensure!(entry.shape == shape, "tensor {name:?} has shape {:?}, expected {shape:?}", entry.shape);
+        self.take_chunked(name, shape, 1)
+    }
+
+    /// Like `take`. If `chunk_count` exceeds 1, the matrix must be FP8, with separate blocks for that many equal chunks.
+    pub fn take_chunked(&mut self, name: &str, shape: &[usize], chunk_count: usize) -> Result<Tensor> {
         let (&column_count, outer_shape) = shape.split_last().expect("every role has at least one dimension");
+        let byte_type = self.entries.get(name).and_then(|(entry, _)| entry.byte_type);
+        let is_mxfp4 = byte_type == Some(ByteType::Unsigned);
+        let (entry, file) = self.remove_entry(name, &[outer_shape, &[column_count >> u32::from(is_mxfp4)]].concat())?;
+        ensure!(
+            chunk_count == 1 || byte_type == Some(ByteType::Fp8),
+            "tensor {name:?} must be FP8 as published, because the order of its rows is otherwise unknown"
+        );
+        let stored_type = if is_mxfp4 { WeightType::MXFP4 } else { entry.stored_type };
         let mut tensor = Tensor {
-            weight_type: entry.stored_type,
+            weight_type: stored_type,
             row_count: outer_shape.iter().product(),
             column_count,
-            stored_type: entry.stored_type,
+            stored_type,
             offset: entry.offset,
             transposition: None,
-            block_scales: None,
+            scales: None,
+            parts: Vec::new(),
             name: entry.name.into(),
             file,
         };
-        if entry.is_fp8 {
-            tensor.block_scales = Some(Arc::new(self.take_block_scales(&tensor, shape)?));
-            tensor.set_quantization(WeightType::Q8_0);
-        }
+        let Some(byte_type) = byte_type else { return Ok(tensor) };
+        tensor.scales = Some(Arc::new(match byte_type {
+            ByteType::Fp8 => SeparateScales::Fp8(self.take_fp8_scales(&tensor, outer_shape, chunk_count)?),
+            ByteType::Unsigned => SeparateScales::Mxfp4(self.take_mxfp4_scales(&tensor, outer_shape)?),
+        }));
+        tensor.set_quantization(WeightType::Q8_0);
         Ok(tensor)
     }
 
-    fn take_block_scales(&mut self, tensor: &Tensor, shape: &[usize]) -> Result<BlockScales> {
-        let name = &tensor.name;
-        let block_shape @ [block_height, block_width] = self
+    fn remove_entry(&mut self, name: &str, shape: &[usize]) -> Result<(TensorEntry, Arc<SourceFile>)> {
+        let (entry, file) = self.entries.remove(name).ok_or_else(|| refusal!("tensor {name:?} is missing"))?;
+        ensure!(entry.shape == shape, "tensor {name:?} has shape {:?}, expected {shape:?}", entry.shape);
+        Ok((entry, file))
+    }
+
+    fn take_fp8_scales(&mut self, tensor: &Tensor, outer_shape: &[usize], chunk_count: usize) -> Result<Fp8Scales> {
+        let Tensor { name, offset: matrix_offset, column_count, .. } = tensor;
+        let block_shape = self
             .fp8_block_shape
             .ok_or_else(|| refusal!("tensor {name:?} is FP8, but config.json has no quantization_config"))?;
-        let scale_shape = match *shape {
-            [rows, columns] => vec![rows.div_ceil(block_height), columns.div_ceil(block_width)],
-            [count, rows, columns] if rows.is_multiple_of(block_height) => {
-                vec![count, rows / block_height, columns.div_ceil(block_width)]
-            }
-            _ => return Err(refusal!("FP8 tensor {name:?} of shape {shape:?} has no blocks of {block_shape:?}")),
-        };
-        let scales = self.take(&get_scale_name(name), &scale_shape)?;
-        ensure!(scales.block_scales.is_none(), "the scales of tensor {name:?} must be F32, F16 or BF16");
-        Ok(BlockScales { scales, block_shape, matrix_offset: tensor.offset, column_count: tensor.column_count })
+        let (row_count, stack_shape) = outer_shape.split_last().ok_or_else(|| refusal!("vector {name:?} is FP8"))?;
+        let chunk_row_count = row_count / chunk_count;
+        let grid = [chunk_count * chunk_row_count.div_ceil(block_shape[0]), column_count.div_ceil(block_shape[1])];
+        let scales = self.take(&format!("{name}{FP8_SCALE_SUFFIX}"), &[stack_shape, &grid].concat())?;
+        ensure!(scales.scales.is_none(), "the scales of tensor {name:?} must be F32, F16 or BF16");
+        Ok(Fp8Scales {
+            scales,
+            block_shape,
+            chunk_row_count,
+            matrix_offset: *matrix_offset,
+            column_count: *column_count,
+        })
+    }
+
+    fn take_mxfp4_scales(&mut self, tensor: &Tensor, outer_shape: &[usize]) -> Result<Mxfp4Scales> {
+        let (name, block_width) = (&tensor.name, WeightType::MXFP4.get_block_width());
+        ensure!(
+            self.has_mxfp4 && tensor.column_count.is_multiple_of(block_width),
+            "tensor {name:?} has type U8, which is supported only for rows of MXFP4 blocks with store_dtype = \"mxfp4\""
+        );
+        let shape = [outer_shape, &[tensor.column_count / block_width]].concat();
+        let (entry, file) = self.remove_entry(&format!("{name}{MXFP4_SCALE_SUFFIX}"), &shape)?;
+        ensure!(entry.byte_type == Some(ByteType::Unsigned), "the scales of tensor {name:?} must be U8");
+        Ok(Mxfp4Scales { file, offset: entry.offset, matrix_offset: tensor.offset })
     }
 
     pub fn discard(&mut self, name: &str) {
         self.entries.remove(name);
-        self.entries.remove(&get_scale_name(name));
+        self.entries.remove(&format!("{name}{FP8_SCALE_SUFFIX}"));
     }
 
     pub fn list_names(&self) -> impl Iterator<Item = &str> {
@@ -153,8 +195,9 @@ pub struct Tensor {
     stored_type: WeightType,
     offset: u64,
     pub(crate) transposition: Option<Transposition>,
-    /// Present if the file has FP8.
-    block_scales: Option<Arc<BlockScales>>,
+    scales: Option<Arc<SeparateScales>>,
+    /// If the rows are not contiguous in the file, their contiguous runs.
+    parts: Vec<Tensor>,
     pub(crate) name: Arc<str>,
     pub(crate) file: Arc<SourceFile>,
 }
@@ -185,7 +228,28 @@ impl Tensor {
     }
 
     fn count_stored_bytes(&self, weight_count: usize) -> usize {
-        if self.block_scales.is_some() { weight_count } else { self.stored_type.get_row_byte_count(weight_count) }
+        match self.scales.as_deref() {
+            None => self.stored_type.get_row_byte_count(weight_count),
+            Some(SeparateScales::Fp8(_)) => weight_count,
+            Some(SeparateScales::Mxfp4(_)) => weight_count / 2,
+        }
+    }
+
+    fn get_fp8_scales(&self) -> Option<&Fp8Scales> {
+        if let Some(SeparateScales::Fp8(scales)) = self.scales.as_deref() { Some(scales) } else { None }
+    }
+
+    /// Returns the file and the byte range of the MXFP4 scales, if those are a tensor of their own.
+    pub(crate) fn locate_mxfp4_scales(&self) -> Option<(&SourceFile, u64, usize)> {
+        let Some(SeparateScales::Mxfp4(scales)) = self.scales.as_deref() else { return None };
+        let (offset, byte_count) = scales.locate_scales(self.offset, self.row_count * self.get_stored_row_byte_count());
+        Some((&scales.file, offset, byte_count))
+    }
+
+    /// Joins at least one result of `select_rows` on the same tensor.
+    pub(crate) fn concatenate(parts: Vec<Self>) -> Self {
+        let (first, row_count) = (parts[0].clone(), parts.iter().map(|part| part.row_count).sum());
+        if parts.len() == 1 { first } else { Self { row_count, parts, ..first } }
     }
 
     /// Returns whether the weights have at least 8 bits both in the file and after quantization at load.
@@ -201,6 +265,17 @@ impl Tensor {
 
     pub fn select_rows(&self, rows: Range<usize>) -> Self {
         assert!(rows.end <= self.row_count, "rows {rows:?} exceed row count {}", self.row_count);
+        if let Some(first_part) = self.parts.first() {
+            let (mut parts, mut first_row) = (Vec::new(), 0);
+            for part in &self.parts {
+                let clip_row = |row: usize| row.saturating_sub(first_row).min(part.row_count);
+                parts.push(part.select_rows(clip_row(rows.start)..clip_row(rows.end)));
+                first_row += part.row_count;
+            }
+            parts.retain(|part| part.row_count > 0);
+            let tensor = if parts.is_empty() { first_part.select_rows(0..0) } else { Self::concatenate(parts) };
+            return Self { weight_type: self.weight_type, ..tensor };
+        }
         if let Some(transposition) = self.transposition {
             let transposition =
                 Transposition { first_column: transposition.first_column + rows.start, ..transposition };
@@ -248,12 +323,32 @@ impl Tensor {
         }
     }
 
+    /// Reads FP8 bytes, or else the GGUF encoding of `stored_type`. A transposed tensor reads its whole matrix.
+    fn read_stored_weights(&self, bytes: &mut Vec<u8>) -> Result<()> {
+        let row_count = self.transposition.map_or(self.row_count, |transposition| transposition.column_count);
+        self.file.read_range(self.offset, self.count_stored_bytes(row_count * self.column_count), bytes)?;
+        match self.scales.as_deref() {
+            Some(SeparateScales::Mxfp4(scales)) => scales.convert_rows(bytes, self.offset),
+            _ => Ok(()),
+        }
+    }
+
     fn convert_rows<'a>(&self, columns: Range<usize>, buffers: &'a mut ReadBuffers) -> Result<&'a [u8]> {
+        if !self.parts.is_empty() {
+            let mut rows = Vec::new();
+            for part in &self.parts {
+                rows.extend(
+                    Self { weight_type: self.weight_type, ..part.clone() }.convert_rows(columns.clone(), buffers)?,
+                );
+            }
+            buffers.converted = rows;
+            return Ok(&buffers.converted);
+        }
         let ReadBuffers { stored, values, converted } = buffers;
+        self.read_stored_weights(stored)?;
         if let Some(Transposition { first_column, column_count }) = self.transposition {
             values.resize(column_count * self.column_count, 0.0);
-            self.file.read_range(self.offset, self.count_stored_bytes(values.len()), stored)?;
-            match &self.block_scales {
+            match self.get_fp8_scales() {
                 Some(scales) => scales.decode_rows(stored, self.offset, 0..column_count, values)?,
                 None => dequantize_row(self.stored_type, stored, values),
             }
@@ -265,13 +360,12 @@ impl Tensor {
             return Ok(converted);
         }
         let stored_row_byte_count = self.get_stored_row_byte_count();
-        self.file.read_range(self.offset, self.row_count * stored_row_byte_count, stored)?;
         let output_type = self.weight_type;
-        if self.stored_type == output_type && self.block_scales.is_none() {
+        if self.stored_type == output_type && self.get_fp8_scales().is_none() {
             return Ok(stored);
         }
         let (start, end) = (columns.start / 32 * 32, columns.end.next_multiple_of(32).min(self.column_count));
-        match &self.block_scales {
+        match self.get_fp8_scales() {
             Some(scales) => scales.decode_rows(stored, self.offset, start..end, values)?,
             None => {
                 values.resize(self.row_count * (end - start), 0.0);

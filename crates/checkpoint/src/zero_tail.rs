@@ -25,8 +25,14 @@ pub(crate) fn verify_file_tails(model: &ModelFiles) -> Result<()> {
 
     // For each file, its last tensor and the number of trailing rows that may be zero.
     let mut last_tensors: BTreeMap<_, (&Tensor, usize)> = BTreeMap::new();
+    // For each file, the tensor whose MXFP4 scales come last, and their offset.
+    let mut last_scales: BTreeMap<_, (&Tensor, u64)> = BTreeMap::new();
     let mut add_tensor = |tensor, padding_row_count| {
         let tensor: &Tensor = tensor;
+        if let Some((file, offset, _)) = tensor.locate_mxfp4_scales() {
+            let last = last_scales.entry(&file.path).or_insert((tensor, offset));
+            *last = std::cmp::max_by_key(*last, (tensor, offset), |&(_, offset)| offset);
+        }
         let last = last_tensors.entry(&tensor.file.path).or_insert((tensor, padding_row_count));
         if tensor.get_file_offset() > last.0.get_file_offset() {
             *last = (tensor, padding_row_count);
@@ -45,7 +51,23 @@ pub(crate) fn verify_file_tails(model: &ModelFiles) -> Result<()> {
             add_tensor(&mlp.down, 0);
         }
     }
+    last_scales.into_values().try_for_each(|(tensor, _)| verify_last_scales(tensor))?;
     last_tensors.into_values().try_for_each(|(tensor, padding_row_count)| verify_last_rows(tensor, padding_row_count))
+}
+
+fn verify_last_scales(tensor: &Tensor) -> Result<()> {
+    let last_rows =
+        tensor.select_rows(tensor.row_count - 1 - tensor.row_count / ROWS_PER_PADDING_ROW..tensor.row_count);
+    let (mut scales, (file, offset, byte_count)) =
+        (Vec::new(), last_rows.locate_mxfp4_scales().expect("it has scales"));
+    file.read_range(offset, byte_count, &mut scales)?;
+    ensure!(
+        scales.iter().any(|&scale| scale != 0),
+        "{}: the file ends in zeros, which cover the last scales of tensor {:?}; its copy or download is incomplete",
+        file.path.display(),
+        tensor.name
+    );
+    Ok(())
 }
 
 fn verify_last_rows(tensor: &Tensor, padding_row_count: usize) -> Result<()> {

@@ -24,6 +24,7 @@ pub(crate) fn get_tensor_names(architecture: Architecture) -> TensorNames {
         attention_norm: "attn_norm",
         qkv: ["attn_q", "attn_k", "attn_v"],
         fused_qkv: Some("attn_qkv"),
+        has_chunked_qkv: false,
         query_key_norm: ["attn_q_norm", "attn_k_norm"],
         sinks: &["attn_sinks.weight"],
         latent: LatentNames {

@@ -81,7 +81,7 @@ fn read_windowed(fields: &Fields, layer_count: usize) -> Result<AttentionParamet
             None => fields.get("sliding_window")?.unwrap_or(129),
         },
         full_kv_head_count: kv_head_count,
-        window_kv_head_count: kv_head_count.saturating_mul(2),
+        window_kv_head_count: fields.get("swa_num_key_value_heads")?.unwrap_or(kv_head_count.saturating_mul(2)),
         rope: window_rope.build_rope(head_size)?,
         value_scale: match fields.0.contains_key("attention_value_scale") {
             true => fields.get("attention_value_scale")?.unwrap_or(1.0),

@@ -5,10 +5,11 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
 use super::attention::read_attention;
+use super::mimo;
 use super::names::{MULTIMODAL_TENSOR_NAMES, TENSOR_NAMES};
 use super::precedence::remove_unused_members;
 use crate::architecture::{Architecture, AttentionFamily, Presence};
-use crate::binding::TensorSchema;
+use crate::binding::{TensorNames, TensorSchema};
 use crate::config::{ExpertConfig, ModelConfig, Scoring, validate_layer_count};
 use crate::error::{Result, ensure, refusal};
 
@@ -43,6 +44,11 @@ pub(super) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, Ten
         let (config, schema, _) = read_config(&text_json)?;
         let ignored_prefixes = &["vision_tower.", "mm_projector."];
         return Ok((config, TensorSchema { names: MULTIMODAL_TENSOR_NAMES, ignored_prefixes, ..schema }, false));
+    }
+    if model_type == "mimo_v2" {
+        let (config, schema, _) = read_config(&mimo::convert_config(json)?)?;
+        let names = TensorNames { fused_qkv: Some("self_attn.qkv_proj"), has_chunked_qkv: true, ..schema.names };
+        return Ok((config, TensorSchema { names, ignored_prefixes: mimo::IGNORED_PREFIXES, ..schema }, false));
     }
     let architecture = Architecture::from_model_type(&model_type)?;
     let (config, schema) = read_members(&remove_unused_members(json, architecture), architecture)?;

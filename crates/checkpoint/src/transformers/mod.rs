@@ -2,6 +2,7 @@
 
 mod attention;
 mod config;
+mod mimo;
 mod names;
 mod precedence;
 mod safetensors;
@@ -41,6 +42,7 @@ pub(crate) fn open_model(directory: &Path, content: Content) -> Result<ModelFile
 
     let mut table = TensorTable::default();
     table.fp8_block_shape = config::get_fp8_block_shape(&json).map_err(add_path)?;
+    table.has_mxfp4 = json.get("quantization_config").is_some_and(|config| config["store_dtype"] == "mxfp4");
     let mut files = vec![config_file];
     for path in list_weight_files(directory, weight_file_name.as_deref())? {
         let file = SourceFile::open(&path, content)?;

@@ -11,6 +11,7 @@ pub(super) const TENSOR_NAMES: TensorNames = TensorNames {
     attention_norm: "input_layernorm",
     qkv: ["self_attn.q_proj", "self_attn.k_proj", "self_attn.v_proj"],
     fused_qkv: None,
+    has_chunked_qkv: false,
     sinks: &["self_attn.attention_sink_bias", "self_attn.sinks"],
     latent: LatentNames {
         query_down: ["self_attn.q_a_proj", "self_attn.q_a_layernorm"],
