@@ -9,6 +9,7 @@ use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{GenerationId, OwnerId, RequestTag};
+use crate::block_manager::PageTail;
 use crate::draft::{DraftProposal, DraftRequest, DraftTimes};
 use crate::kv_disk::{DiskPlan, DiskReport};
 
@@ -104,6 +105,7 @@ pub struct PlannedSegment {
     pub first_position: usize,
     pub pages: Vec<PageId>,
     pub attention_split: AttentionSplit,
+    pub tail: Option<PageTail>,
     /// One for each of the last rows.
     pub sampling: Vec<RowSampling>,
     pub draft_request: Option<DraftRequest>,

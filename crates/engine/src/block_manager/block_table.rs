@@ -6,6 +6,7 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::NodeSet;
 
 use super::page_pool::PagePool;
+use super::tails::PageTail;
 use crate::api::{CacheScope, Generation, OwnerId, RequestTag};
 use crate::plan::{PageHash, PageId, PageIdentity};
 
@@ -86,6 +87,19 @@ impl BlockTable {
     /// ancestors of any page for which it holds.
     pub fn count_cached_pages(&self, pool: &PagePool, is_counted: impl Fn(PageId) -> bool) -> usize {
         self.list_matchable_hashes().partition_point(|hash| pool.find_page(hash).is_some_and(&is_counted))
+    }
+
+    /// Returns `None` if the sequence has no sealed page, or no computed token after the last one.
+    pub fn describe_tail(&self, token_ids: &[u32]) -> Option<PageTail> {
+        let page_index = self.get_sealed_count();
+        let token_ids = &token_ids[page_index * PAGE_TOKEN_COUNT..self.computed_count];
+        (page_index > 0 && !token_ids.is_empty()).then(|| PageTail {
+            page: self.pages[page_index],
+            parent_hash: self.hash_chain[page_index],
+            request_tag: self.request_tag,
+            token_ids: token_ids.to_vec(),
+            missing_nodes: NodeSet::EMPTY,
+        })
     }
 
     /// Makes the request retain every cached page that it contains.

@@ -10,6 +10,7 @@ mod page_pool;
 mod recovery;
 mod replication;
 mod retention;
+mod tails;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +27,7 @@ pub use self::recovery::{RecoveredPage, ReportedPage, merge_reports};
 pub use self::replication::GroupReplicas;
 use self::replication::Replication;
 pub use self::retention::RetentionIndex;
+pub use self::tails::{PageTail, merge_tails};
 use crate::api::{Generation, GenerationId, RequestTag};
 use crate::plan::{PageHash, PageId, PageOperation};
 
@@ -39,6 +41,7 @@ pub struct GroupMemory {
     /// The most pages that one step copies for sequences that wait for them, and the most stale pages that it erases.
     pub max_transfer_count: usize,
     pub recovered_pages: Vec<RecoveredPage>,
+    pub recovered_tails: Vec<PageTail>,
     pub replicas: GroupReplicas,
     pub disks: GroupDisks,
 }
@@ -58,6 +61,7 @@ pub struct BlockManager {
 impl BlockManager {
     pub fn new(memory: &GroupMemory, now_ns: u64) -> Self {
         let mut pool = PagePool::new(memory.page_count, &memory.recovered_pages, now_ns as i64);
+        memory.recovered_tails.iter().for_each(|tail| pool.restore_tail(tail));
         pool.dirty_pages.extend(0..memory.unused_start as PageId);
         Self {
             pool,
@@ -186,6 +190,12 @@ impl BlockManager {
         }
         table.missing_nodes = table.missing_nodes | excluded_nodes;
         &table.pages[..page_count]
+    }
+
+    /// Returns the sequence's computed tokens after its last sealed page. It must follow the step's `allocate_slots`.
+    pub fn describe_tail(&self, id: GenerationId, token_ids: &[u32]) -> Option<PageTail> {
+        let tail = self.tables[&id].describe_tail(token_ids)?;
+        Some(PageTail { missing_nodes: self.get_pending_missing_nodes(tail.page), ..tail })
     }
 
     /// Records that the first `computed_count` tokens have KV in every layer, and seals the pages that they fill.

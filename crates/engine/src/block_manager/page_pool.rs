@@ -10,9 +10,11 @@ use std::sync::Arc;
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{MAX_RANK_COUNT, NodeSet};
 
+use super::block_table::compute_page_hash;
 use super::eviction::{EvictionQueue, PageUse};
 use super::recovery::RecoveredPage;
 use super::retention::RetentionIndex;
+use super::tails::PageTail;
 use crate::api::{OwnerId, RequestTag};
 use crate::plan::{PageHash, PageId, PageIdentity, PageOperation};
 
@@ -34,7 +36,7 @@ impl CacheEntry {
         self.content.as_ref().map_or(PAGE_TOKEN_COUNT, |(_, token_ids)| token_ids.len())
     }
 
-    /// The ranks know only of full pages, so only those survive the epoch.
+    /// The ranks' tables have only full pages, and the tails of running sequences.
     fn is_sealed(&self) -> bool {
         self.get_token_count() == PAGE_TOKEN_COUNT
     }
@@ -93,6 +95,18 @@ impl PagePool {
             request_tags.iter().for_each(|&request_tag| pool.retention.retain_page(request_tag, *page, None));
         }
         pool
+    }
+
+    /// Caches a tail of an earlier epoch, whose parent is cached.
+    pub fn restore_tail(&mut self, PageTail { page, parent_hash, request_tag, token_ids, missing_nodes }: &PageTail) {
+        let (hash, owner) =
+            (compute_page_hash(parent_hash, token_ids), self.get_entry(self.pages_by_hash[parent_hash]).identity.owner);
+        self.free_pages.remove(page);
+        self.pages[*page as usize].reference_count = 1;
+        self.set_missing_nodes(*page, *missing_nodes);
+        self.cache_page(*page, PageIdentity { hash, parent_hash: Some(*parent_hash), owner }, *parent_hash, token_ids);
+        self.retain_page(*request_tag, *page);
+        self.release_page(*page, false);
     }
 
     pub fn get_page_count(&self) -> usize {

@@ -65,6 +65,13 @@ impl BlockManager {
         self.tables[&id].missing_nodes
     }
 
+    /// Returns the nodes that lack `page`, once the planned transfers are done.
+    pub(super) fn get_pending_missing_nodes(&self, page: PageId) -> NodeSet {
+        let Replication { participants, ref transferred_pages, .. } = self.replication;
+        self.pool.get_missing_nodes(page)
+            - if transferred_pages.contains(&page) { participants } else { NodeSet::EMPTY }
+    }
+
     /// Returns the number of pages that some member lacks.
     pub fn count_incomplete_pages(&self) -> usize {
         self.pool.list_incomplete_pages().len()

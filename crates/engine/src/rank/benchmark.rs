@@ -175,6 +175,7 @@ impl<'a> StepBenchmark<'a> {
                 token_ids: token_ids.into_iter().map(|bits| bits % vocabulary_size).collect(),
                 first_position,
                 draft_request: None,
+                tail: None,
                 pages: (first_page as u32..).take((first_position + row_count).div_ceil(PAGE_TOKEN_COUNT)).collect(),
                 attention_split: Default::default(),
                 sampling: (1..=sampled_row_count as u32).map(plan_row).collect(),

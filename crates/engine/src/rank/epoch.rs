@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::api::GroupLimits;
-use crate::block_manager::{GroupDisks, GroupMemory, GroupReplicas, RecoveredPage, ReportedPage, merge_reports};
+use crate::block_manager::{
+    GroupDisks, GroupMemory, GroupReplicas, PageTail, RecoveredPage, ReportedPage, merge_reports, merge_tails,
+};
 use crate::control::EpochControl;
 use crate::draft::DraftModel;
 use crate::kv_disk::DiskInventory;
@@ -34,6 +36,7 @@ struct RankReport {
     unused_start: usize,
     draft_context_count: usize,
     sealed_pages: Vec<ReportedPage>,
+    tails: Vec<PageTail>,
     disk: Option<DiskInventory>,
     has_diverged: bool,
 }
@@ -74,6 +77,7 @@ impl Rank {
             unused_start: self.page_table.find_unused_start(),
             draft_context_count: self.draft_model.as_ref().map_or(0, DraftModel::get_context_count),
             sealed_pages: self.page_table.list_sealed_pages(get_monotonic_ns()),
+            tails: self.page_table.list_tails(),
             disk: self.take_disk_inventory(),
             has_diverged: self.has_diverged,
         };
@@ -138,6 +142,8 @@ impl Rank {
         let sealed_pages = reports.0.iter().map(|(node, report)| (*node, &report.sealed_pages[..]));
         let recovered_pages =
             if has_diverged { Vec::new() } else { merge_reports(sealed_pages, &kv_holders, page_count) };
+        let tails = reports.0.iter().map(|(node, report)| (*node, &report.tails[..]));
+        let recovered_tails = merge_tails(tails, &recovered_pages, &kv_holders, page_count);
 
         let head_page_byte_count = self.shard.get_kv_shape().get_head_page_byte_count();
         let max_head_count = members.iter().map(|node| partition.get_share(node).kv_heads.len()).max().unwrap_or(1);
@@ -153,6 +159,7 @@ impl Rank {
             unused_start: reports.list_reports().map(|report| report.unused_start).max().unwrap_or(0),
             max_transfer_count: count_pages(STEP_TRANSFER_BYTE_COUNT),
             recovered_pages: recovered_pages.clone(),
+            recovered_tails,
             replicas: GroupReplicas {
                 members,
                 replica_sets: partition.list_replica_sets(),

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use caldera_kernels::{KvCache, PAGE_TOKEN_COUNT};
 use caldera_system::NodeId;
 
-use crate::block_manager::{RecoveredPage, ReportedPage, RetentionIndex};
+use crate::block_manager::{PageTail, RecoveredPage, ReportedPage, RetentionIndex};
 use crate::plan::{PageHash, PageId, PageIdentity, PageOperation, PlannedSegment};
 
 /// The memory that a `PageTable` describes.
@@ -42,6 +42,8 @@ pub struct PageTable {
     node: NodeId,
     pages: Vec<PageState>,
     pages_by_hash: HashMap<PageHash, PageId>,
+    /// What the memory of unsealed pages holds. Every write to those token slots removes the entry first.
+    tails: HashMap<PageId, PageTail>,
     retention: RetentionIndex,
     used_count: usize,
 }
@@ -49,7 +51,14 @@ pub struct PageTable {
 impl PageTable {
     pub fn new(node: NodeId, page_count: usize) -> Self {
         let pages = vec![PageState::default(); page_count];
-        Self { node, pages, pages_by_hash: HashMap::new(), retention: RetentionIndex::default(), used_count: 0 }
+        Self {
+            node,
+            pages,
+            pages_by_hash: HashMap::new(),
+            tails: HashMap::new(),
+            retention: RetentionIndex::default(),
+            used_count: 0,
+        }
     }
 
     pub fn get_page_count(&self) -> usize {
@@ -84,12 +93,15 @@ impl PageTable {
         let state = &mut self.pages[page as usize];
         self.used_count += usize::from(!state.is_used);
         (state.is_present, state.is_used) = (false, true);
+        self.tails.remove(&page);
     }
 
     /// Must precede the computation of `segments`.
     pub fn begin_segments(&mut self, segments: &[PlannedSegment]) {
         for segment in segments {
             segment.pages[segment.first_position / PAGE_TOKEN_COUNT..].iter().for_each(|&page| self.begin_write(page));
+            let tail = segment.tail.as_ref().filter(|tail| !tail.missing_nodes.contains(self.node));
+            self.tails.extend(tail.map(|tail| (tail.page, tail.clone())));
         }
     }
 
@@ -105,6 +117,7 @@ impl PageTable {
                 let state = &mut self.pages[page as usize];
                 (state.identity, state.is_present) = (Some(identity), !missing_nodes.contains(self.node));
                 self.pages_by_hash.insert(identity.hash, page);
+                self.tails.remove(&page);
             }
             PageOperation::Evict { page, parent } => {
                 let state = &mut self.pages[page as usize];
@@ -129,8 +142,10 @@ impl PageTable {
             }
             PageOperation::Erase { page, first_token, nodes } => {
                 if nodes.contains(self.node) && self.pages.get(page as usize).is_some_and(|state| state.is_used) {
+                    let tail = self.tails.remove(&page).filter(|tail| tail.token_ids.len() <= first_token);
                     self.begin_write(page);
                     memory.erase_page(page, first_token);
+                    self.tails.extend(tail.map(|tail| (page, tail)));
                 }
             }
         }
@@ -149,12 +164,16 @@ impl PageTable {
         (0..).zip(&self.pages).filter_map(describe_page).collect()
     }
 
-    /// Replaces the sealed pages by those of a new epoch.
+    pub fn list_tails(&self) -> Vec<PageTail> {
+        self.tails.values().cloned().collect()
+    }
+
+    /// Replaces the sealed pages by those of a new epoch, and forgets the tails.
     pub fn restore_pages(&mut self, recovered_pages: &[RecoveredPage], now_ns: u64) {
         let clear_page = |state: &PageState| PageState { is_used: state.is_used, ..PageState::default() };
         let cleared_pages = self.pages.iter().map(clear_page).collect();
         let previous_pages = std::mem::replace(&mut self.pages, cleared_pages);
-        self.retention = RetentionIndex::default();
+        (self.retention, self.tails) = Default::default();
         self.pages_by_hash = recovered_pages.iter().map(|page| (page.identity.hash, page.page)).collect();
         for &RecoveredPage { page, identity, ref request_tags, idle_ns, .. } in recovered_pages {
             let previous = previous_pages[page as usize];

@@ -193,7 +193,8 @@ impl Scheduler<'_> {
                 sequence.logits_processor.plan_row(generation.get_sampling_context(), &entry.drafts[..draft_count])
             };
             let sampling = (0..if is_sampled { 1 + entry.drafts.len() } else { 0 }).map(plan_row).collect();
-            PlannedSegment { token_ids, first_position, pages, attention_split, sampling, draft_request: None }
+            let tail = self.blocks.describe_tail(generation.id, &sequence.token_ids);
+            PlannedSegment { token_ids, first_position, pages, attention_split, tail, sampling, draft_request: None }
         };
         batch.entries.iter().zip(splits).map(plan_segment).collect()
     }

@@ -109,14 +109,7 @@ impl Scheduler<'_> {
             missing_nodes: self.blocks.get_missing_nodes(id),
         };
         let attention_split = self.assigner.assign_attention(&[work])[0];
-        let segment = PlannedSegment {
-            token_ids,
-            first_position,
-            pages,
-            attention_split,
-            sampling: Vec::new(),
-            draft_request: None,
-        };
+        let segment = PlannedSegment { token_ids, first_position, pages, attention_split, ..PlannedSegment::default() };
         self.sequences[index].has_had_chunk = true;
         let has_idle_size = !has_streams;
         Some(Chunk { id, segment, load, next_layer_index: 0, layer_ns, elapsed_ns: 0.0, is_timed: true, has_idle_size })

@@ -36,15 +36,18 @@ fn list_context_lengths() -> impl Iterator<Item = usize> {
     PROMPT_LENGTHS.into_iter().map(|length| length + RESUMED_TOKEN_COUNT)
 }
 
+/// The first epoch may have run ahead and sealed the page of a resumed token. Only then is that page computed again. The
+/// second request ends before it fills another page.
 #[test]
-fn replaced_ranks_get_full_pages_from_their_replicas_and_only_the_last_page_is_recomputed() {
+fn replaced_ranks_get_the_pages_from_their_replicas_and_few_rows_are_recomputed() {
     let full_page_count: usize = list_context_lengths().map(|length| length / PAGE_TOKEN_COUNT).sum();
     let tail_token_count: usize = list_context_lengths().map(|length| length % PAGE_TOKEN_COUNT).sum();
     for model in MODEL_NAMES.map(TestModel::generate) {
-        assert_eq!(resume_after_replacing(&model, &[]), (0, tail_token_count));
-        // A follower, the leader, and one replica of every KV head.
-        for replaced_ranks in [&[5][..], &[0], &[1, 2, 4, 7]] {
-            assert_eq!(resume_after_replacing(&model, replaced_ranks), (full_page_count, tail_token_count));
+        // None, a follower, the leader, and one replica of every KV head.
+        for replaced_ranks in [&[][..], &[5], &[0], &[1, 2, 4, 7]] {
+            let (copied_count, recomputed_count) = resume_after_replacing(&model, replaced_ranks);
+            assert!(if replaced_ranks.is_empty() { copied_count == 0 } else { copied_count >= full_page_count });
+            assert!(recomputed_count <= tail_token_count - RESUMED_TOKEN_COUNT + 2, "{recomputed_count} rows");
         }
     }
 }

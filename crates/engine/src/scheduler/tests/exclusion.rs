@@ -67,7 +67,12 @@ fn a_node_stays_in_the_steps_while_it_alone_has_some_page() {
 #[test]
 fn streams_continue_before_a_replaced_node_has_their_pages() {
     let mut simulation = start_sessions();
+    let previous_total = simulation.scheduler.get_statistics().prefill_token_total;
     simulation.restart_epoch(&[1], 400);
+    let start_ns = simulation.now_ns;
+    simulation.run_steps(1);
+    assert!(simulation.records.values().all(|record| record.token_times_ns.last() > Some(&start_ns)));
+    assert_eq!(simulation.scheduler.get_statistics().prefill_token_total - previous_total, 2 * SESSION_COUNT);
     assert!(count_slowest_tokens(&mut simulation) > 20);
     assert!(simulation.scheduler.get_statistics().incomplete_page_count > 0);
     assert_expected_tokens(simulation);

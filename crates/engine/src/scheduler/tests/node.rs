@@ -48,11 +48,19 @@ impl Node {
     }
 
     pub fn contains_token(&self, token_id: u32) -> bool {
-        self.memory.0.as_flattened().as_flattened().contains(&token_id)
+        let is_in_tail = self.table.list_tails().iter().any(|tail| tail.token_ids.contains(&token_id));
+        is_in_tail || self.memory.0.as_flattened().as_flattened().contains(&token_id)
     }
 
     /// Asserts that every page that this node would offer to a new epoch holds what its hash names.
     pub fn assert_hashes_match(&self, now_ns: u64) {
+        for tail in self.table.list_tails() {
+            assert!(
+                self.memory.0[tail.page as usize].iter().all(|slots| slots.starts_with(&tail.token_ids)),
+                "page {}",
+                tail.page
+            );
+        }
         let root_hashes: Vec<_> = (0..SCOPE_COUNT).map(|scope| compute_root_hash(&[scope; 32])).collect();
         for reported in self.table.list_sealed_pages(now_ns).iter().filter(|reported| reported.is_present) {
             let [first_layer, last_layer] = &self.memory.0[reported.page as usize];

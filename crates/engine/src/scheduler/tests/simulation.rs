@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::node::Node;
 use crate::api::*;
-use crate::block_manager::{GroupMemory, GroupReplicas, merge_reports};
+use crate::block_manager::{GroupMemory, GroupReplicas, merge_reports, merge_tails};
 use crate::monitor::SchedulerStatistics;
 use crate::plan::{NodeLoad, PlannedSegment, SegmentOutcome, StepOutcome, StepPlan};
 use crate::queue::WaitingSet;
@@ -126,6 +126,9 @@ fn form_epoch(
     let reports: Vec<_> = members.iter().map(|node| nodes[node].table.list_sealed_pages(now_ns)).collect();
     let kv_holders = list_kv_holders().map(|holders| holders & members);
     let recovered_pages = merge_reports(members.iter().zip(reports.iter().map(Vec::as_slice)), &kv_holders, page_count);
+    let tails: Vec<_> = members.iter().map(|node| nodes[node].table.list_tails()).collect();
+    let recovered_tails =
+        merge_tails(members.iter().zip(tails.iter().map(Vec::as_slice)), &recovered_pages, &kv_holders, page_count);
     members.iter().for_each(|node| nodes[node].table.restore_pages(&recovered_pages, now_ns));
     let unused_start = members.iter().map(|node| nodes[node].table.find_unused_start()).max().unwrap();
     let replica_sets = Vec::from(list_kv_holders().map(|nodes| ReplicaSet { nodes, full_nodes: nodes }));
@@ -139,6 +142,7 @@ fn form_epoch(
             unused_start,
             max_transfer_count: 8,
             recovered_pages,
+            recovered_tails,
             replicas: GroupReplicas { members, replica_sets: replica_sets.clone(), background_transfer_count: 2 },
             disks: Default::default(),
         },

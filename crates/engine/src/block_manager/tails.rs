@@ -1,0 +1,58 @@
+//! The unsealed last page of each running sequence. Every plan tells the nodes what it holds, so that a new epoch
+//! computes one row of a stream again and not half a page.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use caldera_system::{NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use super::recovery::RecoveredPage;
+use crate::api::RequestTag;
+use crate::plan::{PageHash, PageId};
+
+/// The leading token slots of an unsealed page, which are valid before the step that names them.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct PageTail {
+    pub page: PageId,
+    /// Of the sealed page that holds the preceding tokens.
+    pub parent_hash: PageHash,
+    pub request_tag: RequestTag,
+    pub token_ids: Vec<u32>,
+    pub missing_nodes: NodeSet,
+}
+
+/// Returns the tails below `page_count` of which every KV head has a copy, and whose request retains their parent among
+/// `recovered_pages`. The nodes may differ by a step, and then the shorter tail has more holders.
+pub fn merge_tails<'a>(
+    reports: impl IntoIterator<Item = (NodeId, &'a [PageTail])>,
+    recovered_pages: &[RecoveredPage],
+    kv_holders: &[NodeSet],
+    page_count: usize,
+) -> Vec<PageTail> {
+    let mut claims = BTreeMap::<PageId, Vec<(NodeId, &PageTail)>>::new();
+    for (node, tails) in reports {
+        tails.iter().for_each(|tail| claims.entry(tail.page).or_default().push((node, tail)));
+    }
+    let mut parents = HashMap::new();
+    for RecoveredPage { page, identity, request_tags, .. } in recovered_pages {
+        claims.remove(page);
+        parents.extend((!request_tags.is_empty()).then_some((identity.hash, request_tags)));
+    }
+    let kv_nodes = kv_holders.iter().fold(NodeSet::EMPTY, |nodes, &holders| nodes | holders);
+    let choose_tail = |claims: &Vec<(NodeId, &'a PageTail)>| {
+        let add_holders = |&(_, tail): &(NodeId, &'a PageTail)| {
+            let has_tail = |other: &PageTail| {
+                other.parent_hash == tail.parent_hash && other.token_ids.starts_with(&tail.token_ids)
+            };
+            let nodes: NodeSet = claims.iter().filter(|(_, other)| has_tail(other)).map(|&(node, _)| node).collect();
+            let is_retained = parents.get(&tail.parent_hash).is_some_and(|tags| tags.contains(&tail.request_tag));
+            (is_retained && kv_holders.iter().all(|&holders| !(holders & nodes).is_empty())).then_some((tail, nodes))
+        };
+        let (tail, nodes) =
+            claims.iter().filter_map(add_holders).max_by_key(|(tail, nodes)| (nodes.len(), tail.token_ids.len()))?;
+        Some(PageTail { missing_nodes: kv_nodes - nodes, ..tail.clone() })
+    };
+    let mut contents = HashSet::new();
+    let tails = claims.range(..page_count as PageId).filter_map(|(_, claims)| choose_tail(claims));
+    tails.filter(|tail| contents.insert((tail.parent_hash, tail.token_ids.clone()))).collect()
+}
