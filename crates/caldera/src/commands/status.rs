@@ -115,6 +115,8 @@ fn print_nodes(status: &ClusterStatus) {
         let progress = node.load_progress.map(|progress| format!(" {:.0}%", progress * 100.0)).unwrap_or_default();
         let statistics = node.statistics.as_ref();
         let straggler_note = (status.straggler_rank == Some(node.rank)).then_some("straggler");
+        let excluded_node = status.scheduler.as_ref().and_then(|scheduler| scheduler.excluded_node);
+        let exclusion_note = (excluded_node == Some(node.rank)).then_some("excluded from steps");
         let disk_note = node.is_disk_nearly_full.then_some("disk full");
         let leader_note = (status.leader_rank == Some(node.rank)).then_some("leader");
         let standby_note = statistics.and_then(|statistics| match statistics.standby {
@@ -125,6 +127,7 @@ fn print_nodes(status: &ClusterStatus) {
         let notes = [
             leader_note,
             straggler_note,
+            exclusion_note,
             disk_note,
             standby_note.as_deref(),
             node.is_draining.then_some("draining"),

@@ -126,3 +126,23 @@ fn deletion_and_revocation_in_a_reduced_group_reach_the_absent_machine() {
     assert_eq!([&revoked_key, &key].map(|key| get_code(&site, 0, key)), [401, 401]);
     assert_eq!(get_text(site.run_on_machine(0, "requests list"), true).lines().count(), 1);
 }
+
+/// The paused worker is on the leader's only shortest path to another one.
+#[test]
+fn streams_continue_during_a_pause_of_a_worker_and_the_epoch_stays() {
+    let mut site = start_site(4, "ring", 0);
+    let get_scheduler = |site: &Site| site.get_status(0).scheduler.unwrap_or_default();
+    let mut stream = site.open_stream(3, 90, 600);
+    stream.read_tokens(20).unwrap();
+    site.send_signal(1, Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_millis(400));
+    site.send_signal(1, Signal::CONT);
+    site.finish_stream(stream);
+    wait_until(TIMEOUT, "a step was retried, and the worker has all pages", || {
+        let scheduler = get_scheduler(&site);
+        let has_retried = scheduler.abandoned_step_total > 0 && scheduler.copied_page_total > 0;
+        has_retried && scheduler.excluded_node.is_none() && scheduler.incomplete_page_count == 0
+    });
+    assert_eq!(site.get_status(0).ended_epoch_count, 0);
+    site.verify_outputs();
+}

@@ -167,6 +167,13 @@ async fn read_frames(
                     state.deliver_message(epoch_id, id.peer_rank, std::mem::take(&mut partial_message));
                 }
             }
+            ChannelMessage::StepControl { epoch_id, message } => {
+                let epoch = state.epoch.as_ref().filter(|epoch| epoch.id == epoch_id);
+                let control = epoch.and_then(|epoch| epoch.step_control.clone());
+                // An answer takes the lock.
+                drop(state);
+                control.inspect(|control| control.handle_message(id.peer_rank, message));
+            }
             ChannelMessage::ApiKeys(api_keys) => {
                 membership.received_api_keys.send_modify(|keys| drop(keys.lists.insert(id.peer_rank, api_keys)));
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use caldera_engine::EpochControl;
 use caldera_requests::RequestService;
 use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
 use tokio::net::TcpListener;
@@ -73,6 +74,8 @@ pub struct EpochSession {
 
 pub(super) struct CurrentEpoch {
     pub id: u64,
+    /// Set once the data links are connected.
+    pub step_control: Option<Arc<EpochControl>>,
     started_ns: u64,
     inbox: mpsc::UnboundedSender<(usize, Vec<u8>)>,
     ended: CancellationToken,
@@ -374,7 +377,8 @@ impl Membership {
     fn start_epoch(&self, state: &mut State, epoch: &Epoch) {
         self.log_epoch_end(state);
         let (id, ended, (inbox, receiver)) = (epoch.compute_id(), CancellationToken::new(), mpsc::unbounded_channel());
-        state.epoch = Some(CurrentEpoch { id, started_ns: get_monotonic_ns(), inbox, ended: ended.clone() });
+        state.epoch =
+            Some(CurrentEpoch { id, step_control: None, started_ns: get_monotonic_ns(), inbox, ended: ended.clone() });
         // The receiver is closed only during shutdown.
         let _ =
             self.sessions.send(EpochSession { id, counter: epoch.counter, members: epoch.members, receiver, ended });

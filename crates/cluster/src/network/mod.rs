@@ -9,6 +9,7 @@ pub mod operator;
 mod problem;
 mod saved_requests;
 mod status_view;
+mod step_control;
 mod store_copy;
 mod straggler;
 mod tls;

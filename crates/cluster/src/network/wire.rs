@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use caldera_engine::RankStatistics;
+use caldera_engine::{ControlMessage, RankStatistics};
 use caldera_system::NodeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,10 @@ pub enum ChannelMessage {
         epoch_id: u64,
         bytes: Bytes,
         is_last: bool,
+    },
+    StepControl {
+        epoch_id: u64,
+        message: ControlMessage,
     },
     ApiKeys(Vec<u8>),
 }

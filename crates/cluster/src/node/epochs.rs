@@ -87,8 +87,9 @@ impl EpochRunner {
             None => return Ok(false),
         };
         let link_monitor = communicator.get_monitor();
+        let (control, _step_watcher) = self.membership.start_step_control(epoch_id, &communicator);
         let (joined, rank_ended) =
-            rank_thread.start_epoch(communicator, members.first() == Some(self.plan.rank_options.rank));
+            rank_thread.start_epoch(communicator, control, members.first() == Some(self.plan.rank_options.rank));
         let run_requests = async {
             let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await else { return false };
             self.observer.set_rank_joined();

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use caldera_collective::Communicator;
-use caldera_engine::{EpochError, KvDisk, LoadError, Rank, StandbyLoader};
+use caldera_engine::{EpochControl, EpochError, KvDisk, LoadError, Rank, StandbyLoader};
 use caldera_requests::LeaderScheduler;
 use tokio::sync::oneshot;
 
@@ -18,6 +18,7 @@ const THREADS_PER_STANDBY_THREAD: usize = 16;
 
 struct EpochJob {
     communicator: Communicator,
+    control: Arc<EpochControl>,
     is_leader: bool,
     joined: oneshot::Sender<Option<LeaderScheduler>>,
     ended: oneshot::Sender<EpochError>,
@@ -74,11 +75,12 @@ impl RankThread {
     pub fn start_epoch(
         &self,
         communicator: Communicator,
+        control: Arc<EpochControl>,
         is_leader: bool,
     ) -> (oneshot::Receiver<Option<LeaderScheduler>>, oneshot::Receiver<EpochError>) {
         let ((joined, joined_receiver), (ended, ended_receiver)) = (oneshot::channel(), oneshot::channel());
         // The thread outlives `self.jobs`.
-        let _ = self.jobs.send(EpochJob { communicator, is_leader, joined, ended });
+        let _ = self.jobs.send(EpochJob { communicator, control, is_leader, joined, ended });
         (joined_receiver, ended_receiver)
     }
 }
@@ -101,7 +103,8 @@ fn spawn_standby_thread(plan: Arc<NodePlan>) -> Result<mpsc::Sender<Option<Stand
 }
 
 /// The receivers are closed only during shutdown, which also aborts `communicator`.
-fn run_job(rank: &mut Rank, EpochJob { mut communicator, is_leader, joined, ended }: EpochJob) {
+fn run_job(rank: &mut Rank, EpochJob { mut communicator, control, is_leader, joined, ended }: EpochJob) {
+    rank.set_control(control);
     let error = match rank.join_epoch(&mut communicator) {
         Ok(limits) => {
             let (scheduler, port) = is_leader.then(|| LeaderScheduler::create(limits)).unzip();

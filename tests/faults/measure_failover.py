@@ -1,0 +1,217 @@
+"""Measures what 16 streams see when one node of a local group pauses, shares its cores, is killed or freezes.
+
+It prefills the documents of a workload and runs one seeded request on each without a fault. Then it repeats those
+requests for each case, through the last node. Every token must equal that of the first run. A case is `pause`, or
+`busy`, `kill` or `freeze` with a rank, such as `kill:0`. Other options go to `caldera up`.
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from measure_restart import CONTEXT_LENGTHS, Group, Stream, create_body
+
+PAUSE_S = 0.2
+FAULT_TIMEOUT_S = 120
+# The streams end by cancellation.
+MAX_TOKEN_COUNT = 3000
+
+
+class Run:
+    """Streams in progress. `group` reaches the last node."""
+
+    def __init__(self, group: Group, bodies: list[dict[str, Any]]) -> None:
+        self.group, self.streams = group, [Stream(body) for body in bodies]
+        self.window_s: float = group.arguments.window_s
+
+    def get_status(self) -> dict[str, Any]:
+        with self.group.open_response("/v1/cluster") as response:
+            status: dict[str, Any] = json.load(response)
+            return status
+
+    def wait_until(self, condition: Callable[[], bool]) -> float:
+        """Returns the time at which `condition` held."""
+        deadline_s = time.monotonic() + FAULT_TIMEOUT_S
+        while not condition():
+            if time.monotonic() > deadline_s:
+                raise TimeoutError(f"the group's status is {self.get_status()}")
+            time.sleep(0.02)
+        return time.monotonic()
+
+    def wait_for_tokens(self) -> float:
+        """Waits for another token of every stream."""
+        counts = [len(stream.token_ids) for stream in self.streams]
+        pairs = list(zip(self.streams, counts, strict=True))
+        return self.wait_until(lambda: all(len(stream.token_ids) > count for stream, count in pairs))
+
+    def wait_until_covered(self) -> float:
+        """Waits until any node can fail without a loss of KV."""
+
+        def is_covered() -> bool:
+            status = self.get_status()
+            scheduler = status["scheduler"]
+            is_complete = scheduler and not scheduler["incomplete_page_count"] and scheduler["excluded_node"] is None
+            return bool(is_complete) and len(status["covered_ranks"]) == len(status["nodes"])
+
+        time.sleep(0.5)
+        return self.wait_until(is_covered)
+
+    def measure_rate(self) -> float:
+        """Returns the tokens per second of the slowest stream."""
+        counts = [len(stream.token_ids) for stream in self.streams]
+        time.sleep(self.window_s)
+        added_counts = (len(stream.token_ids) - count for stream, count in zip(self.streams, counts, strict=True))
+        return round(min(added_counts) / self.window_s, 1)
+
+    def find_max_gap_ms(self, start_s: float) -> int:
+        pairs = (pair for stream in self.streams for pair in itertools.pairwise(stream.token_times_s))
+        return round(1e3 * max(later_s - earlier_s for earlier_s, later_s in pairs if later_s > start_s))
+
+    @contextlib.contextmanager
+    def open_streams(self) -> Iterator[None]:
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(self.group.run_streams, self.streams)
+            try:
+                self.wait_for_tokens()
+                time.sleep(1)
+                yield
+            finally:
+                for stream in self.streams:
+                    with self.group.open_response(f"/v1/requests/{stream.request_id}/cancel", {}) as response:
+                        response.read()
+
+    def pause_workers(self) -> dict[str, Any]:
+        gaps_ms = []
+        for node in self.get_status()["nodes"][1:-1]:
+            start_s = time.monotonic()
+            os.kill(node["pid"], signal.SIGSTOP)
+            time.sleep(PAUSE_S)
+            os.kill(node["pid"], signal.SIGCONT)
+            self.wait_until_covered()
+            gaps_ms.append(self.find_max_gap_ms(start_s))
+        return {"max_gaps_ms": gaps_ms}
+
+    def share_cores(self, rank: int) -> dict[str, Any]:
+        config = tomllib.loads((self.group.arguments.output_directory / "data/cluster.toml").read_text())
+        rate_before, start_s, loops = self.measure_rate(), time.monotonic(), []
+        try:
+            for core in config["node"][rank]["settings"]["cores"]:
+                loops.append(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
+                os.sched_setaffinity(loops[-1].pid, {core})
+            time.sleep(1)
+            rate, excluded_node = self.measure_rate(), self.get_status()["scheduler"]["excluded_node"]
+        finally:
+            for loop in loops:
+                loop.kill()
+                loop.wait()
+        end_s = time.monotonic()
+        return {
+            "rates": [rate_before, rate],
+            "excluded_node": excluded_node,
+            "covered_after_s": round(self.wait_until_covered() - end_s, 1),
+            "max_gap_ms": self.find_max_gap_ms(start_s),
+        }
+
+    def remove_node(self, rank: int, signal_number: signal.Signals) -> dict[str, Any]:
+        """The supervisor is stopped meanwhile, so that it does not restart the node."""
+        supervisor, status = self.group.supervisor, self.get_status()
+        assert supervisor
+        process_id = status["nodes"][rank]["pid"]
+        result: dict[str, Any] = {"rates": [self.measure_rate()]}
+        supervisor.send_signal(signal.SIGSTOP)
+        try:
+            start_s = time.monotonic()
+            os.kill(process_id, signal_number)
+            self.wait_until(lambda: self.get_status()["state"] != "serving")
+            if status["max_missing_nodes"]:
+                self.wait_for_tokens()
+                result["rates"].append(self.measure_rate())
+                result["outage_gap_ms"] = self.find_max_gap_ms(start_s)
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+            supervisor.send_signal(signal.SIGCONT)
+        return_s = time.monotonic()
+        formed_s = self.wait_until(lambda: self.get_status()["state"] == "serving")
+        resumed_s = self.wait_for_tokens()
+        result["covered_after_s"] = round(self.wait_until_covered() - formed_s, 1)
+        if status["max_missing_nodes"]:
+            result["rejoin_gap_ms"] = self.find_max_gap_ms(return_s)
+        else:
+            result["resumed_after_formation_ms"] = round(1e3 * (resumed_s - formed_s))
+        return result
+
+    def run_case(self, case: str) -> dict[str, Any]:
+        name, _, rank = case.partition(":")
+        if name == "pause":
+            return self.pause_workers()
+        if name == "busy":
+            return self.share_cores(int(rank))
+        return self.remove_node(int(rank), {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}[name])
+
+
+def run_cases(group: Group) -> None:
+    lengths = [int(length) for length in group.arguments.contexts.split(",")]
+    group.run_streams([Stream(create_body(index, length, 1)) for index, length in enumerate(lengths)])
+    sampling = {"temperature": 1, "seed": 1}
+    bodies = [create_body(index, length, MAX_TOKEN_COUNT) | sampling for index, length in enumerate(lengths)]
+    expected = Run(group, bodies)
+    expected.wait_until_covered()
+    with expected.open_streams():
+        start_s = time.monotonic()
+        rates = [expected.measure_rate() for _ in range(4)]
+        totals = {
+            name: expected.get_status()["scheduler"][name] for name in ("exclusion_total", "abandoned_step_total")
+        }
+    print(
+        json.dumps({"case": "none", "rates": rates, "max_gap_ms": expected.find_max_gap_ms(start_s)} | totals),
+        flush=True,
+    )
+    for case in filter(None, group.arguments.cases.split(",")):
+        run = Run(group, bodies)
+        with run.open_streams():
+            result = run.run_case(case)
+        pairs = [
+            zip(left.token_ids, right.token_ids, strict=False)
+            for left, right in zip(run.streams, expected.streams, strict=True)
+        ]
+        matches = [left == right for pair in pairs for left, right in pair]
+        assert all(matches), f"the tokens of {case} differ"
+        print(json.dumps({"case": case} | result | {"equal_tokens": len(matches)}), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default="target/release/caldera")
+    parser.add_argument(
+        "--output-directory", type=Path, required=True, help="a later run finds the documents' KV in it"
+    )
+    parser.add_argument("--port", type=int, default=8080)
+    parser.add_argument("--ranks", type=int, default=8)
+    parser.add_argument("--contexts", default=CONTEXT_LENGTHS, help="the prompt lengths, separated by commas")
+    parser.add_argument("--window-s", type=float, default=5, help="the duration of each measurement of the rate")
+    parser.add_argument("--cases", default="pause,busy:3,kill:3", help="separated by commas")
+    arguments, up_options = parser.parse_known_args()
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    group = Group(arguments, up_options)
+    group.start_nodes(arguments.ranks)
+    arguments.port += arguments.ranks - 1
+    try:
+        group.wait_for_health(is_healthy=True)
+        run_cases(group)
+    finally:
+        group.stop_nodes()
+
+
+if __name__ == "__main__":
+    main()
