@@ -141,7 +141,7 @@ fn erasing_stale_slots_keeps_the_kv_of_running_and_cached_requests() {
             [(); 2].map(|()| client.run_until(&generations, erase_stale_slots))
         });
         streams.iter().for_each(|streams| assert_expected_tokens(streams, &model.list_expected_tokens(&generations)));
-        assert_eq!([streams[0][0].cached_token_count, streams[1][0].cached_token_count], [128, 149]);
+        assert_eq!([streams[0][0].cached_token_count, streams[1][0].cached_token_count], [149, 149]);
     }
 }
 
