@@ -4,6 +4,9 @@
 //! Give a new field `#[serde(default, skip_serializing_if = "is_default")]`: older records then get the default, and
 //! `STORE_FORMAT_VERSION` stays. Keep a renamed field's saved name with `#[serde(rename = "...")]`.
 //!
+//! Fields that nearly every record has are saved under short names, since the full ones would make a store of small
+//! requests 40% larger, and its image as much slower. `legacy` produces the aliases.
+//!
 //! Unknown names are refused, since a program that ignored a newer one's field would generate other tokens.
 
 use std::borrow::Cow;
@@ -55,24 +58,31 @@ define_optional!(optional_logprobs, TokenLogprobs, "StoredLogprobs");
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "NewRequest", deny_unknown_fields)]
 struct StoredRequest {
+    #[serde(rename = "o", alias = "owner")]
     #[serde(with = "StoredOwner")]
     owner: Owner,
     #[serde(with = "optional_idempotency", default, skip_serializing_if = "is_default")]
     idempotency: Option<Idempotency>,
+    #[serde(rename = "p", alias = "prompt")]
     prompt: Vec<u32>,
+    #[serde(rename = "s", alias = "sampling")]
     #[serde(with = "StoredSampling")]
     sampling: SamplingParameters,
+    #[serde(rename = "max", alias = "max_token_count")]
     #[serde(default, skip_serializing_if = "is_default")]
     max_token_count: Option<u32>,
     #[serde(default, skip_serializing_if = "is_default")]
     stop_token_ids: Vec<u32>,
+    #[serde(rename = "out", alias = "output_options_json")]
     output_options_json: String,
     #[serde(default, skip_serializing_if = "is_default")]
     is_background: bool,
+    #[serde(rename = "pr", alias = "presentation")]
     #[serde(with = "serde_bytes")]
     presentation: Vec<u8>,
     #[serde(with = "serde_bytes", default, skip_serializing_if = "is_default")]
     cache_partition: Option<[u8; 32]>,
+    #[serde(rename = "m", alias = "metadata")]
     #[serde(with = "StoredRequestMetadata", default, skip_serializing_if = "is_default")]
     metadata: RequestMetadata,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -104,20 +114,26 @@ enum StoredServiceClass {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "RequestMetadata", deny_unknown_fields)]
 struct StoredRequestMetadata {
+    #[serde(rename = "k", alias = "key_name")]
     key_name: String,
+    #[serde(rename = "t", alias = "created_unix_s")]
     created_unix_s: u64,
+    #[serde(rename = "l", alias = "labels")]
     labels: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "SamplingParameters", deny_unknown_fields)]
 struct StoredSampling {
+    #[serde(rename = "t", alias = "temperature")]
     temperature: f32,
+    #[serde(rename = "p", alias = "top_p")]
     top_p: f32,
     #[serde(default, skip_serializing_if = "is_default")]
     top_k: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     min_p: f32,
+    #[serde(rename = "s", alias = "seed")]
     seed: u64,
     #[serde(default, skip_serializing_if = "is_default")]
     presence_penalty: f32,
@@ -127,6 +143,7 @@ struct StoredSampling {
     logit_bias: Vec<(u32, f32)>,
     #[serde(default, skip_serializing_if = "is_default")]
     top_logprob_count: Option<u8>,
+    #[serde(rename = "r", alias = "repetition_penalty")]
     #[serde(default = "get_neutral_penalty")]
     repetition_penalty: f32,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -155,8 +172,10 @@ struct StoredIdempotency {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Fingerprint", deny_unknown_fields)]
 struct StoredFingerprint {
+    #[serde(rename = "e", alias = "engine")]
     #[serde(with = "serde_bytes")]
     engine: [u8; 32],
+    #[serde(rename = "t", alias = "tokenizer")]
     #[serde(with = "serde_bytes")]
     tokenizer: [u8; 32],
 }
@@ -164,19 +183,25 @@ struct StoredFingerprint {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Version", deny_unknown_fields)]
 struct StoredVersion {
+    #[serde(rename = "e", alias = "epoch_counter")]
     epoch_counter: u64,
+    #[serde(rename = "s", alias = "sequence")]
     sequence: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredBody {
+    #[serde(rename = "r", alias = "request")]
     #[serde(serialize_with = "StoredRequest::serialize", deserialize_with = "deserialize_request")]
     request: Arc<NewRequest>,
+    #[serde(rename = "f", alias = "fingerprint")]
     #[serde(with = "StoredFingerprint")]
     fingerprint: Fingerprint,
+    #[serde(rename = "o", alias = "order")]
     #[serde(with = "StoredVersion")]
     order: Version,
+    #[serde(rename = "e", alias = "epoch_id")]
     #[serde(default, skip_serializing_if = "is_default")]
     epoch_id: EpochId,
 }
@@ -188,7 +213,9 @@ fn deserialize_request<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<N
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "TokenLogprobs", deny_unknown_fields)]
 struct StoredLogprobs {
+    #[serde(rename = "p", alias = "logprob")]
     logprob: f32,
+    #[serde(rename = "t", alias = "top_logprobs")]
     top_logprobs: Vec<(u32, f32)>,
 }
 
@@ -202,9 +229,12 @@ enum StoredFinishReason {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Token", deny_unknown_fields)]
 struct StoredToken {
+    #[serde(rename = "i", alias = "id")]
     id: u32,
+    #[serde(rename = "l", alias = "logprobs")]
     #[serde(with = "optional_logprobs", default, skip_serializing_if = "is_default")]
     logprobs: Option<TokenLogprobs>,
+    #[serde(rename = "f", alias = "finish")]
     #[serde(with = "optional_finish_reason", default, skip_serializing_if = "is_default")]
     finish: Option<FinishReason>,
 }
@@ -288,8 +318,11 @@ struct StoredUsage {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "UsageAccount", deny_unknown_fields)]
 struct StoredUsageAccount {
+    #[serde(rename = "d", alias = "day")]
     day: UnixDay,
+    #[serde(rename = "k", alias = "key_name")]
     key_name: String,
+    #[serde(rename = "o", alias = "owner_hash")]
     #[serde(with = "serde_bytes")]
     owner_hash: [u8; 32],
 }
@@ -306,12 +339,16 @@ struct StoredUsageCounts {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "State", deny_unknown_fields)]
 struct StoredState {
+    #[serde(rename = "v", alias = "version")]
     #[serde(with = "StoredVersion")]
     version: Version,
+    #[serde(rename = "p", alias = "phase")]
     #[serde(with = "StoredPhase")]
     phase: Phase,
+    #[serde(rename = "c", alias = "cached_token_count")]
     #[serde(default, skip_serializing_if = "is_default")]
     cached_token_count: Option<u32>,
+    #[serde(rename = "r", alias = "release_limit")]
     #[serde(default, skip_serializing_if = "is_default")]
     release_limit: u32,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -323,17 +360,24 @@ struct StoredState {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredRow<'a> {
+    #[serde(rename = "s", alias = "state")]
     #[serde(with = "StoredState")]
     state: State,
+    #[serde(rename = "t", alias = "token_count")]
     token_count: u32,
+    #[serde(rename = "e", alias = "ended_at_ms")]
     #[serde(default, skip_serializing_if = "is_default")]
     ended_at_ms: Option<i64>,
+    #[serde(rename = "n", alias = "part_count")]
     #[serde(default, skip_serializing_if = "is_default")]
     part_count: u32,
+    #[serde(rename = "k", alias = "lookup_keys")]
     #[serde(default, skip_serializing_if = "is_default")]
     lookup_keys: Cow<'a, [LookupKey]>,
+    #[serde(rename = "a", alias = "account")]
     #[serde(with = "optional_account", default, skip_serializing_if = "is_default")]
     account: Option<UsageAccount>,
+    #[serde(rename = "p", alias = "prompt_token_count")]
     #[serde(default, skip_serializing_if = "is_default")]
     prompt_token_count: u32,
 }
