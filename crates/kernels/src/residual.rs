@@ -14,6 +14,10 @@ const MIN_RMS_EXPONENT: i32 = -16;
 const MAX_FRACTION_BITS: u32 = 30;
 /// A few rows with fewer values than this in total are processed on the calling thread.
 const MIN_PARALLEL_VALUE_COUNT: usize = 8192;
+/// Rows of this width are split by column if there are at least two threads for each.
+const MIN_COLUMN_SPLIT_WIDTH: usize = 2048;
+/// Each thread that normalizes a part of a row reads the whole row for its mean square.
+const MAX_THREADS_PER_ROW: usize = 4;
 /// The magnitudes of this many blocks are found before any is quantized. That halves the dependency chains, so the CPU
 /// overlaps more blocks.
 const BATCH_BLOCK_COUNT: usize = 16;
@@ -86,76 +90,108 @@ impl Kernels {
             first_output_row,
             writer: output.get_writer(),
         };
-        // SAFETY: each call below gets different rows.
-        let advance_rows = move |rows: Range<usize>| dispatch!(self, |simd| unsafe { update.advance_rows(simd, rows) });
+        let (thread_count, block_count) = (pool.get_thread_count(), width / BLOCK_WIDTH);
+        if width >= MIN_COLUMN_SPLIT_WIDTH && (1..=thread_count / 2).contains(&row_count) {
+            let (barrier, part_count) = (pool.get_barrier(), (thread_count / row_count).min(MAX_THREADS_PER_ROW));
+            return pool.run(move |thread_index| {
+                // A thread adds the sums that its part of the reduction has left in its cache.
+                let blocks = split_evenly(row_count * block_count, thread_count, thread_index);
+                let update = &update;
+                for row in blocks.start / block_count..blocks.end.div_ceil(block_count) {
+                    let [start, end] = [blocks.start, blocks.end]
+                        .map(|block| block.saturating_sub(row * block_count).min(block_count));
+                    // SAFETY: the threads' blocks are disjoint, and quanta are written only after the barrier.
+                    dispatch!(self, |simd| unsafe { update.add_sums(simd, row, start..end) });
+                }
+                barrier.wait();
+                let (row, blocks) =
+                    (thread_index / part_count, split_evenly(block_count, part_count, thread_index % part_count));
+                if row < row_count {
+                    // SAFETY: the barrier ended the writes to the residual, and the threads' blocks are disjoint.
+                    dispatch!(self, |simd| unsafe { update.normalize_row(simd, row, blocks) });
+                }
+            });
+        }
+        let advance_rows = move |rows: Range<usize>| {
+            dispatch!(self, |simd| for row in rows {
+                // SAFETY: each call below gets different rows.
+                unsafe {
+                    update.add_sums(simd, row, 0..block_count);
+                    update.normalize_row(simd, row, 0..block_count);
+                }
+            })
+        };
         if row_count == 1 || row_count < MIN_ROW_SPLIT_ROW_COUNT && row_count * width < MIN_PARALLEL_VALUE_COUNT {
             advance_rows(0..row_count);
         } else {
-            let thread_count = pool.get_thread_count();
             pool.run(move |thread_index| advance_rows(split_evenly(row_count, thread_count, thread_index)));
         }
     }
 }
 
 impl SharedUpdate<'_> {
+    /// Adds the sums and the bias to `blocks` of `row`.
+    ///
     /// # Safety
-    /// No other thread may process `rows` concurrently.
+    /// No other thread may access those blocks or write the row's quantum concurrently.
     #[inline(always)]
-    unsafe fn advance_rows<S: Simd>(&self, simd: S, rows: Range<usize>) {
+    unsafe fn add_sums<S: Simd>(&self, simd: S, row: usize, blocks: Range<usize>) {
+        let (columns, row_start) = (blocks.start * BLOCK_WIDTH..blocks.end * BLOCK_WIDTH, row * self.norm_weight.len());
+        let indexes = row_start + columns.start..row_start + columns.end;
+        // SAFETY: the caller's guarantee.
+        let (values, sums, quantum) = unsafe {
+            (
+                self.residual.get_mut(indexes.clone()),
+                self.sums.as_ref().map(|sums| sums.get_mut(indexes)),
+                self.quanta.get(row..row + 1)[0],
+            )
+        };
+        if let Some(sums) = sums {
+            let quantum = simd.splat_f32(quantum);
+            for (values, sums) in values.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(sums.as_chunks_mut().0) {
+                let addends = simd.mul_f32(simd.convert_i64_to_f32(sums), quantum);
+                simd.store_f32(simd.add_f32(simd.load_f32(values), addends), values);
+                sums.fill(0);
+            }
+        }
+        for (value, bias) in values.iter_mut().zip(self.bias.map_or(&[][..], |bias| &bias[columns])) {
+            *value += bias;
+        }
+    }
+
+    /// Writes `part`, a non-empty range of blocks, of the output of `row`. The first part also sets the row's quantum
+    /// and failure flag.
+    ///
+    /// # Safety
+    /// No other thread may concurrently call `add_sums` for `row`, or this function for any of the same blocks.
+    #[inline(always)]
+    unsafe fn normalize_row<S: Simd>(&self, simd: S, row: usize, part: Range<usize>) {
         let width = self.norm_weight.len();
-        for row in rows {
-            let columns = row * width..(row + 1) * width;
-            // SAFETY: the caller guarantees exclusive access to the row.
-            let (values, sums, quantum, is_failed) = unsafe {
-                (
-                    self.residual.get_mut(columns.clone()),
-                    self.sums.as_ref().map(|sums| sums.get_mut(columns)),
-                    &mut self.quanta.get_mut(row..row + 1)[0],
-                    &mut self.failed.get_mut(row..row + 1)[0],
-                )
-            };
-            if let Some(sums) = sums {
-                let quantum = simd.splat_f32(*quantum);
-                for (values, sums) in values.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(sums.as_chunks_mut().0) {
-                    let addends = simd.mul_f32(simd.convert_i64_to_f32(sums), quantum);
-                    simd.store_f32(simd.add_f32(simd.load_f32(values), addends), values);
-                    sums.fill(0);
-                }
+        // SAFETY: only `add_sums` writes the residual.
+        let blocks = unsafe { self.residual.get(row * width..(row + 1) * width) }.as_chunks::<BLOCK_WIDTH>().0;
+        let mean_square = sum_squares(simd, blocks) / width as f32;
+        if part.start == 0 {
+            // SAFETY: one thread has the first part, and no other reads these elements now.
+            unsafe {
+                self.quanta.get_mut(row..row + 1)[0] = compute_quantum(mean_square, self.fraction_bits);
+                self.failed.get_mut(row..row + 1)[0] |= !mean_square.is_finite();
             }
-            for (value, bias) in values.iter_mut().zip(self.bias.unwrap_or_default()) {
-                *value += bias;
+        }
+        let scale = if mean_square.is_finite() { 1.0 / (mean_square + self.epsilon).sqrt() } else { f32::NAN };
+        let (scale, weights) = (simd.splat_f32(scale), self.norm_weight.as_chunks::<BLOCK_WIDTH>().0);
+        let batches =
+            blocks[part.clone()].chunks(BATCH_BLOCK_COUNT).zip(weights[part.clone()].chunks(BATCH_BLOCK_COUNT));
+        for (batch_index, (blocks, weights)) in batches.enumerate() {
+            let mut magnitudes = [0.0; BATCH_BLOCK_COUNT];
+            for ((block, weights), magnitude) in blocks.iter().zip(weights).zip(&mut magnitudes) {
+                *magnitude = find_magnitude(simd, normalize_block(simd, block, scale, weights));
             }
-            let blocks = values.as_chunks::<BLOCK_WIDTH>().0;
-            let mean_square = sum_squares(simd, blocks) / width as f32;
-            *quantum = compute_quantum(mean_square, self.fraction_bits);
-            let scale = if mean_square.is_finite() {
-                1.0 / (mean_square + self.epsilon).sqrt()
-            } else {
-                *is_failed = true;
-                f32::NAN
-            };
-            let (scale, weights) = (simd.splat_f32(scale), self.norm_weight.as_chunks::<BLOCK_WIDTH>().0);
-            for (batch_index, (blocks, weights)) in
-                blocks.chunks(BATCH_BLOCK_COUNT).zip(weights.chunks(BATCH_BLOCK_COUNT)).enumerate()
-            {
-                let mut magnitudes = [0.0; BATCH_BLOCK_COUNT];
-                for ((block, weights), magnitude) in blocks.iter().zip(weights).zip(&mut magnitudes) {
-                    *magnitude = find_magnitude(simd, normalize_block(simd, block, scale, weights));
-                }
-                for (index, ((block, weights), &magnitude)) in blocks.iter().zip(weights).zip(&magnitudes).enumerate() {
-                    let (block_index, values) =
-                        (batch_index * BATCH_BLOCK_COUNT + index, normalize_block(simd, block, scale, weights));
-                    // SAFETY: the caller guarantees exclusive access to the row.
-                    unsafe {
-                        self.writer.write_measured_block(
-                            simd,
-                            self.first_output_row + row,
-                            block_index,
-                            values,
-                            magnitude,
-                        )
-                    };
-                }
+            for (index, ((block, weights), &magnitude)) in blocks.iter().zip(weights).zip(&magnitudes).enumerate() {
+                let (output_row, block_index) =
+                    (self.first_output_row + row, part.start + batch_index * BATCH_BLOCK_COUNT + index);
+                let values = normalize_block(simd, block, scale, weights);
+                // SAFETY: the caller guarantees exclusive access to the blocks of `part`.
+                unsafe { self.writer.write_measured_block(simd, output_row, block_index, values, magnitude) };
             }
         }
     }

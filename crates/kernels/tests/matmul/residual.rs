@@ -53,7 +53,8 @@ pub fn advance_rows(
 #[test]
 fn rows_are_updated_and_normalized() {
     let (configurations, mut random) = (Configurations::new(), Random::new(8));
-    for (row_count, width) in [(1, 32), (3, 96), (37, 576)] {
+    // The last two are split by column on some thread counts.
+    for (row_count, width) in [(1, 32), (3, 96), (37, 576), (1, 2080), (3, 2048)] {
         let (residual, bias, weights) =
             (random.draw_values(row_count * width), random.draw_values(width), random.draw_values(width));
         let mut sums: Vec<i64> = residual.iter().map(|_| (random.draw_value() * 1e5) as i64).collect();
