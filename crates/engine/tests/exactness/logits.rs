@@ -59,6 +59,8 @@ struct Scenario {
     attention_nodes: Vec<NodeSet>,
     /// Its `standby_nodes` have standby copies.
     assignment: Assignment,
+    /// Whether the absent rank is a member that the communicators exclude.
+    is_excluded: bool,
     layout: BatchLayout,
     /// Whether each layer is a separate call, between which another batch runs.
     is_layer_wise: bool,
@@ -78,6 +80,7 @@ impl Default for Scenario {
             shuffle_seed: None,
             attention_nodes: vec![select_nodes(1, 0)],
             assignment: Assignment::default(),
+            is_excluded: false,
             layout: BatchLayout::default(),
             is_layer_wise: false,
         }
@@ -206,8 +209,15 @@ fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
     let (rank_count, assignment) = (scenario.rank_count, scenario.assignment);
     let partition = Partition::with_work_shares(config, &vec![1; rank_count], assignment.standby_nodes).unwrap();
     let (steps, members) = (plan_steps(&partition, scenario, &sequences), assignment.get_participants(rank_count));
-    let topology = scenario.topology.build_topology(rank_count).unwrap().select_members(members).unwrap();
-    let communicators = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);
+    let linked_ranks = if scenario.is_excluded { NodeSet::from_count(rank_count) } else { members };
+    let topology = scenario.topology.build_topology(rank_count).unwrap().select_members(linked_ranks).unwrap();
+    let (mut communicators, _excluded): (Vec<_>, Vec<_>) =
+        connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park)
+            .into_iter()
+            .partition(|communicator| members.contains(communicator.get_rank()));
+    for communicator in &mut communicators {
+        communicator.set_excluded_rank(assignment.absent_node.filter(|_| scenario.is_excluded)).unwrap();
+    }
     let load_and_run = |rank: usize, mut communicator| {
         let share = partition.get_share(rank).clone();
         let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
@@ -347,6 +357,18 @@ fn logits_do_not_depend_on_an_absent_rank() {
 }
 
 #[test]
+fn row_owners_skip_an_absent_or_excluded_rank() {
+    assert_golden_logits([(0, true), (3, true), (3, false)].map(|(absent_rank, is_excluded)| Scenario {
+        rank_count: 8,
+        topology: TopologyKind::Cliques,
+        assignment: assign_to_standby_nodes(Some(absent_rank), None),
+        is_excluded,
+        layout: BatchLayout { split_row: Some(70), has_row_owners: true, has_joint_experts: true },
+        ..Scenario::default()
+    }));
+}
+
+#[test]
 fn logits_do_not_depend_on_the_expert_costs() {
     let expert_costs = Some(std::array::from_fn(|node| [900, 100, 250][node % 3]));
     assert_golden_logits([(2, None), (8, None), (8, Some(4))].map(|(rank_count, absent_rank)| Scenario {
@@ -406,6 +428,7 @@ fn high_precision_logits_do_not_depend_on_the_rank_count() {
 #[test]
 fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
     assert_golden_logits(Precision::ALL.map(|precision| Scenario {
+        is_excluded: false,
         precision,
         rank_count: 8,
         topology: TopologyKind::Cliques,

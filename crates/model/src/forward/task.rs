@@ -112,7 +112,7 @@ impl<'a, 'b> TaskContext<'a, 'b> {
         self.run_collective(prefetch, poll).await
     }
 
-    /// Sends `message` to all members. `receive` gets the rank and the message of each, which is `None` for this rank.
+    /// Sends `message` to all participants. `receive` gets the rank and the message of each, which is `None` for this rank.
     pub async fn all_gather(
         self,
         message: &[u8],
@@ -124,7 +124,7 @@ impl<'a, 'b> TaskContext<'a, 'b> {
         };
         self.run_collective(&|_, _| false, poll).await?;
         let communicator = self.shared.communicator.as_ref().expect("row owners need several ranks").borrow();
-        let members = communicator.get_topology().get_members().iter();
+        let members = self.get_layer_context().get_participants().iter();
         receive(&members.map(|rank| (rank, communicator.get_gathered_message(self.channel, rank))).collect::<Vec<_>>())
     }
 
