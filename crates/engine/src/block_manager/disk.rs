@@ -220,6 +220,10 @@ impl BlockManager {
             return;
         }
         disks.followers.remove(&id);
+        // A transfer of the partly computed page could overwrite what a node has loaded into it.
+        if table.pages.get(first_page_index).is_some_and(|&page| !self.pool.get_missing_nodes(page).is_empty()) {
+            return;
+        }
         let page_reads = (0..).zip(hashes).map_while(|(index, hash)| Some((*hash, disks.plan_reads(hash, index)?)));
         let page_reads: Vec<_> = page_reads.collect();
         if page_reads.is_empty() {
