@@ -1,13 +1,28 @@
-//! The quantized formats of safetensors files, in which a second tensor holds the scales: FP8 (E4M3) and MXFP4.
+//! The quantized formats of safetensors files, in which a second tensor holds the scales: FP8 (E4M3), MXFP4 and INT4.
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
+
+use caldera_kernels::{WeightType, dequantize_row};
+use half::f16;
 
 use crate::error::Result;
 use crate::file::SourceFile;
 use crate::tensor::Tensor;
 
-const MXFP4_BLOCK_BYTE_COUNT: usize = 16;
+/// The bytes of 32 weights of 4 bits.
+const BLOCK_BYTE_COUNT: usize = 16;
+
+/// What `config.json` says about the quantized tensors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Quantization {
+    #[default]
+    None,
+    /// `block_shape` has the rows and columns that share a scale. With `has_mxfp4`, tensors of type U8 are MXFP4.
+    Fp8 { block_shape: [usize; 2], has_mxfp4: bool },
+    /// Symmetric integers in the `pack-quantized` format of compressed-tensors.
+    Int4 { group_size: usize },
+}
 
 /// The value of each byte: a sign, 4 bits of exponent with a bias of 7, and 3 bits of mantissa. There is no infinity.
 static FP8_VALUES: LazyLock<[f32; 256]> = LazyLock::new(|| {
@@ -24,7 +39,7 @@ static FP8_VALUES: LazyLock<[f32; 256]> = LazyLock::new(|| {
 #[derive(Debug)]
 pub(crate) enum SeparateScales {
     Fp8(Fp8Scales),
-    Mxfp4(Mxfp4Scales),
+    Nibbles(NibbleScales),
 }
 
 #[derive(Debug)]
@@ -64,34 +79,45 @@ impl Fp8Scales {
     }
 }
 
-/// One exponent byte for each 32 weights. A byte of the matrix has two adjacent weights, the first in its low nibble.
+/// The scales of MXFP4 or INT4 weights. A byte of the matrix has two adjacent weights, the first in its low nibble.
 #[derive(Debug)]
-pub(crate) struct Mxfp4Scales {
+pub(crate) struct NibbleScales {
     pub file: Arc<SourceFile>,
     pub offset: u64,
+    /// `None` for the exponent bytes of MXFP4.
+    pub float_type: Option<WeightType>,
+    /// The weights that share a scale, a multiple of 32.
+    pub group_size: usize,
     /// The offset of the matrix's first row in its own file.
     pub matrix_offset: u64,
 }
 
-impl Mxfp4Scales {
-    /// Returns the file range of the scales of the `byte_count` bytes of weights at `offset`.
+impl NibbleScales {
+    /// Returns the offset and the size of the scales of the `byte_count` bytes of weights at `offset`.
     pub fn locate_scales(&self, offset: u64, byte_count: usize) -> (u64, usize) {
-        (
-            self.offset + (offset - self.matrix_offset) / MXFP4_BLOCK_BYTE_COUNT as u64,
-            byte_count / MXFP4_BLOCK_BYTE_COUNT,
-        )
+        let scale_byte_count = self.float_type.map_or(1, WeightType::get_block_byte_count);
+        let count_scale_bytes = |weight_byte_count: usize| 2 * weight_byte_count / self.group_size * scale_byte_count;
+        (self.offset + count_scale_bytes((offset - self.matrix_offset) as usize) as u64, count_scale_bytes(byte_count))
     }
 
-    /// Converts `rows`, which were read at `offset`, to the blocks of GGUF.
+    /// Converts `rows`, which were read at `offset`, to GGUF's blocks of MXFP4, or of Q4_0 with its f16 scales.
     pub fn convert_rows(&self, rows: &mut Vec<u8>, offset: u64) -> Result<()> {
-        let (mut scales, (scale_offset, block_count)) = (Vec::new(), self.locate_scales(offset, rows.len()));
-        self.file.read_range(scale_offset, block_count, &mut scales)?;
-        let mut blocks = Vec::with_capacity(rows.len() + block_count);
-        for (pairs, scale) in rows.as_chunks::<MXFP4_BLOCK_BYTE_COUNT>().0.iter().zip(scales) {
-            let (first_half, second_half) = pairs.split_at(MXFP4_BLOCK_BYTE_COUNT / 2);
-            blocks.push(scale);
-            for (first, second) in first_half.iter().zip(second_half) {
-                blocks.extend([first & 0x0f | second << 4, first >> 4 | second & 0xf0]);
+        let (mut scales, (scale_offset, byte_count)) = (Vec::new(), self.locate_scales(offset, rows.len()));
+        self.file.read_range(scale_offset, byte_count, &mut scales)?;
+        if let Some(float_type) = self.float_type {
+            let mut values = vec![0.0; 2 * rows.len() / self.group_size];
+            dequantize_row(float_type, &scales, &mut values);
+            scales = values.into_iter().flat_map(|value| f16::from_f32(value).to_le_bytes()).collect();
+        }
+        let mut blocks = Vec::with_capacity(rows.len() + rows.len() / 8);
+        let scales = scales.chunks(if self.float_type.is_some() { size_of::<f16>() } else { 1 });
+        for (group, scale) in rows.chunks(self.group_size / 2).zip(scales) {
+            for pairs in group.as_chunks::<BLOCK_BYTE_COUNT>().0 {
+                let (first_half, second_half) = pairs.split_at(BLOCK_BYTE_COUNT / 2);
+                blocks.extend(scale);
+                for (first, second) in first_half.iter().zip(second_half) {
+                    blocks.extend([first & 0x0f | second << 4, first >> 4 | second & 0xf0]);
+                }
             }
         }
         *rows = blocks;

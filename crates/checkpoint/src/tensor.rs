@@ -9,13 +9,25 @@ use caldera_kernels::{WeightType, dequantize_row, is_finite_row};
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
 use crate::quantize::quantize_row;
-use crate::separate_scales::{Fp8Scales, Mxfp4Scales, SeparateScales};
+use crate::separate_scales::{Fp8Scales, NibbleScales, Quantization, SeparateScales};
 
-/// The safetensors types with one byte for each element. They need a second tensor with their scales.
+/// The safetensors types whose elements are not weights by themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ByteType {
+pub enum RawType {
     Fp8,
-    Unsigned,
+    U8,
+    I32,
+    I64,
+}
+
+impl RawType {
+    fn get_byte_count(self) -> usize {
+        match self {
+            Self::Fp8 | Self::U8 => 1,
+            Self::I32 => 4,
+            Self::I64 => 8,
+        }
+    }
 }
 
 /// One entry of a file's tensor directory.
@@ -24,7 +36,7 @@ pub struct TensorEntry {
     pub name: String,
     pub stored_type: WeightType,
     /// If it is present, `stored_type` is F32.
-    pub byte_type: Option<ByteType>,
+    pub raw_type: Option<RawType>,
     /// Outermost dimension first, as in PyTorch.
     pub shape: Vec<usize>,
     /// From the start of the file.
@@ -43,8 +55,10 @@ impl TensorEntry {
         );
         let weight_count = shape.iter().try_fold(1usize, |product, &size| product.checked_mul(size));
         match weight_count {
-            Some(weight_count @ 1..0x1_0000_0000_0000) if self.byte_type.is_some() => Ok(weight_count as u64),
-            Some(weight_count @ 1..0x1_0000_0000_0000) => Ok(self.stored_type.get_row_byte_count(weight_count) as u64),
+            Some(weight_count @ 1..0x1_0000_0000_0000) => Ok(match self.raw_type {
+                Some(raw_type) => weight_count * raw_type.get_byte_count(),
+                None => self.stored_type.get_row_byte_count(weight_count),
+            } as u64),
             _ => Err(refusal!("tensor {name:?} has invalid shape {shape:?}")),
         }
     }
@@ -75,14 +89,13 @@ pub(crate) fn validate_disjoint(entries: &[TensorEntry]) -> Result<()> {
 #[derive(Default)]
 pub(crate) struct TensorTable {
     entries: BTreeMap<String, (TensorEntry, Arc<SourceFile>)>,
-    /// The rows and columns that share a scale in FP8 tensors.
-    pub fp8_block_shape: Option<[usize; 2]>,
-    /// Whether tensors of unsigned bytes are MXFP4.
-    pub has_mxfp4: bool,
+    pub quantization: Quantization,
 }
 
 const FP8_SCALE_SUFFIX: &str = "_scale_inv";
-const MXFP4_SCALE_SUFFIX: &str = "_scale";
+const NIBBLE_SCALE_SUFFIX: &str = "_scale";
+const INT4_SUFFIX: &str = "_packed";
+const INT4_SHAPE_SUFFIX: &str = "_shape";
 
 impl TensorTable {
     pub fn insert(&mut self, entry: TensorEntry, file: &Arc<SourceFile>) -> Result<()> {
@@ -97,8 +110,10 @@ impl TensorTable {
         }
     }
 
+    /// The shape of an INT4 tensor is that of its packed words.
     pub fn get_shape(&self, name: &str) -> Option<&[usize]> {
-        self.entries.get(name).map(|(entry, _)| entry.shape.as_slice())
+        let entry = self.entries.get(name).or_else(|| self.entries.get(&format!("{name}{INT4_SUFFIX}")));
+        entry.map(|(entry, _)| entry.shape.as_slice())
     }
 
     /// Removes tensor `name`, which must have `shape`, and returns it with all outer dimensions flattened into rows.
@@ -109,14 +124,26 @@ impl TensorTable {
     /// Like `take`. If `chunk_count` exceeds 1, the matrix must be FP8, with separate blocks for that many equal chunks.
     pub fn take_chunked(&mut self, name: &str, shape: &[usize], chunk_count: usize) -> Result<Tensor> {
         let (&column_count, outer_shape) = shape.split_last().expect("every role has at least one dimension");
-        let byte_type = self.entries.get(name).and_then(|(entry, _)| entry.byte_type);
-        let is_mxfp4 = byte_type == Some(ByteType::Unsigned);
-        let (entry, file) = self.remove_entry(name, &[outer_shape, &[column_count >> u32::from(is_mxfp4)]].concat())?;
+        let packed_name = format!("{name}{INT4_SUFFIX}");
+        let stored_name = if self.entries.contains_key(&packed_name) { &packed_name } else { name };
+        let raw_type = self.entries.get(stored_name).and_then(|(entry, _)| entry.raw_type);
+        let (nibble_type, weights_per_element, group_size) = match (raw_type, self.quantization, stored_name == name) {
+            (None, _, true) | (Some(RawType::Fp8), Quantization::Fp8 { .. }, true) => (None, 1, 1),
+            (Some(RawType::U8), Quantization::Fp8 { has_mxfp4: true, .. }, true) => (Some(WeightType::MXFP4), 2, 32),
+            (Some(RawType::I32), Quantization::Int4 { group_size }, false) => (Some(WeightType::Q4_0), 8, group_size),
+            _ => return Err(refusal!("the type of tensor {stored_name:?} does not match quantization_config")),
+        };
+        let (entry, file) =
+            self.remove_entry(stored_name, &[outer_shape, &[column_count / weights_per_element]].concat())?;
         ensure!(
-            chunk_count == 1 || byte_type == Some(ByteType::Fp8),
+            column_count.is_multiple_of(group_size),
+            "tensor {name:?} has rows of {column_count} weights, not a multiple of its group size {group_size}"
+        );
+        ensure!(
+            chunk_count == 1 || raw_type == Some(RawType::Fp8),
             "tensor {name:?} must be FP8 as published, because the order of its rows is otherwise unknown"
         );
-        let stored_type = if is_mxfp4 { WeightType::MXFP4 } else { entry.stored_type };
+        let stored_type = nibble_type.unwrap_or(entry.stored_type);
         let mut tensor = Tensor {
             weight_type: stored_type,
             row_count: outer_shape.iter().product(),
@@ -129,12 +156,14 @@ impl TensorTable {
             name: entry.name.into(),
             file,
         };
-        let Some(byte_type) = byte_type else { return Ok(tensor) };
-        tensor.scales = Some(Arc::new(match byte_type {
-            ByteType::Fp8 => SeparateScales::Fp8(self.take_fp8_scales(&tensor, outer_shape, chunk_count)?),
-            ByteType::Unsigned => SeparateScales::Mxfp4(self.take_mxfp4_scales(&tensor, outer_shape)?),
-        }));
-        tensor.set_quantization(WeightType::Q8_0);
+        if nibble_type.is_some() {
+            let scales = self.take_nibble_scales(name, &tensor, outer_shape, group_size)?;
+            tensor.scales = Some(Arc::new(SeparateScales::Nibbles(scales)));
+        } else if let (Some(_), Quantization::Fp8 { block_shape, .. }) = (raw_type, self.quantization) {
+            let scales = self.take_fp8_scales(&tensor, outer_shape, block_shape, chunk_count)?;
+            tensor.scales = Some(Arc::new(SeparateScales::Fp8(scales)));
+            tensor.set_quantization(WeightType::Q8_0);
+        }
         Ok(tensor)
     }
 
@@ -144,11 +173,14 @@ impl TensorTable {
         Ok((entry, file))
     }
 
-    fn take_fp8_scales(&mut self, tensor: &Tensor, outer_shape: &[usize], chunk_count: usize) -> Result<Fp8Scales> {
+    fn take_fp8_scales(
+        &mut self,
+        tensor: &Tensor,
+        outer_shape: &[usize],
+        block_shape: [usize; 2],
+        chunk_count: usize,
+    ) -> Result<Fp8Scales> {
         let Tensor { name, offset: matrix_offset, column_count, .. } = tensor;
-        let block_shape = self
-            .fp8_block_shape
-            .ok_or_else(|| refusal!("tensor {name:?} is FP8, but config.json has no quantization_config"))?;
         let (row_count, stack_shape) = outer_shape.split_last().ok_or_else(|| refusal!("vector {name:?} is FP8"))?;
         let chunk_row_count = row_count / chunk_count;
         let grid = [chunk_count * chunk_row_count.div_ceil(block_shape[0]), column_count.div_ceil(block_shape[1])];
@@ -163,21 +195,27 @@ impl TensorTable {
         })
     }
 
-    fn take_mxfp4_scales(&mut self, tensor: &Tensor, outer_shape: &[usize]) -> Result<Mxfp4Scales> {
-        let (name, block_width) = (&tensor.name, WeightType::MXFP4.get_block_width());
-        ensure!(
-            self.has_mxfp4 && tensor.column_count.is_multiple_of(block_width),
-            "tensor {name:?} has type U8, which is supported only for rows of MXFP4 blocks with store_dtype = \"mxfp4\""
-        );
-        let shape = [outer_shape, &[tensor.column_count / block_width]].concat();
-        let (entry, file) = self.remove_entry(&format!("{name}{MXFP4_SCALE_SUFFIX}"), &shape)?;
-        ensure!(entry.byte_type == Some(ByteType::Unsigned), "the scales of tensor {name:?} must be U8");
-        Ok(Mxfp4Scales { file, offset: entry.offset, matrix_offset: tensor.offset })
+    fn take_nibble_scales(
+        &mut self,
+        name: &str,
+        tensor: &Tensor,
+        outer_shape: &[usize],
+        group_size: usize,
+    ) -> Result<NibbleScales> {
+        let shape = [outer_shape, &[tensor.column_count / group_size]].concat();
+        let (entry, file) = self.remove_entry(&format!("{name}{NIBBLE_SCALE_SUFFIX}"), &shape)?;
+        let is_mxfp4 = tensor.stored_type == WeightType::MXFP4;
+        ensure!(entry.raw_type == is_mxfp4.then_some(RawType::U8), "the scales of tensor {name:?} have the wrong type");
+        self.entries.remove(&format!("{name}{INT4_SHAPE_SUFFIX}"));
+        let float_type = (!is_mxfp4).then_some(entry.stored_type);
+        Ok(NibbleScales { file, offset: entry.offset, float_type, group_size, matrix_offset: tensor.offset })
     }
 
+    /// Also removes the tensor's scales.
     pub fn discard(&mut self, name: &str) {
-        self.entries.remove(name);
-        self.entries.remove(&format!("{name}{FP8_SCALE_SUFFIX}"));
+        for suffix in ["", FP8_SCALE_SUFFIX, NIBBLE_SCALE_SUFFIX, INT4_SUFFIX, INT4_SHAPE_SUFFIX] {
+            self.entries.remove(&format!("{name}{suffix}"));
+        }
     }
 
     pub fn list_names(&self) -> impl Iterator<Item = &str> {
@@ -231,7 +269,7 @@ impl Tensor {
         match self.scales.as_deref() {
             None => self.stored_type.get_row_byte_count(weight_count),
             Some(SeparateScales::Fp8(_)) => weight_count,
-            Some(SeparateScales::Mxfp4(_)) => weight_count / 2,
+            Some(SeparateScales::Nibbles(_)) => weight_count / 2,
         }
     }
 
@@ -239,9 +277,9 @@ impl Tensor {
         if let Some(SeparateScales::Fp8(scales)) = self.scales.as_deref() { Some(scales) } else { None }
     }
 
-    /// Returns the file and the byte range of the MXFP4 scales, if those are a tensor of their own.
-    pub(crate) fn locate_mxfp4_scales(&self) -> Option<(&SourceFile, u64, usize)> {
-        let Some(SeparateScales::Mxfp4(scales)) = self.scales.as_deref() else { return None };
+    /// Returns the file and the byte range of the scales of 4-bit weights, if those are a tensor of their own.
+    pub(crate) fn locate_nibble_scales(&self) -> Option<(&SourceFile, u64, usize)> {
+        let Some(SeparateScales::Nibbles(scales)) = self.scales.as_deref() else { return None };
         let (offset, byte_count) = scales.locate_scales(self.offset, self.row_count * self.get_stored_row_byte_count());
         Some((&scales.file, offset, byte_count))
     }
@@ -328,7 +366,7 @@ impl Tensor {
         let row_count = self.transposition.map_or(self.row_count, |transposition| transposition.column_count);
         self.file.read_range(self.offset, self.count_stored_bytes(row_count * self.column_count), bytes)?;
         match self.scales.as_deref() {
-            Some(SeparateScales::Mxfp4(scales)) => scales.convert_rows(bytes, self.offset),
+            Some(SeparateScales::Nibbles(scales)) => scales.convert_rows(bytes, self.offset),
             _ => Ok(()),
         }
     }

@@ -25,11 +25,11 @@ pub(crate) fn verify_file_tails(model: &ModelFiles) -> Result<()> {
 
     // For each file, its last tensor and the number of trailing rows that may be zero.
     let mut last_tensors: BTreeMap<_, (&Tensor, usize)> = BTreeMap::new();
-    // For each file, the tensor whose MXFP4 scales come last, and their offset.
+    // For each file, the tensor whose separate 4-bit scales come last, and their offset.
     let mut last_scales: BTreeMap<_, (&Tensor, u64)> = BTreeMap::new();
     let mut add_tensor = |tensor, padding_row_count| {
         let tensor: &Tensor = tensor;
-        if let Some((file, offset, _)) = tensor.locate_mxfp4_scales() {
+        if let Some((file, offset, _)) = tensor.locate_nibble_scales() {
             let last = last_scales.entry(&file.path).or_insert((tensor, offset));
             *last = std::cmp::max_by_key(*last, (tensor, offset), |&(_, offset)| offset);
         }
@@ -59,7 +59,7 @@ fn verify_last_scales(tensor: &Tensor) -> Result<()> {
     let last_rows =
         tensor.select_rows(tensor.row_count - 1 - tensor.row_count / ROWS_PER_PADDING_ROW..tensor.row_count);
     let (mut scales, (file, offset, byte_count)) =
-        (Vec::new(), last_rows.locate_mxfp4_scales().expect("it has scales"));
+        (Vec::new(), last_rows.locate_nibble_scales().expect("it has scales"));
     file.read_range(offset, byte_count, &mut scales)?;
     ensure!(
         scales.iter().any(|&scale| scale != 0),

@@ -11,7 +11,6 @@ use crate::{Content, HubError, Result};
 const SINGLE_WEIGHT_NAME: &str = "model.safetensors";
 const INDEX_NAME: &str = "model.safetensors.index.json";
 const INDEX_SUFFIX: &str = ".safetensors.index.json";
-const REQUIRED_NAMES: [&str; 2] = ["config.json", "tokenizer.json"];
 /// Most repositories have these, and a model without them behaves differently.
 pub(crate) const COMPANION_NAMES: [&str; 3] =
     ["tokenizer_config.json", "generation_config.json", "chat_template.jinja"];
@@ -50,6 +49,11 @@ fn list_gguf_parts(path: &str) -> Vec<String> {
 fn read_json(path: &Path) -> Option<Value> {
     let text = std::fs::read_to_string(path).ok()?;
     serde_json::from_str(text.trim_start_matches('\u{feff}')).ok()
+}
+
+fn list_required_names(has_file: impl Fn(&str) -> bool) -> [&'static str; 2] {
+    let tokenizer_names = ["tokenizer.json", "tiktoken.model"];
+    ["config.json", tokenizer_names.into_iter().find(|name| has_file(name)).unwrap_or(tokenizer_names[0])]
 }
 
 /// Returns the name of the weight file or index that Transformers opens.
@@ -102,7 +106,8 @@ impl ModelReference {
             let entry_name = find_entry_name(snapshot, is_present);
             list_shards(snapshot, &entry_name).is_some_and(|names| names.iter().all(|name| is_present(name)))
         };
-        REQUIRED_NAMES.into_iter().all(is_present) && (content == Content::Tokenizer || has_weight_files())
+        list_required_names(is_present).into_iter().all(is_present)
+            && (content == Content::Tokenizer || has_weight_files())
     }
 
     /// Another program that shares the cache may have fetched only the files that it needs.
@@ -124,7 +129,8 @@ impl ModelReference {
         let is_selected =
             |name: &&str| COMPANION_NAMES.contains(name) || OTHER_OPTIONAL_NAMES.contains(name) || is_index(name);
         let optional_names = files.iter().map(|file| file.path.as_str()).filter(is_selected);
-        self.find_files(optional_names.chain(REQUIRED_NAMES).map(str::to_owned).collect(), files)
+        let required_names = list_required_names(|name| files.iter().any(|file| file.path == name));
+        self.find_files(optional_names.chain(required_names).map(str::to_owned).collect(), files)
     }
 
     /// `snapshot` has the small files.

@@ -77,3 +77,28 @@ fn sampling_defaults_come_from_the_generation_config_unless_overridden() {
     let model = load_config(json!({"do_sample": false, "temperature": 0.6}), SamplingDefaults::default()).unwrap();
     assert_eq!(model.get_sampling_defaults().temperature, Some(0.0));
 }
+
+#[test]
+fn tiktoken_model_of_kimi_merges_by_token_id() {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name: &str, text: String| std::fs::write(directory.path().join(name), text).unwrap();
+    let words = ["bc", "ab", "bcd", " x", "whole", "1234"].map(|word| word.as_bytes().to_vec());
+    let pieces = (0..=255).map(|byte| vec![byte]).chain(words).enumerate();
+    let lines: String = pieces.map(|(id, piece)| format!("{} {id}\n", BASE64_STANDARD.encode(piece))).collect();
+    write_file("tiktoken.model", lines.clone());
+    write_file("config.json", json!({"model_type": "kimi_k25"}).to_string());
+    let added_tokens = json!({"265": {"content": "<|im_end|>", "special": true}});
+    write_file("tokenizer_config.json", json!({"added_tokens_decoder": added_tokens}).to_string());
+    let load_directory = || TextModel::load_directory(directory.path(), TextOptions::default());
+    let encode_text = |text| load_directory().unwrap().encode_prompt(text, true).unwrap();
+    assert_eq!(
+        encode_text("abcd x,whole\n1234<|im_end|>"),
+        [97, 258, 259, 44, 119, 104, 111, 108, 101, 10, 49, 50, 51, 52, 265]
+    );
+    assert_eq!(encode_text("whole"), [260]);
+
+    write_file("tiktoken.model", lines.replace(" 257\n", " 300\n"));
+    assert!(load_directory().err().unwrap().to_string().contains("line 258"));
+}

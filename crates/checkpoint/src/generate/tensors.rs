@@ -28,7 +28,7 @@ struct TensorList<'a> {
 impl TensorList<'_> {
     fn add_tensor(&mut self, name: &str, shape: &[usize], weight_type: WeightType, distribution: Distribution) {
         let (name, stored_type) = (format!("{}{name}", self.prefix), weight_type);
-        let entry = TensorEntry { name, stored_type, byte_type: None, shape: shape.to_vec(), offset: 0 };
+        let entry = TensorEntry { name, stored_type, raw_type: None, shape: shape.to_vec(), offset: 0 };
         self.tensors.push((entry, Recipe { weight_type, distribution }));
     }
 

@@ -175,6 +175,6 @@ impl<R: Read> Parser<R> {
         let mut shape = (0..dimension_count).map(|_| Ok(self.read_u64()? as usize)).collect::<Result<Vec<_>>>()?;
         shape.reverse();
         let stored_type = find_stored_type(self.read_u32()?, &name)?;
-        Ok(TensorEntry { name, stored_type, byte_type: None, shape, offset: self.read_u64()? })
+        Ok(TensorEntry { name, stored_type, raw_type: None, shape, offset: self.read_u64()? })
     }
 }

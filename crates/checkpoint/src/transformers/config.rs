@@ -61,24 +61,6 @@ pub(super) fn get_weight_file_name(json: &Map<String, Value>) -> Result<Option<S
     Fields(json).get("transformers_weights")
 }
 
-/// Returns the rows and columns that share a scale in FP8 tensors. Refuses every other quantization.
-pub(super) fn get_fp8_block_shape(json: &Map<String, Value>) -> Result<Option<[usize; 2]>> {
-    let text_config = json.get("text_config").and_then(Value::as_object);
-    let mut configs = [json].into_iter().chain(text_config).filter_map(|json| json.get("quantization_config"));
-    let Some(config) = configs.find(|config| !config.is_null()) else { return Ok(None) };
-    let block_shape =
-        config.get("weight_block_size").map_or(Some([128, 128]), |size| Deserialize::deserialize(size).ok());
-    let is_valid = |shape: &[usize; 2]| shape.iter().all(|size| (1..=1 << 20).contains(size));
-    ensure!(
-        config["quant_method"] == "fp8" && block_shape.as_ref().is_some_and(is_valid),
-        "quantization_config with quant_method {} and weight_block_size {} is not supported; use FP8 with block scales, \
-         the unquantized model or a GGUF file",
-        config["quant_method"],
-        config["weight_block_size"]
-    );
-    Ok(block_shape)
-}
-
 fn read_members(json: &Map<String, Value>, architecture: Architecture) -> Result<(ModelConfig, TensorSchema)> {
     let fields = Fields(json);
     fields.restrict("hidden_act", |name: String| name == "silu" || name == "swish")?;

@@ -5,6 +5,7 @@ mod config;
 mod mimo;
 mod names;
 mod precedence;
+mod quantization;
 mod safetensors;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use std::path::{Component, Path, PathBuf};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use self::quantization::read_quantization;
 use crate::binding::bind_tensors;
 use crate::checkpoint::ModelFiles;
 use crate::error::{CheckpointError, Result, ensure, refusal};
@@ -27,7 +29,7 @@ const MAX_JSON_VALUE_COUNT: usize = 1 << 20;
 pub(crate) fn validate_config(directory: &Path) -> Result<()> {
     let file = SourceFile::open(&directory.join("config.json"), Content::Weights)?;
     let json = read_json(&file, 0, file.identity.byte_count)?;
-    config::get_fp8_block_shape(&json)
+    read_quantization(&json)
         .and_then(|_| config::read_config(&json))
         .map(|_| ())
         .map_err(|error| error.add_path(&file.path))
@@ -41,8 +43,7 @@ pub(crate) fn open_model(directory: &Path, content: Content) -> Result<ModelFile
     let weight_file_name = config::get_weight_file_name(&json).map_err(add_path)?;
 
     let mut table = TensorTable::default();
-    table.fp8_block_shape = config::get_fp8_block_shape(&json).map_err(add_path)?;
-    table.has_mxfp4 = json.get("quantization_config").is_some_and(|config| config["store_dtype"] == "mxfp4");
+    table.quantization = read_quantization(&json).map_err(add_path)?;
     let mut files = vec![config_file];
     for path in list_weight_files(directory, weight_file_name.as_deref())? {
         let file = SourceFile::open(&path, content)?;

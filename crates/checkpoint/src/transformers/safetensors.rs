@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 use super::read_json;
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
-use crate::tensor::{ByteType, TensorEntry, validate_disjoint};
+use crate::tensor::{RawType, TensorEntry, validate_disjoint};
 
 #[derive(Deserialize)]
 struct Member {
@@ -35,19 +35,18 @@ pub(super) fn read_entries(file: &SourceFile) -> Result<Vec<TensorEntry>> {
 fn convert_member(name: String, member: Value, data_offset: u64, file_byte_count: u64) -> Result<TensorEntry> {
     let Member { dtype, shape, data_offsets: [start, end] } =
         serde_json::from_value(member).map_err(|error| refusal!("tensor {name:?}: {error}"))?;
-    let weight_type = match dtype.as_str() {
-        "F32" | "F8_E4M3" | "U8" => WeightType::F32,
-        "F16" => WeightType::F16,
-        "BF16" => WeightType::BF16,
-        _ => {
-            return Err(refusal!(
-                "tensor {name:?} has unsupported type {dtype} (supported: F32, F16, BF16, F8_E4M3, U8)"
-            ));
-        }
+    let (weight_type, raw_type) = match dtype.as_str() {
+        "F32" => (WeightType::F32, None),
+        "F16" => (WeightType::F16, None),
+        "BF16" => (WeightType::BF16, None),
+        "F8_E4M3" => (WeightType::F32, Some(RawType::Fp8)),
+        "U8" => (WeightType::F32, Some(RawType::U8)),
+        "I32" => (WeightType::F32, Some(RawType::I32)),
+        "I64" => (WeightType::F32, Some(RawType::I64)),
+        _ => return Err(refusal!("tensor {name:?} has unsupported type {dtype} (supported: F32, F16, BF16, F8_E4M3)")),
     };
-    let byte_type = (dtype == "F8_E4M3").then_some(ByteType::Fp8).or((dtype == "U8").then_some(ByteType::Unsigned));
     let offset = data_offset.saturating_add(start);
-    let entry = TensorEntry { name, stored_type: weight_type, byte_type, shape, offset };
+    let entry = TensorEntry { name, stored_type: weight_type, raw_type, shape, offset };
     ensure!(
         end.checked_sub(start) == Some(entry.get_byte_count()?),
         "tensor {:?} has data offsets {start}..{end}, which disagree with its shape {:?}",

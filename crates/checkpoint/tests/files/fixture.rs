@@ -33,7 +33,7 @@ impl GgufFile {
     pub fn add_vector(&mut self, name: &str, values: &[f32]) {
         let stored_type = WeightType::F32;
         let entry =
-            TensorEntry { name: name.to_owned(), stored_type, byte_type: None, shape: vec![values.len()], offset: 0 };
+            TensorEntry { name: name.to_owned(), stored_type, raw_type: None, shape: vec![values.len()], offset: 0 };
         self.tensors.push((entry, values.iter().flat_map(|value| value.to_le_bytes()).collect()));
     }
 

@@ -32,7 +32,7 @@ fn generate_header() -> impl Strategy<Value = Header> {
     let tensor =
         (".{0,20}", select(&WeightType::ALL), vec(1..4usize, 1..=4)).prop_map(|(name, weight_type, mut shape)| {
             *shape.last_mut().unwrap() *= weight_type.get_block_width();
-            TensorEntry { name, stored_type: weight_type, byte_type: None, shape, offset: 0 }
+            TensorEntry { name, stored_type: weight_type, raw_type: None, shape, offset: 0 }
         });
     (btree_map("[a-zA-Z._-]{0,12}", values, 0..8), vec(tensor, 1..5), 0..8u32).prop_map(
         |(values, tensors, alignment_shift)| {

@@ -5,13 +5,13 @@ use std::path::Path;
 use serde_json::Value;
 
 use super::config_tokens::{TokenConfig, get_spelling};
+use super::tiktoken::read_tiktoken_model;
 use super::{TextDefinition, parse_added_tokens, read_text_file};
 use crate::error::LoadError;
 use crate::sampling::DeclaredSampling;
 use crate::tokenizer::AddedToken;
 
 pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, LoadError> {
-    let tokenizer_json = read_json(&directory.join("tokenizer.json"))?;
     let read_optional_json = |name: &str| {
         let path = directory.join(name);
         if path.exists() { read_json(&path) } else { Ok(Value::Null) }
@@ -22,6 +22,13 @@ pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, LoadErr
         added_token_ids: read_optional_json("added_tokens.json")?,
     };
     let model_configs = [read_optional_json("generation_config.json")?, read_optional_json("config.json")?];
+    let (json_path, tiktoken_path) = (directory.join("tokenizer.json"), directory.join("tiktoken.model"));
+    // The file does not say how text is split into words, so the model must be known.
+    let is_kimi = model_configs[1]["model_type"].as_str().is_some_and(|name| name.starts_with("kimi_k2"));
+    let tokenizer_json = match is_kimi && tiktoken_path.exists() && !json_path.exists() {
+        true => read_tiktoken_model(&tiktoken_path)?,
+        false => read_json(&json_path)?,
+    };
 
     let vocabulary = &tokenizer_json["model"]["vocab"];
     let published_tokens = parse_added_tokens(&tokenizer_json)?;

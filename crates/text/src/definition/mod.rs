@@ -4,6 +4,7 @@ mod config_tokens;
 pub(crate) mod directory;
 pub(crate) mod gguf;
 pub(crate) mod plain;
+mod tiktoken;
 pub(crate) mod vocabulary;
 
 use std::collections::BTreeMap;
