@@ -1,5 +1,7 @@
 # Sizing steps from measured time
 
+The budgets for prompts below are those of 0.4.0. [prefill-by-layer.md](prefill-by-layer.md) has their successors.
+
 ## Problem
 
 A prefill chunk shares its step with every decoding request, so its size sets their rate. One prompt row costs about
