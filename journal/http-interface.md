@@ -12,7 +12,7 @@ bodies, and a fuzz target with the same check ran 2 million inputs without a fin
 validated messages, as did the text crate; that copy was deleted.
 
 Refusing every unknown member would catch typing errors, and would break chat tools, which send many. Ignoring all of them
-would silently drop `repetition_penalty` or `guided_json`. A table lists the parameters of OpenAI, vLLM and llama.cpp that
+would silently drop `typical_p` or `guided_json`. A table lists the parameters of OpenAI, vLLM and llama.cpp that
 change the result, each with its neutral value, and other members are ignored. The query of a resume is strict, because
 ignoring a misspelled `starting_after` would deliver indexes twice.
 
@@ -41,27 +41,22 @@ accents and surrounding spaces are among them on purpose: the prompt must get th
 | Keys signed by the cluster's authority | Revocation still needs a replicated list |
 
 The list of hashes only grows, and a revocation is permanent, so merging is a union in any order. Nodes exchange it on
-their control connections, in or out of an epoch. A node checks its file with one `stat` per request, so a new key works
+their control connections, in or out of an epoch. A node checks its file with one `stat` per request, off the threads that serve connections, so a new key works
 there at once; it reached a second node in 0.42 s. The weakness is that a node which is cut off accepts a revoked key
 until it reconnects. It has no group then, so the key reads only status and metrics.
 
-Pages use HTTP Basic authentication. A login form would need a path that is open without a key, and a place in the browser
-to keep the key. Browsers resend Basic credentials by themselves, so the `Origin` check also applies off loopback.
+## Keys in the browser
 
-## The chat page on another node
+The pages first used HTTP Basic authentication, which needs no open path and no storage. In a browser it asked for a user name,
+reopened after a wrong key, ended in raw JSON, and had no sign-out. It also gave the key neither to the page's script nor to
+another node, so a reply could move to another node only after a second prompt.
 
-The page used to wait for its own node. That suffices for a restart, since no token is generated until the node is back, but
-not if the node is replaced under another address or removed. The obstacle is the key: a browser gives its Basic credentials
-neither to a script nor to another origin.
+The pages' files are now public, since they hold no data, and the page keeps the key and the conversation in session storage.
+Local storage would outlive the tab on a shared computer. A cookie would need protection against forged requests, and is not
+sent to another node's address. The page sends no client text to another node until `/v1/cluster` there reports the expected name.
 
-| Option | Why not |
-|---|---|
-| An endpoint that echoes the caller's key to the page | A proxy that adds a gateway key would hand that key to its users |
-| A token derived from the key's hash, which every node has | The key file, which holds only hashes, would become a credential |
-| CORS with credentials | Works only if the user has already logged in to the other node |
-
-So the page asks for the key, only when its own node is unreachable and another answers 401, and keeps it in memory. It sends
-no client text to an address until `/v1/cluster` there reports the expected node name.
+Markdown is rendered by 110 lines that create DOM nodes. A library would have to be copied into the repository, with a sanitizer
+for its HTML. Links and images stay text, because a document can instruct the model to put client text in a URL.
 
 ## Tool calls on a real model
 

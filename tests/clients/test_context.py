@@ -9,7 +9,7 @@ from typing import Any
 
 import openai
 import pytest
-from local_group import BINARY, Group, run_keys_command, start_group, wait_for_key_status
+from local_group import BINARY, Group, run_keys_command, start_group, wait_for_key_status, wait_until
 from openai.types.chat import ChatCompletionMessageParam
 
 PAGE_TOKEN_COUNT = 64
@@ -82,6 +82,19 @@ def test_follow_up_prefills_only_its_suffix_and_equals_a_cold_run(group: Group) 
     cold = send_chat(client, *follow_up)
     assert get_cached_count(cold) < PAGE_TOKEN_COUNT
     assert cold.choices[0].token_ids == warm.choices[0].token_ids
+
+
+def test_several_choices_share_one_prefill(group: Group) -> None:
+    def count_prefill_tokens() -> int:
+        return int(group.fetch_status()["scheduler"]["prefill_token_total"])
+
+    wait_until(lambda: not group.fetch_status()["scheduler"]["sessions"], "the group is idle")
+    initial_count = count_prefill_tokens()
+    completion: Any = group.create_client().completions.create(
+        model="caldera", prompt=create_document(), n=4, max_tokens=8, temperature=1.5, seed=1
+    )
+    assert len({choice.text for choice in completion.choices}) == 4
+    assert count_prefill_tokens() - initial_count <= completion.usage.prompt_tokens + 3 * PAGE_TOKEN_COUNT
 
 
 def test_keys_hold_on_all_nodes_and_separate_requests_and_caches(tmp_path: Path, tiny_model: str) -> None:

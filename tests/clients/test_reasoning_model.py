@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import anthropic
 import openai
 import pytest
 from local_group import start_group
@@ -60,6 +61,32 @@ def test_javascript_sdk_assembles_a_streamed_call_after_reasoning(client: openai
     command = ["node", str(Path(__file__).with_name("stream_chat.mjs")), str(client.base_url), request]
     output = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
     check_weather_call(json.loads(output.splitlines()[-1])["choices"][0])
+
+
+def test_schema_applies_after_a_reasoning_budget(client: openai.OpenAI) -> None:
+    schema = {"type": "object", "properties": {"sum": {"type": "integer"}}, "additionalProperties": False}
+    message = (
+        complete_prompt(
+            client,
+            "What is 17 + 26? Reply as JSON with the key sum.",
+            max_tokens=60,
+            response_format={"type": "json_schema", "json_schema": {"name": "sum", "schema": schema}},
+            extra_body={"thinking_token_budget": 20},
+        )
+        .choices[0]
+        .message
+    )
+    assert message.reasoning_content and json.loads(message.content) == {"sum": 43}
+
+
+def test_anthropic_sdk_gets_thinking_and_continues_a_final_message(client: openai.OpenAI) -> None:
+    messages = anthropic.Anthropic(base_url=str(client.base_url).removesuffix("/v1/"), api_key="none").messages
+    question = {"role": "user", "content": "Count from 1 to 6, with commas."}
+    request: Any = {"model": "caldera", "max_tokens": 40, "messages": [question], "extra_body": {"temperature": 0}}
+    with messages.stream(thinking={"type": "enabled", "budget_tokens": 15}, **request) as stream:
+        assert [block.type for block in stream.get_final_message().content] == ["thinking", "text"]
+    request["messages"].append({"role": "assistant", "content": "1, 2, 3,"})
+    assert messages.create(**request).content[0].text.startswith(" 4, 5, 6")
 
 
 def test_fact_is_recalled_from_a_document_of_32000_tokens(client: openai.OpenAI) -> None:

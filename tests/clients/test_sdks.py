@@ -86,6 +86,17 @@ def test_python_sdk_streams_across_a_crash(group: Group, expected_text: str, kil
     check_chunks(read_across_crash(stream_chunks(group.create_client(rank=1)), group, killed_rank), expected_text)
 
 
+def test_structured_output_is_the_same_across_a_crash(group: Group) -> None:
+    schema = {"type": "array", "items": {"type": "string", "maxLength": 20}, "minItems": 8, "maxItems": 8}
+    response_format = {"type": "json_schema", "json_schema": {"name": "parts", "schema": schema}}
+    request = REQUEST | {"temperature": 1, "seed": 1, "max_tokens": 400, "response_format": response_format}
+    completions = group.create_client(rank=1).chat.completions
+    expected_json = join_content([chunk.model_dump() for chunk in completions.create(stream=True, **request)])
+    assert len(json.loads(expected_json)) == 8
+    chunks = (chunk.model_dump() for chunk in completions.create(stream=True, **request))
+    assert join_content(read_across_crash(chunks, group, rank=0)) == expected_json
+
+
 def test_javascript_sdk_streams_across_a_crash(group: Group, expected_text: str) -> None:
     command = ["node", str(Path(__file__).with_name("stream_chat.mjs")), f"{group.get_url()}/v1", json.dumps(REQUEST)]
     with run_process(command, stdout=subprocess.PIPE) as process:

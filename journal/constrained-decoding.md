@@ -1,0 +1,52 @@
+# Constrained decoding
+
+## Where the mask is computed
+
+| Option | Why not |
+|---|---|
+| On the rank that samples the row | That rank changes between steps, so every rank would need the tokenizer and every request's parser state |
+| In the scheduler, before the step | One expensive grammar would delay every session |
+| On the leader, on a thread for each request, during the forward pass | Chosen |
+
+The leader sends the mask with its share of the logits, so there is no further collective. It waits at most 1 ms for late masks.
+A row whose mask is late is computed again in the next step, so only its own request slows down. The limits of `llguidance`
+count work and not time. A mask is therefore a function of the saved grammar and the tokens, and a resume needs no parser state.
+
+One grammar covers the whole reply: reasoning, then content or tool calls. Starting the constraint when the decoder sees the end of
+the reasoning would fail for a token that spans the boundary. The tests sample random tokens inside the masks, with such
+tokens in the vocabulary, and check the result with the real output decoder.
+
+Whitespace between JSON tokens is limited to 64 characters. A model whose preferred token is masked can otherwise write it until
+its limit.
+
+## Cost to other sessions
+
+`tools/measure_mask_cost.py` runs 12 sessions, alternately with and without schemas for some of them, 100 times each. The model was
+`generate-model --shape narrow-96 --vocabulary-size 152576`, whose words are synthetic, on `caldera up --ranks 2 --no-speculation`
+with 8 AMD EPYC vCPUs. The figures are the median loss of the unconstrained sessions, with a standard error of about 1 point.
+
+| Layers | Tokens/s without schemas | 4 of 12 constrained | 8 of 12 constrained |
+|---|---|---|---|
+| 96 | 43 to 46 | 2.6% | 3.7% |
+| 48 | 79 to 87 | 4.9% | 8.3% |
+
+That is 0.11 to 0.16 ms per step for each constrained session. At 25 tokens/s it would be about 0.35% each, so the target of 3% holds
+for up to 8 such sessions, and not for faster steps. A mask takes about 0.1 ms to compute and 0.03 ms to apply. The cost is close
+to their sum, which suggests that the mask threads slow a compute thread on the same core: 7 of the 8 vCPUs were computing. A
+machine with idle cores was not measured. A first attempt with 7 long runs gave losses from -1% to 9%, which was mostly drift.
+
+## JSONSchemaBench
+
+1,000 of its 9,558 schemas, drawn uniformly, were sent to SmolLM2-135M-Instruct with temperature 0.8, frequency penalty 0.3 and at
+most 400 tokens. Python's `jsonschema` validated the replies.
+
+| Result | Schemas |
+|---|---|
+| Complete and valid | 689 |
+| Complete and invalid | 0 |
+| Cut at the token limit | 197 |
+| `constraint_failed`, for a `pattern` with 99 repetitions | 1 |
+| Refused: overlapping `oneOf` 48, unknown `format` 28, `dependencies` 11, `not` 10, `uniqueItems` 7, `if` 6, other 3 | 113 |
+
+The lenient mode of `llguidance` would accept most of the refused schemas by ignoring those keywords. It stays off, and a schema
+cannot turn it on, because a client that asks for a schema does not validate again.
