@@ -2,7 +2,8 @@
 
 It prefills the documents of a workload and runs one seeded request on each without a fault. Then it repeats those
 requests for each case, through the last node. Every token must equal that of the first run. A case is `pause`, or
-`busy`, `kill` or `freeze` with a rank, such as `kill:0`. Other options go to `caldera up`.
+`busy`, `steal`, `kill` or `freeze` with a rank, such as `kill:0`. `steal` stops the node for 15% of the time.
+Other options go to `caldera up`.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -23,9 +25,16 @@ from typing import Any
 from measure_restart import CONTEXT_LENGTHS, Group, Stream, create_body
 
 PAUSE_S = 0.2
+STEAL_PAUSE_S, STEAL_INTERVAL_S = 0.015, 0.1
 FAULT_TIMEOUT_S = 120
 # The streams end by cancellation.
 MAX_TOKEN_COUNT = 3000
+
+
+def pause_process(process_id: int, duration_s: float) -> None:
+    os.kill(process_id, signal.SIGSTOP)
+    time.sleep(duration_s)
+    os.kill(process_id, signal.SIGCONT)
 
 
 class Run:
@@ -95,26 +104,41 @@ class Run:
         gaps_ms = []
         for node in self.get_status()["nodes"][1:-1]:
             start_s = time.monotonic()
-            os.kill(node["pid"], signal.SIGSTOP)
-            time.sleep(PAUSE_S)
-            os.kill(node["pid"], signal.SIGCONT)
+            pause_process(node["pid"], PAUSE_S)
             self.wait_until_covered()
             gaps_ms.append(self.find_max_gap_ms(start_s))
         return {"max_gaps_ms": gaps_ms}
 
-    def share_cores(self, rank: int) -> dict[str, Any]:
+    @contextlib.contextmanager
+    def share_cores(self, rank: int) -> Iterator[None]:
         config = tomllib.loads((self.group.arguments.output_directory / "data/cluster.toml").read_text())
-        rate_before, start_s, loops = self.measure_rate(), time.monotonic(), []
-        try:
+        with contextlib.ExitStack() as stack:
             for core in config["node"][rank]["settings"]["cores"]:
-                loops.append(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
-                os.sched_setaffinity(loops[-1].pid, {core})
+                loop = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
+                stack.callback(loop.kill)
+                os.sched_setaffinity(loop.pid, {core})
+            yield
+
+    @contextlib.contextmanager
+    def steal_time(self, rank: int) -> Iterator[None]:
+        process_id, ended = self.get_status()["nodes"][rank]["pid"], threading.Event()
+
+        def pause_repeatedly() -> None:
+            while not ended.wait(STEAL_INTERVAL_S - STEAL_PAUSE_S):
+                pause_process(process_id, STEAL_PAUSE_S)
+
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(pause_repeatedly)
+            try:
+                yield
+            finally:
+                ended.set()
+
+    def measure_disturbance(self, disturbance: contextlib.AbstractContextManager[None]) -> dict[str, Any]:
+        rate_before, start_s = self.measure_rate(), time.monotonic()
+        with disturbance:
             time.sleep(1)
             rate, excluded_node = self.measure_rate(), self.get_status()["scheduler"]["excluded_node"]
-        finally:
-            for loop in loops:
-                loop.kill()
-                loop.wait()
         end_s = time.monotonic()
         return {
             "rates": [rate_before, rate],
@@ -155,8 +179,8 @@ class Run:
         name, _, rank = case.partition(":")
         if name == "pause":
             return self.pause_workers()
-        if name == "busy":
-            return self.share_cores(int(rank))
+        if name in ("busy", "steal"):
+            return self.measure_disturbance((self.share_cores if name == "busy" else self.steal_time)(int(rank)))
         return self.remove_node(int(rank), {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}[name])
 
 

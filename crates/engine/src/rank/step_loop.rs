@@ -141,7 +141,7 @@ impl Rank {
                 scheduler.complete_step(outcome, start_ns, end_ns);
             } else {
                 let silent_node = silent_node.expect("the leader abandons only the step that it watches");
-                scheduler.abandon_step(silent_node);
+                scheduler.abandon_step(silent_node, end_ns);
                 communicator.set_excluded_rank(Some(silent_node))?;
                 let disk = DiskPlan { operations: plan.disk.operations, ..DiskPlan::default() };
                 let operations = StepPlan { disk, transfers: Vec::new(), segments: Vec::new(), ..*plan };

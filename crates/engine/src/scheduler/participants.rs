@@ -30,11 +30,12 @@ impl Scheduler<'_> {
 
     /// Takes the place of `complete_step`. The plan's page operations hold, and nothing else of it does. The following
     /// steps do without `silent_node`, which must be one of `list_abandonment_nodes`.
-    pub fn abandon_step(&mut self, silent_node: NodeId) {
+    pub fn abandon_step(&mut self, silent_node: NodeId, now_ns: u64) {
         self.step = None;
         self.blocks.abandon_transfers();
         self.statistics.abandoned_step_total += 1;
-        self.exclude_node(silent_node, 0);
+        let readmission_delay_ns = self.stall_tracker.record_silence(silent_node, now_ns);
+        self.exclude_node(silent_node, readmission_delay_ns);
     }
 
     /// Takes the excluded node back if it is ready. A prefill chunk keeps the participants that began it.

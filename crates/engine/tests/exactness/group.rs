@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use caldera_collective::{Communicator, LinkEmulation, LinkMonitor, Topology, connect_local_group};
+use caldera_collective::{CollectiveError, Communicator, LinkEmulation, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{
     DiskStatistics, DraftModelOptions, EpochError, Generation, GenerationEvent, KvDisk, KvDiskOptions, Numerics, Rank,
     RankMonitor, RankOptions, Refusal, RequestTag, SchedulerHandle, SchedulerOptions, SchedulerStatistics,
@@ -295,7 +295,11 @@ impl Group {
                         scheduler_sender.send(scheduler).unwrap();
                         port
                     });
-                    rank.run_epoch(communicator, port)
+                    let error = rank.run_epoch(communicator, port);
+                    if !matches!(error, EpochError::Ended | EpochError::Collective(CollectiveError::Aborted)) {
+                        println!("rank {}: {error}", communicator.get_rank());
+                    }
+                    error
                 }));
             }
             let mut client = Client {

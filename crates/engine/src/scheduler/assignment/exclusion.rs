@@ -13,6 +13,8 @@ const MIN_EXCLUSION_COST: f64 = 0.2;
 /// The readmission delay doubles up to this, for a node that stalls again within `STABLE_NS` of its return.
 const MAX_READMISSION_DELAY_NS: u64 = 30_000_000_000;
 const STABLE_NS: u64 = 10_000_000_000;
+/// A node that goes silent again within this time of its return keeps stalling. Each retry costs more than a short pause.
+const REPEATED_SILENCE_NS: u64 = 1_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct StallLimits {
@@ -80,16 +82,21 @@ impl StallTracker {
             self.nodes.iter().position(|history| history.delayed_steps.count_ones() >= MIN_DELAYED_STEP_COUNT)?;
         // A node that must stay is often slow only because it computes for another one.
         self.nodes.iter_mut().for_each(|history| history.delayed_steps = 0);
-        let limits = self.limits.filter(|_| candidates().contains(node))?;
-        let history = &mut self.nodes[node];
-        history.readmission_delay_ns = match history.readmission_ns {
-            Some(time_ns) if now_ns - time_ns < STABLE_NS => {
-                MAX_READMISSION_DELAY_NS.min(2 * history.readmission_delay_ns)
-            }
-            _ => 0,
-        }
-        .max(limits.readmission_delay_ns);
-        Some((node, history.readmission_delay_ns))
+        candidates().contains(node).then(|| (node, self.extend_readmission_delay(node, now_ns)))
+    }
+
+    /// Returns the time for which `node`, which has gone silent, must run undisturbed.
+    pub fn record_silence(&mut self, node: NodeId, now_ns: u64) -> u64 {
+        let is_repeated = self.nodes[node].readmission_ns.is_some_and(|time_ns| now_ns - time_ns < REPEATED_SILENCE_NS);
+        if is_repeated { self.extend_readmission_delay(node, now_ns) } else { 0 }
+    }
+
+    fn extend_readmission_delay(&mut self, node: NodeId, now_ns: u64) -> u64 {
+        let (Some(limits), history) = (self.limits, &mut self.nodes[node]) else { return 0 };
+        let is_stable = history.readmission_ns.is_none_or(|time_ns| now_ns - time_ns >= STABLE_NS);
+        let doubled_ns = if is_stable { 0 } else { MAX_READMISSION_DELAY_NS.min(2 * history.readmission_delay_ns) };
+        history.readmission_delay_ns = doubled_ns.max(limits.readmission_delay_ns);
+        history.readmission_delay_ns
     }
 
     pub fn record_readmission(&mut self, node: NodeId, now_ns: u64) {
@@ -135,5 +142,16 @@ mod tests {
             delay_ns / 1_000_000
         });
         assert_eq!(delays_ms, [250, 500, 1000, 250]);
+    }
+
+    #[test]
+    fn a_silent_node_returns_at_once_unless_its_pauses_follow_each_other() {
+        let tracker = &mut StallTracker::new(Some(StallLimits::default()));
+        let delays_ms = [0, 3000, 3200, 3900, 9000].map(|now_ms| {
+            let delay_ns = tracker.record_silence(5, now_ms * 1_000_000);
+            tracker.record_readmission(5, now_ms * 1_000_000);
+            delay_ns / 1_000_000
+        });
+        assert_eq!(delays_ms, [0, 0, 250, 500, 0]);
     }
 }

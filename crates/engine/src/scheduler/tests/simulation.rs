@@ -217,7 +217,7 @@ impl Simulation {
             self.nodes[node].table.begin_segments(&plan.segments);
             plan.segments.iter().for_each(|segment| self.nodes[node].write_segment(segment, 0));
         }
-        self.scheduler.abandon_step(silent_node);
+        self.scheduler.abandon_step(silent_node, self.now_ns);
         self.silent_node = Some(silent_node);
         true
     }
