@@ -1,0 +1,43 @@
+# Latent, sparse and windowed attention
+
+## Problem
+
+The published models near 1T parameters have latent attention (Kimi, DeepSeek), an indexer on top of it (GLM-5), or sliding
+windows with sinks and unequal key and value sizes (MiMo). All must keep their bits on any rank count, and work with shared
+pages, recovery and drafts. The grouped kernel stores 16 tokens across the lanes of a vector, so it cannot gather the 2,048
+scattered tokens of a selection, and it stops at 256 channels.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Kernel | Extend the grouped kernel; one kernel for each family; one token-major kernel | One token-major kernel. A window, a selection and a whole context are all lists of tokens. The grouped kernel and its golden bits stay untouched |
+| Latent attention | Expand keys and values for each head; compute in the latent space | The latent space, in prefill too. Expansion needs about a third of the arithmetic in prefill, but would give other bits than decode |
+| Split between ranks | By head; by token | By head, with the whole cache on every rank. It needs no further collective, and any rank can restore any other. It costs 8 times the memory (15 GB per rank for 16 contexts of 18,000 tokens in GLM-5), disk and reads |
+| Indexer | Repeated on every rank; split by index head; split by row | By row. Repetition costs 4,096 multiply-adds per token on each rank. A split by head must reduce a score for every token. A split by row sends only `top_k` positions, in one more all-reduce |
+| Top-k | Sort; quickselect over all scores; a threshold from a sample of 1 in 32, then quickselect | The threshold. It is exact, because too few candidates cause a second pass over all |
+| Merge of spans | From left to right, as in the grouped kernel; a fixed tree of 32 stripes | The tree. With one KV head, a few sessions must fill all threads, and a state of 512 channels for every span is too large to keep. The tree also permits a later split by token with the same bits |
+| Windowed pages | Free them behind the window; keep them | Keep them, so that every prefix stays reusable and a page has one size. Only the window is read |
+
+Only the chosen options were built. The others were rejected by calculation.
+
+## What the oracles showed
+
+- `standard` precision has a median error of up to 0.024 with latent attention, against 0.014 for the earlier architectures. The
+  query passes through three more 8-bit roundings.
+- At position 63,999 the sparse models differ by up to 0.0055, and the others by 0.00064. Rounding swaps tokens at the edge of the selection.
+- The latent norms have a fixed epsilon of 1e-6, whatever `rms_norm_eps` says.
+- MiMo's window has two conventions. GGUF files and the publisher's `mimo_v2` count the query's own token, but Transformers
+  5.27 adds one to `sliding_window_size` for `mimo_v2_flash`. Each format is read by its own convention.
+- Some GGUF files of GLM-5.2 repeat the indexer in every layer and record no schedule. Running all of them would be silently wrong.
+
+## Speed
+
+MEASUREMENTS
+
+## Not tried
+
+- A split by token for dense latent attention. It would divide Kimi's KV reads and memory by 8, but not its arithmetic.
+- 8-bit queries, which would halve the multiply-add instructions of the scores.
+- Computing the down projections once instead of on every rank. In GLM-5 they are 16M of a rank's 75M multiply-adds per row.
+- Sharing the reads of a common prefix between sequences, as the grouped kernel does.
