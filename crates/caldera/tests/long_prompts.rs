@@ -82,7 +82,8 @@ fn follow_ups_to_40000_tokens_reuse_them_up_to_the_first_differing_token() {
         assert_eq!(get_cached_count(&warm), common_count);
     }
 
-    group.restart(2, &[]);
+    // Without pages on disk, the restarted group computes everything again.
+    group.restart(2, &["--kv-disk", "0"]);
     let cold = send_chat(&group, conversations[3]);
     assert_eq!((get_cached_count(&cold), &cold["choices"]), (0, &warm["choices"]));
 }
