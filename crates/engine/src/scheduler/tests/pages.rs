@@ -90,9 +90,11 @@ fn run_random_traffic(seed: u64) -> SchedulerStatistics {
     statistics
 }
 
+/// `CALDERA_SIMULATION_SEED_COUNT` runs more seeds than the default.
 #[test]
 fn random_traffic_and_faults_keep_every_hash_and_token_right() {
-    let statistics: Vec<_> = (0..24).inspect(|seed| println!("seed {seed}")).map(run_random_traffic).collect();
+    let seed_count = std::env::var("CALDERA_SIMULATION_SEED_COUNT").map_or(24, |count| count.parse().unwrap());
+    let statistics: Vec<_> = (0..seed_count).inspect(|seed| println!("seed {seed}")).map(run_random_traffic).collect();
     let sum_totals = |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().map(get_total).sum::<u64>();
     assert!(sum_totals(|totals| totals.preemption_total) > 0 && sum_totals(|totals| totals.copied_page_total) > 0);
     assert!(sum_totals(|totals| totals.cached_token_total) > 0);

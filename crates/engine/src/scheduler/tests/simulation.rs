@@ -193,13 +193,21 @@ impl Simulation {
         self.scheduler.handle_command(SchedulerCommand::PurgeRequests(request_tags));
     }
 
+    /// A rank begins its segments only after its transfers, so one that awaits a transfer does nothing.
+    fn fill_first_layer(&mut self, node: NodeId, plan: &StepPlan) {
+        let awaits_transfer = plan.transfers.iter().any(|transfer| transfer.missing_nodes.contains(node));
+        if plan.assignment.get_participants(RANK_COUNT).contains(node) && !awaits_transfer {
+            self.nodes[node].table.begin_segments(&plan.segments);
+            plan.segments.iter().for_each(|segment| self.nodes[node].write_segment(segment, 0));
+        }
+    }
+
     /// Plans a step of which only `nodes` receive the plan, and fill the first layer. The epoch must end next.
     pub fn interrupt_step(&mut self, nodes: NodeSet) {
         let Some(plan) = self.scheduler.plan_step(self.now_ns) else { return };
         for node in nodes & self.members {
             self.apply_operations(node, &plan);
-            self.nodes[node].table.begin_segments(&plan.segments);
-            plan.segments.iter().for_each(|segment| self.nodes[node].write_segment(segment, 0));
+            self.fill_first_layer(node, &plan);
             self.nodes[node].assert_hashes_match(self.now_ns);
         }
     }
@@ -214,8 +222,7 @@ impl Simulation {
         }
         self.members.iter().for_each(|node| self.apply_operations(node, &plan));
         for node in nodes & self.members {
-            self.nodes[node].table.begin_segments(&plan.segments);
-            plan.segments.iter().for_each(|segment| self.nodes[node].write_segment(segment, 0));
+            self.fill_first_layer(node, &plan);
         }
         self.scheduler.abandon_step(silent_node, self.now_ns);
         self.silent_node = Some(silent_node);
