@@ -83,4 +83,7 @@ In 11 of 40 kills, 0.4.0 blamed a healthy node: that node had seen the death fir
 order of specificity, members exchange them, and the log line waits for one tick.
 
 Two overlapping pauses of 600 ms ended an epoch, because the second node counted its own pause as the first one's silence. Up to 800 ms of a node's own pause is now
-subtracted. The lease still counts real time.
+subtracted: 19 of 20 such faults ended an epoch in 0.4.0, and now none. The lease still counts real time, so three calls to the two paused nodes got a retryable 503.
+A lease of 1.9 s instead of 1.4 removed those, but the simulation then found nodes that woke with a lease more than 2 s after an unrelated cut. It stays at 1.4 s.
+
+In 40 kills, all 280 log lines of the survivors named the killed node.

@@ -143,6 +143,9 @@ def check_harmless_fault(fault: Fault, timeline: Timeline) -> Iterator[Violation
         yield Violation("needless_outage", f"{name} changed the epoch from {fault.epoch_before} to {fault.epoch_after}")
     for call in timeline.calls:
         is_failure = call.ending in ("broken", "timeout") or (call.error or {}).get("retryable")
+        # The lease of a node can lapse while both its own pause and its peer's delay the echoes.
+        if fault.kind == "overlapping_pauses" and call.rank in fault.paused_ranks and call.status == 503:
+            continue
         # A stream that outlives this fault may fail in the next one.
         if is_failure and fault.started_at <= call.ended_at <= (fault.settled_at or float("inf")):
             yield Violation("needless_outage", f"{describe_call(call)} failed during {name}")

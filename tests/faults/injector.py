@@ -17,6 +17,7 @@ from proxy import Link
 # An outage lasts beyond the halt limit, so that a late token or acknowledgement would be recorded.
 OUTAGE_S = HALT_LIMIT_S + 0.4
 FAILOVER_S = FAILOVER_LIMIT_S + 0.4
+OVERLAPPING_PAUSE_S = 0.6
 LONG_PAUSE_S = 10.0
 MAX_READMISSION_DELAY_S = 300.0
 RECOVERY_TIMEOUT_S = 60.0
@@ -57,6 +58,7 @@ class Injector:
             "kill_during_catch_up": self.inject_kill_during_catch_up,
             "kill_and_cancel": self.inject_kill_and_cancel,
             "pause_200_ms": self.inject_short_pause,
+            "overlapping_pauses": self.inject_overlapping_pauses,
             "pause_10_s": self.inject_long_pause,
             "cut_cable_one_way": functools.partial(self.inject_cable_cut, 1),
             "cut_cable_two_way": functools.partial(self.inject_cable_cut, 2),
@@ -254,6 +256,17 @@ class Injector:
             async with self.record_fault("harmless", f"rank {rank}", paused_ranks=[rank]):
                 await asyncio.sleep(SHORT_PAUSE_S)
         # A wrongly expired timeout would end the epoch within this time.
+        await asyncio.sleep(1.0)
+
+    async def inject_overlapping_pauses(self) -> None:
+        async def pause_node(rank: int, delay_s: float) -> None:
+            await asyncio.sleep(delay_s)
+            with self.group.pause_node(rank):
+                await asyncio.sleep(OVERLAPPING_PAUSE_S)
+
+        ranks, delay_s = self.generator.sample(RANKS, 2), self.generator.uniform(0.3, OVERLAPPING_PAUSE_S)
+        async with self.record_fault("harmless", f"ranks {ranks}", paused_ranks=ranks):
+            await asyncio.gather(pause_node(ranks[0], 0.0), pause_node(ranks[1], delay_s))
         await asyncio.sleep(1.0)
 
     async def inject_long_pause(self) -> None:

@@ -216,7 +216,7 @@ pub struct RequestSnapshot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RequestError {
     /// 503. In a stream: the grace period elapsed or the node is shutting down, and the request is still saved.
-    #[error("this node is not in a full group; retry, or resume a saved request on any node")]
+    #[error("this node is not in a serving group; retry, or resume a saved request on any node")]
     Unavailable,
     /// 404: unknown, deleted, expired or another owner's.
     #[error("no request has this ID")]
