@@ -61,6 +61,7 @@ fn follow_ups_to_40000_tokens_reuse_them_up_to_the_first_differing_token() {
     let first = send_chat(&group, &[&document]);
     assert!(first["usage"]["prompt_tokens"].as_u64().unwrap() >= DOCUMENT_TOKEN_COUNT as u64);
     assert_eq!(get_cached_count(&first), 0);
+    assert!(first["timings"]["prefill_ms"].as_u64() > Some(0), "{}", first["timings"]);
     for title_request in ["Write a title about valves.", "Name this conversation."] {
         assert!(get_cached_count(&send_chat(&group, &[title_request])) < PAGE_TOKEN_COUNT);
     }

@@ -49,6 +49,8 @@ pub(super) struct Entry {
     pub saved_version: Version,
     /// `State::cached_token_count` was first set in this epoch.
     pub is_first_prefill: bool,
+    /// The last `Progress` or `Queued` event, until a token follows. The first one precedes the acknowledgement.
+    pub last_progress: Option<crate::message::Event>,
     pub unconfirmed_write_count: usize,
     /// Calls wait while a write is unconfirmed, so that no client sees a state that could still be lost.
     pub deferred_calls: Vec<RankCall>,
@@ -90,6 +92,7 @@ impl Entry {
             backup_count: record.tokens.len(),
             tokens: record.tokens,
             is_first_prefill: false,
+            last_progress: None,
             unconfirmed_write_count: 0,
             deferred_calls: Vec::new(),
             cancel_calls: Vec::new(),

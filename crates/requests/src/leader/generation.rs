@@ -132,10 +132,11 @@ impl Leader {
                         state.increment_version(counter);
                     }
                     self.record_prefill(id, processed_token_count);
-                    self.publish_event(id, &Event::Progress { cached_token_count, processed_token_count });
+                    self.publish_progress(id, &Event::Progress { cached_token_count, processed_token_count });
                 }
-                GenerationEvent::Queued { position, .. } => self.publish_event(id, &Event::Queued(position)),
+                GenerationEvent::Queued { position, .. } => self.publish_progress(id, &Event::Queued(position)),
                 GenerationEvent::Token { index, token_id, logprobs, finish, .. } => {
+                    self.get_entry(id).last_progress = None;
                     self.append_token(id, index, Token { id: token_id, logprobs, finish });
                 }
                 GenerationEvent::PermitRequest { .. } => self.record_start(id),

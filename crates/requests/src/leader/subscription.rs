@@ -40,6 +40,8 @@ impl Leader {
         let entry = self.entries.get_mut(&id).expect("the caller has the entry");
         let reply = Message::Reply { call_id: subscriber.call_id, reply: Ok(Some(entry.create_snapshot())) };
         self.outbox.push((subscriber.rank, reply));
+        let progress = entry.last_progress.clone().filter(|_| subscriber.is_stream() && entry.state.is_running());
+        self.rank_events[subscriber.rank].extend(progress.map(|event| (subscriber.call_id, event)));
         if entry.send_window(&mut subscriber, &mut self.rank_events) {
             entry.subscribers.push(subscriber);
         }
@@ -64,7 +66,9 @@ impl Leader {
         entry.subscribers = subscribers;
     }
 
-    pub(super) fn publish_event(&mut self, id: RequestId, event: &Event) {
+    /// Sends a `Progress` or `Queued` event to the open streams, and keeps it for those that open later.
+    pub(super) fn publish_progress(&mut self, id: RequestId, event: &Event) {
+        self.get_entry(id).last_progress = Some(event.clone());
         for subscriber in self.entries[&id].subscribers.iter().filter(|subscriber| subscriber.is_stream()) {
             self.rank_events[subscriber.rank].push((subscriber.call_id, event.clone()));
         }
