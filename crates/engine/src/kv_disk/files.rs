@@ -47,6 +47,13 @@ pub fn get_file_byte_count(byte_count: usize) -> u64 {
     ((byte_count + TAG_BYTE_COUNT) as u64).next_multiple_of(BLOCK_BYTE_COUNT)
 }
 
+/// Starts the writeback of the file's dirty pages, and removes the clean ones from the operating system's cache.
+fn release_cached_pages(_file: &File) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
+}
+
 fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
@@ -135,9 +142,7 @@ impl DiskFiles {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(bytes)?;
         // Otherwise the kernel writes 30 s of pages in one burst, and a sync of the request store waits behind it.
-        #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
-        Ok(file)
+        release_cached_pages(&file).map(|()| file)
     }
 
     /// Fills `buffer`, whose last `TAG_BYTE_COUNT` bytes are not part of the page.
@@ -148,7 +153,10 @@ impl DiskFiles {
         kv_head: KvHead,
         buffer: &mut [u8],
     ) -> io::Result<()> {
-        File::open(self.page_directory.join(get_file_name(secret)))?.read_exact(buffer)?;
+        let mut file = File::open(self.page_directory.join(get_file_name(secret)))?;
+        file.read_exact(buffer)?;
+        // The page goes into the KV cache, and the next read can reuse this memory.
+        release_cached_pages(&file)?;
         let (key, nonce) = self.derive_key(secret, hash, kv_head);
         let result = key.open_in_place(nonce, Aad::empty(), buffer);
         result.map(drop).map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "the file fails authentication"))
