@@ -41,8 +41,24 @@ disk would fail. Connections no longer checkpoint when they close after an error
 there, and no value is converted or copied. Formats 1 and 2 are decoded by frozen types and encoded again by name, so a new field never
 touches the migration. The migration is the salvage: the old file is renamed, copied, and erased after the next merge, so a crash only repeats it.
 
+## Results
+
+With 3,000 random flips each in the only store, stopped and running, no record was lost. With 1,000 in one of three stores no answer changed, and 55 ended an epoch.
+
+Names cost space. For 100,000 requests of 64 + 8 tokens, medians of 3 formations in ms; format 2's are from an earlier run on another machine of the same size:
+
+| Format | Store, MB | A follower lacks 5,000 | Lacks 50,000 | Has 100,000 expired ones | Seven lack 50,000 |
+|---|---|---|---|---|---|
+| 2 | 72 | 580 | 517 | 650 | 807 |
+| 3 with full names | 146 | 1,092 | 1,132 | 1,041 | 1,096 |
+| **3 with short names for the common fields** | 107 | 823 | 661 | 932 | 1,074 |
+
+The rest is probably the frames' longer keys, the usage account in each row, and new fields; it was not broken down.
+
 ## What went wrong
 
+- Random damage to an old store found, at seed 4236, a value with a valid checksum that did not decode, so the node refused to start. The type of an old value
+  comes from a column without a checksum. The migration now tries the other type, and 40,000 seeds pass.
 - `BEGIN IMMEDIATE; COMMIT` was meant to detect a header that makes the database read-only (byte 18). SQLite accepts it on such a
   database. The test of all 100 header bytes found that, and the check is now a `DELETE` that matches no row.
 - The old damage test accepted a missing record, so it passed when nothing was salvaged. The new tests expect every record after a flip, and
