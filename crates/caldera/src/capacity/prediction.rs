@@ -244,7 +244,7 @@ impl<'a> Planner<'a> {
             self.predict_decode(session_count, self.target.context_length);
         let decode = DecodeLoad { sequence_count: session_count, step_ns: 1e6 * decode_ms, tokens_per_step };
         let burst_ms = if end - start <= MAX_SHORT_PROMPT_TOKEN_COUNT { decode.get_max_burst_ns() / 1e6 } else { 0.0 };
-        let step_count = (prefill_ms / burst_ms.max(options.get_prefill_time_ns(&decode, 1.0) / 1e6)).ceil();
+        let step_count = (prefill_ms / (burst_ms + options.get_prefill_time_ns(&decode, 1.0) / 1e6)).ceil();
         (prefill_ms + step_count * decode_ms) / 1e3
     }
 

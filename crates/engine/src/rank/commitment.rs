@@ -13,15 +13,27 @@ pub struct KvCommitment {
     /// While an extension is in progress, the arenas before `next_arena` are committed up to `target_page_count`.
     target_page_count: usize,
     next_arena: usize,
+    was_decoding: bool,
 }
 
 impl KvCommitment {
     pub fn new(cache: &KvCache, pool: &ThreadPool) -> Self {
         let page_count = MAX_HEADROOM_BYTE_COUNT / cache.get_shape().get_page_byte_count().max(1);
         let headroom_page_count = page_count.clamp(1, MAX_HEADROOM_PAGE_COUNT);
-        let mut commitment = Self { headroom_page_count, committed_page_count: 0, target_page_count: 0, next_arena: 0 };
+        let mut commitment = Self {
+            headroom_page_count,
+            committed_page_count: 0,
+            target_page_count: 0,
+            next_arena: 0,
+            was_decoding: false,
+        };
         commitment.extend_headroom(cache, pool, 0, false);
         commitment
+    }
+
+    /// Returns whether streams wait for this step. They wait for a prefill chunk if it follows a step that decoded.
+    pub fn record_step(&mut self, is_decoding: bool, is_chunk: bool) -> bool {
+        std::mem::replace(&mut self.was_decoding, is_decoding) && is_chunk || is_decoding
     }
 
     /// Keeps pages beyond `used_page_count` committed. While requests decode, it starts only when half of the headroom

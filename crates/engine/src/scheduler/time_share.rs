@@ -19,8 +19,8 @@ pub const IDLE_STEP_NS: f64 = 400e6;
 /// On a slow group, such a step may take this multiple of its time without rows.
 pub const IDLE_STEP_FACTOR: f64 = 4.0;
 /// Short prompts may take this much beyond their share, so that a follow-up turn starts within a few steps.
-const MAX_BURST_NS: f64 = 500e6;
-/// A burst lengthens a step by at most this fraction.
+const MAX_BURST_NS: f64 = 1500e6;
+/// A burst adds at most this fraction of the decode time to a step.
 const MAX_BURST_RATIO: f64 = 0.6;
 /// The part of the prefill time that long prompts keep however many short ones arrive.
 const MIN_CHUNK_FRACTION: f64 = 0.3;
@@ -79,7 +79,7 @@ impl Default for TimeCredit {
 impl TimeCredit {
     /// Returns the time by which short prompts may lengthen a step.
     pub fn get_short_prompt_time_ns(&self, decode: &DecodeLoad, granted_ns: f64) -> f64 {
-        granted_ns.max(self.burst_ns.min(decode.get_max_burst_ns()))
+        (granted_ns + self.burst_ns.min(decode.get_max_burst_ns())).min(decode.get_max_pause_ns())
     }
 
     /// Records a step that granted `granted_ns` to prefill, of which short prompts used `used_ns`.
