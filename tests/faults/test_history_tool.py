@@ -16,6 +16,7 @@ CANCELLATION = {"code": "request_cancelled", "retryable": False}
 NOT_FOUND = {"error": {"code": "request_not_found"}}
 SLOW_DISK = ["--slow-disk", "10", "20"]
 PACKET_LOSS = ["--packet-loss", "10", "20"]
+REDUCED_GROUPS = ["--max-missing-nodes", "1"]
 
 Events = list[dict[str, Any]]
 # The events of each file, by its name.
@@ -66,9 +67,19 @@ def create_cancelled_stream(kept_token_count: int) -> Events:
     return events + create_read(21, "cancelled", 2)
 
 
-def create_health(states: dict[float, str]) -> Events:
+def create_message_stream(first_index: int, token_ids: list[int], text: str, **body: object) -> Events:
+    """Return a reply of /v1/messages whose tokens arrive in one event, and a read of it."""
+    events = create_call(9.5, "submit")
+    events[0] |= {"path": "/v1/messages", "body": BODY | body}
+    delta = {"delta": {"text": text}, "token_index": first_index + len(token_ids) - 1, "token_ids": token_ids}
+    events += create_line(9.6, {"type": "content_block_delta"} | delta) + create_line(9.7, {"type": "message_stop"})
+    result = {"token_ids": [7] * 3, "content": [{"text": text}]}
+    return events + create_call(9.8, "read", 200, {"status": "completed", "result": result})
+
+
+def create_health(states: dict[float, str], node: str = "ws1") -> Events:
     states = {0.0: "serving"} | states | {200.0: "probe_ended"}
-    return [{"time": time, "node": "ws1", "state": state} for time, state in states.items()]
+    return [{"time": time, "node": node, "state": state} for time, state in states.items()]
 
 
 FINISHED = create_stream(9.5, 9.7) + create_read(9.8)
@@ -86,12 +97,25 @@ STALL: History = {"health-0": create_health({11: "stalled", 20: "serving"})}
 LATE_TOKEN: History = {"client": create_stream(9.5, 14) + create_read(21)}
 WAITING_READ: History = {"client": FINISHED + create_broken_call(10.5, "read")}
 LATE_REFUSAL: History = {"client": FINISHED + create_call(12, "read", 503, {"error": REFUSAL}, delay_s=3)}
+OTHER_NODE_DELETION = [event | {"node": "ws3"} for event in create_call(12, "delete")]
+REDUCED_GROUP: History = {
+    "client": create_stream(9.5, 14) + OTHER_NODE_DELETION + create_call(21, "read", 404, NOT_FOUND)
+}
+SECOND_REFUSAL: History = {"health-1": create_health({11: "group_unavailable", 20: "serving"}, "ws2")}
+SECOND_CRASH: History = {"health-1": create_health({11: "unreachable", 20: "serving"}, "ws2")}
+CONSTRAINED = {"response_format": {}, "max_tokens": 9}
+VALID_REPLY = json.dumps({"title": "x", "claims": ["method"] * 4})
 
 # The expected message, and the events of one more client.
 CLIENT_DEFECTS: list[tuple[str, Events]] = [
     ("expected index 1", OPENED + create_tokens(9.7, [0])),
     ("expected index 1", OPENED + create_tokens(9.7, [2])),
     ("revised token", FINISHED + create_call(21, "replay") + create_tokens(21.1, [0], token_id=8)),
+    ("expected index 0", create_message_stream(1, [7] * 3, "x")),
+    ("expected 3 tokens", create_message_stream(0, [7] * 2, "x")),
+    ("saved request differs from its stream", create_message_stream(0, [8] * 3, "x")),
+    ("violates its schema", create_message_stream(0, [7] * 3, VALID_REPLY[:-1], **CONSTRAINED)),
+    ("violates its schema", create_message_stream(0, [7] * 3, VALID_REPLY.replace("method", "x"), **CONSTRAINED)),
     ("expected 3 tokens", OPENED + create_line(9.7, "[DONE]")),
     ("wrong request_id or last_delivered_index", OPENED + create_error(9.7, REFUSAL, 1)),
     ("permanent error", OPENED + create_error(9.7, {"code": "internal_error", "retryable": False}, 0)),
@@ -121,6 +145,9 @@ DEFECTS: list[tuple[str, History, list[str]]] = [
     ("a new token arrived", {"health-0": create_health({11: "group_unavailable"})}, []),
     ("a new token arrived", LATE_TOKEN, SLOW_DISK),
     ("a new token arrived", STALL | LATE_TOKEN, []),
+    ("a new token arrived", REDUCED_GROUP | SECOND_REFUSAL, REDUCED_GROUPS),
+    ("succeeded during", REDUCED_GROUP | SECOND_CRASH, REDUCED_GROUPS),
+    ("got no 503", {"client": FINISHED + create_read(12)}, REDUCED_GROUPS),
     ("got no 503", LATE_REFUSAL, ["--packet-loss", "13", "20"]),
     ("got no 503", STALL | {"client": FINISHED + create_read(17, delay_s=3.1)}, SLOW_DISK),
     ("on the reachable node", STALL | WAITING_READ, []),
@@ -143,6 +170,8 @@ def run_checker(directory: Path, changes: History, options: list[str]) -> subpro
     ("changes", "options"),
     [
         ({}, []),
+        ({"client": create_message_stream(0, [7] * 3, VALID_REPLY, **CONSTRAINED)}, []),
+        (REDUCED_GROUP, REDUCED_GROUPS),
         (STALL | LATE_TOKEN, SLOW_DISK),
         (STALL | WAITING_READ, SLOW_DISK),
         (LATE_REFUSAL, PACKET_LOSS),

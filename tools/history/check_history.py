@@ -26,8 +26,6 @@ PROBE_MARGIN_S = 0.5
 MAX_OUTAGE_S = 90.0
 # The states in which a node refuses every call.
 UNAVAILABLE_STATES = ("group_unavailable", "stalled")
-# `group_draining` is absent, since it is a state of one node, and a restarted node no longer drains.
-GROUP_REFUSAL_STATES = (*UNAVAILABLE_STATES, "disk_full")
 WRITE_PURPOSES = ("submit", "cancel", "delete")
 
 # The start and stop times of each injected fault of one kind.
@@ -56,6 +54,24 @@ def list_health_intervals(events: list[Event]) -> Iterator[HealthInterval]:
 
 def is_in_ranges(time: float, ranges: TimeRanges) -> bool:
     return any(start_time < time < stop_time for start_time, stop_time in ranges)
+
+
+def list_group_refusals(intervals: list[HealthInterval], max_missing_node_count: int) -> Iterator[HealthInterval]:
+    """Yield the times in which a node's refusal proves that no group serves.
+
+    If one node may be missing, that needs a second node that refuses or is unreachable. `group_draining` proves
+    nothing, since it is a state of one node, and a restarted node no longer drains.
+    """
+    for interval in intervals:
+        if interval.state == "disk_full" or (interval.state in UNAVAILABLE_STATES and max_missing_node_count == 0):
+            yield interval
+        elif interval.state in UNAVAILABLE_STATES:
+            for other in intervals:
+                if other.node != interval.node and other.state in (*UNAVAILABLE_STATES, "unreachable"):
+                    start_time = max(interval.start_time, other.start_time)
+                    confirmed_time = min(interval.confirmed_time, other.confirmed_time)
+                    if start_time < confirmed_time:
+                        yield interval._replace(start_time=start_time, confirmed_time=confirmed_time)
 
 
 def check_token_gap(start_time: float, end_time: float, intervals: list[HealthInterval]) -> Iterator[str]:
@@ -139,7 +155,9 @@ def is_waiting_for_slow_disk(call: Call, slow_disk_times: TimeRanges, intervals:
     return is_disk_slow and call.is_timed_out and call.status is None and not (is_refusal_late or is_sent_in_stall)
 
 
-def check_history(directory: Path, slow_disk_times: TimeRanges, packet_loss_times: TimeRanges) -> RequestChecker:
+def check_history(
+    directory: Path, slow_disk_times: TimeRanges, packet_loss_times: TimeRanges, max_missing_node_count: int
+) -> RequestChecker:
     checker = RequestChecker()
     intervals: list[HealthInterval] = []
     for path in sorted(directory.glob("*.jsonl")):
@@ -157,11 +175,12 @@ def check_history(directory: Path, slow_disk_times: TimeRanges, packet_loss_time
             violations += check_token_gap(start_time, end_time, intervals)
     # A retransmission can delay a call until after the refusal during which it was sent.
     lossless_calls = [call for call in checker.calls if not is_in_ranges(call.sent_time, packet_loss_times)]
-    for interval in intervals:
-        if interval.state in GROUP_REFUSAL_STATES:
-            violations += check_writes_in_refusal(interval, checker.calls)
+    for interval in list_group_refusals(intervals, max_missing_node_count):
+        violations += check_writes_in_refusal(interval, checker.calls)
         if interval.state in UNAVAILABLE_STATES:
             violations += check_tokens_in_refusal(interval, token_times, slow_disk_times)
+    for interval in intervals:
+        if interval.state in UNAVAILABLE_STATES:
             violations += check_calls_in_refusal(interval, lossless_calls)
     for call in checker.calls:
         if not call.broken_time or is_waiting_for_slow_disk(call, slow_disk_times, intervals):
@@ -185,6 +204,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history_directory", type=Path)
     parser.add_argument("--records", type=Path, required=True)
+    parser.add_argument("--max-missing-nodes", type=int, choices=[0, 1], default=0, help="the group's setting")
     for option, description in [
         ("--slow-disk", "a disk was slow, so that a call may time out before its headers, and a stall may have tokens"),
         ("--packet-loss", "packets of clients' connections were lost, so that a call or its answer may be late"),
@@ -194,7 +214,9 @@ def main() -> None:
             option, type=float, nargs=2, action="append", default=[], metavar=("START", "STOP"), help=help_text
         )
     options = parser.parse_args()
-    checker = check_history(options.history_directory, options.slow_disk, options.packet_loss)
+    checker = check_history(
+        options.history_directory, options.slow_disk, options.packet_loss, options.max_missing_nodes
+    )
     violations, token_count = checker.violations, len(checker.token_times)
     write_records(checker.requests, options.records)
     print(f"{len(checker.requests)} requests, {token_count} tokens, {dict(sorted(checker.event_counts.items()))}")

@@ -4,26 +4,33 @@
 Each client is a process that writes one JSON Lines file. After --duration-s it reads every acknowledged request once
 more. check_history.py checks the files. Only the standard library is needed.
 
-Every request has a stop string that starts with `marker-deleted` or `marker-kept`. A node saves it as text, so a search
-of the data directories and logs shows where client text is.
+Every request has a stop string and a label that start with `marker-deleted` or `marker-kept`. A node saves them as
+text, so a search of the data directories and logs shows where client text is.
 """
 
 import argparse
 import http.client
 import json
 import multiprocessing
+import multiprocessing.synchronize
 import os
+import random
+import string
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from api_formats import BLOCK_PATHS, CHAT_PATH, MESSAGES_PATH, OUTPUT_SCHEMA, RESPONSES_PATH
 from recording_client import CONNECTION_ERRORS, HEALTH_TIMEOUT_S, RecordingClient, Request
 
 TOKEN_IDS = range(300, 2000)
 MAX_CONTEXT_TOKEN_COUNT = 1500
 MAX_TURN_TOKEN_COUNT = 200
 POLL_INTERVAL_S = 0.5
+# With --all-features, requests of all clients start with these documents, so deletions affect shared KV pages.
+DOCUMENT_COUNT = 24
+MAX_DOCUMENT_TOKEN_COUNT = 700
 HEALTH_INTERVAL_S = 0.03
 # The message of /health, for a caller with a key, while the nodes refuse calls because of a stall.
 STALL_MESSAGE = b"no progress in a write or a step"
@@ -62,11 +69,27 @@ def run_cancelled_stream(client: RecordingClient, request: Request) -> None:
 
 
 def run_deleted_stream(client: RecordingClient, request: Request) -> None:
-    request.body |= {"max_tokens": client.random.randint(1, 60), "stop": f"marker-deleted-{request.key}"}
+    request.body["max_tokens"] = client.random.randint(1, 60)
     client.stream_request(request, token_limit=client.random.randint(1, 60))
     client.repeat_call("foreign_read", request)
     client.repeat_call("delete", request)
     client.repeat_call("read", request)
+
+
+def select_document(client: RecordingClient) -> list[int]:
+    generator = random.Random(client.random.randrange(DOCUMENT_COUNT))
+    return generator.choices(TOKEN_IDS, k=generator.randrange(MAX_DOCUMENT_TOKEN_COUNT))
+
+
+def convert_to_chat(client: RecordingClient, request: Request, marker: str) -> None:
+    """Select one of the APIs that take messages, and constrain half of the replies."""
+    request.path = client.random.choice([CHAT_PATH, RESPONSES_PATH, MESSAGES_PATH])
+    text = "".join(string.ascii_lowercase[token_id % 26] for token_id in request.body.pop("prompt"))
+    request.body["messages"] = [{"role": "system", "content": "Draft."}, {"role": "user", "content": text + marker}]
+    request.body["logprobs"] = request.path not in BLOCK_PATHS and request.body["logprobs"] is not None
+    if client.random.random() < 0.5:
+        json_schema = {"name": "patent", "schema": OUTPUT_SCHEMA}
+        request.body |= {"response_format": {"type": "json_schema", "json_schema": json_schema}, "ignore_eos": False}
 
 
 def run_session(options: argparse.Namespace, name: str, scenario: Callable[[RecordingClient, Request], None]) -> None:
@@ -76,32 +99,43 @@ def run_session(options: argparse.Namespace, name: str, scenario: Callable[[Reco
     max_turn_token_count = options.max_turn_token_count if scenario is run_stream else MAX_TURN_TOKEN_COUNT
     while time.time() < client.end_time:
         if len(context) > MAX_CONTEXT_TOKEN_COUNT or client.random.random() < 0.5:
-            context = []
+            context = select_document(client) if options.all_features and client.random.random() < 0.5 else []
         key = f"{client.name}-{len(requests)}"
+        # The final period keeps one request's marker from being a prefix of another's.
+        marker = f"marker-{'deleted' if scenario is run_deleted_stream else 'kept'}-{key}."
         body: dict[str, Any] = {
             "prompt": context + client.random.choices(TOKEN_IDS, k=client.random.randint(4, max_turn_token_count)),
             "temperature": client.random.choice([0, 0.8, 1.0]),
             "seed": client.random.getrandbits(32) if client.random.random() < 0.9 else None,
             "logprobs": client.random.choice([None, None, None, 2]),
-            "stop": f"marker-kept-{key}",
+            "stop": marker,
+            "metadata": {"matter": marker},
             "ignore_eos": True,
             "stream": True,
         }
-        requests.append(Request(key, body))
-        scenario(client, requests[-1])
-        context = body["prompt"] + requests[-1].token_ids
+        request, context = Request(key, body), body["prompt"]
+        if options.all_features:
+            if client.random.random() < 0.5:
+                convert_to_chat(client, request, marker)
+            # The Messages API has no labels.
+            request.is_deleted_by_label = request.path != MESSAGES_PATH and client.random.random() < 0.5
+        requests.append(request)
+        scenario(client, request)
+        context = context + request.token_ids
     for request in requests:
         if not request.request_id or not client.repeat_call("read", request):
             break
 
 
-def run_health_probe(options: argparse.Namespace, name: str, node: str) -> None:
+def run_health_probe(
+    options: argparse.Namespace, name: str, node: str, load_ended: multiprocessing.synchronize.Event
+) -> None:
     """Record each change in the answer of the node's /health: `serving`, `stalled`, an error code or `unreachable`."""
     client = RecordingClient(options, name)
     connection = http.client.HTTPSConnection(node, timeout=HEALTH_TIMEOUT_S, context=client.tls_context)
     headers = {"Authorization": f"Bearer {os.environ['CALDERA_API_KEY']}"}
     previous_state = None
-    while time.time() < client.end_time:
+    while not load_ended.is_set():
         try:
             connection.request("GET", "/health", headers=headers)
             response = connection.getresponse()
@@ -130,6 +164,11 @@ def main() -> None:
     parser.add_argument(
         "--max-turn-token-count", type=int, default=MAX_TURN_TOKEN_COUNT, help="new prompt tokens in a session's turn"
     )
+    parser.add_argument(
+        "--all-features",
+        action="store_true",
+        help="also use chats, /v1/responses, /v1/messages, JSON schemas, shared documents and deletion by label",
+    )
     parser.add_argument("--seed", type=int, required=True, help="part of each Idempotency-Key, so use each seed once")
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True)
@@ -145,15 +184,19 @@ def main() -> None:
         for scenario, client_count in client_counts.items()
         for index in range(client_count)
     ]
-    processes += [
-        multiprocessing.Process(target=run_health_probe, args=(options, f"health-{index}", node))
+    load_ended = multiprocessing.Event()
+    probes = [
+        multiprocessing.Process(target=run_health_probe, args=(options, f"health-{index}", node, load_ended))
         for index, node in enumerate(options.nodes)
     ]
-    for process in processes:
+    for process in processes + probes:
         process.start()
     for process in processes:
         process.join()
-    raise SystemExit(any(process.exitcode for process in processes))
+    load_ended.set()
+    for process in probes:
+        process.join()
+    raise SystemExit(any(process.exitcode for process in processes + probes))
 
 
 if __name__ == "__main__":

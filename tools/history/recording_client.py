@@ -11,6 +11,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
+from api_formats import COMPLETIONS_PATH, convert_body, parse_stream_event
+
 # Three times the default keep_alive_s, so a timeout means that the node or the network has failed.
 READ_TIMEOUT_S = 6.0
 HEALTH_TIMEOUT_S = 1.0
@@ -22,7 +24,7 @@ CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 RETRYABLE_STATUSES = (429, 503)
 # The method and the path of each purpose. `replay` streams from index 0, and `foreign_read` uses another owner's key.
 ROUTES = {
-    "submit": ("POST", "/v1/completions"),
+    "submit": ("POST", "{path}"),
     "resume": ("GET", "/v1/requests/{request_id}/stream?starting_after={last_index}"),
     "replay": ("GET", "/v1/requests/{request_id}/stream"),
     "read": ("GET", "/v1/requests/{request_id}"),
@@ -35,7 +37,10 @@ ROUTES = {
 @dataclass
 class Request:
     key: str
+    # For any `path` but COMPLETIONS_PATH, the equivalent chat completion.
     body: dict[str, Any]
+    path: str = COMPLETIONS_PATH
+    is_deleted_by_label: bool = False
     request_id: str | None = None
     token_ids: list[int] = field(default_factory=list)
 
@@ -70,11 +75,15 @@ class RecordingClient:
             if not body["stream"]:
                 headers["Prefer"] = "respond-async"
         method, path_template = ROUTES[purpose]
-        path = path_template.format(request_id=request.request_id, last_index=last_index)
+        path = path_template.format(request_id=request.request_id, last_index=last_index, path=request.path)
+        if purpose == "delete" and request.is_deleted_by_label:
+            path = f"/v1/requests?metadata[matter]={request.body['metadata']['matter']}"
         first_index = last_index + 1 if purpose == "resume" else 0
-        self.record_event("send", purpose=purpose, node=node, key=request.key, body=body, first_index=first_index)
+        self.record_event(
+            "send", purpose=purpose, node=node, key=request.key, path=path, body=body, first_index=first_index
+        )
         connection = http.client.HTTPSConnection(node, timeout=READ_TIMEOUT_S, context=self.tls_context)
-        connection.request(method, path, json.dumps(body) if body else None, headers)
+        connection.request(method, path, json.dumps(convert_body(path, body)) if body else None, headers)
         response = connection.getresponse()
         is_stream = response.getheader("content-type", "").startswith("text/event-stream")
         content = None if is_stream else response.read().decode()
@@ -112,8 +121,12 @@ class RecordingClient:
                 chunk = json.loads(line.removeprefix("data: "))
                 if "error" in chunk:
                     return not chunk["error"]["retryable"]
-                if chunk["choices"][0].get("token_index") == len(request.token_ids):
-                    request.token_ids.append(chunk["choices"][0]["token_id"])
+                stream_event = parse_stream_event(request.path, chunk)
+                for choice in stream_event.choices:
+                    if choice["token_index"] == len(request.token_ids):
+                        request.token_ids.append(choice["token_id"])
+                if stream_event.is_final:
+                    return True
             is_stopped = token_limit and (len(request.token_ids) >= token_limit or line == ": waiting for the group")
             if is_stopped or self.random.random() < DISCONNECT_PROBABILITY:
                 self.record_event("disconnect")

@@ -6,12 +6,15 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
+from api_formats import BLOCK_PATHS, COMPLETIONS_PATH, matches_output_schema, parse_result, parse_stream_event
+
 Event = dict[str, Any]
 
 
 @dataclass
 class Request:
     body: dict[str, Any]
+    path: str
     request_id: str | None = None
     # The first delivery of each index.
     choices: list[dict[str, Any]] = field(default_factory=list)
@@ -73,12 +76,21 @@ class RequestChecker:
         self.check_outcome(request, outcome, event)
         if request.final_token_count is None:
             request.final_token_count = len(request.choices)
-        expected_count = request.body["max_tokens"] if outcome == "completed" else request.final_token_count
+        is_constrained, max_token_count = "response_format" in request.body, request.body["max_tokens"]
+        # `caldera reference` checks the length of a constrained reply.
+        expected_count = max_token_count if outcome == "completed" and not is_constrained else request.final_token_count
         self.check_condition(call.next_index == expected_count, event, f"expected {expected_count} tokens")
+        if is_constrained and outcome == "completed" and call.next_index < max_token_count:
+            self.event_counts["constrained reply"] += 1
+            try:
+                is_valid = matches_output_schema(json.loads(request.get_text()))
+            except (ValueError, TypeError):
+                is_valid = False
+            self.check_condition(is_valid, event, "reply violates its schema")
 
     def check_stream_line(self, call: Call, event: Event) -> None:
         request, data = call.request, event["line"].removeprefix("data: ")
-        if data.startswith(":"):
+        if data.startswith((":", "event: ")):
             return
         if data == "[DONE]":
             self.check_stream_end(call, "completed", event)
@@ -93,12 +105,20 @@ class RequestChecker:
             else:
                 self.check_condition(error["retryable"], event, "permanent error")
             return
-        self.check_condition(chunk["id"] == request.request_id, event, "event of another request")
-        choice = chunk["choices"][0]
-        if "token_index" not in choice:
-            request.final_text = choice["text"]
-            return
-        index = choice["token_index"]
+        # Most events of the block formats have no request ID.
+        if request.path not in BLOCK_PATHS or "response" in chunk or "message" in chunk:
+            request_id = chunk.get("response", chunk.get("message", chunk))["id"]
+            self.check_condition(request_id == request.request_id, event, "event of another request")
+        stream_event = parse_stream_event(request.path, chunk)
+        if not stream_event.choices:
+            request.final_text = stream_event.final_text
+        for choice in stream_event.choices:
+            self.check_token(call, choice, event)
+        if stream_event.is_final:
+            self.check_stream_end(call, "completed", event)
+
+    def check_token(self, call: Call, choice: dict[str, Any], event: Event) -> None:
+        request, index = call.request, choice["token_index"]
         self.check_condition(index == call.next_index, event, f"expected index {call.next_index}")
         call.next_index = index + 1
         if index < len(request.choices):
@@ -115,8 +135,11 @@ class RequestChecker:
             return
         self.check_outcome(request, saved["status"], event)
         if request.final_token_count is not None:
-            choice = saved["result"]["choices"][0]
-            is_equal = (choice["token_ids"], choice["text"]) == (request.get_token_ids(), request.get_text())
+            token_ids, text = parse_result(request.path, saved["result"])
+            if request.path in BLOCK_PATHS and request.outcome == "cancelled":
+                # The stream lacks the last tokens if they have no text.
+                token_ids = token_ids[: len(request.choices)]
+            is_equal = (token_ids, text) == (request.get_token_ids(), request.get_text())
             self.check_condition(is_equal, event, "saved request differs from its stream")
             request.is_read_back = True
 
@@ -157,7 +180,9 @@ class RequestChecker:
                 if requests_by_key:
                     self.calls[-1].request.sent_purposes.add(self.calls[-1].purpose)
                 is_new = event["key"] not in requests_by_key
-                request = requests_by_key.setdefault(event["key"], Request(event["body"]))
+                request = requests_by_key.setdefault(
+                    event["key"], Request(event["body"], event.get("path", COMPLETIONS_PATH))
+                )
                 call = Call(event["purpose"], event["node"], event["time"], request, event["first_index"], is_new)
                 self.calls.append(call)
             elif kind == "line":
