@@ -237,6 +237,16 @@ fn tokenizer_is_fetched_without_weights() {
 }
 
 #[test]
+fn tiktoken_model_replaces_a_missing_tokenizer_json() {
+    let names = ["config.json", "tiktoken.model", "model.safetensors"];
+    let hub = MockHub::start(&names);
+    assert_content(&hub.fetch_model("owner/model").unwrap(), &names);
+    hub.take_requests();
+    hub.fetch_model("owner/model").unwrap();
+    assert_eq!(hub.take_requests(), [""; 0]);
+}
+
+#[test]
 fn headers_describe_the_model_without_its_weights() {
     let file = tempfile::NamedTempFile::new().unwrap();
     generate_model(&file, &GeneratedShape::from_name("tiny-moe").unwrap(), 1).unwrap();
