@@ -33,7 +33,17 @@ Only the chosen options were built. The others were rejected by calculation.
 
 ## Speed
 
-MEASUREMENTS
+[models.md](../docs/models.md#choosing-a-large-model) has the step times and their method. Attention alone, in milliseconds on
+one core as one of 8 ranks, in three runs:
+
+| Layers | `patents-16` | The same, 4 rows each | One context of 64,000 | Roofline of `patents-16` |
+|---|---|---|---|---|
+| `kimi-k2`, one dense | 37-46 | 105-111 | 8.5-9.2 | 28 |
+| `mimo-pro`, one full and one windowed | 27-33 | 96-109 | 5.7-8.4 | 17 |
+| `glm-5`, two sparse, one indexer | 14-15 | 48-51 | 1.2-1.5 | 7 |
+
+The rooflines take 90 GMAC/s of 16-bit products for a core, which is half of its measured Q4_0 rate. The kernel has not been tuned.
+It needs about 1.4 vector instructions for each multiply-add instruction, mostly to widen 8-bit values and to sum lanes.
 
 ## Not tried
 

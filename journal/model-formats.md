@@ -31,7 +31,9 @@ and MXFP4 are now constants of the one quantized kernel. Q5_0 keeps the bits tha
   byte, and only two groups of eight are assembled from the remaining bits.
 - A first test of mixed types failed with a median error of 0.042. The cause was one flipped expert at position 6, and no kernel.
 
-TYPES
+Bytes per second of one row, relative to Q4_0: Q4_1 99%, Q5_0 97%, Q5_1 97%, Q3_K 85%, IQ4_NL 98%, IQ4_XS 94%, MXFP4 99%. These are
+means of 45 runs of `matmul_roofline types 2 4` on three virtual machines of 8 vCPUs, with a standard error of 4 points; single
+runs vary by a third. Q3_K with bit planes gave 64 to 74% in three single runs, so the new layout's gain is likely but not precise.
 
 ## Quantized safetensors
 
