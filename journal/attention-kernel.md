@@ -267,7 +267,8 @@ machines with 8 Zen 5 vCPUs. Between calls it timed a loop of nothing but `vpdpw
 median of paired calls, and equal code gave 0.99 to 1.02. All cases have 16 or 8 query heads of size 128 and contexts of 16,000 to 18,000.
 
 Against that roofline, the kernel of 0.4.0 reached 56-71% with one row (53% where memory delivered only 52 GB/s), 70-72% with two or four rows,
-and 71-76% in prefill. The earlier 57-60% compared measurements taken at different moments.
+and 71-76% in prefill. The repository's example, which measures the limits at other moments and includes short contexts, gives 55-60% for
+one row at 64,000 tokens before and after this round.
 
 ### Wrong guess: the instruction count is the limit
 

@@ -78,6 +78,20 @@ and a byte from 0.2 to 0.14 ns. The constants aim between the host's quiet and b
 **Wrong guess: one skew fits both kinds of step.** With 10%, narrow-96's first token of 2,048 was predicted 33% too early on a
 busy host. Steps with prefill now get 30%.
 
+## Fourth revision: the real width
+
+The model gained skewed routing, drafts, KV on disk, and the forward pass's own `LayoutEstimate` for row owners, micro-batches and the wait. Routing
+takes each expert's selection probability from the quantiles of the generator's log-normal gains, and gives full-width's 87 and 176 experts for 16 and
+64 rows within 2%.
+
+With the old constants, full-width on 2 ranks of 8 vCPUs was predicted 23-25% too slow with long contexts and 46% in prefill, with every compute part
+too slow by 10-40%: the [kernels](matmul-streaming.md) now nearly reach the probe's rates. The efficiency went from 0.75 to 0.9, and the skew from 10%
+and 30% to 15% and 20%. That made one session worse (-27% to -36%), whose matrices are too small to reach the probe's bandwidth.
+
+**The scheduler keeps its own model.** It fits six linear terms to the steps that it measures, and evaluates them for each candidate draft. The
+planner must answer for hardware that it has never run on, and needs the overlap of reading and arithmetic and the choice of schedule, which are not
+linear. Using the planner's parts as the scheduler's terms would fix the ratio of reading to arithmetic, which is what decides a draft's cost. Not built.
+
 ## Open
 
 `SKEW_SHARE` was fitted on ranks that compete for one memory system, and may differ on separate machines. The conclusion does not depend on it.

@@ -14,7 +14,7 @@ use super::routing::RoutingModel;
 
 /// The share of the probed bandwidth and int8 rate that a step reaches. Its matrices are smaller than the probe's, its
 /// threads wait for each other, and row-parallel products also round each slice.
-pub(super) const KERNEL_EFFICIENCY: f64 = 0.75;
+pub(super) const KERNEL_EFFICIENCY: f64 = 0.9;
 /// The rates of float matrices and of attention's 16-bit products, relative to the int8 rate.
 const FLOAT_RATE_RATIO: f64 = 0.4;
 const ATTENTION_RATE_RATIO: f64 = 0.75;
@@ -35,9 +35,9 @@ const PREFETCH_LATENCY_US: f64 = 50.0;
 /// The half of one thread's L2 cache that the sums get. Those that exceed it go through memory.
 const CACHE_BYTE_COUNT: f64 = (512 << 10) as f64;
 /// The wait for the slowest rank, as a share of the compute time.
-const SKEW_SHARE: f64 = 0.1;
+const SKEW_SHARE: f64 = 0.15;
 /// The same for a step with prefill. Both are fitted to measured runs.
-const PREFILL_SKEW_SHARE: f64 = 0.3;
+const PREFILL_SKEW_SHARE: f64 = 0.2;
 
 /// The rows of one step: one and its drafts for each decoding session, and a chunk of one prompt.
 #[derive(Clone, Copy, Debug, Default)]
