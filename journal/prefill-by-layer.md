@@ -39,13 +39,32 @@ newer one also has faster kernels, which the first row shows.
 
 In 0.4.0 the sessions ended before the prefill did, which flatters it. The price is in the gaps: the p99 rose from about 40 ms to 124-159.
 
-On narrow-96 a layer is short, and the gain is small. In `cold-prompts` (2 ranks, the same kind of machines), the longest first
+On narrow-96 a layer is short, and the gain is small or none (see also below). In `cold-prompts` (2 ranks, the same kind of machines), the longest first
 token took 26.4, 18.7 and 19.9 s in 0.4.0, and 26.5, 16.9 and 14.4 s by layer.
 
 ## What failed
 
-**Letting a short prompt double the step.** The p99 gap of `cold-prompts` was 79 to 85 ms, against 43 to 57 in 0.4.0. A burst now adds at
-most 60%. That workload was not measured again.
+**Letting a short prompt double the step.** The p99 gap of `cold-prompts` was 79 to 85 ms, against 43 to 57 in 0.4.0. A burst was cut to
+60%, but that was a wrong guess at the cause: with KV on disk added, the p99 was 107 to 129 ms.
+
+**Committing KV memory at once in a chunk step.** This was the larger cause. A rank commits memory gradually only while requests decode, and it
+recognized that by the sampled rows, of which a chunk has none. A chunk that follows a decode step now counts as decoding.
+
+**A burst in place of the share, and of half a second in all.** The follow-ups of `drafting` arrive together, used it up, and took up to 4.1 to 6.9 s,
+against 1.7 to 2.8 in 0.4.0. A burst now comes on top of the share, and may take 1.5 s.
+
+Both changes were measured together, on narrow-96 with 2 ranks and three 8-core virtual machines. The last two rows are from minutes later, and
+the last is from two of the machines.
+
+| | `cold-prompts`: p99 gap, ms | Longest first token, s | `drafting`: p99 gap, ms | Longest first token, s | Slowest request, tokens/s |
+|---|---|---|---|---|---|
+| 0.4.0 | 43, 66, 66 | 9.7, 27.4, 31.6 | 65, 92, 93 | 1.7, 2.7, 2.8 | 22.4, 17.3, 15.4 |
+| Before (7d51b57) | 129, 107, 118 | 18.9, 28.0, 44.3 | 61, 75, 88 | 4.1, 6.3, 6.9 | 22.3, 21.9, 17.9 |
+| After (9487752) | 89, 88, 88 | 24.1, 28.5, 36.2 | 76, 79, 107 | 2.7, 3.3, 3.9 | 20.4, 19.5, 13.8 |
+| After, with `--kv-disk 0` | 57, 63 | 17.4, 23.5 | 68, 71 | 0.9, 2.2 | 22.8, 19.8 |
+
+So on a thin model prefill by layer gains nothing, and with KV on disk these workloads are still worse than in 0.4.0. With 2 ranks
+a page is 1 MiB and has one holder, so each is also sent to the other disk, and one spare core does all the writing.
 
 **Steps of 400 ms on an idle group.** Credit that such a step had not used was spent just after a new request's first token: the
 working day had gaps of 223 to 248 ms. Layers make short steps almost free, so they now take 50 ms, and the longest gap was 85 to 93 ms.

@@ -168,6 +168,11 @@ fn a_deletion_leaves_no_slot_with_a_token_of_the_deleted_request() {
     for seed in 0..200 {
         let mut generator = ChaCha8Rng::seed_from_u64(seed);
         let mut simulation = Simulation::new(24, disable_speculation());
+        for node in &mut simulation.nodes {
+            (0..20).for_each(|page| node.table.begin_write(page));
+            node.memory.0[..20].fill([[SECRET_TOKEN_ID; PAGE_TOKEN_COUNT]; 2]);
+        }
+        simulation.restart_epoch(&[], 24);
         let shared_prefix = create_prompt(seed, generator.random_range(1..200));
         let secret = [&shared_prefix[..], &vec![SECRET_TOKEN_ID; generator.random_range(1..1000)]].concat();
         (0..2).for_each(|id| simulation.submit_request(id, 0, &secret, 20));
