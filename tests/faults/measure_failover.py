@@ -16,7 +16,6 @@ import subprocess
 import sys
 import threading
 import time
-import tomllib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -35,6 +34,10 @@ def pause_process(process_id: int, duration_s: float) -> None:
     os.kill(process_id, signal.SIGSTOP)
     time.sleep(duration_s)
     os.kill(process_id, signal.SIGCONT)
+
+
+def is_standby_loading(statistics: dict[str, Any]) -> bool:
+    return bool(statistics["standby"]["byte_count"] and not statistics["standby"]["covered_absences"])
 
 
 class Run:
@@ -71,7 +74,10 @@ class Run:
             status = self.get_status()
             scheduler = status["scheduler"]
             is_complete = scheduler and not scheduler["incomplete_page_count"] and scheduler["excluded_node"] is None
-            return bool(is_complete) and len(status["covered_ranks"]) == len(status["nodes"])
+            is_loading = any(
+                not node["statistics"] or is_standby_loading(node["statistics"]) for node in status["nodes"]
+            )
+            return bool(is_complete) and not is_loading
 
         time.sleep(0.5)
         return self.wait_until(is_covered)
@@ -111,12 +117,14 @@ class Run:
 
     @contextlib.contextmanager
     def share_cores(self, rank: int) -> Iterator[None]:
-        config = tomllib.loads((self.group.arguments.output_directory / "data/cluster.toml").read_text())
+        """Runs a busy loop on the core of each compute thread."""
+        tasks = Path(f"/proc/{self.get_status()['nodes'][rank]['pid']}/task").iterdir()
+        compute_tasks = [task for task in tasks if (task / "comm").read_text().startswith(("rank", "compute-"))]
         with contextlib.ExitStack() as stack:
-            for core in config["node"][rank]["settings"]["cores"]:
+            for task in compute_tasks:
                 loop = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
                 stack.callback(loop.kill)
-                os.sched_setaffinity(loop.pid, {core})
+                os.sched_setaffinity(loop.pid, os.sched_getaffinity(int(task.name)))
             yield
 
     @contextlib.contextmanager
