@@ -121,10 +121,10 @@ class Run:
         tasks = Path(f"/proc/{self.get_status()['nodes'][rank]['pid']}/task").iterdir()
         compute_tasks = [task for task in tasks if (task / "comm").read_text().startswith(("rank", "compute-"))]
         with contextlib.ExitStack() as stack:
-            for task in compute_tasks:
+            for cores in {frozenset(os.sched_getaffinity(int(task.name))) for task in compute_tasks}:
                 loop = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
                 stack.callback(loop.kill)
-                os.sched_setaffinity(loop.pid, os.sched_getaffinity(int(task.name)))
+                os.sched_setaffinity(loop.pid, cores)
             yield
 
     @contextlib.contextmanager

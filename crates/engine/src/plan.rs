@@ -147,6 +147,8 @@ pub struct NodeLoad {
     pub attention_ns: u64,
     pub expert_ns: u64,
     pub expert_byte_count: u64,
+    /// The longest time since the last report for which another program had the core of a compute thread.
+    pub run_delay_ns: u64,
     pub is_standby_loaded: bool,
 }
 

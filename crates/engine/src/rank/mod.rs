@@ -8,6 +8,7 @@ mod epoch;
 mod excluded;
 pub(crate) mod page_table;
 mod pages;
+mod run_delay;
 mod sampling;
 mod standby;
 mod step;
@@ -32,6 +33,7 @@ use self::commitment::KvCommitment;
 use self::disk::DiskState;
 use self::excluded::ThreadProbe;
 use self::page_table::PageTable;
+use self::run_delay::RunDelayMeter;
 use self::sampling::SamplingWorker;
 pub use self::standby::StandbyLoader;
 use self::step_bound::StepBound;
@@ -108,6 +110,7 @@ pub struct Rank {
     outgoing: Vec<Vec<u8>>,
     incoming: Vec<Vec<u8>>,
     timer: StepTimer,
+    run_delay_meter: RunDelayMeter,
     step_bound: StepBound,
     monitor: Arc<RankMonitor>,
     control: Option<Arc<EpochControl>>,
@@ -184,6 +187,7 @@ impl Rank {
         let pool = ThreadPool::new(&options.pool);
         pool.pin_driver_thread();
         Ok(Self {
+            run_delay_meter: RunDelayMeter::new(&pool),
             kv_commitment: KvCommitment::new(&kv_cache, &pool),
             pool,
             kv_cache,

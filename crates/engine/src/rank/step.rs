@@ -61,13 +61,14 @@ impl Rank {
         plan.assignment.absent_node.filter(|&node| self.members.contains(node))
     }
 
-    fn measure_load(&self, previous_times: &StepTimes) -> NodeLoad {
+    fn measure_load(&mut self, previous_times: &StepTimes) -> NodeLoad {
         let get_increase = |get_total: fn(&StepTimes) -> u64| get_total(&self.timer.times) - get_total(previous_times);
         NodeLoad {
             busy_ns: get_increase(|times| times.get_compute_ns() + times.wait_cpu_ns),
             attention_ns: get_increase(StepTimes::get_attention_stage_ns),
             expert_ns: get_increase(|times| times.mlp_ns - times.router_ns),
             expert_byte_count: get_increase(|times| times.expert_byte_count),
+            run_delay_ns: self.run_delay_meter.take_delay_ns(),
             is_standby_loaded: self.is_standby_loaded(),
         }
     }

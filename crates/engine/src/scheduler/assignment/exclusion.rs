@@ -10,6 +10,8 @@ use crate::plan::NodeLoad;
 const MIN_DELAYED_STEP_COUNT: u32 = 3;
 /// A step without a node is assumed to take at least this share longer, for its cold caches and the pages that it misses.
 const MIN_EXCLUSION_COST: f64 = 0.2;
+/// The share of a node's excess of busy time that counts as a delay. A node that is only slow gains from less work instead.
+const BUSY_EXCESS_WEIGHT: f64 = 0.5;
 /// The readmission delay doubles up to this, for a node that stalls again within `STABLE_NS` of its return.
 const MAX_READMISSION_DELAY_NS: u64 = 30_000_000_000;
 const STABLE_NS: u64 = 10_000_000_000;
@@ -63,12 +65,18 @@ impl StallTracker {
 
     /// Records a step of all nodes. `count_replicas` returns the number of nodes that share a node's attention.
     pub fn record_step(&mut self, loads: &[NodeLoad], duration_ns: u64, count_replicas: impl Fn(NodeId) -> usize) {
-        let mut nodes: Vec<_> = (0..loads.len()).collect();
-        nodes.sort_by_key(|&node| loads[node].busy_ns);
-        let (Some(limits), &[.., second_node, slowest_node]) = (self.limits, &nodes[..]) else { return };
-        let delay_ns = loads[slowest_node].busy_ns - loads[second_node].busy_ns;
-        let NodeLoad { attention_ns, expert_ns, .. } = loads[nodes[(nodes.len() - 1) / 2]];
-        let added_ns = expert_ns / (nodes.len() as u64 - 1) + attention_ns / (count_replicas(slowest_node) as u64 - 1);
+        let Some(limits) = self.limits.filter(|_| loads.len() > 1) else { return };
+        let sort_nodes = |get_ns: fn(&NodeLoad) -> u64| {
+            let mut nodes: Vec<_> = (0..).zip(loads).map(|(node, load)| (get_ns(load), node)).collect();
+            nodes.sort_unstable_by(|left, right| right.cmp(left));
+            nodes
+        };
+        // Busy time misses the stalls during a wait, and the run delay misses those that a hypervisor causes.
+        let (busy_nodes, delayed_nodes) = (sort_nodes(|load| load.busy_ns), sort_nodes(|load| load.run_delay_ns));
+        let busy_excess = ((BUSY_EXCESS_WEIGHT * (busy_nodes[0].0 - busy_nodes[1].0) as f64) as u64, busy_nodes[0].1);
+        let (delay_ns, slowest_node) = busy_excess.max((delayed_nodes[0].0 - delayed_nodes[1].0, delayed_nodes[0].1));
+        let NodeLoad { attention_ns, expert_ns, .. } = loads[busy_nodes[loads.len() / 2].1];
+        let added_ns = expert_ns / (loads.len() as u64 - 1) + attention_ns / (count_replicas(slowest_node) as u64 - 1);
         let cost_ns = (added_ns as f64).max(MIN_EXCLUSION_COST * duration_ns.saturating_sub(delay_ns) as f64);
         let is_delayed = delay_ns >= limits.min_delay_ns && delay_ns as f64 >= limits.cost_ratio * cost_ns;
         for (node, history) in self.nodes.iter_mut().enumerate() {
@@ -108,7 +116,7 @@ impl StallTracker {
 mod tests {
     use super::*;
 
-    /// Runs steps of 70 ms in which node 5 is busy for `delays_ms` longer than the others.
+    /// Runs steps of 70 ms in which node 5 waits `delays_ms` for its cores, and is busy for half of that.
     fn find_stalling_node(tracker: &mut StallTracker, delays_ms: &[u64], now_ns: u64) -> Option<(NodeId, u64)> {
         delays_ms.iter().find_map(|delay_ms| {
             let load = NodeLoad {
@@ -118,7 +126,7 @@ mod tests {
                 ..NodeLoad::default()
             };
             let mut loads = [load; 8];
-            loads[5].busy_ns += delay_ms * 1_000_000;
+            (loads[5].run_delay_ns, loads[5].busy_ns) = (delay_ms * 1_000_000, load.busy_ns + delay_ms * 500_000);
             tracker.record_step(&loads, (70 + delay_ms) * 1_000_000, |_| 2);
             tracker.take_stalling_node(|| NodeSet::from_count(8), now_ns)
         })
@@ -131,6 +139,17 @@ mod tests {
         assert_eq!(find_stalling_node(tracker, &[200, 0, 0, 0].repeat(5), 0), None);
         assert_eq!(find_stalling_node(tracker, &[21, 0, 21, 21], 0), Some((5, 250_000_000)));
         assert_eq!(find_stalling_node(&mut StallTracker::new(None), &[200; 20], 0), None);
+    }
+
+    #[test]
+    fn a_node_that_has_its_cores_is_excluded_only_if_it_is_much_slower() {
+        let is_excluded = |excess_ms: u64| {
+            let (mut tracker, mut loads) = (StallTracker::new(Some(StallLimits::default())), [NodeLoad::default(); 8]);
+            loads[5].busy_ns = excess_ms * 1_000_000;
+            (0..8).for_each(|_| tracker.record_step(&loads, (70 + excess_ms) * 1_000_000, |_| 2));
+            tracker.take_stalling_node(|| NodeSet::from_count(8), 0).is_some()
+        };
+        assert_eq!([35, 70].map(is_excluded), [false, true]);
     }
 
     #[test]

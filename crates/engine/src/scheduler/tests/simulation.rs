@@ -289,7 +289,7 @@ impl Simulation {
         let (participants, mut loads) =
             (plan.assignment.get_participants(RANK_COUNT), vec![NodeLoad::default(); RANK_COUNT]);
         if let Some(node) = self.stalling_node.filter(|&node| participants.contains(node) && !segments.is_empty()) {
-            (loads[node].busy_ns, self.now_ns) = (self.fixed_step_ns, self.now_ns + self.fixed_step_ns);
+            (loads[node].run_delay_ns, self.now_ns) = (self.fixed_step_ns, self.now_ns + self.fixed_step_ns);
         }
         let outcome = StepOutcome { segments, loads, ..StepOutcome::default() };
         self.scheduler.complete_step(outcome, start_ns, self.now_ns);
