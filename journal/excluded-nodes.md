@@ -36,6 +36,10 @@ Trying the node again costs at least three slow steps and a copy of its pages. S
 | Abandon the step first, and call the roll afterwards | Every hiccup of the host would cost a step |
 | **Ping on the control network, only once the step has stopped advancing** | Chosen. Without faults the cost is one timer of 3 ms on the leader |
 
+**Wrong guess: a fixed timeout of 10 ms.** On eight separate machines whose pings shared one saturated tunnel with a prefill, a healthy rank was
+declared silent about every 100 ms, and each retry restarted the prefill chunk. The timeout is now at least twice the slowest recent answer
+below 100 ms, and a chunk that was restarted once is not restarted again. Both are tested in simulation; that run was not repeated.
+
 A pause shorter than the detection and the repeated step is cheaper to wait for, but its length is not known in advance. So a node that goes silent twice within a
 second counts as stalling, and stays out until its probes are clean.
 

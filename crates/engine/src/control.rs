@@ -16,18 +16,23 @@ const TICK_INTERVAL: Duration = Duration::from_millis(3);
 /// Applies once no step was watched for `IDLE_NS`.
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_NS: u64 = 1_000_000_000;
-/// A node is silent if it has not answered for this time, and all others have.
-const SILENCE_TIMEOUT_NS: u64 = 10_000_000;
+/// A node is silent if all others have answered, and it has not for this time or for twice the slowest recent answer.
+const MIN_SILENCE_TIMEOUT_NS: u64 = 10_000_000;
+/// A later answer ends a pause that was worth a retry, so it does not raise the timeout.
+const MAX_ANSWER_NS: u64 = 100_000_000;
+/// The slowest answer counts half after this time.
+const ANSWER_HALF_LIFE_NS: u64 = 5_000_000_000;
 /// The pings are repeated at this interval while the step waits, since the node may pause after it has answered.
 const PING_INTERVAL_NS: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ControlMessage {
+    /// `ping_ns` is the leader's time.
     Ping {
-        ping_id: u64,
+        ping_ns: u64,
     },
     Pong {
-        ping_id: u64,
+        ping_ns: u64,
     },
     Abandon {
         step_id: u64,
@@ -56,7 +61,9 @@ struct WatchedStep {
 #[derive(Default)]
 struct ControlState {
     step: Option<WatchedStep>,
-    last_ping_id: u64,
+    last_tick_ns: u64,
+    /// The duration of the slowest recent answer, and when it arrived.
+    slowest_answer: (u64, u64),
     last_watch_ns: u64,
     status: Option<(NodeId, ExcludedStatus)>,
 }
@@ -86,12 +93,8 @@ impl EpochControl {
 
     pub fn handle_message(&self, source: NodeId, message: ControlMessage) {
         match message {
-            ControlMessage::Ping { ping_id } => (self.send_message)(source, ControlMessage::Pong { ping_id }),
-            ControlMessage::Pong { ping_id } => {
-                let state = &mut *self.lock_state();
-                let ping = state.step.as_mut().and_then(|step| step.ping.as_mut());
-                ping.into_iter().filter(|_| ping_id == state.last_ping_id).for_each(|(_, nodes)| nodes.remove(source));
-            }
+            ControlMessage::Ping { ping_ns } => (self.send_message)(source, ControlMessage::Pong { ping_ns }),
+            ControlMessage::Pong { ping_ns } => self.lock_state().record_answer(source, ping_ns),
             ControlMessage::Abandon { step_id } => self.links.abandon_step(step_id),
             ControlMessage::Status { step_id, undisturbed_ns } => {
                 self.lock_state().status = Some((source, ExcludedStatus { step_id, undisturbed_ns }));
@@ -146,8 +149,24 @@ impl EpochControl {
 }
 
 impl ControlState {
+    fn get_slowest_answer_ns(&self) -> u64 {
+        let (duration_ns, arrival_ns) = self.slowest_answer;
+        duration_ns >> (self.last_tick_ns.saturating_sub(arrival_ns) / ANSWER_HALF_LIFE_NS).min(63)
+    }
+
+    fn record_answer(&mut self, node: NodeId, ping_ns: u64) {
+        let duration_ns = self.last_tick_ns.saturating_sub(ping_ns);
+        if (self.get_slowest_answer_ns()..MAX_ANSWER_NS).contains(&duration_ns) {
+            self.slowest_answer = (duration_ns, self.last_tick_ns);
+        }
+        let ping = self.step.as_mut().and_then(|step| step.ping.as_mut());
+        ping.into_iter().filter(|(sent_ns, _)| *sent_ns == ping_ns).for_each(|(_, nodes)| nodes.remove(node));
+    }
+
     /// Returns the message for all `followers`, if there is one.
     fn check_step(&mut self, followers: NodeSet, frame_count: u64, now_ns: u64) -> Option<ControlMessage> {
+        self.last_tick_ns = now_ns;
+        let timeout_ns = MIN_SILENCE_TIMEOUT_NS.max(2 * self.get_slowest_answer_ns());
         let step = self.step.as_mut().filter(|step| step.silent_node.is_none())?;
         self.last_watch_ns = now_ns;
         let Some((_, progress_ns)) = step.progress.filter(|&(count, _)| count == frame_count) else {
@@ -158,15 +177,15 @@ impl ControlState {
         };
         match step.ping {
             Some((ping_ns, nodes)) if !nodes.is_empty() => {
-                let is_silent = nodes.len() == 1 && now_ns.saturating_sub(ping_ns) >= SILENCE_TIMEOUT_NS;
+                let is_silent = nodes.len() == 1 && now_ns.saturating_sub(ping_ns) >= timeout_ns;
                 step.silent_node = (nodes & step.candidates).first().filter(|_| is_silent);
                 step.silent_node.map(|_| ControlMessage::Abandon { step_id: step.step_id })
             }
             Some((ping_ns, _)) if now_ns.saturating_sub(ping_ns) < PING_INTERVAL_NS => None,
             _ if now_ns.saturating_sub(progress_ns) < step.ping_delay_ns => None,
             _ => {
-                (step.ping, self.last_ping_id) = (Some((now_ns, followers)), self.last_ping_id + 1);
-                Some(ControlMessage::Ping { ping_id: self.last_ping_id })
+                step.ping = Some((now_ns, followers));
+                Some(ControlMessage::Ping { ping_ns: now_ns })
             }
         }
     }
@@ -176,8 +195,10 @@ impl ControlState {
 mod tests {
     use super::*;
 
-    /// Returns the tick in milliseconds at which the step is abandoned, and the number of pings.
-    fn run_ticks(silent_nodes: &[NodeId], count_frames: impl Fn(u64) -> u64) -> (Option<u64>, u64) {
+    const NEVER_MS: u64 = 1000;
+
+    /// Nodes 1 to 3 answer after `answers_ms`. Returns the tick at which the step is abandoned, and the number of pings.
+    fn run_ticks(answers_ms: [u64; 3], count_frames: impl Fn(u64) -> u64) -> (Option<u64>, usize) {
         let (followers, candidates) = (NodeSet::from_count(4).without(0), NodeSet::from_iter([1, 2]));
         let step = WatchedStep {
             step_id: 9,
@@ -187,23 +208,31 @@ mod tests {
             ping: None,
             silent_node: None,
         };
-        let mut state = ControlState { step: Some(step), ..ControlState::default() };
+        let (mut state, mut pings_ms) = (ControlState { step: Some(step), ..ControlState::default() }, Vec::new());
         let tick_ms = (0..100).find(|&now_ms| {
             let message = state.check_step(followers, count_frames(now_ms), now_ms * 1_000_000);
-            if let Some((_, nodes)) = &mut state.step.as_mut().unwrap().ping {
-                *nodes = silent_nodes.iter().copied().collect();
+            pings_ms.extend(matches!(message, Some(ControlMessage::Ping { .. })).then_some(now_ms));
+            for (node, answer_ms) in (1..).zip(answers_ms) {
+                let answered_pings_ms = pings_ms.iter().filter(|&ping_ms| ping_ms + answer_ms == now_ms);
+                answered_pings_ms.for_each(|ping_ms| state.record_answer(node, ping_ms * 1_000_000));
             }
             message == Some(ControlMessage::Abandon { step_id: 9 })
         });
-        (tick_ms, state.last_ping_id)
+        (tick_ms, pings_ms.len())
     }
 
     #[test]
     fn a_step_is_abandoned_only_if_it_waits_and_exactly_one_candidate_is_silent() {
-        assert_eq!(run_ticks(&[2], |now_ms| now_ms.min(20)), (Some(34), 1));
-        assert_eq!(run_ticks(&[2], |now_ms| now_ms / 3), (None, 0));
-        assert_eq!(run_ticks(&[], |_| 0), (None, 10));
-        assert_eq!(run_ticks(&[3], |_| 0), (None, 1));
-        assert_eq!(run_ticks(&[1, 2], |_| 0), (None, 1));
+        assert_eq!(run_ticks([0, NEVER_MS, 0], |now_ms| now_ms.min(20)), (Some(34), 1));
+        assert_eq!(run_ticks([0, NEVER_MS, 0], |now_ms| now_ms / 3), (None, 0));
+        assert_eq!(run_ticks([0; 3], |_| 0), (None, 10));
+        assert_eq!(run_ticks([0, 0, NEVER_MS], |_| 0), (None, 1));
+        assert_eq!(run_ticks([NEVER_MS, NEVER_MS, 0], |_| 0), (None, 1));
+    }
+
+    #[test]
+    fn slow_answers_of_a_congested_network_raise_the_timeout() {
+        assert_eq!(run_ticks([20, 35, 12], |_| 0).0, None);
+        assert_eq!(run_ticks([20, NEVER_MS, 12], |_| 0).0, Some(44));
     }
 }

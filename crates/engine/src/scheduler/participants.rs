@@ -3,6 +3,7 @@
 use caldera_system::{NodeId, NodeSet};
 
 use super::{ExcludedStatus, Scheduler};
+use crate::api::GenerationId;
 
 /// An idle group makes a step at this interval while a node is excluded, since the node reports only after a plan.
 const POLL_INTERVAL_NS: u64 = 50_000_000;
@@ -22,10 +23,22 @@ impl Scheduler<'_> {
         self.assigner.list_replaceable_nodes().iter().filter(|&node| self.blocks.can_exclude_node(node)).collect()
     }
 
+    /// Returns the sequence and the first position of the chunk in progress.
+    fn get_chunk_start(&self) -> Option<(GenerationId, usize)> {
+        let id = self.chunk.as_ref()?.id;
+        Some((id, self.sequences[self.find_sequence(id)?].computed_count))
+    }
+
     /// Returns the nodes whose silence is a reason to abandon the planned step. Without streams, waiting costs less.
+    /// A chunk that an exclusion has restarted is not restarted again, so that prefill always advances.
     pub fn list_abandonment_nodes(&self) -> NodeSet {
         let has_streams = self.sequences.iter().any(|sequence| sequence.has_slot && sequence.last_token_ns.is_some());
-        if has_streams && self.options.is_step_retry_enabled { self.list_excludable_nodes() } else { NodeSet::EMPTY }
+        let is_chunk_protected = self.chunk.is_some() && self.get_chunk_start() == self.stall_tracker.discarded_chunk;
+        if has_streams && !is_chunk_protected && self.options.is_step_retry_enabled {
+            self.list_excludable_nodes()
+        } else {
+            NodeSet::EMPTY
+        }
     }
 
     /// Takes the place of `complete_step`. The plan's page operations hold, and nothing else of it does. The following
@@ -55,11 +68,11 @@ impl Scheduler<'_> {
 
     pub(super) fn exclude_stalling_node(&mut self, now_ns: u64) {
         let mut tracker = std::mem::take(&mut self.stall_tracker);
-        if let Some((node, readmission_delay_ns)) = tracker.take_stalling_node(|| self.list_excludable_nodes(), now_ns)
-        {
+        let stalling_node = tracker.take_stalling_node(|| self.list_excludable_nodes(), now_ns);
+        self.stall_tracker = tracker;
+        if let Some((node, readmission_delay_ns)) = stalling_node {
             self.exclude_node(node, readmission_delay_ns);
         }
-        self.stall_tracker = tracker;
     }
 
     fn exclude_node(&mut self, node: NodeId, readmission_delay_ns: u64) {
@@ -72,6 +85,7 @@ impl Scheduler<'_> {
     }
 
     fn set_excluded_node(&mut self, node: Option<NodeId>) {
+        self.stall_tracker.discarded_chunk = self.get_chunk_start().or(self.stall_tracker.discarded_chunk);
         (self.chunk, self.statistics.excluded_node) = (None, node);
         self.assigner.set_excluded_node(node);
         self.blocks.set_participants(self.assigner.get_participants());

@@ -4,6 +4,7 @@
 
 use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
+use crate::api::GenerationId;
 use crate::plan::NodeLoad;
 
 /// A node is excluded once it has delayed this many of the last 8 steps.
@@ -56,6 +57,8 @@ pub struct StallTracker {
     /// `None` excludes no node for stalling.
     limits: Option<StallLimits>,
     nodes: [NodeHistory; MAX_RANK_COUNT],
+    /// The sequence and the first position of the last prefill chunk that an exclusion has discarded.
+    pub discarded_chunk: Option<(GenerationId, usize)>,
 }
 
 impl StallTracker {

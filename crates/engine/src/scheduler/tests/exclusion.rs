@@ -65,6 +65,20 @@ fn a_node_stays_in_the_steps_while_it_alone_has_some_page() {
 }
 
 #[test]
+fn a_long_prompt_advances_although_every_step_meets_a_silent_node() {
+    let mut simulation = start_sessions();
+    simulation.submit_request(SESSION_COUNT, 9, &create_prompt(9, 3000), 900);
+    for _ in 0..800 {
+        simulation.abandon_step(2, NodeSet::EMPTY);
+        simulation.silent_node = None;
+        simulation.run_steps(1);
+    }
+    assert!(simulation.scheduler.get_statistics().abandoned_step_total > 10);
+    assert!(!simulation.records[&SESSION_COUNT].token_ids.is_empty());
+    assert_expected_tokens(simulation);
+}
+
+#[test]
 fn streams_continue_before_a_replaced_node_has_their_pages() {
     let mut simulation = start_sessions();
     let previous_total = simulation.scheduler.get_statistics().prefill_token_total;
