@@ -40,8 +40,29 @@ step at a time. A log of tokens without a sync would remove that for SIGKILL, bu
 client text. Unsynced commits in the store would make each power loss look like a damaged log. So the synced save became frequent, and backs off on a slow disk.
 The first factor was 20 times the last save's duration; on a busy machine one slow sync then cost over a second of tokens, so it is 5.
 
+## Measurements
+
+The times until streams continue are in the docs. With a wiped disk or 7 ranks they miss 5 s on virtual machines whose links carry about 0.5 Gbit/s.
+
+**Loading.** One rank of `narrow-96` with 6 threads on 8 vCPUs loaded 3.2 GB in files of 0.5 MB, none of them in the kernel's cache. The time includes the
+requests' first token. "Disk" is four threads that only read the same files. Rates are in GB/s, for 2 or 3 runs.
+
+| Guest memory | Disk | Load | Disk, later | Load that drops each file from the kernel's cache |
+|---|---|---|---|---|
+| Touched just before | 2.6-2.7 | 2.3-2.5 | 2.1-2.2 | 1.8 |
+| Free for 12 s | 1.1-1.4 | 0.44-0.47 | 1.2-1.4 | 0.66-0.75 |
+
+The first runs gave 1.0 against a disk rate of 3, and the guess was too few readers. But 4, 8, 16 and 32 all gave 1.0 to 1.4. The virtual machine returns free
+memory to its host, so each first access is slow, and a load touched two new pages for each one that a plain read touches. Dropping each file after its
+read halves that. So loading reaches over 80% of the disk's rate on memory that is resident, and 53% otherwise.
+
+**Writing.** `short-16` on two ranks of `narrow-96` on 8 vCPUs, with and without `--kv-disk 0`, 8 runs each in the order ABBA on each of two machines: means of 38.3 against 37.4
+and 43.0 against 40.6 tokens/s, so **4%, which misses the target of 2%**. Single runs varied by more than that. This case writes about 20 MB/s on 8 cores, and the 1T model would write 12 MB/s on
+each machine. During `patents-16` on `full-width` the leader's writer and store threads together used 0.3% of one core; no comparison of rates was made there. Not tried: reusing the write buffers, and direct I/O.
+
 ## What went wrong
 
+- A load into a partly computed page that one node lacks could be overwritten by the delayed transfer of that page. This was found by reading, and has no test. Such a page is now computed.
 - `cached_tokens` was 0 for a document from disk. The engine's tests read the last progress event, and the request's record kept the first. Only the
   test on real processes found it.
 - To make room for a page that was itself the victim, the cache also evicted its parent. A document larger than the cache lost one page too many.
