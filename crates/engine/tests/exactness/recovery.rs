@@ -42,11 +42,14 @@ fn list_context_lengths() -> impl Iterator<Item = usize> {
 fn replaced_ranks_get_the_pages_from_their_replicas_and_few_rows_are_recomputed() {
     let full_page_count: usize = list_context_lengths().map(|length| length / PAGE_TOKEN_COUNT).sum();
     let tail_token_count: usize = list_context_lengths().map(|length| length % PAGE_TOKEN_COUNT).sum();
+    // Each page that the first epoch may have written, and each stream's own copy of its last page.
+    let max_page_count: usize = PROMPT_LENGTHS.map(|length| (length + 60).div_ceil(PAGE_TOKEN_COUNT) + 1).iter().sum();
     for model in MODEL_NAMES.map(TestModel::generate) {
         // None, a follower, the leader, and one replica of every KV head.
         for replaced_ranks in [&[][..], &[5], &[0], &[1, 2, 4, 7]] {
             let (copied_count, recomputed_count) = resume_after_replacing(&model, replaced_ranks);
-            assert!(if replaced_ranks.is_empty() { copied_count == 0 } else { copied_count >= full_page_count });
+            let expected_counts = if replaced_ranks.is_empty() { 0..=0 } else { full_page_count..=max_page_count };
+            assert!(expected_counts.contains(&copied_count), "{copied_count} pages");
             assert!(recomputed_count <= tail_token_count - RESUMED_TOKEN_COUNT + 2, "{recomputed_count} rows");
         }
     }
