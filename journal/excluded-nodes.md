@@ -59,3 +59,24 @@ At first a rank failed as soon as any link of a possible parent closed. That los
 
 ## Measurements
 
+
+`tests/faults/measure_failover.py` on one 8-core EPYC VM: 7 ranks with one pinned thread each, 50 us and 80 Gbps, 16 streams, steps of about 100 ms.
+Each figure is one window of 4 s. Undisturbed rates varied from 8.5 to 17.5 tokens/s per stream, so only large differences mean anything.
+In every case the tokens equal those of the run without faults.
+
+| Case | narrow-96 | wide-moe |
+|---|---|---|
+| Busy loop on one rank's core (ranks 3, 0, 5): rate before and during | 10.5 to 10.8, 10.0 to 10.8, 11.0 to 11.2 | 9.8 to 8.8, 10.2 to 9.2, 12.2 to 17.2 |
+| The same with `--no-standby-copies` | 9.8 to 4.2, 9.0 to 4.2 | 8.8 to 7.2, 8.8 to 8.8, 8.2 to 6.8 |
+| A worker paused for 200 ms: largest gap between tokens, two runs | 154 to 231 ms | 147 to 267 ms |
+| The same without the retry | 298 to 333 ms | 252 to 308 ms |
+| `max_missing_nodes = 1`, leader killed: gap, and rate | 1,130 ms, 13.0 to 11.5 | 581 ms, 12.0 to 10.2 |
+| `max_missing_nodes = 1`, a worker frozen: gap, and rate | 303 ms, 10.2 to 9.8 | 295 ms, 9.5 to 9.2 |
+| Largest gap at a rejoin, over both models | 220 to 388 ms | |
+| `max_missing_nodes = 0`, no standby copies: first token after formation, two faults | 652 and 264 ms | 61 and 124 ms |
+
+**Wrong guess: busy time identifies the stalling rank.** That detector excluded healthy ranks 7 times in 45 s and missed a busy loop on the leader,
+whose preemptions fell into its waits. The final one adds the run delay from `schedstat`. It excluded the right rank in 6 of 6 cases and none without a fault.
+A rank that was stopped for 15% of the time with `SIGSTOP`, which imitates steal time, was not excluded (8.8 to 7.8 and 8.5 to 8.8 tokens/s).
+
+Not measured: 8 ranks on 32 cores, full-width, `cliques`, the cost of the retry without faults, and the gain of expert balancing without faults.
