@@ -87,3 +87,15 @@ subtracted: 19 of 20 such faults ended an epoch in 0.4.0, and now none. The leas
 A lease of 1.9 s instead of 1.4 removed those, but the simulation then found nodes that woke with a lease more than 2 s after an unrelated cut. It stays at 1.4 s.
 
 In 40 kills, all 280 log lines of the survivors named the killed node.
+
+## Slow links
+
+With one of eight machines limited to 1 Mbit/s, 0.4.0 formed no group. Calibration swapped 48 KiB eight times on each of seven links, which takes over 20 s at that rate, and
+heartbeats queued behind it. A 4 KiB trial now precedes it, and a slow link is measured with no more. The idle group then formed in 5.9 s, and the status said
+`slow network: ws4, on 7 cables`. The same warning appeared on 13 cables of healthy virtual machines whose shared network a prefill had saturated, so a long list is now a count.
+
+## Separate machines
+
+A first run with `narrow-96`, whose steps take 0.55 s on that network, kept every token but had gaps of 2.4 to 9.3 s: each stream recomputed its unsealed last page
+through the slow network. With that page recovered too, `full-width` gave the gaps in docs/formation.md. One return in three exceeded the target of 1 s, at 1.37 s. Formation, which includes TLS
+handshakes and link calibration, is 0.5 to 0.7 s of it. Keeping the calibration of links that survive an epoch is untried.
