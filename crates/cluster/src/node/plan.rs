@@ -20,7 +20,7 @@ use crate::settings::Settings;
 /// The memory besides weights and KV: the program, the tokenizer and link buffers, and the activations of the largest
 /// step and of a prefill chunk. Both are fitted to measured peaks; see journal/node-memory.md.
 const FIXED_BUFFER_BYTE_COUNT: usize = 92 << 20;
-const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 33 << 10;
+const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 55 << 10;
 /// The longest context that counts for the KV of the peak.
 const PEAK_CONTEXT_LENGTH: usize = 1 << 16;
 

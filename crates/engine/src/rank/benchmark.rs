@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{EpochError, Rank, encode_message};
 use crate::plan::{LeaderMessage, PageOperation, PlannedSegment, RowSampling, StepOutcome, StepPlan};
-use crate::scheduler::{Assigner, AttentionWork, GroupShape, MAX_STEP_ROW_COUNT};
+use crate::scheduler::{Assigner, AttentionWork, GroupShape, MAX_CHUNK_ROW_COUNT, MAX_STEP_ROW_COUNT};
 
 /// The pages whose KV is computed from random tokens. All other pages are copies of them.
 const COMPUTED_PAGE_COUNT: usize = 4;
@@ -131,7 +131,7 @@ impl<'a> StepBenchmark<'a> {
                 }
             }
             StepShape::Prefill { context_length, token_count } => {
-                let chunk_length = self.rank.options.scheduler.max_prefill_row_count.min(MAX_STEP_ROW_COUNT);
+                let chunk_length = self.rank.options.scheduler.max_prefill_row_count.min(MAX_CHUNK_ROW_COUNT);
                 for start in (0..token_count).step_by(chunk_length) {
                     let (first_position, row_count) = (context_length + start, chunk_length.min(token_count - start));
                     let sampled_row_count = usize::from(start + row_count == token_count);

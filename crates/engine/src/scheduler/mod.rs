@@ -45,6 +45,8 @@ use crate::queue::WaitingSet;
 
 /// The most rows in one step.
 pub const MAX_STEP_ROW_COUNT: usize = 1024;
+/// The most rows in a chunk of a long prompt: two micro-batches, each of which reads every expert.
+pub const MAX_CHUNK_ROW_COUNT: usize = 2048;
 /// The share of `1 / min_tokens_per_s` that a predicted step may take. The rest absorbs prediction error.
 const STEP_BUDGET_SHARE: f64 = 0.9;
 
@@ -71,7 +73,7 @@ impl Default for SchedulerOptions {
             peak_session_count: 16,
             min_tokens_per_s: 25.0,
             queue_limit: 128,
-            max_prefill_row_count: MAX_STEP_ROW_COUNT,
+            max_prefill_row_count: MAX_CHUNK_ROW_COUNT,
             is_speculation_enabled: true,
             stall_limits: Some(StallLimits::default()),
             is_step_retry_enabled: true,

@@ -90,7 +90,7 @@ impl Scheduler<'_> {
         // On a slow group, the fixed cost of a layer alone may reach the limit.
         let max_layer_ns =
             if has_streams { max_layer_ns } else { max_layer_ns.max(IDLE_STEP_FACTOR * predict_layer_ns(1)) };
-        let row_limit = self.options.max_prefill_row_count.min(super::MAX_STEP_ROW_COUNT);
+        let row_limit = self.options.max_prefill_row_count.min(super::MAX_CHUNK_ROW_COUNT);
         let row_limit = if has_streams { row_limit.min(self.chunk_row_limit) } else { row_limit };
         let max_row_count = find_greatest_count(MIN_CHUNK_ROW_COUNT.min(row_limit), row_limit, |row_count| {
             predict_layer_ns(row_count) <= max_layer_ns

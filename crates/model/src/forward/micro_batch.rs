@@ -15,6 +15,9 @@ use super::{Segment, Stage};
 use crate::ModelShard;
 use crate::layers::{Attention, ExpertPair, Experts, LayerContext, MlpStage, StageInput};
 
+/// Another micro-batch advances by one round after each run of experts. With row owners on `cliques` it has four rounds.
+const OVERLAPPED_RUN_COUNT: usize = 4;
+
 pub struct MicroBatch {
     pub residual: Residual,
     pub input: StageInput,
@@ -131,8 +134,12 @@ impl MicroBatch {
             return;
         }
         let Some((experts, index)) = task.get_joint_experts() else {
-            self.experts.project_gated(context, layer_index, &self.input.activations, &self.expert_pairs);
-            task.yield_to_links().await;
+            self.experts.group_pairs(&self.expert_pairs);
+            let run_count = if task.shared.is_alone.get() { 1 } else { OVERLAPPED_RUN_COUNT };
+            for run_index in 0..run_count {
+                self.experts.project_gated(context, layer_index, &self.input.activations, run_index, run_count);
+                task.yield_to_links().await;
+            }
             return self.experts.project_down(context, layer_index, self.residual.get_output());
         };
         let mut has_pending_pairs = true;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use caldera_kernels::Activations;
+use caldera_system::split_evenly;
 
 use super::mlp::{create_channel_buffer, describe_down_job, describe_gated_job, list_channel_counts};
 use super::{LayerContext, Route, StageOutput};
@@ -104,8 +105,8 @@ impl Experts {
         }
     }
 
-    /// A counting sort.
-    fn group_pairs(&mut self, pairs: &[ExpertPair]) {
+    /// Takes the pairs of the next `project_gated` and `project_down`, with a counting sort.
+    pub fn group_pairs(&mut self, pairs: &[ExpertPair]) {
         self.next_pair_indexes.fill(0);
         pairs.iter().for_each(|pair| self.next_pair_indexes[pair.part_index as usize] += 1);
         self.jobs.clear();
@@ -124,27 +125,29 @@ impl Experts {
         }
     }
 
+    /// Computes the channels of run `run_index` of `run_count`, which together cover all pairs.
     pub fn project_gated(
         &mut self,
         context: &LayerContext,
         layer_index: usize,
         input: &Activations,
-        pairs: &[ExpertPair],
+        run_index: usize,
+        run_count: usize,
     ) {
-        self.group_pairs(pairs);
-        let parts = self.jobs.iter().map(|&(part_index, _)| get_part(context.shard, layer_index, part_index));
+        let jobs = &self.jobs[split_evenly(self.jobs.len(), run_count, run_index)];
+        let parts = jobs.iter().map(|&(part_index, _)| get_part(context.shard, layer_index, part_index));
         let matrices = parts.flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
         let byte_count: usize = matrices.map(|matrix| matrix.get_layout().get_byte_count()).sum();
         context.timer.borrow_mut().times.expert_byte_count += byte_count as u64;
         let get_job = |index: usize| {
-            let (part_index, ref pairs) = self.jobs[index];
+            let (part_index, ref pairs) = jobs[index];
             describe_gated_job(get_part(context.shard, layer_index, part_index), &self.rows[pairs.clone()], pairs.start)
         };
-        context.shard.kernels.project_gated(context.pool, input, self.jobs.len(), get_job, &mut self.channels);
+        context.shard.kernels.project_gated(context.pool, input, jobs.len(), get_job, &mut self.channels);
         context.record_part(|times| &mut times.mlp_ns);
     }
 
-    /// Completes the pairs of the last `project_gated`.
+    /// Completes the pairs, after all runs of `project_gated`.
     pub fn project_down(&self, context: &LayerContext, layer_index: usize, output: StageOutput) {
         let get_job = |index: usize| {
             let (part_index, ref pairs) = self.jobs[index];

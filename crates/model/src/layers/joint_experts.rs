@@ -98,7 +98,8 @@ impl JointExperts {
         if counts.iter().any(|&count| count >= MAX_SELECTION_COUNT) {
             counts.iter_mut().for_each(|count| *count /= 2);
         }
-        self.experts.project_gated(context, layer_index, &self.input, &self.run_pairs);
+        self.experts.group_pairs(&self.run_pairs);
+        self.experts.project_gated(context, layer_index, &self.input, 0, 1);
         self.pending_pairs.iter().any(|pair| is_own(&pair))
     }
 
