@@ -2,19 +2,21 @@
 //! operations, so all ranks make the same choice. The constants are fitted in journal/micro-batches.md.
 
 use caldera_checkpoint::{AttentionKind, ModelConfig};
-use caldera_collective::{AllReduceEstimator, CostEstimate};
+use caldera_collective::{AllReduceEstimator, CostEstimate, MAX_VALUE_COUNT};
 
 /// What one thread achieves while all others work too.
 const THREAD_BYTES_PER_US: f64 = 8e3;
 const THREAD_MULTIPLICATIONS_PER_US: f64 = 1e5;
-const THREAD_ROUTER_MULTIPLICATIONS_PER_US: f64 = 4e4;
-const THREAD_NORMALIZED_VALUES_PER_US: f64 = 400.0;
+const THREAD_ROUTER_MULTIPLICATIONS_PER_US: f64 = 5e4;
+const THREAD_NORMALIZED_VALUES_PER_US: f64 = 480.0;
 /// The size of a 4-bit weight, and of an 8-bit value in the message of a row owner.
 const BYTES_PER_WEIGHT: f64 = 0.5625;
 const BYTES_PER_GATHERED_VALUE: f64 = 1.25;
 /// The fork-joins and polls that row owners, or a second micro-batch, add to a layer.
 const ROW_OWNER_OVERHEAD_US: f64 = 30.0;
 const MICRO_BATCH_OVERHEAD_US: f64 = 100.0;
+/// Between kernels, frames cost more CPU time than in a blocking collective: caches are cold, and no latency hides it.
+const OVERLAPPED_CPU_RATIO: f64 = 1.5;
 /// With more rows, the first micro-batch reads nearly all experts, and leaves none to hide its reduction.
 const MAX_JOINT_ROW_COUNT: usize = 256;
 /// A segment with fewer rows stays in one micro-batch, because two would each read its KV.
@@ -58,6 +60,11 @@ fn find_split_row(segment_lengths: &[usize], row_count: usize) -> Option<usize> 
     rows.min_by_key(|row| row.abs_diff(middle_row))
 }
 
+/// Returns the duration of a kernel, in which the shorter of reading and multiplying is half hidden.
+fn overlap_times(read_us: f64, multiply_us: f64) -> f64 {
+    read_us.max(multiply_us) + 0.5 * read_us.min(multiply_us)
+}
+
 /// The times of one rank in one layer that depend on the layout, in microseconds.
 struct LayerModel<'a> {
     config: &'a ModelConfig,
@@ -71,8 +78,7 @@ impl LayerModel<'_> {
     fn estimate_product_us(&self, read_count: f64, weight_count: f64, row_count: usize) -> f64 {
         let read_us = read_count * BYTES_PER_WEIGHT / THREAD_BYTES_PER_US;
         let multiply_us = weight_count * row_count as f64 / THREAD_MULTIPLICATIONS_PER_US;
-        // The shorter of the two is half hidden.
-        (read_us.max(multiply_us) + 0.5 * read_us.min(multiply_us)) / self.thread_count
+        overlap_times(read_us, multiply_us) / self.thread_count
     }
 
     /// A rank may read the query heads of its replicas too.
@@ -110,11 +116,11 @@ impl LayerModel<'_> {
         let hidden_size = self.config.hidden_size as f64;
         let router_weight_count =
             hidden_size * self.config.experts.as_ref().map_or(0, |experts| experts.expert_count) as f64;
-        let row_us = 2.0 * hidden_size / THREAD_NORMALIZED_VALUES_PER_US
-            + router_weight_count / THREAD_ROUTER_MULTIPLICATIONS_PER_US;
+        let norm_us = 2.0 * own_row_count * hidden_size / THREAD_NORMALIZED_VALUES_PER_US;
+        let multiply_us = own_row_count * router_weight_count / THREAD_ROUTER_MULTIPLICATIONS_PER_US;
         let read_us = router_weight_count * size_of::<f32>() as f64 / THREAD_BYTES_PER_US;
         let overhead_us = if has_row_owners { ROW_OWNER_OVERHEAD_US } else { 0.0 };
-        overhead_us + (read_us + own_row_count * row_us) / self.thread_count
+        overhead_us + (norm_us + overlap_times(read_us, multiply_us)) / self.thread_count
     }
 
     /// Returns the cost of the collectives between two stages.
@@ -143,13 +149,16 @@ impl LayerModel<'_> {
         // With joint experts, only those that the first micro-batch did not read run during its reduction.
         let second_expert_us =
             if layout.has_joint_experts { self.estimate_expert_us(row_count) - expert_us } else { expert_us };
-        let get_exposed_us = |stage_us: f64| (collectives.duration_us - collectives.cpu_us - stage_us).max(0.0);
+        // A further round starts only between two kernels, so a stage hides less of it.
+        let hiding_fraction = if layout.has_row_owners { 0.5 } else { 1.0 };
+        let get_exposed_us =
+            |stage_us: f64| (collectives.duration_us - collectives.cpu_us - hiding_fraction * stage_us).max(0.0);
         let exposed_us = get_exposed_us(projection_us + input_us) + get_exposed_us(dense_us + second_expert_us);
         LayoutEstimate {
             layout,
             input_us: 2.0 * input_us,
             product_us: 2.0 * (projection_us + dense_us) + expert_us + second_expert_us,
-            wait_us: MICRO_BATCH_OVERHEAD_US + 4.0 * collectives.cpu_us + exposed_us,
+            wait_us: MICRO_BATCH_OVERHEAD_US + 4.0 * OVERLAPPED_CPU_RATIO * collectives.cpu_us + exposed_us,
         }
     }
 }
@@ -159,7 +168,7 @@ impl LayoutEstimate {
     pub fn choose_fastest(config: &ModelConfig, estimator: &AllReduceEstimator, segment_lengths: &[usize]) -> Self {
         let (member_count, thread_count) =
             (estimator.get_member_count() as f64, estimator.get_link_model().thread_count as f64);
-        let (model, row_count) =
+        let (model, row_count): (_, usize) =
             (LayerModel { config, estimator, member_count, thread_count }, segment_lengths.iter().sum());
         let split_row = find_split_row(segment_lengths, row_count);
         let has_joint_experts = split_row.is_some() && config.experts.is_some() && row_count <= MAX_JOINT_ROW_COUNT;
@@ -167,8 +176,9 @@ impl LayoutEstimate {
             [(None, false), (split_row, has_joint_experts)].into_iter().flat_map(|(split_row, has_joint_experts)| {
                 [false, true].map(|has_row_owners| BatchLayout { split_row, has_row_owners, has_joint_experts })
             });
+        let must_split = split_row.is_some() && row_count * config.hidden_size > MAX_VALUE_COUNT;
         let estimates = layouts
-            .take(if member_count > 1.0 { usize::MAX } else { 1 })
+            .filter(|layout| layout.split_row.is_some() || !must_split)
             .map(|layout| model.estimate_layout(row_count, layout));
         estimates.min_by(|left, right| left.get_total_us().total_cmp(&right.get_total_us())).expect("there is a layout")
     }

@@ -1,0 +1,53 @@
+//! The cost model's choices agree with the measurements in journal/micro-batches.md.
+
+use caldera_checkpoint::{Checkpoint, GeneratedShape, ModelConfig};
+use caldera_collective::{AllReduceEstimator, LinkModel, Topology};
+use caldera_model::{BatchLayout, LayoutEstimate};
+
+fn get_config(preset_name: &str) -> ModelConfig {
+    Checkpoint::from_shape(&GeneratedShape::from_name(preset_name).unwrap()).unwrap().get_config().clone()
+}
+
+/// Returns the split row, and whether the layout has row owners and joint experts.
+fn choose_layout(
+    config: &ModelConfig,
+    rank_count: usize,
+    model: LinkModel,
+    segment_lengths: &[usize],
+) -> (Option<usize>, bool, bool) {
+    let estimator = AllReduceEstimator::new(&Topology::mesh(rank_count).unwrap(), model);
+    let BatchLayout { split_row, has_row_owners, has_joint_experts } =
+        LayoutEstimate::choose_fastest(config, &estimator, segment_lengths).layout;
+    (split_row, has_row_owners, has_joint_experts)
+}
+
+#[test]
+fn slow_links_are_hidden_and_large_batches_have_row_owners() {
+    let (config, model) = (
+        get_config("full-width"),
+        LinkModel { latency_us: 1200.0, gbps: 3.333, thread_count: 3, ..LinkModel::default() },
+    );
+    assert_eq!(choose_layout(&config, 8, model, &[4]), (None, false, false));
+    assert_eq!(choose_layout(&config, 8, model, &[1; 16]), (Some(8), false, true));
+    assert_eq!(choose_layout(&config, 8, model, &[5; 15]), (Some(35), true, true));
+    assert_eq!(choose_layout(&config, 8, model, &[2048]), (Some(1024), true, false));
+    assert_eq!(choose_layout(&config, 1, model, &[2048]), (None, false, false));
+}
+
+#[test]
+fn decode_on_fast_links_has_one_micro_batch() {
+    for (preset_name, rank_count, thread_count) in [("narrow-96", 8, 3), ("rank-pair", 2, 14)] {
+        let model = LinkModel { thread_count, ..LinkModel::default() };
+        assert_eq!(
+            choose_layout(&get_config(preset_name), rank_count, model, &[1; 16]),
+            (None, false, false),
+            "{preset_name}"
+        );
+    }
+}
+
+#[test]
+fn a_chunk_that_exceeds_one_reduction_is_split_even_on_one_rank() {
+    let config = ModelConfig { hidden_size: 16_384, ..get_config("narrow-96") };
+    assert_eq!(choose_layout(&config, 1, LinkModel::default(), &[2048]).0, Some(1024));
+}
