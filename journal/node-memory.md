@@ -22,3 +22,7 @@ Summing every buffer of every crate would have to follow each change to them. Th
 hidden channel. Two constants fitted to two points match them by construction, so this is no evidence for other shapes, and
 buffers that are first written by a long prefill are not counted. At a shard of 70 GB an error of even several times is under 1%.
 The default KV memory is 75% of what remains.
+
+## Chunks of 2,048 rows
+
+A chunk now has up to 2,048 rows beside a step of 512, so the 22 KiB for each 1,024 rows became 55 KiB. That is scaled, not measured.

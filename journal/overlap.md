@@ -30,7 +30,20 @@ about one third work. Two lanes double it, and read the weights twice. They can 
 
 ## Variants inside one run
 
-docs/performance.md has the table for 1, 4 and 16 sessions on both models. Weight prefetch gains 8% on narrow-96 at every
+The median step in milliseconds, from a modified build of 0.2.0 that alternates the variants every two steps of one run:
+
+| Model, sessions | Default | No weight prefetch | No KV prefetch | Two lanes |
+|---|---|---|---|---|
+| narrow-96, 1 | 15.2 | 16.5 | 15.5 | One row cannot be split |
+| narrow-96, 4 | 18.0 | 19.5 | 18.1 | 22.9 |
+| narrow-96, 16 | 21.3 | 23.2 | 21.6 | 31.5 |
+| narrow-96, 16 with the contexts of `drafting` | 23.9 | 25.0 | 24.6 | 32.1 |
+| narrow-96, 16 at 300 µs | 71.1 | | | 68.3 |
+| wide-moe, 1 | 4.1 | 4.0 | 3.9 | One row cannot be split |
+| wide-moe, 4 | 8.8 | 9.0 | 8.9 | 10.4 |
+| wide-moe, 16 | 23.3 | 23.4 | 23.2 | 28.0 |
+
+Weight prefetch gains 8% on narrow-96 at every
 session count, and KV prefetch 3% on the contexts of `drafting`. Neither matters on wide-moe, which has 8 waits per step.
 
 **Two lanes on `cliques`.** With one round in flight at a time, two lanes took 32% longer than one. Letting the lanes take
