@@ -71,13 +71,15 @@ But projections grew by 2.9 ms, the router by 3.0, attention by 2.3, experts by 
 
 It adds, for one layer: reads and arithmetic at fixed rates for each thread, the CPU time of the collectives from the calibrated
 links, and the part of their idle time that the other micro-batch's stage does not cover. Its first version predicted a gain
-of 11% at 16x1 where 32 vCPUs gave none, and preferred row owners at 16x2 on 8 vCPUs, where they were worse. Three corrections followed:
+of 11% at 16x1 where 32 vCPUs gave none, and preferred row owners at 16x2 on 8 vCPUs, where they were worse. Four corrections followed:
 
 - The router's arithmetic is half hidden by its reads, so row owners save less in decode than in prefill.
 - A stage covers only half as much of a collective with several rounds.
-- Frames cost 1.5 times the predicted CPU time between kernels: 0.7 ms measured for an all-reduce of 8 rows.
+- Small frames cost 1.5 times the predicted CPU time between kernels: 0.7 ms measured for an all-reduce of 8 rows. Applied to
+  all sizes, this factor turned off the second micro-batch of prefill, which a test caught.
+- In prefill, a second micro-batch absorbs skew: it fell from 777 to 353 ms, beside 3.1 s of products. The model credits 4% of the products.
 
-The corrected model was not measured again; `tests/layout.rs` in the model crate holds its choices. It ignores skew and the KV cache, and its
+The corrected model was not measured again; `tests/layout.rs` in the model crate holds its choices. It ignores the KV cache and skew in decode, and its
 compute rates are constants. Measuring them at load, or letting the leader compare layouts on live steps, is the next step.
 
 ## Smaller changes

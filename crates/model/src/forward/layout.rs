@@ -15,8 +15,10 @@ const BYTES_PER_GATHERED_VALUE: f64 = 1.25;
 /// The fork-joins and polls that row owners, or a second micro-batch, add to a layer.
 const ROW_OWNER_OVERHEAD_US: f64 = 30.0;
 const MICRO_BATCH_OVERHEAD_US: f64 = 100.0;
-/// Between kernels, frames cost more CPU time than in a blocking collective: caches are cold, and no latency hides it.
+/// Between kernels, small frames cost more CPU time than in a blocking collective, whose caches are warm.
 const OVERLAPPED_CPU_RATIO: f64 = 1.5;
+/// The skew between ranks that a second micro-batch of a large batch absorbs, as a fraction of the products' time.
+const ABSORBED_SKEW_FRACTION: f64 = 0.04;
 /// With more rows, the first micro-batch reads nearly all experts, and leaves none to hide its reduction.
 const MAX_JOINT_ROW_COUNT: usize = 256;
 /// A segment with fewer rows stays in one micro-batch, because two would each read its KV.
@@ -154,12 +156,13 @@ impl LayerModel<'_> {
         let get_exposed_us =
             |stage_us: f64| (collectives.duration_us - collectives.cpu_us - hiding_fraction * stage_us).max(0.0);
         let exposed_us = get_exposed_us(projection_us + input_us) + get_exposed_us(dense_us + second_expert_us);
-        LayoutEstimate {
-            layout,
-            input_us: 2.0 * input_us,
-            product_us: 2.0 * (projection_us + dense_us) + expert_us + second_expert_us,
-            wait_us: MICRO_BATCH_OVERHEAD_US + 4.0 * OVERLAPPED_CPU_RATIO * collectives.cpu_us + exposed_us,
-        }
+        let product_us = 2.0 * (projection_us + dense_us) + expert_us + second_expert_us;
+        let is_large = row_count > MAX_JOINT_ROW_COUNT && self.member_count > 1.0;
+        let (cpu_ratio, absorbed_us) =
+            if is_large { (1.0, ABSORBED_SKEW_FRACTION * product_us) } else { (OVERLAPPED_CPU_RATIO, 0.0) };
+        let wait_us =
+            MICRO_BATCH_OVERHEAD_US + (4.0 * cpu_ratio * collectives.cpu_us + exposed_us - absorbed_us).max(0.0);
+        LayoutEstimate { layout, input_us: 2.0 * input_us, product_us, wait_us }
     }
 }
 
