@@ -51,8 +51,8 @@ Each rule was removed in turn from the production code, and the tests were run (
 So random schedules are poor at faults that need three particular epochs in a row. They did allow a stricter checker: its two exemptions for old
 disks, a cut cancellation and a second request for one key, are gone, and 20,000 seeds pass.
 
-Announcements now carry connectivity, and the model of every event order for three nodes, which had 3.6 million states, no longer finished in 40 s. It now
-bounds the reorderings. At six it found that a node declined a valid proposal because a third node's outdated announcement had changed its preference,
+Announcements now carry connectivity, and the model of every event order for three nodes, grew from 3.6 to 6.1 million states and 140 s of CPU time. It passes, and
+runs with `--ignored`; the default test bounds the reorderings. At six it found that a node declined a valid proposal because a third node's outdated announcement had changed its preference,
 so that one restart cost three attempts. A node now accepts any proposal that has its nonce, if it is connected to the members.
 
 ## Deletion markers

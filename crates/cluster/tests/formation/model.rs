@@ -119,6 +119,12 @@ fn three_serving_nodes_survive_one_fault() {
 }
 
 #[test]
+#[ignore = "6.1 million states take 140 s of CPU time"]
+fn three_serving_nodes_survive_one_fault_in_every_order() {
+    check_model(form_group(World::new(3, &[], 0)), 1, None);
+}
+
+#[test]
 fn three_serving_nodes_that_may_form_reduced_groups_survive_two_faults() {
     check_model(form_group(World::with_mesh_cables(3, 1)), 1, Some(3));
     check_model(form_group(World::with_mesh_cables(3, 1)), 2, Some(1));
