@@ -108,8 +108,9 @@ impl Connection {
             wire_idle_ns: 0,
             written_byte_count: 0,
             channel_end_offsets: [0; _],
-            early_frames: VecDeque::new(),
-            spare_frames: Vec::new(),
+            // Whether polling for a broadcast reads the step's first frame depends on timing, so its storage is preallocated.
+            early_frames: VecDeque::with_capacity(1),
+            spare_frames: vec![Frame::default().reserve_buffer()],
         })
     }
 
@@ -199,7 +200,7 @@ impl Connection {
     fn take_next_frame(&mut self, expected: FrameId, frame: &mut Frame) -> Result<bool, LinkError> {
         let early_index = self.early_frames.iter().position(|frame| is_same_stream(frame.get_id(), expected));
         if let Some(early_frame) = early_index.and_then(|index| self.early_frames.remove(index)) {
-            self.spare_frames.push(mem::replace(frame, early_frame));
+            self.spare_frames.push(mem::replace(frame, early_frame).reserve_buffer());
         } else {
             loop {
                 if !self.read_frame(frame)? {

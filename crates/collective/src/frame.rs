@@ -193,6 +193,12 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Discards the payload, and grows the buffer so that a `FrameReader` can read into it without allocating.
+    pub(crate) fn reserve_buffer(mut self) -> Self {
+        reserve_bytes(&mut self.buffer, SPECULATIVE_READ_BYTE_COUNT + SLACK_BYTE_COUNT, 0);
+        self
+    }
+
     pub fn get_id(&self) -> FrameId {
         self.id
     }
