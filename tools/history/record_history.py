@@ -37,7 +37,7 @@ STALL_MESSAGE = b"no progress in a write or a step"
 
 
 def run_stream(client: RecordingClient, request: Request) -> None:
-    request.body["max_tokens"] = client.random.randrange(50, 600)
+    request.body["max_tokens"] = client.random.randrange(50, client.max_output_token_count)
     client.stream_request(request)
     if client.random.random() < 0.2:
         client.stream_request(request, is_replay=True)
@@ -51,7 +51,7 @@ def run_short_stream(client: RecordingClient, request: Request) -> None:
 
 
 def run_background_request(client: RecordingClient, request: Request) -> None:
-    request.body |= {"max_tokens": client.random.randrange(50, 600), "stream": False}
+    request.body |= {"max_tokens": client.random.randrange(50, client.max_output_token_count), "stream": False}
     client.repeat_call("submit", request)
     for _ in client.generate_attempts():
         if client.repeat_call("read", request).get("status") != "running":
@@ -62,8 +62,8 @@ def run_background_request(client: RecordingClient, request: Request) -> None:
 
 def run_cancelled_stream(client: RecordingClient, request: Request) -> None:
     """Cancel at a random index, or at a fault, when delivered tokens may not be saved."""
-    request.body["max_tokens"] = 600
-    client.stream_request(request, token_limit=client.random.randint(1, 600))
+    request.body["max_tokens"] = client.max_output_token_count
+    client.stream_request(request, token_limit=client.random.randint(1, client.max_output_token_count))
     client.repeat_call("cancel", request)
     client.stream_request(request, is_replay=True)
 
@@ -164,6 +164,7 @@ def main() -> None:
     parser.add_argument(
         "--max-turn-token-count", type=int, default=MAX_TURN_TOKEN_COUNT, help="new prompt tokens in a session's turn"
     )
+    parser.add_argument("--max-output-token-count", type=int, default=600, help="over 50; lower it for a slow group")
     parser.add_argument(
         "--all-features",
         action="store_true",

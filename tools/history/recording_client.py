@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from api_formats import COMPLETIONS_PATH, convert_body, parse_stream_event
+from api_formats import COMPLETIONS_PATH, RESPONSES_PATH, convert_body, parse_stream_event
 
 # Three times the default keep_alive_s, so a timeout means that the node or the network has failed.
 READ_TIMEOUT_S = 6.0
@@ -43,11 +43,14 @@ class Request:
     is_deleted_by_label: bool = False
     request_id: str | None = None
     token_ids: list[int] = field(default_factory=list)
+    # Only for RESPONSES_PATH.
+    last_sequence_number: int = -1
 
 
 class RecordingClient:
     def __init__(self, options: argparse.Namespace, name: str) -> None:
         self.nodes: list[str] = options.nodes
+        self.max_output_token_count: int = options.max_output_token_count
         self.name = f"{options.seed}-{name}"
         self.random = random.Random(self.name)
         self.tls_context = ssl.create_default_context(cafile=options.ca_certificate)
@@ -78,6 +81,8 @@ class RecordingClient:
         path = path_template.format(request_id=request.request_id, last_index=last_index, path=request.path)
         if purpose == "delete" and request.is_deleted_by_label:
             path = f"/v1/requests?metadata[matter]={request.body['metadata']['matter']}"
+        if purpose == "resume" and request.path == RESPONSES_PATH:
+            path = f"{RESPONSES_PATH}/{request.request_id}?stream=true&starting_after={request.last_sequence_number}"
         first_index = last_index + 1 if purpose == "resume" else 0
         self.record_event(
             "send", purpose=purpose, node=node, key=request.key, path=path, body=body, first_index=first_index
@@ -121,6 +126,7 @@ class RecordingClient:
                 chunk = json.loads(line.removeprefix("data: "))
                 if "error" in chunk:
                     return not chunk["error"]["retryable"]
+                request.last_sequence_number = max(request.last_sequence_number, chunk.get("sequence_number", -1))
                 stream_event = parse_stream_event(request.path, chunk)
                 for choice in stream_event.choices:
                     if choice["token_index"] == len(request.token_ids):
