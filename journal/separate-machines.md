@@ -4,7 +4,7 @@
 
 Every earlier test ran on one machine, over loopback, with one disk and one clock. An agent that had not written the
 product installed it from the docs on 2, 4, 8 and 16 virtual machines, and wrote a second history checker from
-`docs/guarantees.md` and `docs/api.md`. `docs/separate-machines.md` has the current figures.
+`docs/guarantees.md` and `docs/api.md`. `docs/testing.md` has the current figures.
 
 The one-machine injector starts its own processes and proxies, so it cannot drive a remote group. A separate client also
 keeps the check independent. The fault runs use `tiny`: `narrow-96` gives about 2 tokens/s on these links, which would

@@ -141,7 +141,7 @@ def wait_for_key_status(group: Group, key: str, expected_code: int) -> None:
 
 def write_nginx_config(directory: Path, port: int, upstream_url: str) -> Path:
     """nginx cannot create temporary files, so a request fails if nginx buffers it on disk."""
-    [location] = re.findall(r"```nginx\n(.*?)```", (REPOSITORY / "docs/clients.md").read_text(), re.DOTALL)
+    [location] = re.findall(r"```nginx\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
     temporary_path = directory / "not-a-directory"
     temporary_path.touch()
     modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
@@ -157,7 +157,7 @@ def write_nginx_config(directory: Path, port: int, upstream_url: str) -> Path:
 
 @contextlib.contextmanager
 def start_nginx(directory: Path, upstream_url: str) -> Iterator[str]:
-    """Yields the URL of a proxy with the settings of docs/clients.md."""
+    """Yields the URL of a proxy with the settings of docs/api.md."""
     port = find_free_ports(1)
     config_path, url = write_nginx_config(directory, port, upstream_url), f"http://127.0.0.1:{port}"
     with run_process(["nginx", "-e", "stderr", "-p", str(directory), "-c", str(config_path)]) as process:

@@ -1,4 +1,4 @@
-"""The nginx settings of docs/clients.md, in front of a real group."""
+"""The nginx settings of docs/api.md, in front of a real group."""
 
 from collections.abc import Iterator
 from typing import Any

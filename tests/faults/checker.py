@@ -1,4 +1,4 @@
-"""Checks a history against the rules in docs/fault-testing.md. reference.py checks the token values."""
+"""Checks a history against the rules in docs/testing.md. reference.py checks the token values."""
 
 from collections.abc import Iterator
 from typing import NamedTuple

@@ -1,4 +1,4 @@
-"""Times the formation of 8 nodes whose disks are equal, empty or stale. See docs/guarantees.md."""
+"""Times the formation of 8 nodes whose disks are equal, empty or stale. See docs/performance.md."""
 
 import argparse
 import contextlib

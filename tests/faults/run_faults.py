@@ -1,4 +1,4 @@
-"""Injects faults into 8 nodes under load, and checks the clients' history. See docs/fault-testing.md."""
+"""Injects faults into 8 nodes under load, and checks the clients' history. See docs/testing.md."""
 
 import argparse
 import asyncio

@@ -2,7 +2,7 @@
 //! and gather.
 //!
 //! All ranks must call the same operations in the same order in each channel. After any error the communicator stays failed and its
-//! links are shut down, so the error reaches every rank. See `docs/collectives.md`.
+//! links are shut down, so the error reaches every rank. See `docs/architecture.md`.
 
 #[allow(unsafe_code)]
 mod all_reduce;

@@ -1,4 +1,4 @@
-//! Token selection from one row of logits. docs/numerics-sampling.md specifies the arithmetic.
+//! Token selection from one row of logits. docs/numerics.md specifies the arithmetic.
 
 use caldera_kernels::Kernels;
 use rand_chacha::ChaCha8Rng;

@@ -1,4 +1,4 @@
-//! The capacity model behind `caldera plan`. `docs/capacity.md` explains it, and lists its measured errors.
+//! The capacity model behind `caldera plan`. `docs/operations.md` explains it, and lists its measured errors.
 
 mod hardware;
 mod prediction;

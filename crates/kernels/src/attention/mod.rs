@@ -1,4 +1,4 @@
-//! Causal attention over a paged, quantized KV cache. `docs/numerics-attention.md` specifies the arithmetic.
+//! Causal attention over a paged, quantized KV cache. `docs/numerics.md` specifies the arithmetic.
 //!
 //! The context of a query is cut into spans aligned to absolute position. Each span gives a partial result from
 //! scratch, and the partial results are merged in position order. The result therefore does not depend on which

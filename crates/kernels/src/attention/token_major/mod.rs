@@ -1,6 +1,6 @@
 //! Attention over a KV format that stores each token's channels together, so that a query can read any set of tokens.
 //! It serves latent attention, whose values are also most of its keys, sparse attention and sliding windows.
-//! `docs/numerics-attention.md` specifies the arithmetic.
+//! `docs/numerics.md` specifies the arithmetic.
 //!
 //! A layer calls `Kernels::store_tokens`, then `Kernels::select_tokens` if it has an indexer, then
 //! `Kernels::attend_tokens`.
