@@ -141,9 +141,14 @@ impl Rank {
     /// `progress` receives the loaded and the total byte count. The calling thread is pinned as thread 0 of the pool.
     pub fn load(
         checkpoint: &Checkpoint,
-        options: RankOptions,
+        mut options: RankOptions,
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Self, LoadError> {
+        // Larger chunks only spread the reads of experts over more rows, so a dense model saves their buffers.
+        if checkpoint.get_config().experts.is_none() {
+            let row_count = &mut options.scheduler.max_prefill_row_count;
+            *row_count = crate::scheduler::MAX_STEP_ROW_COUNT.min(*row_count);
+        }
         caldera_system::CpuTopology::detect().interleave_memory(&options.pool.cores);
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
         let standby_nodes = options.has_standby_copies.then_some(options.rank).into_iter().collect();
