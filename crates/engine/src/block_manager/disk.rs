@@ -22,8 +22,11 @@ const MIN_STALLED_STEP_COUNT: usize = 8;
 const SUSPENSION_NS: u64 = 60_000_000_000;
 /// Backups add an exchange to a step, so they are collected for this time.
 const BACKUP_INTERVAL_NS: u64 = 250_000_000;
-/// The most bytes of one KV head that a step sends as backups, unless one page is larger.
-const BACKUP_BYTE_COUNT: usize = 4 << 20;
+/// The interval while more backups wait.
+const BACKLOG_INTERVAL_NS: u64 = BACKUP_INTERVAL_NS / 4;
+/// The most bytes of one KV head that a step sends as backups, unless one page is larger. An exchange needs about four
+/// times this much memory for buffers.
+const BACKUP_BYTE_COUNT: usize = 1 << 20;
 /// An idle group makes a step at this interval while a disk writes.
 const POLL_INTERVAL_NS: u64 = 10_000_000;
 
@@ -318,7 +321,8 @@ impl BlockManager {
                 page_count += usize::from(backups.len() > backup_count);
             }
             if !backups.is_empty() {
-                disks.next_backup_ns = now_ns + BACKUP_INTERVAL_NS;
+                let interval_ns = if disks.backup_queue.is_empty() { BACKUP_INTERVAL_NS } else { BACKLOG_INTERVAL_NS };
+                disks.next_backup_ns = now_ns + interval_ns;
             }
         }
         let has_remote_read = |load: &Load| {
