@@ -50,7 +50,7 @@ pub enum Command {
     ///
     /// Without --node, it rebuilds the bundles from the cluster file in --output, which you may have edited.
     Init(init::InitArguments),
-    /// Show the group, its nodes, its cables and the straggler. Exits with 1 unless a group serves
+    /// Show the group, its nodes, its cables and the straggler. Exits with 1 unless a group serves and its disks have room
     Status(status::StatusArguments),
     /// Check every machine and cable: reachability, latency, bandwidth, versions, model hashes, memory and disk
     ///
