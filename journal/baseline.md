@@ -32,7 +32,7 @@ The machine slowed down throughout, so this shows no gain and does not exclude a
 
 ## Each later change's own gain
 
-docs/performance.md has the total. Steps are of 16 sessions on narrow-96, compared inside one run unless noted.
+[measurements-0.4.0.md](measurements-0.4.0.md) has the total. Steps are of 16 sessions on narrow-96, compared inside one run unless noted.
 
 | Change | Own gain | Entry |
 |---|---|---|

@@ -21,8 +21,8 @@ rank's arena. The partition, the all-reduce schedules and the prefill budget are
 
 | Constant | Value | Source |
 |---|---|---|
-| Euclidean norm of read and arithmetic time | | wide-moe experts in docs/architecture.md. 64 rows: 6.3 ms predicted, 5.7-6.5 measured. 256 rows: 11.3 and 10.1-11.5, where the maximum gives 9.7 and the sum 15.6 |
-| `FLOAT_RATE_RATIO` | 0.4 | F32 against Q4_0 in docs/architecture.md |
+| Euclidean norm of read and arithmetic time | | wide-moe experts in `matmul_roofline`. 64 rows: 6.3 ms predicted, 5.7-6.5 measured. 256 rows: 11.3 and 10.1-11.5, where the maximum gives 9.7 and the sum 15.6 |
+| `FLOAT_RATE_RATIO` | 0.4 | F32 against Q4_0 in [measurements-0.4.0.md](measurements-0.4.0.md#by-weight-type) |
 | `ATTENTION_RATE_RATIO`, `SOFTMAX_CHANNEL_COUNT` | 0.75, 22 | The attention benchmark: 1.1 ns per score at head size 32, and 3.0 ns at 128 |
 | `PREFETCH_BYTE_COUNT`, `CACHE_BYTE_COUNT` | 256 KiB, 512 KiB | The engine's prefetch limit, and half of Zen 5's L2 cache |
 | `CALL_NS` | 2,500 | The kernel benchmark on narrow-96 |
@@ -31,7 +31,7 @@ rank's arena. The partition, the all-reduce schedules and the prefill budget are
 | `SKEW_SHARE` | 0.25 | Fitted to the wait of 16 sessions and of prefill on both stand-ins |
 | `LOGIT_NS`, `RESTART_S`, `KV_COPY_GB_PER_S` | 2, 0.3, 1 | Estimates. Sampling is underestimated by half on narrow-96, where it is 1% of a step |
 
-The constants were set by estimate, in two revisions. docs/operations.md lists the runs, and which were held out.
+The constants were set by estimate, in two revisions. [measurements-0.5.0.md](measurements-0.5.0.md#accuracy-of-caldera-plan) lists the latest runs.
 
 ## Versions
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The reference shares the forward pass with the ranks, so their agreement says nothing about a wrong bias, RoPE layout or
-scaling. Short prompts hide RoPE errors. `docs/models.md` has the resulting tables.
+scaling. Short prompts hide RoPE errors. `docs/models.md` and [measurements-0.4.0.md](measurements-0.4.0.md#accuracy-of-published-models) have the resulting tables.
 
 ## Choices
 

@@ -40,7 +40,7 @@ Only the last was built.
 | 16-bit integer activations | Half the rate, and new kernels for five types on four instruction sets |
 | Quantize the rounding error as a second row | Half the rate, and no new kernel: the same tile runs twice on cached weights |
 
-Matrix time rose 1.7 times in prefill, 1.4 times for 16 sessions and 1.2 times for one. docs/models.md has the rates.
+Matrix time rose 1.7 times in prefill, 1.4 times for 16 sessions and 1.2 times for one. [measurements-0.4.0.md](measurements-0.4.0.md#cost-of-high-precision) has the rates.
 
 ## Wrong guess: more fraction bits are free
 

@@ -97,5 +97,5 @@ heartbeats queued behind it. A 4 KiB trial now precedes it, and a slow link is m
 ## Separate machines
 
 A first run with `narrow-96`, whose steps take 0.55 s on that network, kept every token but had gaps of 2.4 to 9.3 s: each stream recomputed its unsealed last page
-through the slow network. With that page recovered too, `full-width` gave the gaps in docs/architecture.md. One return in three exceeded the target of 1 s, at 1.37 s. Formation, which includes TLS
+through the slow network. With that page recovered too, `full-width` gave the gaps in docs/performance.md. One return in three exceeded the target of 1 s, at 1.37 s. Formation, which includes TLS
 handshakes and link calibration, is 0.5 to 0.7 s of it. Keeping the calibration of links that survive an epoch is untried.

@@ -2,9 +2,9 @@
 
 ## Problem
 
-Every earlier test ran on one machine, over loopback, with one disk and one clock. An agent that had not written the
-product installed it from the docs on 2, 4, 8 and 16 virtual machines, and wrote a second history checker from
-`docs/guarantees.md` and `docs/api.md`. `docs/testing.md` has the current figures.
+Every earlier test ran on one machine, over loopback, with one disk and one clock. The product was installed from the docs alone
+on 2, 4, 8 and 16 virtual machines, and a second history checker was written from
+`docs/guarantees.md` and `docs/api.md`. [fault-runs-0.4.0.md](fault-runs-0.4.0.md#separate-machines) has the figures of 0.4.0.
 
 The one-machine injector starts its own processes and proxies, so it cannot drive a remote group. A separate client also
 keeps the check independent. The fault runs use `tiny`: `narrow-96` gives about 2 tokens/s on these links, which would
