@@ -9,10 +9,11 @@ use serde_json::Value;
 use support::{TestGroup, generate_model};
 use tempfile::TempDir;
 
-/// Newer versions may add fields.
+/// Newer versions may add fields, but not to log-probabilities, which belong to a token that was sent.
 fn assert_includes(actual: &Value, expected: &Value) {
     match (actual, expected) {
         (Value::Object(_), Value::Object(fields)) => {
+            assert_eq!(actual["logprobs"], expected["logprobs"]);
             fields.iter().for_each(|(name, value)| assert_includes(&actual[name], value))
         }
         (Value::Array(items), Value::Array(expected_items)) if items.len() == expected_items.len() => {

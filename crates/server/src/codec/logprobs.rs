@@ -42,14 +42,15 @@ struct ChatEntry<'a> {
 /// The most likely tokens and the sampled one, by their text.
 struct TopLogprobs<'a> {
     text_model: &'a TextModel,
-    token_id: u32,
+    sampled_token_id: Option<u32>,
     logprobs: &'a TokenLogprobs,
 }
 
 impl Serialize for TopLogprobs<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut entries: Vec<(Cow<str>, f64)> = Vec::new();
-        for &(token_id, logprob) in self.logprobs.top_logprobs.iter().chain([&(self.token_id, self.logprobs.logprob)]) {
+        let sampled_entry = self.sampled_token_id.map(|token_id| (token_id, self.logprobs.logprob));
+        for &(token_id, logprob) in self.logprobs.top_logprobs.iter().chain(&sampled_entry) {
             let text = format_token_bytes(self.text_model.get_token_bytes(token_id));
             // Of two tokens with one text, the likelier counts.
             if entries.iter().all(|(other_text, _)| *other_text != text) {
@@ -71,6 +72,8 @@ impl Serialize for Logprobs<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let RequestView { text_model, presentation, .. } = self.request;
         let entries = self.tokens.iter().filter_map(|output| Some((output.token.id, output.token.logprobs.as_ref()?)));
+        // A request of version 0.4.0 replays as it was sent: without `refusal`, and with only the likeliest tokens.
+        let is_current = presentation.system_fingerprint.is_some();
         let mut members = serializer.serialize_map(None)?;
         if presentation.endpoint == Endpoint::ChatCompletions {
             let create_entry = |token_id, logprob, top_logprobs| {
@@ -83,7 +86,9 @@ impl Serialize for Logprobs<'_> {
                 create_entry(token_id, *logprob, Some(alternatives.collect()))
             });
             members.serialize_entry("content", &Sequence(content))?;
-            members.serialize_entry("refusal", &())?;
+            if is_current {
+                members.serialize_entry("refusal", &())?;
+            }
             return members.end();
         }
         // The first token of an echoed prompt has no probability.
@@ -91,7 +96,9 @@ impl Serialize for Logprobs<'_> {
         let leading_ids = echo.iter().flat_map(|echo| &echo.leading_token_ids).copied();
         let token_ids = leading_ids.clone().chain(entries.clone().map(|(token_id, _)| token_id));
         let logprobs = entries.clone().map(|(_, logprobs)| Some(convert_logprob(logprobs.logprob)));
-        let top_logprobs = entries.map(|(token_id, logprobs)| Some(TopLogprobs { text_model, token_id, logprobs }));
+        let top_logprobs = entries.map(|(token_id, logprobs)| {
+            Some(TopLogprobs { text_model, sampled_token_id: is_current.then_some(token_id), logprobs })
+        });
         let offsets = self.tokens.iter().map(|output| output.text_offset);
         members.serialize_entry(
             "tokens",
