@@ -26,3 +26,5 @@ The default KV memory is 75% of what remains.
 ## Chunks of 2,048 rows
 
 A chunk now has up to 2,048 rows beside a step of 512, so the 22 KiB for each 1,024 rows became 55 KiB. That is scaled, not measured.
+A dense model keeps chunks of 1,024 rows and plans 44 KiB. narrow-96 on 8 ranks with 32 MiB of KV then plans 180.1 MiB, and peaked at 177 to 181 after a
+prefill of 2,048 tokens. Before any step it peaked at 163 to 173, because the buffers are now allocated on demand, so the test of the plan runs a prompt first.

@@ -199,7 +199,7 @@ impl<'a> Planner<'a> {
     }
 
     fn predict_memory(&self, rank: usize) -> Result<RankMemory> {
-        let buffer_byte_count = NodePlan::predict_buffer_byte_count(self.steps.get_config().hidden_size)
+        let buffer_byte_count = NodePlan::predict_buffer_byte_count(self.steps.get_config())
             + self.target.drafting.map_or(0, |drafting| drafting.weight_byte_count as usize);
         let token_count = self.target.session_count * self.target.context_length.next_multiple_of(PAGE_TOKEN_COUNT);
         let demand = MemoryDemand {

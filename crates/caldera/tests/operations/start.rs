@@ -65,6 +65,8 @@ fn eight_ranks_with_less_memory_than_the_model_load_within_ten_percent_of_the_pr
         site.start_node(index);
     }
     site.wait_until_serving();
+    // The buffers of activations are allocated by the first steps that need them.
+    site.open_stream(0, 800, 2).read_tokens(2).unwrap();
     for index in 0..8 {
         let plan = NodePlan::new(&site.load_config(index), index).unwrap();
         let log = std::fs::read_to_string(site.get_path(&format!("ws{index}.log"))).unwrap();

@@ -20,7 +20,9 @@ use crate::settings::Settings;
 /// The memory besides weights and KV: the program, the tokenizer and link buffers, and the activations of the largest
 /// step and of a prefill chunk. Both are fitted to measured peaks; see journal/node-memory.md.
 const FIXED_BUFFER_BYTE_COUNT: usize = 92 << 20;
-const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 55 << 10;
+const BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 44 << 10;
+/// A model with experts has larger chunks.
+const EXPERT_BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 55 << 10;
 /// The longest context that counts for the KV of the peak.
 const PEAK_CONTEXT_LENGTH: usize = 1 << 16;
 
@@ -45,7 +47,7 @@ impl NodePlan {
         let partition = Partition::with_work_shares(checkpoint.get_config(), &work_shares, Default::default())?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
-        let buffer_byte_count = Self::predict_buffer_byte_count(checkpoint.get_config().hidden_size);
+        let buffer_byte_count = Self::predict_buffer_byte_count(checkpoint.get_config());
         let defaults = SchedulerOptions::default();
         let mut scheduler = SchedulerOptions {
             peak_session_count: settings.peak_sessions.unwrap_or(defaults.peak_session_count),
@@ -108,8 +110,12 @@ impl NodePlan {
     }
 
     /// Returns the memory that a node needs besides weights and KV.
-    pub fn predict_buffer_byte_count(hidden_size: usize) -> usize {
-        FIXED_BUFFER_BYTE_COUNT + hidden_size * BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL
+    pub fn predict_buffer_byte_count(config: &ModelConfig) -> usize {
+        let channel_byte_count = match config.experts {
+            Some(_) => EXPERT_BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL,
+            None => BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL,
+        };
+        FIXED_BUFFER_BYTE_COUNT + config.hidden_size * channel_byte_count
     }
 
     /// Returns the KV tokens that standby copies must leave room for, unless a setting asks for them.
