@@ -117,7 +117,7 @@ replacement of one machine had missed the short window. It lasts as long as ever
 | **503 until the lists of all peers are merged, once per process** | No group can serve that node earlier anyway. A request without a key still gets 401 from the status endpoints |
 
 The same faults with the same seed, and two more, then gave no violation. One of them keeps the window open for 4 s. The
-one-machine runs were repeated on the fix with new seeds, and are in `docs/fault-testing.md`.
+one-machine runs were repeated on the fix with new seeds, and are in [fault-runs-0.4.0.md](fault-runs-0.4.0.md).
 
 Two other failures were not the engine's:
 
@@ -129,7 +129,7 @@ Two other failures were not the engine's:
 ## The check of 0.3.0
 
 A model that wrote no product code ran every machine fault on 8 separate machines, first on 0.2.0 and then on each release
-candidate, with the same seeds and fault times. `docs/separate-machines.md` has the last figures.
+candidate, with the same seeds and fault times. [fault-runs-0.4.0.md](fault-runs-0.4.0.md) has the last figures.
 
 **`tools/history` checked only streams that complete.** It had no cancellation, deletion, background request, repeated
 submission, replay or second owner. It accepted a broken connection on a reachable node, a token during a refusal, and an outage of any
@@ -238,3 +238,94 @@ ended the epoch only after 2.4 and 2.9 s, both in such an interval. The stall ti
 
 The leader's RSS floor rose by 0.4 MiB in the second half of its soak, against a limit of 0.5, and was still rising. Thirty minutes do not
 tell a small leak from fragmentation. The 90-minute soaks were not repeated.
+
+## The check of 0.5.0
+
+A model that wrote no product code ran `tools/history` against 8 virtual machines (2 vCPUs, 1 compute thread, TLS and keys), from a ninth.
+**It found one defect, which is fixed: an upgrade changed the replayed log-probabilities of a request.** No token differed from the reference.
+
+| Commit | Recordings | Requests | Tokens equal to the reference | Violations |
+|---|---|---|---|---|
+| 0a19f74, ba3e5bc | All six, and a second recorder during one | 3,136 | 273,075 | 13, all [errors of the setup](#errors-of-the-setup) |
+| a9e6ff9 | All six | 3,250 | 290,437 | 493, all the defect |
+| 68e5ce3, with the fix | Upgrade, Disks | 1,097 | 101,652 | None |
+
+### Method
+
+The rules are those for 0.4.0: the four promises, permanent cancellation and deletion, one request for each idempotency key, and no access by another owner.
+
+| Promise of 0.5.0 | Check |
+|---|---|
+| Chats, Responses and Messages have the same guarantees | `--all-features` sends half of the requests through them, and applies every rule. Responses resume by sequence number. The reference computes the equivalent chat |
+| A constrained reply is valid, and the same across a crash | Half of those have a JSON schema. Each reply that ends before its limit is validated, and the reference applies the schema too |
+| A deletion spares the KV of other requests | Requests of all clients start with 24 shared documents. Some are deleted by label |
+| A reduced group keeps the four promises | With `--max-missing-nodes 1`, no write or token may succeed while two nodes refuse, or one refuses and another is unreachable. Any node that refuses must answer every call with 503 |
+| Deleted text and KV leave every disk | A search for each deleted request's marker. Then `caldera requests delete --all` with one node stopped, and a search after its return |
+
+One node's refusal is no longer proof of an outage when a node may be missing, so that rule needed the option. The default is unchanged.
+`tests/faults/test_history_tool.py` plants 8 more defects for the new rules.
+
+The counts are from a9e6ff9. The last column has the largest value that one of two nodes' metrics reported, since counters restart, so it is a lower bound.
+
+| Recording | Model and settings | Faults | Requests | Reached |
+|---|---|---|---|---|
+| Upgrade | `tiny-moe`, written by 0.4.0, with `lanes` in the cluster file | One node a second moves from 0.4.0 to the new binary, without a drain | 664 | 108 deletions |
+| Disks | `tiny-mtp`, 97 KV pages, `max_missing_nodes = 1` | Pauses of 10 ms to 6 s; kills of one, two and all nodes; an old and an empty disk; flipped bits and overwritten blocks in three stores; damaged and truncated KV files on all nodes; a damaged KV index | 339 | Full KV memory, 24 queued, 1,139 accepted drafts, 733 KV files read and 23 damaged |
+| Defaults | `tiny-sparse` on `cliques`, `max_missing_nodes = 0` | The same | 651 | Full KV memory, 18 damaged KV files |
+| Network | `tiny-moe` with a draft model, 195 KV pages, `max_missing_nodes = 1` | Partitions of 7-1 (worker, leader, one-way, and one node after another), 4-4 and one pair; a frozen leader; power loss of a worker, the leader and all; six empty disks and a stale one, with the only current disk last; the leader's machine destroyed and replaced | 1,005 | Full KV memory, 5,008 accepted drafts, 7 preemptions, 118 validated replies |
+| Pauses | `tiny-windowed`, `max_missing_nodes = 1` | Random pauses of 30 to 390 ms and busy loops on every node; kills of a worker and the leader | 267 | 25 exclusions, 22 retried steps |
+| Wide | 2 layers of `wide-moe`, turns of up to 1,500 tokens, `max_missing_nodes = 1` | The same | 324 | 17 exclusions, 12 retried steps |
+
+On a9e6ff9 and 68e5ce3:
+
+- Every reachable node refused within 1.11 s of the last token. The loss of one node stopped the tokens of a group with `max_missing_nodes = 1` for at most 1.76 s.
+- No data directory held a deleted request's marker, and no log that was searched held a marker or a key. The deletion of all requests left no marker and no KV file on any node.
+- A key that 0.4.0 had revoked got 401 from all nodes after the upgrade, which stopped the tokens for 9 s.
+
+A changed fingerprint was checked on one machine, at eb6aa09, with SmolLM2-135M-Instruct and `rope_scaling` beside `rope_parameters`. A finished chat replayed,
+and a running one replayed its saved tokens and ended with `model_changed`. With the original `config.json` it continued, and equalled the reference.
+
+### The defect
+
+The `top_logprobs` of a completion had gained the sampled token, and a chat's `logprobs` had gained `"refusal": null`. Both also appeared in replays of
+requests that 0.4.0 had saved, so one index had two different events. Token IDs, text and values were equal. d3cad61 replays those requests as they were sent.
+
+The first upgrade recording had the same code and seed, and passed. The three requests with log-probabilities that it replayed across the upgrade were
+greedy, so their sampled token was always among the likeliest. `old_stores.rs` permitted added members, and now compares log-probabilities exactly.
+The recording on 68e5ce3 replayed 304 tokens that the defect would have changed. The chat half of the fix was only read, since that recording has no chats.
+
+### Errors of the setup
+
+- 12 reads "broke on a reachable node" that had been killed. The health probes had ended with the load, before the last reads. They now last until the last client ends.
+- One gap of 2.13 s had no refusal. It was in the second recorder, whose requests competed for the KV memory with those of the first, which had no gap then.
+  The gap rule needs the tokens of all clients, so later recordings ran alone.
+
+### Review of the changed tests
+
+The changes since 74e4957 to `tests/faults` and to the integration tests of the server, requests, cluster, text and checkpoint crates were read, as were the
+engine's recovery and erasure tests. For the other tests of the engine, kernels, collectives and hub, only the removed assertions and test names were.
+
+| Test | Result |
+|---|---|
+| `streams_proceed_while_large_prompts_are_being_prepared` | As strict. Only the source of the delay differs, and a delay that is too short fails the test |
+| `cancellation_stops_queued_prefilling_and_decoding_requests_permanently` | As strict. A prefill no longer takes a slot, so one slot gives the same three states, which the test still asserts |
+| `admission.rs`, `cancellation_keeps_every_delivered_token_after_crashes` | As strict, with inputs that follow the new rules |
+| `random_schedules.rs` | Stricter: two exemptions for old disks are gone |
+| `tokens_survive_the_leader_in_memory_and_all_nodes_on_disk` | Stricter on the loss of all nodes, and covers every phase of the save interval. It no longer asserts that tokens are not written in every step |
+| The memory plan in `operations/start.rs` | Its upper bounds are stricter, since the peak now includes a prompt. The lower bound no longer applies to an idle node |
+| `tests/faults` | As strict with default settings, but a soak's store may grow by 256 more bytes for each deletion and epoch. With `max_missing_nodes = 1`, four kinds of fault are left out |
+| `three_serving_nodes_survive_one_fault` | **Weaker in CI**: up to 6 reorderings, where it took every order. The full exploration is back as an ignored test |
+| The scheduler's erasure test | Had lost its stale pages that no request owns. They are restored |
+| `replaced_ranks_get_the_pages_from_their_replicas_and_few_rows_are_recomputed` | Had lost the upper bound on copied pages. It has one again, though not an exact count |
+
+The soak's larger limit showed that a deletion with an idempotency key or by label leaves a permanent marker in any group, which the docs stated only for reduced
+groups. They now say so. The marker's hashes have no secret, so someone with the disk can confirm a guessed label. That is documented, and not fixed.
+
+### Not covered
+
+- Defaults, Network, Pauses and Wide did not run on 68e5ce3. It differs from a9e6ff9 in the fix, the size of KV backup exchanges, the memory plan and the exit status of `status`.
+- Slow, frozen and full disks, packet loss, clock jumps, `caldera failover`, the loss of a worker's machine, and soaks.
+- Tool calls, `n`, `previous_response_id`, usage totals, expiry, and revocation under load.
+- More than one compute thread, contexts beyond a few thousand tokens, and trained models on separate machines.
+- That KV is overwritten in memory, or that one deleted request's KV files are removed while others remain. Only the deletion of all requests was checked on disk.
+- No rule requires a reduced group to form. The gaps above were read from the checker's list of outages.
