@@ -59,3 +59,18 @@ thousand tokens". By estimate, that would cost 16 sessions of SmolLM2 more than 
 - A session's weight is its time per token, relative to the mean, to the fourth power.
 - The depth of the next drafts follows from the same prices and the measured time of a pass. If no depth pays, the model rests, and drafts for 16 steps in every 1,024 to measure again.
 - While lookup's next draft is at least 80% likely, the model proposes nothing, so that an editing session does not pay for passes.
+
+## First measurement, not yet tuned
+
+full-width with full-width-draft on 32 Zen 5 cores, in run order. Without drafts, the slowest request of `patents-16` got 16.5 and 15.1 tokens/s, and the median 18.0 and 16.8.
+
+| Run | Slowest | Median | Tokens and rows per step | Drafter's time in about 33 s |
+|---|---|---|---|---|
+| `patents-16`, directly after a restart | 14.1 | 17.7 | 1.75, 2.17 | 1.2 s |
+| `patents-16` | 15.7 | 19.4 | 2.04, 2.77 | 1.4 s |
+| `patents-16` | 17.0 | 20.2 | 2.16, 3.09 | 1.4 s |
+| `patents-4`, three runs (30.6 without drafts) | 36.9, 39.1, 37.9 | 39.9, 42.5, 41.8 | 2.1-2.3, 3.0-3.4 | 0.5 s in 14 |
+
+**The weights do not close the distance between the slowest and the median request**: it is 16-20% with drafts, and 8-10% without. The policy also verifies up to two drafts per session, where the
+prototype's step times made one as good as three, so the fitted cost of a row may be too low. Neither was examined. The next experiment is a fixed count of 0, 1 and 2 drafts against the policy,
+and the exponents 0, 4 and 8, within one running group. An attempt at it failed: the host had only AVX2, and the warm-up used the whole time limit.
