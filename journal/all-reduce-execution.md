@@ -58,3 +58,26 @@ Inside the engine (16 rows of 512 values, frames of 6 KB), the median all-reduce
 of 28 sending threads. The first send call alone is 10 us; see [transport](transport.md). The goal of 75 us was missed.
 One group key would let a rank encrypt once for all peers and save about 1.5 us on A, but any rank could then forge
 another's frames, so it was not built.
+
+## The resulting interface
+
+The `collective` crate moves all data between ranks: two all-reduces per layer, the leader's plan, logits and KV pages.
+It uses one TCP connection per cable, and the rank's compute threads do the socket I/O. Its operations are all-reduce
+and reduce-scatter of up to 25,165,824 `i64` values, and all-gather, broadcast, exchange and gather of up to 256 MiB.
+Integer addition is associative, so every schedule, topology, thread count and arrival order gives the same bits.
+
+A **channel** is a sequence of operations that all ranks call in the same order. The blocking operations share one
+channel, and four more carry the non-blocking operations of micro-batches. A rank may advance those in any order,
+because each frame names its step, channel, sequence number and round, and a frame that arrives early is queued. Frames
+of an abandoned step are decrypted and discarded, so the links stay usable. One member can be left out of the
+operations; broadcasts still reach it, but do not wait for it or pass through it.
+
+While a spinning thread waits, it prefetches the next weights and KV. It blocks in `poll` after 3 ms, or at once if
+cores are oversubscribed. The time in collectives is reported by cause. CPU time and idle time are measured; idle time
+counts as latency and then as transmission, up to the calibrated amounts, and the rest is skew between the ranks.
+
+Each partial sum names the ranks that it covers, and an all-reduce succeeds only when every value includes every rank
+exactly once. A closed connection, a failed authentication, an oversize frame, or a wrong epoch, sequence number, value
+count or coverage is an error that names the neighbour. The rank then shuts down its other links, so the error spreads
+through the group, and the named neighbour may only have passed on another rank's failure. The crate has no timeouts:
+heartbeats detect a silent peer and abort any blocked operation.

@@ -43,3 +43,15 @@ and 943 by `scatter-8`. With 16 ranks, `tree` takes 511 us against 1,317 for `di
   so on a mesh one thread sent the frames of `direct-cliques`. At 0-10 us the model chose it, and it took 75 us for 8,192
   values against 57 for `direct`. Each plan now splits the links that it uses: 57 us. On `cliques`, the same change took
   141 us to 135.
+
+## The resulting schedules
+
+| Schedule | Owners of a chunk | Rounds at 8 ranks: mesh, cliques, cube, ring | Wins for |
+|---|---|---|---|
+| `direct` | All ranks (one-shot, recursive doubling) | 1, 2, 3, 4 | Few rows, as in decode |
+| `scatter-N` | One of N groups (`scatter-8` on a mesh is two-shot) | `scatter-8`: 2, 4, 6, 8. `scatter-4` on cliques: 3 | Prefill |
+| `tree` | One central rank | 2, 4, 6, 8 | Oversubscribed cores, because it has the fewest frames |
+| `direct-cliques`, `direct-cube` | All ranks, using only that subgraph | 2 and 3 | Few threads and low latency |
+
+A cost model picks the schedule for each size from the measured latency, bandwidth, and CPU time per frame, byte and
+value. It uses the median link, so it does not route around one slow cable.

@@ -95,3 +95,15 @@ linear. Using the planner's parts as the scheduler's terms would fix the ratio o
 ## Open
 
 `SKEW_SHARE` was fitted on ranks that compete for one memory system, and may differ on separate machines. The conclusion does not depend on it.
+
+## The resulting formulas
+
+| Part | Prediction |
+|---|---|
+| Memory | The engine's own partition and weight layout, and the node's rules for standby copies and the KV cache |
+| Matrices and attention | `sqrt(read time² + arithmetic time²)`, at 90% of the probed rates. Rows choose experts independently, with `--routing-skew` |
+| Each kernel call | 2 µs, plus 1.6 ns per activation and thread, plus memory traffic for sums that exceed the L2 cache |
+| Wait | The estimate with which the engine chooses row owners and micro-batches, plus 15% of the compute time for the slowest rank, or 20% with prefill |
+| Drafts | With `k` drafts and acceptance `a`, a step has `k + 1` rows per session, reads the drafter `k` times, and yields `1 + a + ... + a^k` tokens. The best `k` up to 8 is used |
+| First token | Chunks of 2,048 tokens, in the share of time that the scheduler gives to prefill |
+| Recovery | 0.3 s, the shard read from disk, and KV without a second holder read from disk at up to 1 GB/s |

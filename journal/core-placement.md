@@ -92,3 +92,23 @@ the rules below are tested on a described topology, and **their effect on speed 
 
 `loom` checks the source of the pool and the barrier for 2 threads with up to 4 preemptions, and the fork-join also for 3 threads with one. The wakeup
 now uses two fences instead of sequentially consistent accesses, which `loom` does not model.
+
+## The resulting rules
+
+`caldera up` and `caldera node` pin spinning threads by the topology that Linux reports. The ranks of one machine get
+adjacent cores, so that they share no physical core and stay within a NUMA node where they fit. Within a rank, every
+physical core gets a thread before any gets a second, and the L3 caches and NUMA nodes take turns, because each has its
+own path to memory. The remaining cores run the API and the store. A rank's memory is interleaved over the NUMA nodes of
+its cores. The test machines report neither SMT nor NUMA, so the effect of these two rules on speed has not been
+measured.
+
+`caldera node` does not pin its threads if its control address is a loopback address, if it has no more threads than
+half of the physical cores, or under a CPU quota, because another node may then share the machine. The `cores` setting
+overrides this choice.
+
+A rank's threads exchange cache lines in every all-reduce, and a line takes four times as long between two L3 caches as
+within one. A virtual machine does not report which cores share a cache, and its host moves them. So `caldera up`
+measures the latency between all cores every 0.2 to 2 s, and moves each rank's pinned threads together. It does so with
+up to 128 cores, and up to 4 MiB of model file per layer and thread. A larger model is limited by memory bandwidth and
+would be slower, so it keeps consecutive cores. `caldera node` by itself never moves a thread, so a group with one rank
+per machine gains nothing from this.

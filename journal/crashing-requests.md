@@ -43,3 +43,20 @@ admitted together gives the counts in the table again.
 
 On real processes, a test kills a node whenever a request reports the start of its prefill. The request fails after 7 crashes,
 and another one completes with the reference's tokens.
+
+## The resulting rules
+
+1. After an epoch without progress, a request starts only once every node has saved that it has left the queue, which
+   delays one step by a sync.
+2. After two such starts without progress, the request is a **suspect**. A request that only waits in the queue never
+   is.
+3. The leader holds a suspect back for a **control period** of 2 s, to see whether the group also fails without it. It
+   then runs the suspect alone for a **trial** of 0.5 s, while the other streams pause. Trials run one after another.
+4. Progress clears the suspect. If the group fails during the trial, the next control period is twice as long, and after
+   4 consecutive failed trials the request ends with `request_crashed_group`. Any other failure resets that count. A
+   request that outlasts its trial gets a longer trial and control period.
+
+Such a request costs 7 crashes if it crashes at once, and about 11 if it crashes in mid-prefill. Unrelated faults fail a
+request only if four in a row miss a control period and hit the trial that follows. For faults at random times, at the
+worst rate, that has a probability below 2 in a million for each sequence of trials. While epochs keep lasting less than
+the control period, suspects wait.

@@ -80,3 +80,16 @@ whose preemptions fell into its waits. The final one adds the run delay from `sc
 A rank that was stopped for 15% of the time with `SIGSTOP`, which imitates steal time, was not excluded (8.8 to 7.8 and 8.5 to 8.8 tokens/s).
 
 Not measured: 8 ranks on 32 cores, full-width, `cliques`, the cost of the retry without faults, and the gain of expert balancing without faults.
+
+## The resulting rules
+
+| A node | What the leader observes | What the leader does |
+|---|---|---|
+| Is slower | Its time per byte of expert weights, averaged over about 4 steps | Moves experts and requests to the others, and back afterwards |
+| Keeps stalling, for example beside a busy program | In 3 of the last 8 steps it waited for its cores, or was busy, for so much longer than every other node that the step would be faster without it | **Excludes it from the steps**, even if it is the leader. The node probes its threads every 50 ms, and returns once they have run undisturbed for 0.25 s. That time doubles, up to 30 s, if it stalls again within 10 s |
+| Is paused | A step of running streams has waited for some milliseconds, and the node alone does not answer a ping within 10 ms, or within twice the slowest recent answer if that is longer | Abandons the step, and plans it again without the node, which returns when it has applied the plans that it missed. If it is silent again within 1 s, it counts as stalling. After 1 s of silence the epoch ends |
+| Is absent | It is no member of the epoch | Plans every step without it |
+
+A node that is excluded from the steps stays a member: it saves requests, serves clients and erases deleted KV. A node
+that returns lacks the pages that were written without it. Streams continue from the other holder, while each step
+copies pages for about 6 ms, those of running requests first.

@@ -64,3 +64,33 @@ would never let a slow write finish. A node now announces a stall of 1.4 s, and 
 **One lost SYN failed a formation.** The connect timeout of 0.9 s suits control connections, which retry. Data connections did
 not, and a mesh opens 28 at once. With 5% loss on every node, formation failed over 11 times in a row, for 18 s. They now retry
 within the link timeout of 3 s, but only a connect that timed out, since the peer has then seen no `Hello`.
+
+## The resulting rules
+
+| Fault | Detected by | Within |
+|---|---|---|
+| A process dies, or a connection closes | The closed socket | Milliseconds |
+| A frozen process, a power loss, a cut in either direction | 1 s of silence | 1.2 s |
+| A node is no longer heard | No echo of its heartbeats | 1.4 s |
+| A frame is reported sent and does not arrive | Byte counts in heartbeats | 1.6 s |
+| A hung or endlessly spinning compute thread, a stuck fsync | No change in a progress counter for 1.4 s | 1.8 s |
+
+Heartbeats go out every 200 ms, and a pause of up to about 700 ms ends nothing. A node does not count the time in which
+it was paused itself as its peers' silence, so such pauses may overlap. After a longer pause it reports that it "did not
+run", and names no peer.
+
+A node that leaves an epoch takes a new nonce, which makes every other node leave. The members then exchange their
+observations and keep the most specific one, so that the log names the node that failed and not a healthy node that
+closed its connections. A panic of a compute, cluster, coordinator or store thread ends the process.
+
+- A long layer is told from a hang by its CPU time (on Linux). The timeout starts once that exceeds the expected time of
+  8 layers, scaled from the previous step. So a hung compute thread in a large prefill can delay the refusal of requests
+  beyond 2 s, although no token is sent meanwhile. In a process's first step, and while KV memory is committed, the
+  bound is 30 s.
+- One disk write that takes over 1.4 s looks like a hang, and is called a **stall**. It ends the epoch, and that node
+  doubles its timeout, so that slow work completes after a few attempts. From 1.4 s into a stall until it ends, every
+  node answers new calls and `/health` with 503. Calls in progress may wait until the write or the epoch ends, and open
+  streams may continue. The timeout is reset after 30 s without a stall. While a group forms it is 20 s.
+- A node that is cut off holds calls for up to 1.4 s before it refuses them. It answers none, since that needs every
+  member.
+- If a cable carries heartbeats but no data connection, all nodes keep preferring the full list, and no group serves.

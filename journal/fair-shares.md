@@ -68,3 +68,20 @@ to 300 tokens: 7 had 80 to 269 in 0.4.0, and with the spare prefill all had 12 t
 
 The node that served the reply renders the next turn twice, with two different texts, and takes the common tokens. That needs no
 knowledge of the template. The prefill belongs to the saved request, so it is erased with it.
+
+## The resulting rules
+
+| Resource | Rule |
+|---|---|
+| Queue | A full queue still accepts an owner whose requests are fewer than `queue_limit` divided by the number of waiting owners, or none |
+| Decode slots | The owner with the fewest slots goes first, and takes one from an owner who has at least two more. The request that loses it pauses and keeps its pages |
+| Prefill | Long prompts run one at a time, in the order in which they would finish if all owners shared the time equally. Within an owner, shorter prompts go first, but cannot starve a longer one |
+| KV memory | A waiting request preempts an owner who would still hold more memory than its own. Later requests pass one that waits for memory only while they leave room for it |
+| Cache | The least recently used page is evicted. An owner who holds over a quarter of the cache evicts its own pages first, unless those of others have been idle an hour longer |
+
+Requests with `service_tier: "flex"` or a positive `priority`, and all requests of a key created with `--batch`, are in
+the **batch** class. They use an idle group fully. Beside interactive requests they keep one slot and a sixteenth of an
+owner's prefill share, and get more only while `min_tokens_per_s` holds.
+
+A waiting stream reports its position and an estimate of its wait once a second. Both assume that no
+other request arrives, and the estimate assumes outputs of the recent mean length.

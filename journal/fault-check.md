@@ -329,3 +329,38 @@ groups. They now say so. The marker's hashes have no secret, so someone with the
 - More than one compute thread, contexts beyond a few thousand tokens, and trained models on separate machines.
 - That KV is overwritten in memory, or that one deleted request's KV files are removed while others remain. Only the deletion of all requests was checked on disk.
 - No rule requires a reduced group to form. The gaps above were read from the checker's list of outages.
+
+## The method of both checkers
+
+The nodes run a generated 2-layer model with one parked thread and 8 MiB of KV each, on loopback. Every cable and
+control connection passes through a proxy. A cut buffers bytes and delivers them when it heals, as TCP retransmission
+does.
+
+Sixteen sessions send greedy, seeded and unseeded completions with follow-up turns and shared documents. Each call goes
+to a random node. After an error a client resumes by index or repeats its `Idempotency-Key`. Some clients disconnect,
+cancel or delete. During a fault, probes submit new requests to every live node. After it, audits replay ended and
+deleted requests, mostly on the node that failed. Outages last at least 2.4 s, so that a late token would be seen.
+
+A process that lives for 30 minutes is checked for growth, by comparing the last sixth of its life with the third. The
+check compares a low percentile, because link buffers, open connections and the write-ahead log come and go, while a
+leak raises the minimum too.
+
+| Quantity | Statistic | Allowed growth |
+|---|---|---|
+| RSS | 10th percentile | 0.5 MiB |
+| Descriptors | Minimum | 2 |
+| The store with its write-ahead log | 10th percentile | 256 KiB, plus 32 bytes for each request's tombstone and 256 bytes for each marker |
+
+Sixteen sessions stream with follow-up turns, and twelve more clients send short requests, poll background requests,
+cancel or delete. Each call goes to a random node. Streams are closed at random, and then resumed by index or submitted
+again with their `Idempotency-Key`. Every node's `/health` is polled each 30 ms.
+
+The checker enforces the four guarantees, and that a cancellation is permanent and keeps every delivered token. A
+deleted request and another owner's request must give 404. A reachable node must answer within 6 s, and the group must
+recover within 90 s. Also search the logs, which must hold no stop string or key. Two options relax the rules between
+given times:
+
+| Option | What it permits |
+|---|---|
+| `--slow-disk` | Tokens during a stall, and a wait of over 6 s unless the call was sent during a stall or its epoch has ended |
+| `--packet-loss` | A late call or answer, since TCP's backoff can exceed 6 s. It would hide a hang, so use it only if clients' packets are lost too |

@@ -55,3 +55,27 @@ consume it. So session tickets are off, and the acceptor is silent until the dia
 | From SIGKILL of rank 0, 3, 7, 0, 5 until all 16 streams continue, with the restart | 685, 503, 939, 531, 500 |
 | From SIGSTOP of rank 0, 4, 6 until another node refuses requests | 894, 1004, 994 |
 | From SIGCONT until all nodes serve | 46, 67, 66 |
+
+## The resulting protocol
+
+| Connection | Between | Lifetime | Carries |
+|---|---|---|---|
+| Control | Every pair of nodes | Until it fails | Heartbeats with each node's state, saved requests, tokens |
+| Cable heartbeat | The ends of each cable | Until it fails | Heartbeats |
+| Data | The ends of each cable | One epoch | Collectives |
+
+Each starts with mutual TLS 1.3, and each side checks that the other's certificate has the expected node name. A peer
+without such a certificate gets nothing but the handshake, and has 2 s to finish it. The data connection then exports
+one key for each direction and leaves TLS, so that compute threads encrypt in place. Certificates do not expire, and no
+timeout uses the wall clock.
+
+1. A node is available when it has loaded. It is connected to a peer when their control and cable heartbeats are echoed,
+   and the peer has the same model hash, tokenizer, KV type and numerics version. The protocol version and the cluster
+   file are compared at connection.
+2. Each node announces the largest valid member list that contains it. When all nodes of a list announce it, the first
+   proposes an epoch made of one nonce from each. A nonce is a random number drawn at process start and a counter, and
+   is used once. An old disk or a woken process therefore cannot be in an old epoch.
+3. The members open data connections, agree on the API keys, and merge their request stores. Then they serve, and copy
+   missing KV between steps.
+
+A second process with a member's name is refused for as long as the first is connected.

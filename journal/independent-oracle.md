@@ -42,3 +42,23 @@ panicked. All 49 short tests passed, because they ask for every position; the 21
   token counts that are a multiple of 4.
 - The conda-forge build has SSE3 only. BF16 without MKL did not finish 512 tokens of SmolLM2-135M in 73 s of CPU time, so
   the table has no small-batch row for BF16. It says nothing about llama.cpp's speed.
+
+## Tolerances and measured errors
+
+The error of a position is ‖logits − expected‖ ÷ ‖expected‖. The expected logits come from Transformers 5.27.1 in
+float32, except in the last row.
+
+| Test | Precision | Statistic | Largest measured | Tolerance |
+|---|---|---|---|---|
+| Every architecture, as safetensors and GGUF, 80 positions | `high` | Maximum | 0.0017 | 0.002 |
+| Architectures without latent attention, 80 positions | `standard` | Median | 0.019 | 0.02 |
+| Architectures with latent attention, 80 positions | `standard` | Median | 0.024 | 0.03 |
+| The MTP layer of `glm4moe` and `deepseek2`, in both formats | `high` | Maximum | 0.0014 | 0.003 |
+| Every architecture, RoPE type and rotation layout, one layer, at positions 1, 8,193, 32,769 and 63,999 | `high` | Maximum | 0.00064 | 0.003 |
+| Those long positions with an indexer, where rounding can swap a token at the edge of the selection | `high` | Maximum | 0.0055 | 0.01 |
+| Each weight type, and all mixed, against weights decoded by the `gguf` package | `high` | Median | 0.00021 | 0.0005 |
+| Each weight type, and all mixed | `standard`, with `k16v16` | Median | 0.020 | 0.03 |
+| Q4_K_M from `llama-quantize` and `llama-gguf-split`, MLP width 1,536, 8 ranks, against llama.cpp | `standard` | Median | 0.024 | 0.04 |
+
+As controls, a skipped bias or norm and RoPE frequencies that are wrong by 0.1% must each exceed ten times the
+tolerance. The tests' own converter writes the GGUF files; llama.cpp reads them with a median error below 0.002.

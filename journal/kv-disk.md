@@ -66,3 +66,26 @@ each machine. During `patents-16` on `full-width` the leader's writer and store 
 - `cached_tokens` was 0 for a document from disk. The engine's tests read the last progress event, and the request's record kept the first. Only the
   test on real processes found it.
 - To make room for a page that was itself the victim, the cache also evicted its parent. A document larger than the cache lost one page too many.
+
+## The resulting rules
+
+- **Copies.** Every node that holds a KV head in memory saves it. A head that only one node holds is also sent to the
+  next node's disk. A lost copy is written again when the page is next in memory.
+- **Size.** `kv_disk` bounds it on each node, and defaults to a quarter of the file system. 0 disables it and erases the
+  files. Eviction is fair between owners, as in memory, and takes a document's last pages first. A node keeps at most 33
+  million tokens.
+- **Free space.** The cache shrinks when the disk has less than 2 GiB plus twice the size of the request store free, and
+  by 1 GiB when a write exceeds a quota. It writes at most 4 MiB before it lets the disk rest, so that the store's syncs
+  do not queue.
+- **Damage.** A file that is damaged, missing, of another page or of another model fails authentication and is removed.
+  The page then comes from the other copy, or is recomputed. A disk that delivers nothing for 3 s is not read for a
+  minute. If the ranks ever disagree about a step, all files are erased.
+
+Each KV head of a page is one file with a random name, encrypted with AES-256-GCM. Its key is derived from a random
+secret, which only `kv-pages.index` holds, and from the model's fingerprint, the KV head, and the hash of all tokens up
+to the end of the page. No file holds that hash. So once `DELETE` has erased the last request that contains those
+tokens, the file can be decrypted only by someone who already knows them. In the next step each node overwrites the
+secret, syncs the index and removes the file.
+
+A node that was absent reports the request IDs in its index when it joins a group, and erases the files of those that
+are deleted or unknown.

@@ -70,3 +70,24 @@ remain inside the kernels, where arithmetic paces them.
 
 In a split by row, the residual step, gate, up and down touch only a thread's own rows, so one fork-join could replace
 three. Each appears to cost about 2 us.
+
+## The resulting split
+
+Weights are repacked at load into panels of 32 outputs, with one output in each lane. No value changes. Q4_0, Q8_0 and
+the float types keep their size. K-quants grow by up to about 3% on long rows, and 7% on a row of 192 weights.
+
+| Work | Split over threads |
+|---|---|
+| Fewer than 8 rows and under about 5 µs | None: the calling thread does it |
+| 8 or more sorted rows, and at most 512 KiB of weights | By row, if that moves less data. A thread keeps its rows through consecutive operations |
+| The down projections of experts | By stripe of columns and by expert. Each thread sums in a private buffer, so any number of threads can share a stripe |
+| Anything else | By output column, so that each thread streams its own weights |
+
+Threads steal pieces of a few microseconds from each other, because they get unequal shares of the memory bandwidth.
+While a thread multiplies 32 to 64 KiB of weights, it prefetches the next.
+
+An F32 router of at least 2 MiB whose values all fit BF16, as those of most trained models do, is copied to that type at
+load. The products have the same bits, and every rank reads half as much. The copy adds under 1% to the weights' memory.
+
+With high precision, a quantized matrix runs the same kernel twice while its weights are in the
+cache: for the input and for its remainder.

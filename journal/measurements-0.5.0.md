@@ -109,3 +109,211 @@ valid. At a vocabulary of 152,576, each constrained session lengthened a step by
 
 Of the 10 HTTP tests of the Open Responses compliance suite, 7 pass with granite-3.1-1b-a400m-instruct. The other three
 need image input or compaction.
+
+## Rates at the real width, at commit 68e5ce3
+
+```sh
+caldera generate-model full-width.gguf --shape full-width
+LINKS="--link-latency-us 1200 --link-gbps 3.333"
+caldera bench workload short-16 prefill-9000 patents-4 patents-16 --model full-width.gguf $LINKS --verify
+caldera bench step patents-16 patents-16x2 prefill-9000 --model full-width.gguf $LINKS    # the time of each part of a step
+```
+
+The table gives every run of commit 68e5ce3 and of 0.4.0. They alternated on one host, which withheld at most 0.4% of the CPU
+time. The engine's tokens were compared with the reference only for samples of the `patents-16` runs.
+
+| `full-width`, tokens/s | 0.4.0 | This version | With `full-width-draft` |
+|---|---|---|---|
+| `patents-16` | 14.1, 12.9 | 16.5, 15.1 | 14.1, 15.7, 17.0 |
+| The median request of those runs | 15.3, 13.9 | 18.0, 16.8 | 17.7, 19.4, 20.2 |
+| `patents-4` | 27.9, 28.5 | 30.6 | 36.9, 39.1, 37.9 |
+| `short-16` | 16.8, 16.3, 17.1 | 19.9, 20.8, 19.7 | |
+| `prefill-9000` | 1,360, 1,440, 1,360 | 1,560, 2,010, 2,010 | |
+| The warm-up of `patents-16` | 1,020 | 1,460 | |
+
+**Sixteen patent-length sessions do not reach 25 tokens/s, and four do.** Counts between those were not measured.
+
+The other two models ran on a host with 32 AVX2 vCPUs, at commit 5a62142, in three alternating runs. **`narrow-96` is slower
+than in 0.4.0**, for a reason that is not yet known.
+
+| Tokens/s | 0.4.0 | This version |
+|---|---|---|
+| `narrow-96`, `drafting` | 22.1, 28.6, 28.2 | 22.7, 24.8, 22.6 |
+| `narrow-96`, `short-16` | 38.9, 46.9, 47.1 | 37.8, 41.7, 41.5 |
+| `narrow-96`, `single` | 57.5, 68.5, 68.1 | 61.7, 66.1, 62.6 |
+| `narrow-96`, `prefill` | 1,400, 2,130, 1,970 | 1,500, 1,780, 1,580 |
+| `rank-pair` on 1 rank, `single` | 97, 109, 101 | 120, 144, 115 |
+| `rank-pair` on 1 rank, `short-16` | 18.0, 20.3, 17.9 | 18.2, 22.0, 18.6 |
+| `rank-pair` on 2 ranks, `single` | 89, 118, 111 | 92, 119, 89 |
+| `rank-pair` on 2 ranks, `short-16` | 15.0, 19.2, 16.2 | 15.6, 19.5, 16.1 |
+
+## Batch layouts
+
+The table gives the step time of each batch layout, relative to one micro-batch without
+row owners. The figures are medians of paired ratios from `caldera bench step`, in a build that alternates the layouts
+within one run. The host took 140 ms for a step of `patents-16`; a faster host has more latency to hide. Differences
+under 3% are not significant.
+
+| Model and case | Row owners | Two micro-batches | Both |
+|---|---|---|---|
+| `full-width`, `prefill-4096` | 0.81 | 0.86 | 0.71 |
+| `full-width`, `prefill-4096` on `cliques` | | | 0.74 |
+| `full-width`, `patents-16` | 1.08 | 1.03 | 0.97 |
+| `full-width`, `patents-16x4` | 1.01 | 0.99 | 0.96 |
+| `full-width`, `patents-16` on `cliques` | 1.12 | 0.97 | 1.08 |
+| `rank-pair`, `prefill-2048` | 0.84 | | 0.85 |
+| `rank-pair`, `short-16` | 1.01 | 1.04 | |
+| `narrow-96`, `prefill-2048` | 0.86 | | 0.89 |
+| `narrow-96`, `short-16` | 1.40 | | 2.05 |
+
+## Drafts
+
+Drafts change the rate and never the output. Their gain depends on how often they are
+accepted, which depends on the text and the sampling parameters. The generated pair below only imitates that property,
+so measure it on your own text with the draft metrics. No trained MTP layer has been measured.
+
+```sh
+caldera generate-model full-width-draft.gguf --shape full-width-draft
+caldera bench workload patents-4 patents-16 --model full-width.gguf --draft-model full-width-draft.gguf $LINKS --verify
+```
+
+The table under "Rates at the real width" has the rates. This pair agrees on about 68% of the tokens by construction. In
+`patents-16`, a request got 1.8 to 2.2 tokens from 2.2 to 3.1 rows per step, and the drafter took about 4% of the time. The slowest
+request gains little or nothing there, and the median one about 10%. The longest gap was 247 ms.
+
+`tools/measure_speculation.py` compares the drafters on a real model. It has not been timed with a draft model. Prompt lookup alone was last
+measured with 0.2.0, on SmolLM2-360M in Q8_0: one session of 256 tokens, in three alternating
+runs. The editing task is a near-verbatim rewrite of a licence clause, which is the best case.
+
+| Task | Tokens/s without drafts | With prompt lookup |
+|---|---|---|
+| Editing a given text, greedy | 139, 148, 149 | 767, 805, 821 |
+| Writing from scratch, temperature 0.7 | 148, 151, 155 | 153, 156, 157 |
+
+## Failover
+
+Eight virtual machines with 8 EPYC vCPUs each ran `full-width` with `max_missing_nodes = 1`, 6 threads and no
+speculation, on a mesh over one shared network with up to 1.3 ms of one-way latency. Sixteen streams had the contexts of
+`patents-16`, and were read from a surviving node. The table has the faults of one run of
+`caldera bench workload --records`, as `tools/summarize_gaps.py` lists them. All 21,600 tokens equalled those of a run
+without faults.
+
+| Fault | Longest gap of any stream | Tokens/s of a stream without that node | Longest gap at its return |
+|---|---|---|---|
+| None | 1.48 s | 12.4, on all eight | |
+| The leader is killed | 0.91 s | 11.0 | 1.37 s |
+| A worker is killed | 0.69 s | 12.6 | Not measured |
+| The leader is frozen | 1.56 s | 15.5 | 0.62 s |
+| A worker is frozen | 0.73 s | 13.0 | 0.71 s |
+
+The network limits these rates, so seven machines are no slower than eight. Forming the new group takes 0.5 to 0.7 s of
+each gap.
+
+On one machine, `measure_failover.py` measures the rates and gaps of 16 streams while one node pauses, shares its cores
+with busy loops, is killed or freezes. It compares their tokens with a run without faults, needs two cores for each
+rank, and passes other options to `caldera up`:
+
+```sh
+python3 tests/faults/measure_failover.py --output-directory /tmp/failover --model full-width.gguf $LINKS \
+  --max-missing-nodes 1 --cases pause,busy:3,kill:0,freeze:3
+```
+
+**A busy node can still slow a whole group.** With busy loops on the cores of one of 8 ranks, `narrow-96` fell from 24.7 to 3.3
+tokens/s in one run of 4 s, because that rank was not excluded.
+
+## Restart of all nodes
+
+```sh
+python3 tests/faults/measure_restart.py --output-directory /tmp/restart --model full-width.gguf $LINKS
+```
+
+The script kills nodes while 16 streams with the contexts of `patents-16` run, so that their KV comes
+from disk. It times each stream's next token from the formation of the new group. These
+runs used its case `external` on eight virtual machines of 8 vCPUs, with a build that had no standby copies yet. The
+links carried only 0.4 to 1.5 Gbit/s, and each node loaded 380 MB. Every token equalled that of a run without a fault,
+and seven requests were also compared with the reference.
+
+| Fault | Median stream, s | Last stream, s |
+|---|---|---|
+| All nodes are killed, and their files are in the page cache | 2.0 | 2.8 |
+| All nodes are killed, and the page cache is dropped (3 runs) | 2.3, 3.3, 3.5 | 3.5, 5.2, 3.9 |
+| All nodes are killed, and the leader's disk is wiped (3 runs) | 9.3, 7.3, 7.5 | 14.7, 12.0, 11.2 |
+| All nodes are killed, and the group returns with 7 ranks | 10.0 | 13.2 |
+
+In the last two rows a node gets its 380 MB over one link, which takes 6 s at 0.5 Gbit/s.
+
+One layer of `mimo-pro`, whose 8 KV heads have no replicas, ran on one such machine with 8 ranks, `--no-standby-copies`,
+the links of the command and four contexts of 22,500 tokens in all. The last stream continued 0.3 s after the loss of
+one node, 0.5 s after the loss of all nodes or of a disk, and 1.2 s after a return with 7 ranks.
+
+## First tokens
+
+These figures are from three virtual machines with 8 cores, with one run of each version on each (commit 8d74182). The
+workload `working-day` has 140 owners, a batch, and about four times as many document tokens as the KV memory holds.
+
+```sh
+caldera bench workload working-day --time-scale 2 --ranks 2 --threads 3 --kv-memory 512MiB --link-latency-us 50 --link-gbps 80
+```
+
+| `narrow-96` | Median first token | p99 first token | p99 gap | Batch done after |
+|---|---|---|---|---|
+| Default settings | 0.13 s | 21 to 30 s | 72 to 75 ms | 128 to 147 s |
+| With `--kv-disk 0` | 0.15 to 0.23 s | 20 to 34 s | 56 to 59 ms | 122 to 308 s |
+| 0.4.0 | 0.27 to 0.38 s | 51 to 52 s | 43 to 44 ms | 49 to 50 s |
+
+KV on disk lengthens the gaps of a small model. In `cold-prompts` on 2 ranks and 8 cores, the p99 gap was 88 to 89 ms,
+against 57 to 63 ms with `--kv-disk 0`.
+
+In `new-document` on `rank-pair` with one rank of 7 threads, 9,000 new tokens take 13 to 23 s, against 34 to 50 s in
+0.4.0. The four other sessions keep 26 tokens/s meanwhile, with gaps of up to 177 ms. On a group that decodes at 5
+tokens/s, a short request has its first token within 0.5 s behind 200 requests of another owner, or behind 16 uncached
+documents.
+
+On `full-width` with 32 cores, in one run each, the 9,000 tokens of `new-document` took 32 s while the four other sessions kept
+26 tokens/s, with gaps of up to 214 ms. In `patents-16-new-document` with `full-width-draft`, the first token took 27 s, the slowest
+request got 14.3 tokens/s, and gaps reached 364 ms.
+
+## Peers
+
+Caldera and ik_llama.cpp each ran `full-width` as one process with 7 threads, on a virtual machine with 8 Zen 5 vCPUs.
+`caldera bench workload --url` sent both the same workloads through their HTTP servers. Three machines each ran both
+engines in turn, and a cell has the tokens/s on each machine.
+
+| Workload | Caldera 0444a26, `--ranks 1 --no-speculation` | ik_llama.cpp 08f38a3 | Ratio |
+|---|---|---|---|
+| `single` | 79, 109, 95 | 48, 82, 59 | 1.3-1.7 |
+| `short-16` | 10.1, 17.3, 12.2 | 7.0, 9.0, 7.3 | 1.5-1.9 |
+| Four sessions with documents of 4,100, 9,500, 13,000 and 18,000 tokens | 27.1, 36.5, 31.1 | 7.5, 10.6, 9.5 | 3.3-3.6 |
+| Prefill of those documents | 643, 742, 759 | 236, 308, 267 | 2.4-2.8 |
+| `prefill-9000` | 699, 812, 819 | 311, 454, 384 | 1.8-2.2 |
+
+ik_llama.cpp was built for that CPU and ran as `llama-server -t 7 -rtr -mqkv -ub 2048 -b 2048 -cram 0`, with flash
+attention and f16 KV. It had `-np 16 -c 16384` for the first two rows and `-np 4 -c 81920` for the others. No other
+options were tried. One process has no network, so this compares kernels and scheduling, and not a way to serve a model
+that exceeds one machine. distributed-llama was last compared with 0.3.0.
+
+## Layers of large models
+
+One or two layers of the real sizes, with random weights, ran on virtual machines of 8 EPYC vCPUs. Times are
+milliseconds per step, and ranges cover three runs.
+
+```sh
+caldera generate-model layers.gguf --shape glm-5 --layers 2 --vocabulary-size 2048
+caldera bench step patents-16 --model layers.gguf --link-latency-us 4800 --link-gbps 0.833 --no-standby-copies
+```
+
+| Case | `glm-5`, 2 layers, one with an indexer | `mimo-pro`, 2 layers, one with a window | `kimi-k2`, 1 layer |
+|---|---|---|---|
+| 8 ranks, `patents-16`: the step | 109-132 | 127-166 | 109-139 |
+| The computation in that step | 57-69 | 81-112 | 68-79 |
+| The roofline of that computation | 45 | 65 | 53 |
+| One process, `short-16`: Caldera | 33-43 | 37-53 | 22-33 |
+| One process, `short-16`: ik_llama.cpp | 64-73 | 89-94 | 38-42 |
+| One process, one session of 8,192 tokens: Caldera | 7.3-8.3 | 10.7-13.3 | 4.8-6.7 |
+| One process, one session of 8,192 tokens: ik_llama.cpp | 10.5-12.9 | 10.1-16.3 | 6.4-6.9 |
+
+Each of the 8 ranks has one core instead of 96, so its links are emulated 96 times slower. The roofline is the time to
+read a rank's weights at the measured Q4_0 rate, plus the longer of reading its KV and its attention arithmetic.
+ik_llama.cpp 08f38a3 ran `llama-batched-bench -t 8 -rtr` in alternation with `--ranks 1 --threads 8`. It was fed random
+tokens, because equal tokens all select the same experts. For `glm-5` it attends to all tokens, its default, because it
+crashed on this file with `-dsa`.

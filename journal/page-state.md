@@ -63,3 +63,11 @@ one chunk followed another, which seed 97 of the erasure test showed. They are e
 A saved request that did not fit a smaller group was failed, and a final state wins every merge. Leaving it running for ever
 would keep its text beyond the retention time and never end its streams. Interrupting it at once would stop background requests
 for a shortage of seconds. So it waits for the outage grace period and then becomes interrupted, which needs no new stored state.
+
+## The resulting recovery
+
+A page holds 64 tokens. A full page is **sealed** with a hash of its owner and all tokens up to its end, and is then
+immutable and shared. Each plan also tells the ranks what the unsealed last page of each stream holds. When an epoch
+starts, the ranks report both kinds of page, and a page survives if every KV head has a copy. The leader tracks which
+ranks lack each page. They never read it, and receive it in the background. So after a rank or the leader is replaced, a
+stream recomputes about two rows. If all replicas of a head are lost, it loads its pages from disk or recomputes them.

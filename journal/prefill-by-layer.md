@@ -72,3 +72,20 @@ working day had gaps of 223 to 248 ms. Layers make short steps almost free, so t
 ## Not tried
 
 A chunk holds one prompt. Prompts of 321 to 1,000 tokens therefore get smaller chunks than several of them together could.
+
+## The resulting rules
+
+A **short prompt** has at most 320 uncached tokens. It takes a slot, and its rows join the decode steps. Beyond their
+share of the time, they may add 60% of the decode time to a step, for up to 1.5 s in all, so that a follow-up turn
+starts at once.
+
+A **long prompt** needs no slot until its first token. It is computed in chunks of up to `max_prefill_tokens` (2,048)
+tokens, or 1,024 for a model without experts, and a chunk passes a few layers between two decode steps. So each weight
+is read once per chunk, while gaps stay near 200 ms or two decode steps, whichever is longer. While nothing decodes, a
+new request waits for about 50 ms of it, or one layer.
+
+| Rate of decode alone | Time for prefill |
+|---|---|
+| Above `min_tokens_per_s` | All that keeps the slowest request at that rate, and at least a tenth of the decode time |
+| Half of it or less | A third of the decode time for each owner with a prompt, or more beside fewer than three requests, up to twice the decode time |
+| In between | It rises linearly from the tenth to that share |

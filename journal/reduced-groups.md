@@ -99,3 +99,23 @@ heartbeats queued behind it. A 4 KiB trial now precedes it, and a slow link is m
 A first run with `narrow-96`, whose steps take 0.55 s on that network, kept every token but had gaps of 2.4 to 9.3 s: each stream recomputed its unsealed last page
 through the slow network. With that page recovered too, `full-width` gave the gaps in docs/performance.md. One return in three exceeded the target of 1 s, at 1.37 s. Formation, which includes TLS
 handshakes and link calibration, is 0.5 to 0.7 s of it. Keeping the calibration of links that survive an epoch is untried.
+
+## The resulting rules
+
+The list of all nodes is valid whenever they are available and connected to each other. A list of all nodes but one is
+valid if these conditions also hold:
+
+1. They are a majority, and their cables form a connected graph.
+2. Each has loaded its standby copies of the absent node's weights.
+3. `max_missing_nodes` is 1, and two of them are **caught up**. A node is caught up once its process has synced a whole
+   merge of the stores, counting from its start or from when it last found its store damaged. The last group lacked at
+   most one node, so one of the two has every confirmed write. `caldera failover` waives this condition for the
+   processes that run at the time.
+
+Several such lists can be valid, as when one cable is cut. Nodes then prefer the one with the most members that are
+caught up, and next the one that omits the highest rank. A node whose disk or compute thread is still stuck 0.8 s after
+an epoch has ended announces that it is unavailable.
+
+The leader of a healthy reduced group ends its epoch only when the full list is valid and the returning node has copied
+the saved requests from a member, so that the merge is short. A node whose store has failed stays out until it can save
+that copy. There is also a delay for a node that keeps failing.

@@ -177,3 +177,29 @@ The first 5,000 schedules passed at once, which proves little, so the code was m
 
 The stateright model passed once with larger bounds than CI uses: 2 nodes, 4 writes and 4 faults (2,749,734 states), and
 3 nodes, 3 writes and 3 faults (2,777,878 states), in 72 s together.
+
+## The resulting merge
+
+The merge takes the union of the members' requests, and for each request the longest token prefix and the highest state.
+A deletion wins over everything, and otherwise the state with the higher (epoch counter, sequence) wins. A cancellation
+is never lost: an unfinished request that any disk has as cancelled becomes `cancelling`. An unfinished request that has
+its last token completes. If two disks that were apart hold different final states, the counters decide, although they
+follow real time only if one group's disks descend from the other's. The tokens are the same in either case.
+
+To find their differences, nodes compare 1,024 digests, and list only the buckets that differ. A node that lacks few
+records gets them one by one. If it lacks over 700 and a file copy is faster, which for small records is from about 3.5%
+of them, it receives an **image**: the compressed database file of the node that has the most.
+
+1. The source checks its file's structure, checksums and indexes while it sends it. A damaged image is discarded. The
+   bytes go to the leader and then from each target to the next, so no node sends an image twice.
+2. The target adds every record, token and tombstone that only it has, and syncs the image.
+3. It replaces its store with the image, and overwrites the old file. The merge then starts again.
+
+Two stores that each lack much of the other exchange images at the same time. A target without room for both files gets
+single records. A node logs each image that it installs.
+
+A submission, cancellation, deletion or final event waits for the slowest disk to finish its current batch of writes,
+and then the call's own batch. A batch takes 1 or 2 syncs, and up to 5 with a deletion. A read or a resume may wait too,
+for the leader's disk or for a write of its request; the first read of an ended request in each epoch is such a write.
+The wait has no other bound. During a write of over 1.4 s, all new calls
+get 503.

@@ -73,3 +73,16 @@ recomputes 2 rows per stream, and all streams get a token in the first step. If 
 - With latent attention a returning node alone covers every KV head, so its stale page could have taken the slot of a live one. The larger number of holders now wins.
 - The gather of row owners listed the epoch's members instead of the step's participants. Seed 23 of the differential test showed it as a divergence, and a
   run on narrow-96 as requests that failed with non-finite values. The ten default seeds had passed. 120 further seeds pass since the fix.
+
+## The resulting rules
+
+| Part of a node | Where its standby copies are | When the work moves |
+|---|---|---|
+| Its part of each expert | On the other nodes, dealt round-robin by expert | In every layer, by measured speed |
+| Its part of dense MLPs, shared experts and the vocabulary | Split among the other nodes | Only if it takes no part in a step |
+| Its query heads and their KV | On the other replicas of its KV head. Without replicas, nodes form pairs, which doubles the KV of each. With latent attention, on all nodes | If it takes no part, or lacks a request's pages. Between replicas, also by speed |
+
+The attention weights load with the node's own. The others load from the model file in the background, at the lowest
+priority, and are not cached on disk. By default a node does without standby copies if they would leave KV memory for
+less than `peak_sessions` contexts of 65,536 tokens, and for less than three quarters of the tokens that fit without
+them. Its log, `caldera plan` and `caldera status` say so. `standby_copies` overrides that.

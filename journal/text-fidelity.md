@@ -67,3 +67,43 @@ both. The base of 5 million lets a template that is quadratic in the message cou
 that doubles in a loop at about 320 MB.
 
 Refusing a dropped `assistant` message was tried and withdrawn: templates remove earlier reasoning, and 0.4.0 accepted that.
+
+## The resulting rules
+
+A rendering may take 5 million instructions, plus 500 for each JSON value and 1 for each byte of the request's text;
+every 64 bytes that it allocates count as one. It may write 1 MiB, plus 256 bytes for each value and 8 for each byte.
+Beyond either limit the request gets 400.
+
+| Input | Handling |
+|---|---|
+| Several text parts in `content` | Joined with a line feed |
+| A message or tool call that the template would omit, such as a `tool` message | 400. Only the content of an `assistant` message may be dropped |
+| Several `system` messages, for a template that takes only one at the start | Joined with an empty line |
+| `tools`, for DeepSeek's templates, which do not render them | Described in the first `system` message |
+| Tool call IDs, for Kimi, which reads the function's name from them | Rewritten to `functions.NAME:INDEX` |
+| An image, audio or file part in the last user message | 400. Earlier images become a note |
+| Role `developer` | `system`, unless the template knows `developer` |
+| An assistant message with `content: null` | Empty content |
+| Tool calls, for a template that renders them only if `content` is `None` | `None`. Any content becomes a message of its own before the calls |
+| `tool_calls[].function.arguments` | Parsed, and given to the template as an object, or as JSON text if the template needs that. Long numbers keep their digits |
+| `tools` or `tool_calls` that the template cannot render | 400 |
+
+| Models | Format |
+|---|---|
+| Hermes, Qwen, SmolLM3 | `<tool_call>{"name": "f", "arguments": {...}}</tool_call>` |
+| Qwen3-Coder | `<tool_call><function=f><parameter=k>v</parameter></function></tool_call>` |
+| GLM | `<tool_call>f<arg_key>k</arg_key><arg_value>v</arg_value></tool_call>` |
+| Kimi K2 | `<\|tool_call_begin\|>functions.f:0<\|tool_call_argument_begin\|>{...}<\|tool_call_end\|>`, inside a section |
+| DeepSeek V3, V3.1 | `<｜tool▁call▁begin｜>f<｜tool▁sep｜>{...}<｜tool▁call▁end｜>`, inside a section. V3 puts the arguments in a code block |
+| DeepSeek V3.2 | `<｜DSML｜invoke name="f"><｜DSML｜parameter name="k" string="true">v</｜DSML｜parameter></｜DSML｜invoke>`, inside a section |
+| Granite 3 | `<\|tool_call\|>[{"name": "f", "arguments": {...}}]`, or the same after `<tool_call>`, as granite-3.1-1b-a400m writes it |
+| Llama 3 | `{"name": "f", "parameters": {...}}` as the whole reply |
+
+JSON calls may also have Python's literals, line feeds inside strings, and no `arguments`.
+
+Qwen3-Coder and GLM write values without quotes, so the tool's schema gives the type. It is resolved through `type`,
+`enum`, `const`, `anyOf`, `oneOf`, `allOf`, `additionalProperties` and local `$ref`. If the schema allows strings, a
+value is a string unless it spells another type that the schema allows: `1.10` stays a string for
+`["string", "integer"]`. Otherwise it is parsed as JSON or as a Python literal, such as `False`, and is a string only if
+that fails. These two formats have no escapes, so they cannot express a string in which the value's end tag directly
+precedes the next key or the end of the call.

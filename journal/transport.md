@@ -70,3 +70,11 @@ Three threads, 6,000 B, median microseconds per send and per exchange in two ser
 
 The fastest tenth of the sends still took 6 us. In the engine, 29 of 419,904 segments were pure acknowledgements, so there
 are none to remove. Half of a send call is the receiver's TCP stack, which a real cable would run on the other machine.
+
+## The resulting link emulation
+
+With `link_latency_us` or `link_gbps`, the sender stamps each frame just before its send call:
+`due = max(now, end of the previous frame) + size / bandwidth + latency`. The receiver neither decrypts nor uses a frame
+before that time, so all ranks must share one machine's clock. The receiver may copy a frame out of the socket before it
+is due, which a real link would not allow, so the emulation is
+slightly optimistic.

@@ -1,4 +1,26 @@
-"""Checks a history against the rules in docs/testing.md. reference.py checks the token values."""
+"""Checks a history against the guarantees. reference.py checks the token values.
+
+Each rule is followed by the name of its violation. The last three are speed limits.
+
+- Each index arrives once, in order, and is never revised: `duplicate_index`, `index_gap`; `revised_token` or
+  `revised_outcome` if any two deliveries differ, or a cancellation keeps fewer tokens than were delivered.
+- Greedy and seeded output equals `caldera reference`, so no token comes from a partial reduction: `wrong_token`.
+- An acknowledged request ends, keeps its ID, and is readable on every node: `lost_request`, `request_failed`.
+- A stream on a live node ends with `[DONE]` or an error that names the last delivered index: `no_explicit_error`,
+  `wrong_last_index`.
+- No token arrives later than 2 s after a loss or cut: `late_halt`.
+- Every live node answers 503 within 2 s and until the fault heals, with `Retry-After`: `late_refusal`,
+  `refusal_not_retryable`.
+- If reduced groups are permitted, the unaffected nodes serve, and an isolated node or one end of a cut connection
+  refuses: `no_failover`, `split_group`.
+- A 200 ms pause, overlapping pauses or a duplicate process causes no error and no new epoch: `needless_outage`.
+- A confirmed cancellation or deletion is permanent: `cancellation_undone`, `deletion_undone`.
+- No node exits by itself, and the group recovers: `incident`.
+- A process that lives for 30 minutes does not grow: `memory_growth`, `descriptor_growth`, `store_growth`.
+- A 200 ms pause causes a gap under 300 ms: `long_gap`.
+- Streams continue within 3 s of a kill with an immediate restart: `slow_recovery`.
+- A failover causes a gap of at most 3 s, and the node's return one of at most 1 s: `slow_failover`, `slow_rejoin`.
+"""
 
 from collections.abc import Iterator
 from typing import NamedTuple

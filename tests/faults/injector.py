@@ -1,4 +1,28 @@
-"""The fault kinds. Each `inject_*` method starts a fault, probes the group during it, and heals it."""
+"""The fault kinds. Each `inject_*` method starts a fault, probes the group during it, and heals it.
+
+- `kill_*`: SIGKILL of a worker, the leader, the node with the most clients, both replicas of a KV head, or all nodes;
+  with an immediate restart; during a 4,000-token prefill; and again during recovery, or while an empty disk catches
+  up.
+- `kill_and_cancel`: The leader or all nodes die while three more clients have up to about 400 tokens. These cancel as
+  soon as the group serves, and replay.
+- `pause_*`: SIGSTOP for 200 ms or 10 s. The second outlasts `outage_grace_s`, so streams end with an error event.
+- `overlapping_pauses`: Two nodes pause for 600 ms each, and the second begins before the first ends. These two may
+  refuse calls for a moment.
+- `cut_*`: One or both directions of a cable, or of the control network: one pair, one node, or four nodes against
+  four.
+- `*_inside_frame`: A data connection forwards half of a write, and then stalls or closes, while the cable's
+  heartbeats continue.
+- `*_disk`, `*_disks`: A node returns with an empty or old disk, or all die and seven return empty.
+- `isolate_*`, `partition_4_4`: Every cable and control connection between the leader, a worker or four nodes and the
+  others.
+- `seven_stale_disks_without_eighth`: All die. Seven return on empty or old disks, and the eighth returns later.
+- `failover_command`: A node dies, the group refuses, and `caldera failover` forms a group without it.
+- `kill_in_turn`: With `max_missing_nodes=1`: a second node dies as soon as the first has returned.
+- `duplicate_process`: Two more processes with a member's name and certificate, one of them on its data directory.
+
+With `max_missing_nodes=1`, a fault of one node or one connection lasts 3.4 s, and the others must serve. The
+`*_inside_frame` kinds and those with a second kill during recovery are left out then.
+"""
 
 import asyncio
 import contextlib
