@@ -1,4 +1,17 @@
 //! The SQLite format of the store.
+//!
+//! | Table | One row for | Content |
+//! |---|---|---|
+//! | `requests` | A request, a tombstone, or the marker of a deletion or an epoch | State, version, token count, end time on the store's clock, release limit, lookup keys. A tombstone has no payload |
+//! | `chunks` | Up to 4,000 bytes of a request's body, or of a run of its tokens | The only client text |
+//! | `lookup_keys` | An idempotency key of a request, or a condition of a deletion marker | A hash and the request ID |
+//! | `metadata` | The store | The last epoch counter, the clock, and a checksum of all request IDs |
+//!
+//! Every `data` value is a **frame**: a 3-byte marker, a kind, a length, the payload, and 8 bytes of BLAKE3 over the
+//! row's key and all of that. A tombstone has no length, and 4 bytes of checksum. A frame fits in one page, so a scan
+//! of the file finds it without SQLite. Payloads are MessagePack with the field names of `stored.rs`. An absent field
+//! has its default. A value with a valid checksum and an unknown field is reported as written by a newer program, and
+//! never as corrupt.
 
 use std::collections::HashMap;
 use std::fs::File;

@@ -1,9 +1,33 @@
 //! Attention over a KV format that stores each token's channels together, so that a query can read any set of tokens.
 //! It serves latent attention, whose values are also most of its keys, sparse attention and sliding windows.
-//! `docs/numerics.md` specifies the arithmetic.
 //!
 //! A layer calls `Kernels::store_tokens`, then `Kernels::select_tokens` if it has an indexer, then
 //! `Kernels::attend_tokens`.
+//!
+//! # Arithmetic
+//!
+//! Keys have 16 bits, or 8 with `k8v8`. Values and index keys have 8 bits, or 16 with `k16v16`. In latent attention,
+//! the key is the rotated part that all heads share, and the value is the normalized latent vector, which is also a
+//! second part of the key.
+//!
+//! 1. **Vectors.** A vector is normalized, rotated without `fma`, and Hadamard-transformed as in `docs/numerics.md`.
+//!    Its f32 scale is its greatest absolute value `m` over 127 for 8 bits, and `max(m / 8191, L2 norm / 32000)` for 16
+//!    bits. Queries have 16 bits, and their scale is multiplied by `score_scale / B`.
+//! 2. **Tokens.** A query's list is its selected positions in ascending order, or else all positions up to its own, of
+//!    which a window masks the early ones. Each 64 entries are a span, and span `j` belongs to stripe `j % 32`.
+//! 3. **Spans.** A stripe adds its spans in order to a state `(max, sum, output)`.
+//!    `score = (f32(dot) * k_scale) * q_scale`, and the latent part is added to it with `fma`. With the new `max`,
+//!    `p = exp(score - max)` and `f = exp(old max - max)`, the sum becomes `sum * f + lane sum of p`. The weights
+//!    `p * v_scale` are rounded to 16 bits as in steps 4 and 5 of a span in `docs/numerics.md`, and the output becomes
+//!    `fma(f32(integer sum), w_scale, output * f)`.
+//! 4. **Merge.** Stripes `s` and `s + 16` merge, then those at distances 8, 4, 2 and 1, each as `fma(x2, f2, x1 * f1)`
+//!    with `f_i = exp(max_i - max)`. Any power of two of threads can therefore share a query. A sink adds
+//!    `exp(sink - max)` to the final sum.
+//!
+//! The indexer quantizes its queries like its keys. A token's score is its key's scale times the sum over the heads, in
+//! order and with `fma`, of `f32(max(dot, 0)) * (head weight * q_scale)`. The `top_k` greatest scores are selected.
+//! Ties go to the earlier position, and NaN counts as the least score. A row with at most `top_k` positions attends to
+//! all of them.
 
 #[allow(unsafe_code)]
 mod attend;
