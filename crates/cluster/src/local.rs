@@ -26,7 +26,7 @@ pub struct LocalClusterOptions {
     pub rank_count: usize,
     /// Node `i` serves HTTP on `first_api_port + i`.
     pub first_api_port: u16,
-    /// Pairs of ranks, as from `Topology::get_cables`.
+    /// Pairs of ranks, as from `Topology::get_links`.
     pub cables: Vec<(usize, usize)>,
     /// Absent `threads`, `wait` and `memory_limit` become each rank's share of this machine.
     pub settings: Settings,

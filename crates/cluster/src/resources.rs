@@ -109,7 +109,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn tightest_ancestor_of_the_control_group_limits_the_memory() {
+    fn lowest_limit_among_the_cgroup_ancestors_applies() {
         let root = tempfile::tempdir().unwrap();
         for (group, limit, used) in [("a", "1000", 700), ("a/b", "max", 10), ("a/b/c", "500", 10), ("d", "max", 0)] {
             let directory = root.path().join(group);

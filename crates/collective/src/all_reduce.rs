@@ -182,7 +182,7 @@ impl Execution<'_> {
                 connections.iter_mut().for_each(|connection| connection.timing.send_ns += send_ns);
                 continue;
             }
-            idle_work.request_ownership(self.get_written_addresses(round_index + 1, thread_index));
+            idle_work.queue_write_prefetch(self.get_written_addresses(round_index + 1, thread_index));
             if round_index + 1 < self.call.plan.rounds.len() {
                 let idle = || idle_work.run_step();
                 let waiter = Waiter::new(self.call.context, Some(&idle));

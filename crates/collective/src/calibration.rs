@@ -51,12 +51,12 @@ struct Timing {
 
 /// Returns the neighbors of `rank` in the order of a greedy edge coloring, so that disjoint pairs measure concurrently.
 fn order_peers(topology: &Topology, rank: usize) -> Vec<usize> {
-    let mut cables = topology.get_cables();
-    cables.sort_by_key(|&(low, high)| low ^ high);
+    let mut links = topology.get_links();
+    links.sort_by_key(|&(low, high)| low ^ high);
     let mut peers = Vec::new();
-    while !cables.is_empty() {
+    while !links.is_empty() {
         let mut busy_ranks: RankSet = 0;
-        cables.retain(|&(low, high)| {
+        links.retain(|&(low, high)| {
             let pair = 1 << low | 1 << high;
             if busy_ranks & pair != 0 {
                 return true;

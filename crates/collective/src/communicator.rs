@@ -78,9 +78,9 @@ impl Communicator {
         links.sort_by_key(|link| link.peer_rank);
         let peers: Vec<_> = links.iter().map(|link| link.peer_rank).collect();
         if !topology.iterate_members().any(|member| member == rank) || peers != topology.get_neighbors(rank) {
-            let cables = topology.get_cables();
+            let expected_links = topology.get_links();
             return Err(CollectiveError::InvalidArgument(format!(
-                "rank {rank} has links to {peers:?}, but the cables are {cables:?}"
+                "rank {rank} has links to {peers:?}, but the topology has {expected_links:?}"
             )));
         }
         let link_order = topology.get_link_order(rank);

@@ -18,11 +18,11 @@ pub fn generate_key() -> [u8; 32] {
     key
 }
 
-/// Returns the links of each rank: one loopback connection per cable, with fresh keys if `is_encrypted`.
+/// Returns the links of each rank as loopback connections, with fresh keys if `is_encrypted`.
 pub fn connect_local_links(topology: &Topology, is_encrypted: bool) -> io::Result<Vec<Vec<Link>>> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let mut links: Vec<Vec<Link>> = (0..topology.get_rank_count()).map(|_| Vec::new()).collect();
-    for (low, high) in topology.get_cables() {
+    for (low, high) in topology.get_links() {
         let connected = TcpStream::connect(listener.local_addr()?)?;
         // Another local program may connect to the listener too.
         let accepted = loop {

@@ -24,7 +24,7 @@ impl<'a> IdleWork<'a> {
         Self { callback: Cell::new(Some(callback)), thread_index, pending_addresses: Cell::default() }
     }
 
-    pub(crate) fn request_ownership(&self, addresses: Range<usize>) {
+    pub(crate) fn queue_write_prefetch(&self, addresses: Range<usize>) {
         self.pending_addresses.set(addresses.start..addresses.end.min(addresses.start + MAX_OWNED_BYTE_COUNT));
     }
 

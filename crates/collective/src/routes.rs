@@ -2,7 +2,7 @@
 
 use crate::channel::CHANNEL_COUNT;
 use crate::frame::Operation;
-use crate::routing::Router;
+use crate::routing::MessageRouter;
 use crate::schedule::{AllReduceEstimator, LinkModel, RankPlan, Schedule, generate_schedules};
 use crate::topology::Topology;
 
@@ -12,9 +12,9 @@ pub(crate) struct Routes {
     /// One for each all-reduce schedule, and then that of the reduce-scatter. The excluded rank has none.
     pub(crate) plans: Vec<RankPlan>,
     pub(crate) estimator: AllReduceEstimator,
-    pub(crate) exchange_router: Router,
-    pub(crate) gather_router: Router,
-    pub(crate) all_gather_routers: [Router; CHANNEL_COUNT],
+    pub(crate) exchange_router: MessageRouter,
+    pub(crate) gather_router: MessageRouter,
+    pub(crate) all_gather_routers: [MessageRouter; CHANNEL_COUNT],
 }
 
 impl Routes {
@@ -27,7 +27,7 @@ impl Routes {
     ) -> Option<Self> {
         let peers = &topology.get_link_order(rank);
         let participants = &excluded_rank.map_or(Some(topology.clone()), |rank| topology.remove_member(rank))?;
-        let messengers = if excluded_rank == Some(topology.get_leader()) { topology } else { participants };
+        let control_topology = if excluded_rank == Some(topology.get_leader()) { topology } else { participants };
         let schedules =
             generate_schedules(participants).into_iter().chain([Schedule::create_reduce_scatter(participants)]);
         let schedules = schedules.filter(|_| excluded_rank != Some(rank));
@@ -36,9 +36,11 @@ impl Routes {
             participant_count: participants.get_members().len(),
             plans: schedules.map(|schedule| RankPlan::with_links(&schedule, participants, rank, peers)).collect(),
             estimator: AllReduceEstimator::new(participants, model),
-            exchange_router: Router::new(Operation::Exchange, messengers, rank, peers),
-            gather_router: Router::new(Operation::Gather, messengers, rank, peers),
-            all_gather_routers: std::array::from_fn(|_| Router::new(Operation::AllGather, participants, rank, peers)),
+            exchange_router: MessageRouter::new(Operation::Exchange, control_topology, rank, peers),
+            gather_router: MessageRouter::new(Operation::Gather, control_topology, rank, peers),
+            all_gather_routers: std::array::from_fn(|_| {
+                MessageRouter::new(Operation::AllGather, participants, rank, peers)
+            }),
         })
     }
 }

@@ -27,7 +27,7 @@ struct LinkRound {
 }
 
 /// One rank's part of a routed operation, with its buffers.
-pub(crate) struct Router {
+pub(crate) struct MessageRouter {
     rank: usize,
     /// Indexed by round and link.
     rounds: Vec<Vec<LinkRound>>,
@@ -44,7 +44,7 @@ pub(crate) fn split_links<'a, T>(mut links: &'a mut [T], pool: &ThreadPool) -> i
     (0..thread_count).map_while(move |index| links.split_off_mut(..split_evenly(link_count, thread_count, index).len()))
 }
 
-impl Router {
+impl MessageRouter {
     /// `peers` has the rank at the end of each link, which need not be a member of `topology`.
     pub(crate) fn new(operation: Operation, topology: &Topology, rank: usize, peers: &[usize]) -> Self {
         let has_one_root = operation == Operation::Gather;

@@ -8,7 +8,7 @@ use crate::topology::MAX_RANK_COUNT;
 
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    // A cable has one flow and no competing traffic, and BBR's pacing would delay frames. Linux always permits Reno.
+    // A link has one flow and no competing traffic, and BBR's pacing would delay frames. Linux always permits Reno.
     // The choice only affects speed, so a refusal is ignored.
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(stream).set_tcp_congestion(b"reno");

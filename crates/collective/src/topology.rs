@@ -1,4 +1,4 @@
-//! The cable graph of a group.
+//! The link graph of a group.
 
 use std::fmt;
 use std::str::FromStr;
@@ -19,11 +19,11 @@ pub(crate) fn iterate_ranks(set: RankSet) -> impl Iterator<Item = usize> {
 pub enum TopologyError {
     #[error("the rank count is {0}, but must be between 1 and {MAX_RANK_COUNT}")]
     RankCount(usize),
-    #[error("cable {0}-{1} must join two different ranks below {2}")]
-    InvalidCable(usize, usize, usize),
-    #[error("cable {0}-{1} is listed twice")]
-    DuplicateCable(usize, usize),
-    #[error("no path of cables joins rank {0} to the first rank")]
+    #[error("link {0}-{1} must join two different ranks below {2}")]
+    InvalidLink(usize, usize, usize),
+    #[error("link {0}-{1} is listed twice")]
+    DuplicateLink(usize, usize),
+    #[error("no path of links joins rank {0} to the first rank")]
     Disconnected(usize),
     #[error("the members {0:?} must be one or more of the {1} ranks")]
     InvalidMembers(NodeSet, usize),
@@ -31,7 +31,7 @@ pub enum TopologyError {
     UnknownName(String),
 }
 
-/// The cable graphs that have a name.
+/// The link graphs that have a name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum TopologyKind {
@@ -57,13 +57,13 @@ impl TopologyKind {
     pub fn build_topology(self, rank_count: usize) -> Result<Topology, TopologyError> {
         check_rank_count(rank_count)?;
         let clique_size = rank_count.div_ceil(2);
-        let has_cable = |&(low, high): &(usize, usize)| match self {
+        let has_link = |&(low, high): &(usize, usize)| match self {
             Self::Mesh => true,
             Self::Cliques => low / clique_size == high / clique_size || high - low == clique_size,
             Self::Cube => (low ^ high).is_power_of_two(),
             Self::Ring => high - low == 1 || high - low == rank_count - 1,
         };
-        Topology::from_cables(rank_count, &iterate_pairs(rank_count).filter(has_cable).collect::<Vec<_>>())
+        Topology::from_links(rank_count, &iterate_pairs(rank_count).filter(has_link).collect::<Vec<_>>())
     }
 }
 
@@ -90,7 +90,7 @@ fn check_rank_count(rank_count: usize) -> Result<(), TopologyError> {
     if (1..=MAX_RANK_COUNT).contains(&rank_count) { Ok(()) } else { Err(TopologyError::RankCount(rank_count)) }
 }
 
-/// A connected, undirected graph of 1 to 16 ranks. Ranks that are no members keep their number, and have no cables.
+/// A connected, undirected graph of 1 to 16 ranks. Ranks that are no members keep their number, and have no links.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topology {
     neighbor_sets: Vec<RankSet>,
@@ -98,17 +98,17 @@ pub struct Topology {
 }
 
 impl Topology {
-    /// Every pair of ranks has a cable.
+    /// Every pair of ranks has a link.
     pub fn mesh(rank_count: usize) -> Result<Self, TopologyError> {
         TopologyKind::Mesh.build_topology(rank_count)
     }
 
-    /// Two full meshes of half the ranks each. Rank `i` of the first has a cable to rank `i` of the second.
+    /// Two full meshes of half the ranks each. Rank `i` of the first has a link to rank `i` of the second.
     pub fn cliques(rank_count: usize) -> Result<Self, TopologyError> {
         TopologyKind::Cliques.build_topology(rank_count)
     }
 
-    /// Ranks that differ in one bit have a cable. The hypercube is incomplete unless `rank_count` is a power of two.
+    /// Ranks that differ in one bit have a link. The hypercube is incomplete unless `rank_count` is a power of two.
     pub fn cube(rank_count: usize) -> Result<Self, TopologyError> {
         TopologyKind::Cube.build_topology(rank_count)
     }
@@ -117,16 +117,16 @@ impl Topology {
         TopologyKind::Ring.build_topology(rank_count)
     }
 
-    pub fn from_cables(rank_count: usize, cables: &[(usize, usize)]) -> Result<Self, TopologyError> {
+    pub fn from_links(rank_count: usize, links: &[(usize, usize)]) -> Result<Self, TopologyError> {
         check_rank_count(rank_count)?;
         let mut topology =
             Self { neighbor_sets: vec![0; rank_count], members: RankSet::MAX >> (MAX_RANK_COUNT - rank_count) };
-        for &(first, second) in cables {
+        for &(first, second) in links {
             if first == second || first.max(second) >= rank_count {
-                return Err(TopologyError::InvalidCable(first, second, rank_count));
+                return Err(TopologyError::InvalidLink(first, second, rank_count));
             }
-            if topology.has_cable(first, second) {
-                return Err(TopologyError::DuplicateCable(first, second));
+            if topology.has_link(first, second) {
+                return Err(TopologyError::DuplicateLink(first, second));
             }
             topology.neighbor_sets[first] |= 1 << second;
             topology.neighbor_sets[second] |= 1 << first;
@@ -134,7 +134,7 @@ impl Topology {
         topology.check_connected()
     }
 
-    /// Returns the graph of `members` alone, if their own cables connect them.
+    /// Returns the graph of `members` alone, if their own links connect them.
     pub fn select_members(&self, members: NodeSet) -> Result<Self, TopologyError> {
         if members.is_empty() || !members.is_subset(self.get_members()) {
             return Err(TopologyError::InvalidMembers(members, self.get_rank_count()));
@@ -146,7 +146,7 @@ impl Topology {
             .check_connected()
     }
 
-    /// Returns the graph of the other members, if `rank` is a member and their own cables connect them.
+    /// Returns the graph of the other members, if `rank` is a member and their own links connect them.
     pub fn remove_member(&self, rank: usize) -> Option<Self> {
         let members = self.get_members();
         members.contains(rank).then(|| self.select_members(members.without(rank)).ok())?
@@ -178,9 +178,9 @@ impl Topology {
         self.neighbor_sets.len()
     }
 
-    /// Returns each cable once as (lower rank, higher rank), in ascending order.
-    pub fn get_cables(&self) -> Vec<(usize, usize)> {
-        iterate_pairs(self.get_rank_count()).filter(|&(low, high)| self.has_cable(low, high)).collect()
+    /// Returns each link once as (lower rank, higher rank), in ascending order.
+    pub fn get_links(&self) -> Vec<(usize, usize)> {
+        iterate_pairs(self.get_rank_count()).filter(|&(low, high)| self.has_link(low, high)).collect()
     }
 
     /// Returns the neighbors of `rank` in ascending order.
@@ -188,7 +188,7 @@ impl Topology {
         iterate_ranks(self.neighbor_sets[rank]).collect()
     }
 
-    pub fn has_cable(&self, first: usize, second: usize) -> bool {
+    pub fn has_link(&self, first: usize, second: usize) -> bool {
         self.neighbor_sets[first] >> second & 1 == 1
     }
 
@@ -219,10 +219,10 @@ impl Topology {
         distances
     }
 
-    /// Returns the sort key of a cable: routes use cables with lower keys first. Cables inside a clique come before
-    /// cables between cliques, and the dimensions of a hypercube are in ascending order. Routes to different roots
+    /// Returns the sort key of a link: routes use links with lower keys first. Links inside a clique come before
+    /// links between cliques, and the dimensions of a hypercube are in ascending order. Routes to different roots
     /// therefore share their first hops, and the partial sums on those hops are sent once.
-    pub(crate) fn get_cable_order(&self, first: usize, second: usize) -> (u32, usize) {
+    pub(crate) fn get_link_sort_key(&self, first: usize, second: usize) -> (u32, usize) {
         ((self.neighbor_sets[first] & self.neighbor_sets[second]).count_zeros(), first ^ second)
     }
 
@@ -232,16 +232,16 @@ impl Topology {
         let find_next_hop = |rank: usize| {
             let closer_neighbors =
                 iterate_ranks(self.neighbor_sets[rank]).filter(|&peer| distances[peer] < distances[rank]);
-            closer_neighbors.min_by_key(|&peer| self.get_cable_order(rank, peer))
+            closer_neighbors.min_by_key(|&peer| self.get_link_sort_key(rank, peer))
         };
         (0..self.get_rank_count()).map(find_next_hop).collect()
     }
 
-    /// Returns the neighbors of `rank` in the order in which it sends to them. Cables inside a clique come first,
+    /// Returns the neighbors of `rank` in the order in which it sends to them. Links inside a clique come first,
     /// so that they are spread evenly over threads.
     pub(crate) fn get_link_order(&self, rank: usize) -> Vec<usize> {
         let mut peers = self.get_neighbors(rank);
-        peers.sort_by_key(|&peer| self.get_cable_order(rank, peer).0);
+        peers.sort_by_key(|&peer| self.get_link_sort_key(rank, peer).0);
         peers
     }
 }
@@ -255,7 +255,7 @@ mod tests {
         for (name, port_count, diameter) in [("mesh", 7, 1), ("Cliques ", 4, 2), ("cube", 3, 3), ("ring", 2, 4)] {
             let topology = name.parse::<TopologyKind>().unwrap().build_topology(8).unwrap();
             assert!((0..8).all(|rank| topology.get_neighbors(rank).len() == port_count), "{name}");
-            assert_eq!((topology.get_cables().len(), topology.compute_diameter()), (4 * port_count, diameter));
+            assert_eq!((topology.get_links().len(), topology.compute_diameter()), (4 * port_count, diameter));
         }
     }
 
@@ -263,9 +263,9 @@ mod tests {
     fn invalid_graphs_are_rejected() {
         assert_eq!(Topology::mesh(0), Err(TopologyError::RankCount(0)));
         assert_eq!(Topology::ring(17), Err(TopologyError::RankCount(17)));
-        assert_eq!(Topology::from_cables(2, &[(0, 2)]), Err(TopologyError::InvalidCable(0, 2, 2)));
-        assert_eq!(Topology::from_cables(2, &[(1, 1)]), Err(TopologyError::InvalidCable(1, 1, 2)));
-        assert_eq!(Topology::from_cables(2, &[(0, 1), (1, 0)]), Err(TopologyError::DuplicateCable(1, 0)));
-        assert_eq!(Topology::from_cables(4, &[(0, 1), (2, 3)]), Err(TopologyError::Disconnected(2)));
+        assert_eq!(Topology::from_links(2, &[(0, 2)]), Err(TopologyError::InvalidLink(0, 2, 2)));
+        assert_eq!(Topology::from_links(2, &[(1, 1)]), Err(TopologyError::InvalidLink(1, 1, 2)));
+        assert_eq!(Topology::from_links(2, &[(0, 1), (1, 0)]), Err(TopologyError::DuplicateLink(1, 0)));
+        assert_eq!(Topology::from_links(4, &[(0, 1), (2, 3)]), Err(TopologyError::Disconnected(2)));
     }
 }

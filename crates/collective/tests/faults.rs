@@ -102,7 +102,7 @@ fn protocol_violations_name_their_cause() {
 }
 
 #[test]
-fn a_cable_cut_under_load_fails_every_rank_without_a_wrong_sum() {
+fn a_link_cut_under_load_fails_every_rank_without_a_wrong_sum() {
     for seed in 0..40 {
         let mut rng = create_rng(seed);
         let rank_count = rng.random_range(2..=8);
@@ -118,7 +118,7 @@ fn a_cable_cut_under_load_fails_every_rank_without_a_wrong_sum() {
         });
         let errors = run_ranks(group, |communicator, pool| {
             let input = generate_values(seed, communicator.get_rank(), value_count);
-            // The direct schedule uses every cable of the named topologies.
+            // The direct schedule uses every link of the named topologies.
             communicator.force_schedule(Some("direct")).unwrap();
             loop {
                 let mut values = input.clone();
@@ -129,9 +129,7 @@ fn a_cable_cut_under_load_fails_every_rank_without_a_wrong_sum() {
             }
         });
         cutter.join().unwrap();
-        assert!(
-            errors.iter().enumerate().all(|(rank, error)| topology.has_cable(rank, error.get_peer_rank().unwrap()))
-        );
+        assert!(errors.iter().enumerate().all(|(rank, error)| topology.has_link(rank, error.get_peer_rank().unwrap())));
     }
 }
 

@@ -162,7 +162,7 @@ fn exchange_forwards_64_megabytes_in_both_directions() {
     let create = |source: usize, destination: usize| {
         vec![source as u8; if source.abs_diff(destination) == 2 { 64 << 20 } else { 0 }]
     };
-    run_group(&Topology::from_cables(3, &[(0, 1), (1, 2)]).unwrap(), |communicator, pool| {
+    run_group(&Topology::from_links(3, &[(0, 1), (1, 2)]).unwrap(), |communicator, pool| {
         let rank = communicator.get_rank();
         let mut incoming = vec![Vec::new(); 3];
         communicator.exchange(pool, &[0, 1, 2].map(|destination| create(rank, destination)), &mut incoming).unwrap();

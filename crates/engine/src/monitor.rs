@@ -28,7 +28,7 @@ pub struct SchedulerStatistics {
     pub queued_count: usize,
     /// The minimum over all ranks.
     pub kv_page_count: usize,
-    /// Used by, or promised to, running requests.
+    /// Used by, or reserved for, running requests.
     pub reserved_page_count: usize,
     /// Held only by the prefix cache, and evictable.
     pub cached_page_count: usize,

@@ -19,7 +19,7 @@ pub struct Reference {
 }
 
 /// The state of one request.
-struct Session<'a> {
+struct ReferenceSession<'a> {
     shard: &'a ModelShard,
     pool: ThreadPool,
     kv_cache: KvCache,
@@ -28,7 +28,7 @@ struct Session<'a> {
     position: usize,
 }
 
-impl<'a> Session<'a> {
+impl<'a> ReferenceSession<'a> {
     fn new(shard: &'a ModelShard, token_count: usize, thread_count: usize) -> Result<Self, Refusal> {
         let page_count = token_count.div_ceil(PAGE_TOKEN_COUNT);
         let kv_cache = KvCache::new(shard.get_kv_shape(), page_count)
@@ -84,7 +84,8 @@ impl Reference {
         let (context_length, vocabulary_size) = (self.shard.config.context_length, self.shard.config.vocabulary_size);
         let limits = GroupLimits { context_length, vocabulary_size, kv_token_capacity: context_length, queue_limit: 0 };
         limits.validate_generation(generation)?;
-        let mut session = Session::new(&self.shard, generation.get_length_limit(context_length), thread_count)?;
+        let mut session =
+            ReferenceSession::new(&self.shard, generation.get_length_limit(context_length), thread_count)?;
         let (mut sampler, mut processor) = (Sampler::new(self.shard.kernels), LogitsProcessor::default());
         let mut current = generation.clone();
         let mut input = [&generation.prompt[..], &generation.generated].concat();
@@ -111,6 +112,6 @@ impl Reference {
             return Err(Refusal::InvalidTokenId { vocabulary_size });
         }
         let output_count = token_ids.len().saturating_sub(first_output_position);
-        Session::new(&self.shard, token_ids.len(), thread_count)?.append_tokens(token_ids, output_count)
+        ReferenceSession::new(&self.shard, token_ids.len(), thread_count)?.append_tokens(token_ids, output_count)
     }
 }

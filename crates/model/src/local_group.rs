@@ -12,7 +12,7 @@ use crate::{
 
 const CHUNK_ROW_COUNT: usize = 256;
 
-pub struct LocalGroup {
+pub struct InProcessGroup {
     shards: Vec<ModelShard>,
     threads_per_rank: usize,
 }
@@ -42,7 +42,7 @@ fn create_kv_cache(shard: &ModelShard, page_count: usize) -> Result<KvCache, Mod
     KvCache::new(shape, page_count).map_err(|cause| ModelError::Allocation { byte_count, cause })
 }
 
-impl LocalGroup {
+impl InProcessGroup {
     pub fn load(
         checkpoint: &Checkpoint,
         rank_count: usize,

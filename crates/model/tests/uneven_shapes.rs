@@ -2,7 +2,7 @@
 
 use caldera_checkpoint::{Architecture, Checkpoint, GeneratedShape, OpenOptions, WeightTypeMix, generate_model};
 use caldera_kernels::{Kernels, WeightType};
-use caldera_model::{LocalGroup, MAX_RANK_COUNT, Numerics, get_slice_width};
+use caldera_model::{InProcessGroup, MAX_RANK_COUNT, Numerics, get_slice_width};
 
 fn get_base_shape() -> GeneratedShape {
     GeneratedShape { vocabulary_size: 1003, ..GeneratedShape::from_name("tiny").unwrap() }
@@ -14,7 +14,7 @@ fn assert_equal_logits(shape: &GeneratedShape, rank_counts: impl IntoIterator<It
     let checkpoint = Checkpoint::open(&file, OpenOptions::default()).unwrap();
     let token_ids: Vec<u32> = (0..70).map(|position| (1002 + position * 389) % 1003).collect();
     let compute_bits = |rank_count| {
-        let group = LocalGroup::load(&checkpoint, rank_count, 1, Kernels::detect(), Numerics::default()).unwrap();
+        let group = InProcessGroup::load(&checkpoint, rank_count, 1, Kernels::detect(), Numerics::default()).unwrap();
         let logits = group.compute_logits(&token_ids, |position| position == 0 || position > 64).unwrap();
         assert!(logits.len() == 6 * 1003 && logits.iter().all(|logit| logit.is_normal()));
         logits.into_iter().map(f32::to_bits).collect::<Vec<_>>()

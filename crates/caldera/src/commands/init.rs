@@ -190,7 +190,7 @@ fn list_cable_ends(arguments: &InitArguments) -> Result<Vec<[(String, IpAddr); 2
         return Ok(cables.clone());
     }
     let subnet_size = 1 << (32 - CABLE_PREFIX_LENGTH);
-    let pairs = topology.build_topology(nodes.len())?.get_cables();
+    let pairs = topology.build_topology(nodes.len())?.get_links();
     let first_address = cable_network.to_bits();
     ensure!(
         first_address.is_multiple_of(subnet_size)

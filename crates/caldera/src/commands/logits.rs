@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use caldera_cluster::resources::get_core_count;
-use caldera_model::LocalGroup;
+use caldera_model::InProcessGroup;
 use clap::Args;
 
 use crate::model_source::{KernelArguments, ModelArguments};
@@ -77,7 +77,7 @@ pub fn run(arguments: LogitsArguments) -> Result<()> {
     let thread_count =
         arguments.threads.map_or(default_thread_count, usize::from).clamp(1, caldera_system::MAX_THREAD_COUNT);
     let kernels = arguments.kernels.select_kernels()?;
-    let group = LocalGroup::load(
+    let group = InProcessGroup::load(
         &checkpoint,
         arguments.ranks,
         thread_count,
@@ -86,7 +86,7 @@ pub fn run(arguments: LogitsArguments) -> Result<()> {
     )?;
     let load_prediction_group = || -> Result<_> {
         let model = checkpoint.get_prediction_model().context("the model has no multi-token-prediction layer")?;
-        Ok(LocalGroup::load(&model, 1, thread_count, kernels, arguments.kernels.resolve_numerics(&checkpoint))?)
+        Ok(InProcessGroup::load(&model, 1, thread_count, kernels, arguments.kernels.resolve_numerics(&checkpoint))?)
     };
     let prediction_group = arguments.mtp.then(load_prediction_group).transpose()?;
     let is_output = |position: usize| match arguments.positions.is_empty() {

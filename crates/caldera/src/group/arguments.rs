@@ -191,7 +191,7 @@ impl GroupArguments {
             directory: directory.to_owned(),
             rank_count,
             first_api_port,
-            cables: topology.get_cables(),
+            cables: topology.get_links(),
             settings,
             api: self
                 .max_output_tokens

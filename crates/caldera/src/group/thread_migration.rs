@@ -55,7 +55,7 @@ pub fn start_thread_migration(initial_cores: &InitialCores) -> Result<Sender<Pro
     let probe = CoreProbe::new(&migrator.cores).context("cannot start the core latency probe")?;
     let (sender, events) = channel();
     let builder = std::thread::Builder::new().name("migration".to_owned());
-    builder.spawn(move || migrator.follow_caches(probe, &events)).context("cannot spawn the migration thread")?;
+    builder.spawn(move || migrator.run_migration_loop(probe, &events)).context("cannot spawn the migration thread")?;
     Ok(sender)
 }
 
@@ -72,7 +72,7 @@ impl ThreadMigrator {
         Self { cores, initial_ranks: core_ranks.clone(), core_ranks, process_ids: vec![None; rank_cores.len()] }
     }
 
-    fn follow_caches(mut self, mut probe: CoreProbe, events: &Receiver<ProcessEvent>) {
+    fn run_migration_loop(mut self, mut probe: CoreProbe, events: &Receiver<ProcessEvent>) {
         let (mut interval, mut stable_count) = (IDLE_POLL_INTERVAL, 0);
         loop {
             match events.recv_timeout(interval) {

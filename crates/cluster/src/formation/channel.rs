@@ -9,7 +9,7 @@ use super::{LEASE_DURATION_NS, SILENCE_TIMEOUT_NS};
 const MAX_PAUSE_CREDIT_NS: u64 = 800_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Channel {
+pub struct PeerChannel {
     pub peer_incarnation: u64,
     /// The arrival of the latest heartbeat, or the time of connection.
     pub received_ns: u64,
@@ -22,7 +22,7 @@ pub struct Channel {
     pub announcement: Option<Announcement>,
 }
 
-impl Channel {
+impl PeerChannel {
     pub fn new(peer_incarnation: u64, now_ns: u64) -> Self {
         Self {
             peer_incarnation,

@@ -20,7 +20,7 @@ pub use member_choice::{GroupRules, Obstacle};
 pub use messages::*;
 pub use stall::{Activity, StallDetector};
 
-use self::channel::Channel;
+use self::channel::PeerChannel;
 use self::readmission::Readmission;
 
 pub const HEARTBEAT_INTERVAL_NS: u64 = 200_000_000;
@@ -54,7 +54,7 @@ pub struct Formation {
     node: NodeId,
     rules: GroupRules,
     /// Every channel that a full group needs. `None` is disconnected.
-    channels: BTreeMap<ChannelId, Option<Channel>>,
+    channels: BTreeMap<ChannelId, Option<PeerChannel>>,
     own: Announcement,
     last_announced: Option<Announcement>,
     actions: Vec<Action>,
@@ -151,7 +151,7 @@ impl Formation {
     /// It needs no tick, so it is false as soon as a frozen process wakes.
     pub fn has_lease(&self, now_ns: u64) -> bool {
         let has_recent_echo =
-            |channel: Option<&Channel>| channel.is_some_and(|channel| channel.has_recent_echo(now_ns));
+            |channel: Option<&PeerChannel>| channel.is_some_and(|channel| channel.has_recent_echo(now_ns));
         self.own.epoch.is_some()
             && self.find_stalled_node().is_none()
             && self.list_member_channels().all(has_recent_echo)
@@ -184,7 +184,7 @@ impl Formation {
         if !self.is_acceptable(id, peer_incarnation) {
             return false;
         }
-        if self.channels.insert(id, Some(Channel::new(peer_incarnation, now_ns))).flatten().is_some() {
+        if self.channels.insert(id, Some(PeerChannel::new(peer_incarnation, now_ns))).flatten().is_some() {
             self.record_channel_loss(id, EndCause::Closed(id), now_ns);
         }
         self.update_and_announce(now_ns, |other_id| other_id == id);
@@ -278,11 +278,11 @@ impl Formation {
         self.update_and_announce(now_ns, |_| false);
     }
 
-    fn get_channel(&self, id: ChannelId) -> Option<&Channel> {
+    fn get_channel(&self, id: ChannelId) -> Option<&PeerChannel> {
         self.channels.get(&id)?.as_ref()
     }
 
-    fn list_member_channels(&self) -> impl Iterator<Item = Option<&Channel>> {
+    fn list_member_channels(&self) -> impl Iterator<Item = Option<&PeerChannel>> {
         let members = self.get_members();
         self.channels.iter().filter(move |(id, _)| members.contains(id.peer_rank)).map(|(_, channel)| channel.as_ref())
     }
@@ -316,7 +316,7 @@ impl Formation {
 
     fn close_expired_channels(&mut self, now_ns: u64) {
         self.detect_pause(now_ns);
-        let find_cause = |(&id, channel): (&ChannelId, &Option<Channel>)| {
+        let find_cause = |(&id, channel): (&ChannelId, &Option<PeerChannel>)| {
             Some((id, channel.as_ref()?.find_expiry(id, &self.pause, now_ns)?))
         };
         for (id, cause) in self.channels.iter().filter_map(find_cause).collect::<Vec<_>>() {

@@ -8,7 +8,7 @@ const MAX_DELAY_NS: u64 = 300_000_000_000;
 const STABLE_MEMBERSHIP_NS: u64 = 600_000_000_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct History {
+struct FailureHistory {
     /// Exclusions since the node's last stable membership.
     exclusion_count: u32,
     admitted_ns: u64,
@@ -18,7 +18,7 @@ struct History {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Readmission {
     /// By node.
-    histories: Vec<History>,
+    histories: Vec<FailureHistory>,
     /// Of the latest epoch in which this node served.
     members: NodeSet,
     /// Since when the excluded node has been ready to return, without interruption.
@@ -27,7 +27,7 @@ pub struct Readmission {
 
 impl Readmission {
     pub fn new(node_count: usize) -> Self {
-        let histories = vec![History::default(); node_count];
+        let histories = vec![FailureHistory::default(); node_count];
         Self { histories, members: NodeSet::from_count(node_count), ready_since_ns: None }
     }
 

@@ -14,7 +14,7 @@ use super::membership::Membership;
 use super::operator::{answer_probe, diagnose_node};
 use super::saved_requests::{answer_action, answer_usage};
 use super::store_copy::answer_store_copy;
-use super::tls::{HANDSHAKE_TIMEOUT, leave_server_tls};
+use super::tls::{HANDSHAKE_TIMEOUT, unwrap_server_tls};
 use super::wire::{Hello, Purpose, Welcome, write_message};
 use crate::formation::{ChannelId, ChannelKind};
 
@@ -70,9 +70,9 @@ async fn handle_connection(
             _ = run_channel(&membership, ChannelId { peer_rank, kind }, hello.incarnation, stream).await
         }
         Purpose::Data { epoch_id } => {
-            membership.link_inbox.put_connection(peer_rank, epoch_id, leave_server_tls(stream).await?)
+            membership.link_inbox.put_connection(peer_rank, epoch_id, unwrap_server_tls(stream).await?)
         }
-        Purpose::Probe => answer_probe(leave_server_tls(stream).await?.stream).await?,
+        Purpose::Probe => answer_probe(unwrap_server_tls(stream).await?.stream).await?,
         Purpose::GetStatus => write_message(&mut stream, &membership.get_status()).await?,
         Purpose::SetDraining(is_draining) => {
             tracing::info!(is_draining, "the operator changed the drain state");

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::membership::Membership;
-use super::tls::{ConnectError, Route};
+use super::tls::{ConnectError, DialRoute};
 use super::wire::{ChannelMessage, Purpose, read_message};
 use crate::formation::{ChannelId, ChannelKind};
 
@@ -38,16 +38,16 @@ impl ChannelHandle {
 }
 
 impl Membership {
-    pub(super) fn get_route(&self, id: ChannelId) -> Route<'_> {
+    pub(super) fn get_route(&self, id: ChannelId) -> DialRoute<'_> {
         let peer = &self.config.nodes[id.peer_rank];
         match self.config.find_cable(self.rank, id.peer_rank).filter(|_| id.kind == ChannelKind::Cable) {
-            Some((own_end, peer_end)) => Route {
+            Some((own_end, peer_end)) => DialRoute {
                 peer_name: &peer.name,
                 address: peer_end.dial.unwrap_or(peer_end.address),
                 source_ip: Some(own_end.address.ip()),
             },
             None => {
-                Route { peer_name: &peer.name, address: peer.control_dial.unwrap_or(peer.control), source_ip: None }
+                DialRoute { peer_name: &peer.name, address: peer.control_dial.unwrap_or(peer.control), source_ip: None }
             }
         }
     }

@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::membership::Membership;
-use super::tls::{BareConnection, leave_client_tls};
+use super::tls::{KeyedTcpStream, unwrap_client_tls};
 use super::wire::Purpose;
 use crate::formation::ChannelId;
 
@@ -29,7 +29,7 @@ pub struct DataLink {
 /// Accepted data connections. One can arrive before this node has heard of its epoch.
 pub struct LinkInbox {
     /// By peer rank: (epoch ID, connection).
-    pending: Mutex<Vec<Vec<(u64, BareConnection)>>>,
+    pending: Mutex<Vec<Vec<(u64, KeyedTcpStream)>>>,
     arrival: Notify,
 }
 
@@ -38,7 +38,7 @@ impl LinkInbox {
         Self { pending: Mutex::new((0..rank_count).map(|_| Vec::new()).collect()), arrival: Notify::new() }
     }
 
-    pub fn put_connection(&self, peer_rank: usize, epoch_id: u64, connection: BareConnection) {
+    pub fn put_connection(&self, peer_rank: usize, epoch_id: u64, connection: KeyedTcpStream) {
         let connections = &mut self.pending.lock().unwrap_or_else(PoisonError::into_inner)[peer_rank];
         if connections.len() == MAX_PENDING_COUNT {
             connections.remove(0);
@@ -47,7 +47,7 @@ impl LinkInbox {
         self.arrival.notify_waiters();
     }
 
-    async fn take_connection(&self, peer_rank: usize, epoch_id: u64) -> BareConnection {
+    async fn take_connection(&self, peer_rank: usize, epoch_id: u64) -> KeyedTcpStream {
         loop {
             let arrival = self.arrival.notified();
             // No later epoch can exist while this node works in `epoch_id`, so the other connections are stale.
@@ -66,7 +66,7 @@ impl Membership {
     pub async fn connect_links(&self, epoch_id: u64, members: NodeSet) -> Result<Vec<DataLink>> {
         let connect_link = async |peer_rank: usize| {
             let result = timeout(LINK_TIMEOUT, self.open_connection(epoch_id, peer_rank)).await;
-            let BareConnection { stream, send_key, receive_key } = result
+            let KeyedTcpStream { stream, send_key, receive_key } = result
                 .unwrap_or_else(|elapsed| Err(elapsed.into()))
                 .with_context(|| format!("no data connection to {}", self.config.nodes[peer_rank].name))?;
             anyhow::Ok(DataLink { peer_rank, stream, send_key, receive_key })
@@ -75,7 +75,7 @@ impl Membership {
         try_join_all(peers.map(connect_link)).await
     }
 
-    async fn open_connection(&self, epoch_id: u64, peer_rank: usize) -> Result<BareConnection> {
+    async fn open_connection(&self, epoch_id: u64, peer_rank: usize) -> Result<KeyedTcpStream> {
         if peer_rank > self.rank {
             return Ok(self.link_inbox.take_connection(peer_rank, epoch_id).await);
         }
@@ -85,7 +85,7 @@ impl Membership {
         loop {
             match self.credentials.connect(route, &hello).await {
                 Err(error) if error.is_connect_timeout() => {}
-                result => return leave_client_tls(result?.0).await,
+                result => return unwrap_client_tls(result?.0).await,
             }
         }
     }

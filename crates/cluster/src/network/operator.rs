@@ -15,7 +15,7 @@ pub use super::acceptor::describe_file_mismatch;
 use super::membership::Membership;
 use super::saved_requests::send_query;
 pub use super::status_view::describe_identity_mismatch;
-use super::tls::{Credentials, Route, leave_client_tls};
+use super::tls::{Credentials, DialRoute, unwrap_client_tls};
 use super::wire::{Hello, NodeReport, Purpose, read_message};
 use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
@@ -148,7 +148,7 @@ impl OperatorClient {
     async fn connect_to_node(&self, rank: usize, purpose: Purpose) -> Result<impl AsyncRead + AsyncWrite + Unpin> {
         let node = &self.config.nodes[rank];
         let route =
-            Route { peer_name: &node.name, address: node.control_dial.unwrap_or(node.control), source_ip: None };
+            DialRoute { peer_name: &node.name, address: node.control_dial.unwrap_or(node.control), source_ip: None };
         let hello =
             Hello { name: self.credentials.name.clone(), incarnation: 0, membership_entries: Vec::new(), purpose };
         Ok(self.credentials.connect(route, &hello).await?.0)
@@ -184,7 +184,7 @@ pub(super) async fn diagnose_node(membership: &Membership) -> Diagnosis {
 async fn probe_cable(membership: &Membership, peer_rank: usize) -> Result<CableMeasurement> {
     let (route, hello) =
         (membership.get_route(ChannelId::for_cable(peer_rank)), membership.create_hello(Purpose::Probe));
-    let stream = leave_client_tls(membership.credentials.connect(route, &hello).await?.0).await?.stream;
+    let stream = unwrap_client_tls(membership.credentials.connect(route, &hello).await?.0).await?.stream;
     spawn_blocking(move || measure_stream(make_blocking(stream)?)).await?
 }
 

@@ -55,7 +55,7 @@ impl ConnectError {
 
 /// The route of one outgoing connection.
 #[derive(Clone, Copy)]
-pub struct Route<'a> {
+pub struct DialRoute<'a> {
     pub peer_name: &'a str,
     pub address: SocketAddr,
     /// Selects the interface, so that a cable's traffic never falls back to another path.
@@ -63,7 +63,7 @@ pub struct Route<'a> {
 }
 
 /// A socket with no TLS record left in either direction, and keys that only its two ends know.
-pub struct BareConnection {
+pub struct KeyedTcpStream {
     pub stream: std::net::TcpStream,
     pub send_key: [u8; 32],
     pub receive_key: [u8; 32],
@@ -116,8 +116,12 @@ impl Credentials {
     }
 
     /// Returns the connection and the peer's incarnation.
-    pub(super) async fn connect(&self, route: Route<'_>, hello: &Hello) -> Result<(ClientStream, u64), ConnectError> {
-        let Route { peer_name, address, .. } = route;
+    pub(super) async fn connect(
+        &self,
+        route: DialRoute<'_>,
+        hello: &Hello,
+    ) -> Result<(ClientStream, u64), ConnectError> {
+        let DialRoute { peer_name, address, .. } = route;
         let stream = open_socket(route).await.with_context(|| format!("cannot connect to {address}"))?;
         let handshake = async {
             let mut stream = self.connector.connect(get_server_name(peer_name)?, stream).await?;
@@ -171,7 +175,7 @@ impl Credentials {
     }
 }
 
-async fn open_socket(route: Route<'_>) -> std::io::Result<TcpStream> {
+async fn open_socket(route: DialRoute<'_>) -> std::io::Result<TcpStream> {
     let socket = if route.address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_nodelay(true)?;
     if let Some(source_ip) = route.source_ip {
@@ -207,18 +211,18 @@ fn export_keys<Side>(connection: &ConnectionCommon<Side>) -> Result<[[u8; 32]; 2
 }
 
 /// Ends TLS on the dialer's side, after it has read the `Welcome`, which is the last TLS record.
-pub async fn leave_client_tls(stream: ClientStream) -> Result<BareConnection> {
+pub async fn unwrap_client_tls(stream: ClientStream) -> Result<KeyedTcpStream> {
     let (mut stream, connection) = stream.into_inner();
     let [send_key, receive_key] = export_keys(&connection)?;
     stream.write_u8(0).await?;
-    Ok(BareConnection { stream: stream.into_std()?, send_key, receive_key })
+    Ok(KeyedTcpStream { stream: stream.into_std()?, send_key, receive_key })
 }
 
 /// Ends TLS on the acceptor's side, after it has sent the `Welcome`. rustls reads ahead, so the acceptor sends nothing
 /// more until the dialer's first bare byte shows that the dialer's TLS layer has stopped reading.
-pub async fn leave_server_tls(stream: ServerStream) -> Result<BareConnection> {
+pub async fn unwrap_server_tls(stream: ServerStream) -> Result<KeyedTcpStream> {
     let (mut stream, connection) = stream.into_inner();
     let [receive_key, send_key] = export_keys(&connection)?;
     timeout(HANDSHAKE_TIMEOUT, stream.read_u8()).await??;
-    Ok(BareConnection { stream: stream.into_std()?, send_key, receive_key })
+    Ok(KeyedTcpStream { stream: stream.into_std()?, send_key, receive_key })
 }

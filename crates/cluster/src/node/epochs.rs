@@ -133,7 +133,7 @@ impl EpochRunner {
         let NodePlan { settings, rank_options, .. } = &*self.plan;
         let options = CommunicatorOptions {
             rank: rank_options.rank,
-            topology: Topology::from_cables(self.config.nodes.len(), &self.config.list_cable_ranks())?
+            topology: Topology::from_links(self.config.nodes.len(), &self.config.list_cable_ranks())?
                 .select_members(members)?,
             epoch: epoch_id,
             emulation: LinkEmulation { latency_us: settings.link_latency_us.unwrap_or(0.0), gbps: settings.link_gbps },

@@ -277,7 +277,7 @@ fn pauses_of_half_a_second_end_no_epoch() {
 }
 
 #[test]
-fn node_that_wakes_from_a_pause_blames_no_peer() {
+fn node_that_wakes_from_a_pause_reports_no_peer_as_failed() {
     run_seeds(300, |seed| {
         let mut simulation = Simulation::new(seed);
         let rank = seed as usize % 2;

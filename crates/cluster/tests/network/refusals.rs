@@ -77,9 +77,9 @@ async fn wrong_certificates_get_nothing() {
     let authority_paths =
         [&certificate_directory, &foreign_directory].map(|path| CertificateUse::Cluster.get_authority_path(path));
     let foreign = Credentials::load(&foreign_directory, "node-1").unwrap();
-    let intruder = TestNode::start_loading(&config, 1, foreign).await.finish_loading("aaaa");
+    let untrusted_node = TestNode::start_loading(&config, 1, foreign).await.finish_loading("aaaa");
     wait_until(TIMEOUT, "the handshake fails", || {
-        intruder.get_status().nodes[0].problem.as_ref().is_some_and(|text| text.contains("TLS"))
+        untrusted_node.get_status().nodes[0].problem.as_ref().is_some_and(|text| text.contains("TLS"))
     })
     .await;
     assert_eq!(first.get_status().missing_ranks, [1, 2]);

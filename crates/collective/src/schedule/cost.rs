@@ -66,7 +66,7 @@ pub struct CostEstimate {
 
 /// The load of one rank in one round. Sizes are in multiples of the whole message.
 #[derive(Default)]
-struct Load {
+struct RoundLoad {
     sent_frame_count: f64,
     sent_size: f64,
     received_frame_count: f64,
@@ -78,14 +78,14 @@ struct Load {
 
 /// The loads of all ranks in each round of a schedule. The last entry is the final summation.
 pub(crate) struct ScheduleCost {
-    rounds: Vec<Vec<Load>>,
+    rounds: Vec<Vec<RoundLoad>>,
     chunk_count: usize,
     max_frame_segment_count: usize,
 }
 
 impl ScheduleCost {
     pub(crate) fn new(schedule: &Schedule, topology: &Topology) -> Self {
-        let mut rounds: Vec<Vec<Load>> = (0..=schedule.rounds.len()).map(|_| Vec::new()).collect();
+        let mut rounds: Vec<Vec<RoundLoad>> = (0..=schedule.rounds.len()).map(|_| Vec::new()).collect();
         let chunk_size = 1.0 / schedule.chunk_count as f64;
         let get_operand_size = |sums: &[Sum]| {
             sums.iter().map(|sum| sum.segments.len() + usize::from(sum.includes_values)).sum::<usize>() as f64
@@ -95,7 +95,7 @@ impl ScheduleCost {
         for rank in topology.iterate_members() {
             let plan = RankPlan::new(schedule, topology, rank);
             for (round, loads) in plan.rounds.iter().zip(&mut rounds) {
-                let mut load = Load { operand_size: get_operand_size(&round.sums), ..Load::default() };
+                let mut load = RoundLoad { operand_size: get_operand_size(&round.sums), ..RoundLoad::default() };
                 for (sent, received) in round.sends.iter().map(Vec::len).zip(round.receives.iter().map(Vec::len)) {
                     load.sent_frame_count += sent.min(1) as f64;
                     load.sent_size += sent as f64 * chunk_size;
@@ -107,7 +107,7 @@ impl ScheduleCost {
                 loads.push(load);
             }
             rounds[plan.rounds.len()]
-                .push(Load { operand_size: get_operand_size(&plan.final_sums), ..Load::default() });
+                .push(RoundLoad { operand_size: get_operand_size(&plan.final_sums), ..RoundLoad::default() });
         }
         Self { rounds, chunk_count: schedule.chunk_count, max_frame_segment_count }
     }

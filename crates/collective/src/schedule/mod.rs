@@ -1,4 +1,4 @@
-//! All-reduce schedules for any connected cable graph.
+//! All-reduce schedules for any connected link graph.
 //!
 //! One construction yields every schedule. The values are split into one chunk per owner group. Each chunk is reduced
 //! along shortest paths to every rank of its group, and then broadcast from the nearest such rank. One group of all
@@ -24,7 +24,7 @@ pub(crate) struct PartialId {
     pub(crate) coverage: RankSet,
 }
 
-/// One partial sum on one cable.
+/// One partial sum on one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Transfer {
     pub(crate) sender: usize,
@@ -120,12 +120,12 @@ impl Schedule {
     }
 }
 
-/// Merges pairs of groups along the cables that routes use last.
+/// Merges pairs of groups along the links that routes use last.
 fn merge_owner_groups(graph: &Topology, groups: &[RankSet]) -> Vec<RankSet> {
-    let mut cables = graph.get_cables();
-    cables.sort_by_key(|&(low, high)| std::cmp::Reverse(graph.get_cable_order(low, high)));
+    let mut links = graph.get_links();
+    links.sort_by_key(|&(low, high)| std::cmp::Reverse(graph.get_link_sort_key(low, high)));
     let (mut unmerged, mut merged) = (groups.to_vec(), Vec::new());
-    for (low, high) in cables {
+    for (low, high) in links {
         let find_group = |rank: usize| unmerged.iter().copied().find(|group| group >> rank & 1 == 1);
         if let (Some(first), Some(second)) = (find_group(low), find_group(high))
             && first != second
@@ -163,7 +163,7 @@ pub(crate) fn generate_schedules(topology: &Topology) -> Vec<Schedule> {
     for kind in [TopologyKind::Cliques, TopologyKind::Cube] {
         let subgraph = kind.build_topology(rank_count).expect("the rank count is valid");
         let Ok(subgraph) = subgraph.select_members(topology.get_members()) else { continue };
-        if subgraph != *topology && subgraph.get_cables().iter().all(|&(low, high)| topology.has_cable(low, high)) {
+        if subgraph != *topology && subgraph.get_links().iter().all(|&(low, high)| topology.has_link(low, high)) {
             schedules.push(Schedule::new(format!("direct-{kind}"), &subgraph, &[subgraph.get_all_ranks()]));
         }
     }

@@ -57,7 +57,7 @@ pub(crate) struct RankPlan {
     pub(crate) thread_links: Vec<Range<usize>>,
 }
 
-struct Planner<'a> {
+struct SchedulePlanner<'a> {
     schedule: &'a Schedule,
     rank: usize,
     all_ranks: RankSet,
@@ -65,7 +65,7 @@ struct Planner<'a> {
     is_chunk_stored: Vec<bool>,
 }
 
-impl Planner<'_> {
+impl SchedulePlanner<'_> {
     /// Panics unless the operands were received in earlier rounds and count each rank of the coverage exactly once.
     /// Receivers check each segment's coverage against the plan, so a completed all-reduce has full coverage.
     fn plan_sum(&mut self, partial: PartialId) -> Sum {
@@ -94,9 +94,9 @@ impl RankPlan {
 
     /// `peers` has the rank at the end of each link, which need not be a member of `topology`.
     pub(crate) fn with_links(schedule: &Schedule, topology: &Topology, rank: usize, peers: &[usize]) -> Self {
-        let find_link = |peer_rank| peers.iter().position(|&peer| peer == peer_rank).expect("transfers use cables");
+        let find_link = |peer_rank| peers.iter().position(|&peer| peer == peer_rank).expect("transfers use links");
         let (all_ranks, is_chunk_stored) = (topology.get_all_ranks(), vec![false; schedule.chunk_count]);
-        let mut planner = Planner { schedule, rank, all_ranks, received: BTreeMap::new(), is_chunk_stored };
+        let mut planner = SchedulePlanner { schedule, rank, all_ranks, received: BTreeMap::new(), is_chunk_stored };
         let mut rounds = Vec::new();
         for (round, transfers) in schedule.rounds.iter().enumerate() {
             let mut plan = RoundPlan {

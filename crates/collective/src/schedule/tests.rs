@@ -82,12 +82,10 @@ fn every_schedule_counts_each_rank_once_on_random_graphs() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for _ in 0..600 {
         let rank_count = rng.random_range(2..=MAX_RANK_COUNT);
-        let mut cables = Topology::mesh(rank_count).unwrap().get_cables();
-        cables.shuffle(&mut rng);
-        let mut cable_counts = rng.random_range(1..=cables.len().min(3 * rank_count))..;
-        check_topology(
-            &cable_counts.find_map(|count| Topology::from_cables(rank_count, &cables[..count]).ok()).unwrap(),
-        );
+        let mut links = Topology::mesh(rank_count).unwrap().get_links();
+        links.shuffle(&mut rng);
+        let mut link_counts = rng.random_range(1..=links.len().min(3 * rank_count))..;
+        check_topology(&link_counts.find_map(|count| Topology::from_links(rank_count, &links[..count]).ok()).unwrap());
     }
 }
 

@@ -37,22 +37,22 @@ pub fn compute_sum(seed: u64, rank_count: usize, value_count: usize) -> Vec<i64>
     sums
 }
 
-/// Returns a random spanning tree of 2 to 16 ranks with a random share of the other cables.
+/// Returns a random spanning tree of 2 to 16 ranks with a random share of the other links.
 pub fn generate_graph(seed: u64) -> Topology {
     let mut rng = create_rng(seed);
     let mut ranks: Vec<usize> = (0..rng.random_range(2..=16)).collect();
     ranks.shuffle(&mut rng);
     let density = [0.0, 0.05, 0.2, 0.6][rng.random_range(0..4)];
-    let mut cables = Vec::new();
+    let mut links = Vec::new();
     for index in 1..ranks.len() {
         let parent = rng.random_range(0..index);
-        cables.extend(
+        links.extend(
             (0..index)
                 .filter(|&other| other == parent || rng.random_bool(density))
                 .map(|other| (ranks[index], ranks[other])),
         );
     }
-    Topology::from_cables(ranks.len(), &cables).unwrap()
+    Topology::from_links(ranks.len(), &links).unwrap()
 }
 
 pub fn create_communicators(topology: &Topology, links: Vec<Vec<Link>>, emulation: LinkEmulation) -> Vec<Communicator> {

@@ -31,12 +31,12 @@ impl RetentionIndex {
         pages
     }
 
-    /// The requests of `page` retain `heir` instead.
-    pub fn remove_page(&mut self, page: PageId, heir: Option<PageId>) {
+    /// The requests of `page` retain `successor` instead.
+    pub fn remove_page(&mut self, page: PageId, successor: Option<PageId>) {
         for request_tag in self.list_requests(page).collect::<Vec<_>>() {
             self.remove_entry(request_tag, page);
-            if let Some(heir) = heir {
-                self.retain_page(request_tag, heir, None);
+            if let Some(successor) = successor {
+                self.retain_page(request_tag, successor, None);
             }
         }
     }

@@ -196,7 +196,7 @@ impl Rank {
         let (Some(local_head), Some((page, missing_count @ 1..))) = (local_head, page) else { return };
         self.monitor.record_progress();
         if !is_decoding {
-            self.kv_commitment.extend_headroom(&self.kv_cache, &self.pool, *page as usize + 1, true);
+            self.kv_prefaulter.extend_headroom(&self.kv_cache, &self.pool, *page as usize + 1, true);
         }
         self.page_table.begin_write(*page);
         self.kv_cache.import_head_page(*page, local_head, bytes).expect("reads and messages have whole head pages");

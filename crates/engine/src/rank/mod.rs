@@ -1,13 +1,13 @@
 //! One rank: its slices of the model, its KV cache and its compute threads. It outlives epochs.
 
 mod benchmark;
-mod commitment;
 mod disk;
 mod drafting;
 mod epoch;
 mod excluded;
 pub(crate) mod page_table;
 mod pages;
+mod prefaulter;
 mod run_delay;
 mod sampling;
 mod standby;
@@ -29,10 +29,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::benchmark::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
-use self::commitment::KvCommitment;
 use self::disk::DiskState;
 use self::excluded::ThreadProbe;
 use self::page_table::PageTable;
+use self::prefaulter::KvPrefaulter;
 use self::run_delay::RunDelayMeter;
 use self::sampling::SamplingWorker;
 pub use self::standby::StandbyLoader;
@@ -96,7 +96,7 @@ pub struct Rank {
     shard: ModelShard,
     pool: ThreadPool,
     kv_cache: KvCache,
-    kv_commitment: KvCommitment,
+    kv_prefaulter: KvPrefaulter,
     page_table: PageTable,
     disk_state: DiskState,
     batch: BatchState,
@@ -193,7 +193,7 @@ impl Rank {
         pool.pin_driver_thread();
         Ok(Self {
             run_delay_meter: RunDelayMeter::new(&pool),
-            kv_commitment: KvCommitment::new(&kv_cache, &pool),
+            kv_prefaulter: KvPrefaulter::new(&kv_cache, &pool),
             pool,
             kv_cache,
             page_table: PageTable::new(options.rank, page_count),

@@ -12,7 +12,7 @@ use crate::simd::Simd;
 
 /// Consecutive spans of one node that one thread computes.
 #[derive(Clone)]
-pub(super) struct Segment {
+pub(super) struct SpanRange {
     pub(super) node_index: usize,
     pub(super) spans: Range<usize>,
     /// The index of its first line in `DeferredSpans::partials`.
@@ -22,7 +22,7 @@ pub(super) struct Segment {
 /// The segments that one thread could not merge at once, because their preceding spans were not complete.
 #[derive(Default)]
 pub(super) struct DeferredSpans {
-    pub(super) segments: Vec<Segment>,
+    pub(super) segments: Vec<SpanRange>,
     /// The results of `segments`, indexed `[span][query]` for each, followed by those of the current span.
     pub(super) partials: Vec<Line>,
 }
@@ -30,7 +30,7 @@ pub(super) struct DeferredSpans {
 #[derive(Default)]
 pub(super) struct GatherScratch {
     /// The segments of all threads, each with its thread index.
-    segments: Vec<(Segment, usize)>,
+    segments: Vec<(SpanRange, usize)>,
     /// Indexes into `Schedule::queries`.
     query_indexes: Vec<usize>,
     queries: Vec<Query>,
@@ -55,7 +55,7 @@ impl Call<'_> {
         // SAFETY: the caller excludes writers.
         let (threads, shared_states) =
             unsafe { (self.deferred_spans.get(0..thread_count), self.shared_states.get(0..self.shared_states.len())) };
-        let list_own_queries = |segment: &Segment| {
+        let list_own_queries = |segment: &SpanRange| {
             let Range { start, end } = schedule.nodes[segment.node_index].queries;
             (start + (thread_index + thread_count - start % thread_count) % thread_count..end).step_by(thread_count)
         };

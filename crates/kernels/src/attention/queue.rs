@@ -11,7 +11,7 @@ use crossbeam_utils::CachePadded;
 
 const INDEX_BIT_COUNT: u32 = 28;
 const INDEX_MASK: u64 = (1 << INDEX_BIT_COUNT) - 1;
-/// The cost in nanoseconds below which a theft saves less than its cache misses and its separate merge take.
+/// The minimum estimated cost, in ns, of a stolen job range. Below it, cache misses and the extra merge cost more.
 const MIN_STOLEN_COST: f64 = 4000.0;
 
 /// The low 8 bits of the index of the call that wrote a queue, and its remaining jobs.
@@ -72,7 +72,7 @@ impl JobQueues {
         Some(QueueState::decode_word(word).jobs)
     }
 
-    /// Refills the empty queue of `thread_index`, and returns false if no theft is worthwhile. `cumulative_costs[i]` is
+    /// Refills the empty queue of `thread_index`, and returns false if no range is worth stealing. `cumulative_costs[i]` is
     /// the cost of the jobs before job `i`. The caller must have called `wait_for_all_threads`.
     pub(super) fn steal_jobs(&self, thread_index: usize, cumulative_costs: &[f64]) -> bool {
         let get_cost = |jobs: &Range<usize>| cumulative_costs[jobs.end] - cumulative_costs[jobs.start];

@@ -13,7 +13,7 @@ use caldera_system::Backoff;
 
 use super::execute::Call;
 use super::format::QuantizedHead;
-use super::gather::{DeferredSpans, GatherScratch, Segment};
+use super::gather::{DeferredSpans, GatherScratch, SpanRange};
 use super::groups::SpanGroups;
 use super::head::BATCH_HEAD_COUNT;
 use super::partial::{get_partial_line_count, merge_partials};
@@ -138,7 +138,7 @@ impl<'a, S: Simd> Worker<'a, S> {
         let &SpanJob { node_index, span_index, .. } = &span_jobs[jobs.start];
         let node = &self.schedule.nodes[node_index];
         self.prepare_queries(node, jobs.clone());
-        let mut segment = Segment { node_index, spans: span_index..span_index, first_line: self.deferred_line_count };
+        let mut segment = SpanRange { node_index, spans: span_index..span_index, first_line: self.deferred_line_count };
         let is_deferred = !self.try_load_states(&segment);
         let mut groups = self.get_groups(&span_jobs[jobs.start]);
         let remaining_jobs = loop {
@@ -255,7 +255,7 @@ impl<'a, S: Simd> Worker<'a, S> {
 
     /// Loads the merged results of the spans before `segment`. Returns false if they are not complete yet.
     #[inline(always)]
-    fn try_load_states(&mut self, segment: &Segment) -> bool {
+    fn try_load_states(&mut self, segment: &SpanRange) -> bool {
         let node = &self.schedule.nodes[segment.node_index];
         let (lines, shared_lines) = self.get_state_ranges(node);
         grow_lines(&mut self.scratch.states, lines.end);
@@ -286,7 +286,7 @@ impl<'a, S: Simd> Worker<'a, S> {
 
     /// Passes the states of `segment`, which has been merged, to the next segments or to the output.
     #[inline(always)]
-    fn finish_segment(&mut self, segment: &Segment) {
+    fn finish_segment(&mut self, segment: &SpanRange) {
         let node = &self.schedule.nodes[segment.node_index];
         if node.is_leaf && segment.spans.end == node.spans.end {
             self.scratch.finished_queries.extend(&self.schedule.queries[node.queries.clone()]);

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use caldera_system::split_evenly;
 
 use super::column_plan::{ColumnJob, ColumnPlan, MAX_TASK_ROW_COUNT, Task, TaskList};
-use super::prefetch::Prefetcher;
+use super::prefetch::PanelPrefetcher;
 use super::schedule::Piece;
 use super::tile::{PanelProduct, PanelRow, get_tile_height, split_into_tiles};
 use crate::activations::Activations;
@@ -90,7 +90,7 @@ fn multiply_panel<S: Simd>(
         let blocks = split_evenly(panel.block_count as usize, section_count, section_index);
         let next_lines =
             if section_index + 1 < section_count { get_section(panel, section_index + 1) } else { next_lines };
-        let prefetcher = &mut Prefetcher::new(next_lines, pass_count * blocks.len());
+        let prefetcher = &mut PanelPrefetcher::new(next_lines, pass_count * blocks.len());
         for (first_input_block, outputs) in part_offsets.clone().zip(&mut *products) {
             for tile in split_into_tiles(rows.len(), height) {
                 let (rows, outputs, is_continued) = (&rows[tile.clone()], &mut outputs[tile], section_index > 0);

@@ -6,13 +6,13 @@ use crate::matrix::Line;
 
 /// A cursor that a kernel advances once for each block that it multiplies.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Prefetcher {
+pub(super) struct PanelPrefetcher {
     address: usize,
     end_address: usize,
     step_byte_count: usize,
 }
 
-impl Prefetcher {
+impl PanelPrefetcher {
     /// Returns a cursor that covers `lines` in `step_count` steps.
     #[inline(always)]
     pub(super) fn new(lines: &[Line], step_count: usize) -> Self {

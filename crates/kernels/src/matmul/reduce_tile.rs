@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use caldera_system::{Backoff, SharedSlice, WaitPolicy, prefetch_into_l1};
 
 use super::block::{Format, Tile};
-use super::prefetch::{Prefetcher, prefetch_line};
+use super::prefetch::{PanelPrefetcher, prefetch_line};
 use super::tile::{
     MAX_TILE_HEIGHT, PanelProduct, PanelRow, TileInputs, TileKernel, get_tile_height, run_tile, split_into_tiles,
 };
@@ -130,7 +130,7 @@ impl ReducedProduct<'_> {
         let pass_count = split_into_tiles(row_count, height).count() * part_offsets.len();
         let block_count =
             job.panels.lines.len() / job.panels.panel_line_count as usize * job.panels.block_count as usize;
-        let mut prefetcher = Prefetcher::new(next_lines, pass_count * block_count);
+        let mut prefetcher = PanelPrefetcher::new(next_lines, pass_count * block_count);
         for part_offset in part_offsets {
             for tile in split_into_tiles(row_count, height) {
                 match next_job {
@@ -167,7 +167,7 @@ fn prefetch_inputs(input: &Activations, job: &ReducedJob, rows: Range<usize>) {
 struct ReducedTile<'a, 'p> {
     product: &'a mut ReducedProduct<'p>,
     job: ReducedJob<'a>,
-    prefetcher: &'a mut Prefetcher,
+    prefetcher: &'a mut PanelPrefetcher,
 }
 
 /// Splits `blocks` into parts of `length` blocks. The last part may be shorter.
@@ -305,7 +305,7 @@ impl ReducedTile<'_, '_> {
             self.job;
         let ReducedProduct { input: activations, output, first_panel, .. } = *self.product;
         let panel = panels.select(panel_offset..panel_offset + 1);
-        let (outputs, prefetcher) = (&mut [PanelRow::default(); MAX_TILE_HEIGHT], &mut Prefetcher::default());
+        let (outputs, prefetcher) = (&mut [PanelRow::default(); MAX_TILE_HEIGHT], &mut PanelPrefetcher::default());
         for blocks in split_blocks(blocks, slice_block_count) {
             PanelProduct {
                 panel,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::block::{Block, Float, Format, Quantized, Tile};
-use super::prefetch::Prefetcher;
+use super::prefetch::PanelPrefetcher;
 use crate::activations::Activations;
 use crate::matrix::{Line, PANEL_WIDTH, Panels};
 use crate::simd::{LANE_COUNT, Simd};
@@ -128,7 +128,7 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
         panel: &[Line],
         blocks: impl IntoIterator<Item = usize>,
         mut sums: Tile<S::F32, R>,
-        prefetcher: &mut Prefetcher,
+        prefetcher: &mut PanelPrefetcher,
     ) -> Tile<S::F32, R> {
         let (block_line_count, header_line_count) = (F::TYPE.get_block_line_count(), F::TYPE.get_header_line_count());
         for block_index in blocks {
@@ -167,7 +167,7 @@ pub(super) struct PanelProduct<'a> {
     pub(super) rows: &'a [u32],
     /// The block of `activations` that block 0 of the panel reads.
     pub(super) first_input_block: usize,
-    pub(super) prefetcher: &'a mut Prefetcher,
+    pub(super) prefetcher: &'a mut PanelPrefetcher,
     /// Whether `outputs` has the product of the preceding blocks, which this one continues.
     pub(super) is_continued: bool,
     /// One for each row.

@@ -72,7 +72,7 @@ pub fn run_group(arguments: &GroupArguments) -> Result<()> {
         plans.push(plan);
     }
     directory.close()?;
-    let topology = Topology::from_cables(arguments.ranks, &prepared.cluster.config.list_cable_ranks())?;
+    let topology = Topology::from_links(arguments.ranks, &prepared.cluster.config.list_cable_ranks())?;
     let emulation = LinkEmulation { latency_us: arguments.link_latency_us.unwrap_or(0.0), gbps: arguments.link_gbps };
     let mut communicators = connect_local_group(&topology, emulation, plans[0].rank_options.pool.wait_policy);
     let link_monitors: Vec<_> = communicators.iter().map(Communicator::get_monitor).collect();

@@ -7,7 +7,7 @@ const MAX_HEADROOM_PAGE_COUNT: usize = 512;
 const MAX_HEADROOM_BYTE_COUNT: usize = 256 << 20;
 
 /// The scheduler allocates the lowest free page, so the cache is committed from its start.
-pub struct KvCommitment {
+pub struct KvPrefaulter {
     headroom_page_count: usize,
     committed_page_count: usize,
     /// While an extension is in progress, the arenas before `next_arena` are committed up to `target_page_count`.
@@ -16,19 +16,19 @@ pub struct KvCommitment {
     was_decoding: bool,
 }
 
-impl KvCommitment {
+impl KvPrefaulter {
     pub fn new(cache: &KvCache, pool: &ThreadPool) -> Self {
         let page_count = MAX_HEADROOM_BYTE_COUNT / cache.get_shape().get_page_byte_count().max(1);
         let headroom_page_count = page_count.clamp(1, MAX_HEADROOM_PAGE_COUNT);
-        let mut commitment = Self {
+        let mut prefaulter = Self {
             headroom_page_count,
             committed_page_count: 0,
             target_page_count: 0,
             next_arena: 0,
             was_decoding: false,
         };
-        commitment.extend_headroom(cache, pool, 0, false);
-        commitment
+        prefaulter.extend_headroom(cache, pool, 0, false);
+        prefaulter
     }
 
     /// Returns whether streams wait for this step. They wait for a prefill chunk if it follows a step that decoded.
