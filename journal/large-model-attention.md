@@ -33,7 +33,7 @@ Only the chosen options were built. The others were rejected by calculation.
 
 ## Speed
 
-[performance.md](../docs/performance.md#layers-of-large-models) has the step times and their method. Attention alone, in milliseconds on
+[measurements-0.5.0.md](measurements-0.5.0.md#layers-of-large-models) has the step times and their method. Attention alone, in milliseconds on
 one core as one of 8 ranks, in three runs:
 
 | Layers | `patents-16` | The same, 4 rows each | One context of 64,000 | Roofline of `patents-16` |

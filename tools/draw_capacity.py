@@ -3,7 +3,7 @@
 
 Usage: draw_capacity.py OUTPUT.png --variant 'LABEL=PLAN OPTIONS' ... -- SHARED PLAN OPTIONS
 
-Each variant is one line. docs/operations.md has the command that draws its chart.
+Each variant is one line. docs/performance.md has the command that draws its chart.
 """
 
 import argparse
