@@ -1,9 +1,8 @@
 //! `GET /v1/requests` and `DELETE /v1/requests`, which select the caller's own requests by label.
 
-use axum::Extension;
 use axum::Json;
-use axum::extract::{Query, State};
-use axum::http::HeaderMap;
+use axum::extract::{FromRequestParts, Query, State};
+use axum::http::request::Parts;
 use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing, apply_action};
 use serde_json::{Value, json};
 
@@ -14,33 +13,39 @@ use crate::routes::SharedState;
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
 
-type Parameters = Vec<(String, String)>;
-
-/// Moves each `metadata[NAME]=VALUE` from `parameters` into a filter for the caller's requests.
-fn take_filter(caller: &Caller, headers: &HeaderMap, parameters: &mut Parameters) -> Result<RequestFilter, ApiError> {
-    let mut filter = RequestFilter { owner: Some(caller.get_owner(headers)?), ..RequestFilter::default() };
-    for (name, value) in std::mem::take(parameters) {
-        match name.strip_prefix("metadata[").and_then(|rest| rest.strip_suffix(']')) {
-            Some(label_name) if filter.labels.contains_key(label_name) => {
-                return Err(ApiError::invalid_parameter("metadata", "given at most once for each name"));
-            }
-            Some(label_name) => drop(filter.labels.insert(label_name.to_owned(), value)),
-            None => parameters.push((name, value)),
-        }
-    }
-    Ok(filter)
+/// The query of a call.
+pub struct Selection {
+    /// Selects the caller's requests that have each `metadata[NAME]=VALUE`.
+    filter: RequestFilter,
+    other_parameters: Vec<(String, String)>,
 }
 
-pub async fn list_requests(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    headers: HeaderMap,
-    Query(mut parameters): Query<Parameters>,
-) -> Result<Json<Value>, ApiError> {
-    let filter = take_filter(&caller, &headers, &mut parameters)?;
+impl<S: Send + Sync> FromRequestParts<S> for Selection {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let Query::<Vec<(String, String)>>(parameters) =
+            Query::try_from_uri(&parts.uri).map_err(|_| ApiError::invalid_parameter("query", "URL-encoded"))?;
+        let owner = Caller::from_parts(parts)?.get_owner(&parts.headers)?;
+        let (mut filter, mut other_parameters) =
+            (RequestFilter { owner: Some(owner), ..RequestFilter::default() }, Vec::new());
+        for (name, value) in parameters {
+            match name.strip_prefix("metadata[").and_then(|rest| rest.strip_suffix(']')) {
+                Some(label_name) if filter.labels.contains_key(label_name) => {
+                    return Err(ApiError::invalid_parameter("metadata", "given at most once for each name"));
+                }
+                Some(label_name) => drop(filter.labels.insert(label_name.to_owned(), value)),
+                None => other_parameters.push((name, value)),
+            }
+        }
+        Ok(Self { filter, other_parameters })
+    }
+}
+
+pub async fn list_requests(State(state): SharedState, selection: Selection) -> Result<Json<Value>, ApiError> {
     let create_cursor_error = || ApiError::invalid_parameter("after", "the ID of a request in this list");
     let (mut page_size, mut after) = (DEFAULT_PAGE_SIZE, None);
-    for (name, value) in parameters {
+    for (name, value) in selection.other_parameters {
         match name.as_str() {
             "limit" => {
                 page_size =
@@ -52,7 +57,7 @@ pub async fn list_requests(
             _ => return Err(ApiError::invalid_parameter("query", "made of `metadata[NAME]`, `limit` and `after`")),
         }
     }
-    let listings = state.get_services()?.backend.list_requests(filter).await?;
+    let listings = state.get_services()?.backend.list_requests(selection.filter).await?;
     let first_index = match after {
         Some(id) => 1 + listings.iter().position(|listing| listing.id == id).ok_or_else(create_cursor_error)?,
         None => 0,
@@ -78,15 +83,10 @@ fn render_listing(listing: &RequestListing) -> Value {
     })
 }
 
-pub async fn delete_requests(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    headers: HeaderMap,
-    Query(mut parameters): Query<Parameters>,
-) -> Result<Json<Value>, ApiError> {
-    let filter = take_filter(&caller, &headers, &mut parameters)?;
+pub async fn delete_requests(State(state): SharedState, selection: Selection) -> Result<Json<Value>, ApiError> {
+    let Selection { filter, other_parameters } = selection;
     // Otherwise a misspelled or omitted label would erase all of the caller's requests.
-    if filter.labels.is_empty() || !parameters.is_empty() {
+    if filter.labels.is_empty() || !other_parameters.is_empty() {
         return Err(ApiError::invalid_parameter("query", "made of one or more `metadata[NAME]=VALUE`"));
     }
     let listings = apply_action(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;

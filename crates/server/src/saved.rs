@@ -41,8 +41,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Target {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
-        let caller =
-            parts.extensions.get::<Caller>().cloned().ok_or_else(|| ApiError::internal("the caller is unknown"))?;
+        let caller = Caller::from_parts(parts)?.clone();
         let owner = caller.get_owner(&parts.headers)?;
         let id: Result<Path<String>, PathRejection> = Path::from_request_parts(parts, state).await;
         let is_response = parts.uri.path().starts_with("/v1/responses/");

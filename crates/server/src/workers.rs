@@ -4,19 +4,17 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, mpsc};
 use std::{io, thread};
 
+use caldera_system::lower_thread_priority;
 use tokio::sync::oneshot;
 
 use crate::error::ApiError;
-
-/// Compute threads yield while they wait, so even the lowest priority does not starve a worker.
-#[cfg(target_os = "linux")]
-const LOW_PRIORITY_NICENESS: i32 = 19;
 
 type Job = Box<dyn FnOnce() + Send>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
     Normal,
+    /// Compute threads yield while they wait, so even the lowest priority does not starve a worker.
     Low,
 }
 
@@ -60,14 +58,6 @@ impl WorkerPool {
     }
 }
 
-/// Only Linux has a niceness per thread.
-fn lower_thread_priority() {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(LOW_PRIORITY_NICENESS) {
-        tracing::warn!(%error, "cannot lower the priority of a tokenizer thread");
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -85,7 +75,7 @@ mod tests {
         let get_niceness = || rustix::process::getpriority_process(None).unwrap();
         let niceness = get_niceness();
         let pool = WorkerPool::new("test", 1, Priority::Low).unwrap();
-        assert_eq!(pool.run(move || Ok(get_niceness())).await.unwrap(), (niceness + LOW_PRIORITY_NICENESS).min(19));
+        assert_eq!(pool.run(move || Ok(get_niceness())).await.unwrap(), 19);
         assert_eq!(get_niceness(), niceness);
     }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -123,6 +124,11 @@ impl AccessPolicy {
 }
 
 impl Caller {
+    /// Returns the caller that `guard_request` has authenticated.
+    pub fn from_parts(parts: &Parts) -> Result<&Self, ApiError> {
+        parts.extensions.get().ok_or_else(|| ApiError::internal("the caller is unknown"))
+    }
+
     /// Returns an empty name if no key is required.
     pub fn get_key_name(&self) -> String {
         self.0.as_ref().map(|key| key.record.name.clone()).unwrap_or_default()
