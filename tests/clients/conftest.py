@@ -1,7 +1,17 @@
+import shutil
 from collections.abc import Iterator
 
 import pytest
-from local_group import LONG_REPLY_MESSAGES, LONG_REPLY_TOKEN_COUNT, TOOL_MODEL, Group, start_group, wait_until
+from local_group import (
+    LONG_REPLY_MESSAGES,
+    LONG_REPLY_TOKEN_COUNT,
+    TIMEOUT_MS,
+    TOOL_MODEL,
+    Group,
+    start_group,
+    wait_until,
+)
+from playwright.sync_api import Page, expect, sync_playwright
 
 
 @pytest.fixture(scope="session")
@@ -43,3 +53,23 @@ def expected_text(tmp_path_factory: pytest.TempPathFactory) -> str:
     assert "bicycle" in choice.message.content.lower()
     print(choice.message.content)
     return choice.message.content
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    """Fails the test after a script error, a policy violation or a request to another host."""
+    problems: list[str] = []
+    expect.set_options(timeout=TIMEOUT_MS)
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = browser.new_page(
+            viewport={"width": 1200, "height": 800},
+            ignore_https_errors=True,
+            permissions=["clipboard-read", "clipboard-write"],
+        )
+        page.on("pageerror", lambda error: problems.append(error.message))
+        page.on("console", lambda log: problems.append(log.text) if "Content Security Policy" in log.text else None)
+        page.on("request", lambda request: None if "//127.0.0." in request.url else problems.append(request.url))
+        yield page
+        browser.close()
+    assert problems == []

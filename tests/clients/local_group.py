@@ -29,6 +29,8 @@ TOOL_MODEL = os.environ.get("CALDERA_TEST_TOOL_MODEL", "hf:ibm-granite/granite-3
 FIRST_PORT = int(os.environ.get("CALDERA_TEST_PORT", "17100"))
 # Covers the download of the model.
 START_TIMEOUT_S = 600
+# Of the browser.
+TIMEOUT_MS = 120_000
 
 # Its reply is longer than LONG_REPLY_TOKEN_COUNT, so a crash after the first tokens is inside the stream.
 LONG_REPLY_PROMPT = "Explain in detail, step by step, how a bicycle works."
@@ -116,12 +118,18 @@ class Group:
 
 @contextlib.contextmanager
 def start_group(
-    rank_count: int, data_directory: Path, model: str = MODEL, arguments: Sequence[str] = ()
+    rank_count: int,
+    data_directory: Path,
+    model: str = MODEL,
+    arguments: Sequence[str] = (),
+    launcher: Sequence[str] = (),
 ) -> Iterator[Group]:
+    """`launcher` is a command that executes its arguments."""
     group = Group(find_free_ports(rank_count), rank_count, data_directory)
     options = {"model": model, "ranks": rank_count, "port": group.first_port, "data-dir": data_directory}
     options |= {"threads": 2 if rank_count == 1 else 1, "wait": "park", "kv-memory": "512MiB"}
-    with run_process([BINARY, "up", *arguments, *(f"--{name}={value}" for name, value in options.items())]) as process:
+    command = [*launcher, BINARY, "up", *arguments, *(f"--{name}={value}" for name, value in options.items())]
+    with run_process(command) as process:
         wait_until(lambda: process.poll() is not None or group.is_serving(), "the group serves", START_TIMEOUT_S)
         assert process.poll() is None, "caldera up exited"
         yield group

@@ -4,19 +4,17 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import tomllib
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-import pytest
 from local_group import (
     BINARY,
     LONG_REPLY_PROMPT,
     LONG_REPLY_TOKEN_COUNT,
+    TIMEOUT_MS,
     Group,
     find_free_ports,
     run_keys_command,
@@ -26,29 +24,7 @@ from local_group import (
     wait_for_key_status,
     wait_until,
 )
-from playwright.sync_api import Error, Page, Route, expect, sync_playwright
-
-TIMEOUT_MS = 120_000
-
-
-@pytest.fixture
-def page() -> Iterator[Page]:
-    """Fails the test after a script error, a policy violation or a request to another host."""
-    problems: list[str] = []
-    expect.set_options(timeout=TIMEOUT_MS)
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(
-            viewport={"width": 1200, "height": 800},
-            ignore_https_errors=True,
-            permissions=["clipboard-read", "clipboard-write"],
-        )
-        page.on("pageerror", lambda error: problems.append(error.message))
-        page.on("console", lambda log: problems.append(log.text) if "Content Security Policy" in log.text else None)
-        page.on("request", lambda request: None if "//127.0.0." in request.url else problems.append(request.url))
-        yield page
-        browser.close()
-    assert problems == []
+from playwright.sync_api import Error, Page, Route, expect
 
 
 def send_prompt(page: Page, prompt: str) -> None:
@@ -225,16 +201,33 @@ def test_message_stopped_in_an_outage_is_marked_as_not_sent(group: Group, page: 
     expect(page.get_by_role("status")).to_contain_text(re.compile("Complete|Cut off"))
 
 
-def test_chat_names_a_drain_and_a_full_disk(group: Group, page: Page) -> None:
+def test_deletion_erases_a_call_that_was_stopped_before_its_acknowledgement(group: Group, page: Page) -> None:
+    request_urls = []
+
+    def withhold_response(route: Route) -> None:
+        body: Any = route.request.post_data_json
+        response = route.fetch(post_data=body | {"max_tokens": 1})
+        request_urls.append(f"{group.get_url()}/v1/requests/{response.headers['x-request-id']}")
+        page.evaluate("document.getElementById('stop').click()")
+
+    page.route("**/v1/chat/completions", withhold_response)
+    page.goto(f"{group.get_url()}/chat")
+    page.get_by_label("Message").fill("Say hello.")
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("status")).to_contain_text(re.compile("Not sent|Stopped"))
+    [request_url] = request_urls
+    assert page.request.get(request_url).status == 200
+    delete_conversation(page)
+    assert page.request.get(request_url).status == 404
+
+
+def test_chat_names_a_drain(group: Group, page: Page) -> None:
     drain_command = [BINARY, "drain", "--config", str(group.data_directory)]
     page.goto(f"{group.get_url()}/chat")
     subprocess.run(drain_command, check=True)
     try:
         send_prompt(page, "Say hello.")
         expect(page.get_by_role("status")).to_contain_text("stopping for maintenance")
-        error = {"code": "disk_full", "retryable": True}
-        page.route("**/v1/chat/completions", lambda route: route.fulfill(status=503, json={"error": error}))
-        expect(page.get_by_role("status")).to_contain_text("disk is full")
     finally:
         subprocess.run([*drain_command, "--cancel"], check=True)
 

@@ -16,6 +16,8 @@ pub enum GroupState {
     Reduced,
     /// Running requests continue, and new requests get a retryable refusal.
     Draining,
+    /// As `Draining`, because the disk of a member is nearly full.
+    DiskFull,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +54,7 @@ impl GroupState {
             Self::Serving => "serving",
             Self::Reduced => "reduced",
             Self::Draining => "draining",
+            Self::DiskFull => "disk_full",
         }
     }
 }
@@ -74,7 +77,7 @@ impl NodeState {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub state: GroupState,
-    /// One sentence that names what prevents a group, or `None` while there is one.
+    /// One sentence that names what prevents a group, or the members whose disks are full. Otherwise `None`.
     pub problem: Option<String>,
     /// One sentence that says why the group is reduced, or else which member stalls or which cables are slow.
     pub warning: Option<String>,

@@ -98,7 +98,7 @@ impl HttpMetrics {
 
 pub fn encode_metrics(state: &ServerState) -> String {
     let (status, mut registry) = (state.group.get_status(), SnapshotRegistry(state.metrics.create_registry()));
-    registry.add_group(&status, state.group.find_full_node().is_some());
+    registry.add_group(&status);
     registry.add_nodes(&status);
     registry.add_links(&status.links);
     if let (Ok(services), Ok(model_name)) = (state.get_services(), state.get_model_name()) {
@@ -149,12 +149,11 @@ impl SnapshotRegistry {
         self.0.register(name, help, family);
     }
 
-    fn add_group(&mut self, status: &ClusterStatus, is_disk_full: bool) {
+    fn add_group(&mut self, status: &ClusterStatus) {
         let is_serving = matches!(status.state, GroupState::Serving | GroupState::Reduced);
-        let state = if is_disk_full && is_serving { "disk_full" } else { status.state.get_name() };
-        self.add_gauge("group_serving", "1 while this node accepts new requests", (is_serving && !is_disk_full).into());
+        self.add_gauge("group_serving", "1 while this node accepts new requests", is_serving.into());
         let samples = ["serving", "reduced", "forming", "draining", "disk_full"]
-            .map(|name| (vec![("state", name.to_owned())], Some((name == state).into())));
+            .map(|name| (vec![("state", name.to_owned())], Some((name == status.state.get_name()).into())));
         self.add_gauges("group_state", "1 for the state of the group, as this node sees it", samples.into_iter());
         self.add_counter("ended_epochs", "Epochs that ended in the life of this process", status.ended_epoch_count);
     }

@@ -122,13 +122,10 @@ function showProblem(problem, severity = "bad") {
   Object.assign(getElement("outage"), { hidden: !problem, textContent: problem ?? "", className: `card wide ${severity}` });
 }
 
-/** A full disk refuses every new request, although the group has all its nodes. */
+/** A node with a full disk stays a member, so its own state is `serving`. */
 function markFullDisks(status) {
-  const fullNodes = status.nodes.filter((node) => node.is_disk_nearly_full && node.rank !== status.excluded_rank);
-  for (const node of fullNodes) node.state = "disk full";
-  if (fullNodes.length === 0 || status.state === "forming") return;
-  status.state = "disk full";
-  status.problem = `New requests are refused, because the disk is nearly full on ${fullNodes.map((node) => node.name).join(", ")}.`;
+  status.state = status.state.replace("_", " ");
+  for (const node of status.nodes) if (node.is_disk_nearly_full && node.state === "serving") node.state = "disk full";
 }
 
 function renderStatus(status) {

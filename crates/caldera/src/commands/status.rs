@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use caldera_cluster::network::operator::OperatorClient;
 use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, LinkState, LinkStatus, NodeStatus};
 use caldera_engine::StandbyStatistics;
@@ -63,17 +63,8 @@ pub async fn run(arguments: StatusArguments) -> Result<()> {
         print_cables(&status.links, arguments.cables);
     }
     ensure!(status.state != GroupState::Forming, "the node is in no serving group");
-    match find_full_member(&status.nodes, status.excluded_rank) {
-        Some(name) => bail!("the disk of {name} is nearly full, so the group refuses new requests"),
-        None => Ok(()),
-    }
-}
-
-fn find_full_member(nodes: &[NodeStatus], excluded_rank: Option<usize>) -> Option<&str> {
-    nodes
-        .iter()
-        .find(|node| node.is_disk_nearly_full && Some(node.rank) != excluded_rank)
-        .map(|node| node.name.as_str())
+    ensure!(status.state != GroupState::DiskFull, "the group refuses new requests, because a disk is nearly full");
+    Ok(())
 }
 
 fn format_number(value: Option<f64>, precision: usize) -> String {

@@ -273,15 +273,6 @@ impl Membership {
         self.lock_state().reports[self.rank].as_ref().is_some_and(|report| report.is_draining)
     }
 
-    /// Returns the name of the first member that reports a nearly full disk.
-    pub fn find_full_node(&self) -> Option<String> {
-        let state = self.lock_state();
-        let is_full = |&node: &NodeId| state.reports[node].as_ref().is_some_and(|report| report.is_disk_nearly_full);
-        let excluded_node = state.formation.get_excluded_node();
-        let rank = (0..state.reports.len()).filter(|&node| Some(node) != excluded_node).find(is_full)?;
-        Some(self.config.nodes[rank].name.clone())
-    }
-
     pub fn set_disk_nearly_full(&self, is_nearly_full: bool) {
         self.get_own_report(&mut self.lock_state()).is_disk_nearly_full = is_nearly_full;
     }

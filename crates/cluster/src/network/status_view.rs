@@ -18,9 +18,11 @@ impl Membership {
         let own = state.formation.get_own_announcement();
         let nodes = self.list_node_statuses(&state);
         let (leader_rank, excluded_rank) = (state.formation.get_members().first(), state.formation.get_excluded_node());
+        let full_names: Vec<_> = self.list_full_members(&state).collect();
         let group_state = match state.formation.is_serving(now_ns) {
             false => GroupState::Forming,
             true if nodes[self.rank].is_draining => GroupState::Draining,
+            true if !full_names.is_empty() => GroupState::DiskFull,
             true if excluded_rank.is_some() => GroupState::Reduced,
             true => GroupState::Serving,
         };
@@ -32,7 +34,14 @@ impl Membership {
             |&rank: &usize| matches!(state.formation.check_group_without(rank), Ok(()) | Err(Obstacle::NotPermitted));
         ClusterStatus {
             state: group_state,
-            problem: (group_state == GroupState::Forming).then(|| self.describe_problem(&state)),
+            problem: match group_state {
+                GroupState::Forming => Some(self.describe_problem(&state)),
+                GroupState::DiskFull => Some(format!(
+                    "new requests are refused, because the disk is nearly full on {}",
+                    full_names.join(", ")
+                )),
+                _ => None,
+            },
             warning: excluded_rank
                 .map(|rank| self.describe_exclusion(&state, rank))
                 .or_else(|| {
@@ -64,6 +73,17 @@ impl Membership {
             scheduler,
             nodes,
         }
+    }
+
+    /// Returns the name of the first member that reports a nearly full disk.
+    pub fn find_full_node(&self) -> Option<String> {
+        self.list_full_members(&self.lock_state()).next().map(str::to_owned)
+    }
+
+    fn list_full_members<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a str> {
+        let is_full = |&rank: &usize| state.reports[rank].as_ref().is_some_and(|report| report.is_disk_nearly_full);
+        let members = (0..state.reports.len()).filter(|&rank| Some(rank) != state.formation.get_excluded_node());
+        members.filter(is_full).map(|rank| self.config.nodes[rank].name.as_str())
     }
 
     pub(super) fn list_node_statuses(&self, state: &State) -> Vec<NodeStatus> {

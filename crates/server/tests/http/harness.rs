@@ -67,6 +67,9 @@ pub struct Group {
 impl GroupView for Group {
     fn get_status(&self) -> ClusterStatus {
         match self.is_serving() {
+            true if self.find_full_node().is_some() => {
+                ClusterStatus { state: GroupState::DiskFull, ..ClusterStatus::default() }
+            }
             true => ClusterStatus { state: GroupState::Serving, ..ClusterStatus::default() },
             false => ClusterStatus { problem: Some("node-3 is missing".into()), ..ClusterStatus::default() },
         }
