@@ -12,6 +12,8 @@ pub struct Epoch {
     pub rank: usize,
     /// Of the members, by rank.
     pub node_names: Vec<String>,
+    /// Every node of the cluster file is a member.
+    pub is_full: bool,
     /// Queues (destination rank, message) without blocking. Delivery is in order until the epoch ends.
     pub send: Box<dyn Fn(usize, Vec<u8>) + Send + Sync>,
     /// (source rank, message). It must also hold the messages that arrived before `run_epoch` was called.

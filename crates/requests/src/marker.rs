@@ -3,6 +3,9 @@
 //! Such a request was never acknowledged, so no other node knows its ID. A deletion therefore saves the hashes of its
 //! conditions and its epoch, and each epoch saves the epochs that precede it. Epoch counters cannot serve for that
 //! order: they start again after a loss of all disks, and an old deletion would then erase newer requests.
+//!
+//! A hash confirms a guessed label, so it is kept only while a node is absent. A full group has merged every node's
+//! requests, and saves `Marker::Unconfirmed` instead, for a disk that was taken out and may return.
 
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +26,7 @@ pub(crate) type Condition = u64;
 /// The condition that every request meets.
 pub(crate) const ANY_REQUEST: Condition = 0;
 
-/// A marker is replicated like a tombstone. Only `Usage` ever changes.
+/// A marker is replicated like a tombstone. Only `Usage` ever changes, and only `Deletion` is ever erased.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Marker {
     /// `parent_ids` are the epochs in the merged stores that no other epoch there follows.
@@ -33,11 +36,21 @@ pub(crate) enum Marker {
     Deletion { epoch_id: EpochId, conditions: Vec<Condition>, binding_limit: u64 },
     /// The sum over the deleted requests of an account. See `crate::usage`.
     Usage(Usage),
+    /// Selects the requests of the epochs before `epoch_id` that this full epoch did not have. Its first write gave all
+    /// that it had a version of at least `epoch_counter`.
+    Unconfirmed { epoch_id: EpochId, epoch_counter: u64 },
 }
 
 impl Marker {
+    /// Equal markers get one ID.
     pub fn into_update(self) -> Update {
-        let id = *blake3::hash(&encode_value(&self)).as_bytes().first_chunk().expect("32 bytes hold 16");
+        let id_source = self.clone();
+        self.into_update_with_id(&id_source)
+    }
+
+    /// A tombstone keeps the ID, so the `id_source` of a `Deletion` must not depend on its conditions.
+    pub fn into_update_with_id(self, id_source: &impl Serialize) -> Update {
+        let id = *blake3::hash(&encode_value(id_source)).as_bytes().first_chunk().expect("32 bytes hold 16");
         Update::from_state(RequestId(id), State::new(Version::default(), Phase::Marker(self)))
     }
 }

@@ -9,8 +9,7 @@ use caldera_engine::{GenerationEvent, SchedulerHandle};
 use crate::api::RequestId;
 use crate::clients::Clients;
 use crate::epoch::{EpochEnd, StoreState};
-use crate::leader::Leader;
-use crate::marker::EpochId;
+use crate::leader::{EpochIdentity, Leader};
 use crate::message::{LEADER_RANK, Message, ProtocolError};
 use crate::options::Settings;
 use crate::record::Update;
@@ -76,8 +75,7 @@ impl Node {
     /// `scheduler` is `Some` on the leader.
     pub fn start_epoch(
         &mut self,
-        counter: u64,
-        epoch_id: EpochId,
+        epoch: EpochIdentity,
         rank: usize,
         node_names: Vec<String>,
         scheduler: Option<SchedulerHandle>,
@@ -86,8 +84,7 @@ impl Node {
         self.epoch_index += 1;
         (self.rank, self.failure) = (Some(rank), None);
         let settings = Arc::clone(&self.settings);
-        self.leader =
-            scheduler.map(|scheduler| Leader::start(settings, counter, epoch_id, node_names, scheduler, self.now));
+        self.leader = scheduler.map(|scheduler| Leader::start(settings, epoch, node_names, scheduler, self.now));
         if self.announced_loss_count.take().is_some_and(|loss_count| loss_count != self.loss_count) {
             self.fail_epoch(EpochEnd::Store("it was found damaged while the epoch formed".into()));
         }

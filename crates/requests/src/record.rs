@@ -133,7 +133,7 @@ impl State {
         }
         let get_key = |state: &Self| {
             let tie_breaker = encode_value(&(&state.phase, state.cached_token_count, state.release_limit));
-            (state.is_deleted(), state.version, tie_breaker)
+            (state.phase == Phase::Deleted, state.is_deleted(), state.version, tie_breaker)
         };
         let mut joined = if get_key(other) > get_key(self) { other.clone() } else { self.clone() };
         if !joined.is_deleted() {

@@ -20,7 +20,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::api::*;
 use crate::epoch::{Epoch, EpochEnd, LeaderScheduler, StoreProgress, StoreState};
-use crate::leader::Leader;
+use crate::leader::{EpochIdentity, Leader};
 use crate::listing::{RequestFilter, RequestListing};
 use crate::marker::list_filter_conditions;
 use crate::message::{CallId, Message, Operation};
@@ -261,13 +261,14 @@ impl RequestService {
     /// Merges the stores, then serves. The epoch must end when this returns. `scheduler` is `Some` on rank 0.
     /// Dropping the future also stops serving. Calls must not overlap.
     pub async fn run_epoch(&self, epoch: Epoch, scheduler: Option<LeaderScheduler>) -> EpochEnd {
-        let Epoch { counter, rank, node_names, send, mut receiver, lease, ended } = epoch;
+        let Epoch { counter, rank, node_names, is_full, send, mut receiver, lease, ended } = epoch;
         let (handle, mut events) = scheduler.map(|scheduler| (scheduler.handle, scheduler.events)).unzip();
         let (shared, rank_count) = (&*self.shared, node_names.len());
         shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
         let _guard = EpochGuard(shared);
         shared.lock_node().connections = Some(Connections { counter, send, lease });
-        shared.update_node(|node| node.start_epoch(counter, rand::random(), rank, node_names, handle));
+        let identity = EpochIdentity { counter, id: rand::random(), is_full };
+        shared.update_node(|node| node.start_epoch(identity, rank, node_names, handle));
         loop {
             let deadline = {
                 let node = &shared.lock_node().node;
@@ -308,6 +309,11 @@ impl RequestService {
         // The store thread outlives `self`.
         let _ = self.shared.store_jobs.send(Some(StoreJob { command, address }));
         receiver.await.map_err(|error| error.to_string()).flatten().map_err(StoreError::Io)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn inject_coordinator_panic(&self) {
+        self.shared.update_node(|_| panic!("injected in the coordinator"))
     }
 
     async fn call_leader(

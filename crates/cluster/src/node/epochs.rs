@@ -154,6 +154,7 @@ impl EpochRunner {
             counter,
             rank: members.find_position(self.plan.rank_options.rank).expect("a node is a member of its epoch"),
             node_names: nodes.iter().map(|&node| self.config.nodes[node].name.clone()).collect(),
+            is_full: nodes.len() == self.config.nodes.len(),
             send: Box::new(move |peer_rank, message| send_membership.send_message(id, nodes[peer_rank], message)),
             receiver,
             lease: Box::new(move || lease_membership.has_lease(id)),

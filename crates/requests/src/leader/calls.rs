@@ -88,9 +88,9 @@ impl Leader {
             return self.send_reply(&call, Err(RequestError::DiskFull { node_name: self.node_names[rank].clone() }));
         }
         let id = call.call.request_id;
-        let order = Version { epoch_counter: self.counter, sequence: self.allocate_sequence() };
+        let order = Version { epoch_counter: self.epoch.counter, sequence: self.allocate_sequence() };
         let state = State::new(order, Phase::Running(Suspicion::default()));
-        let body = Body { request, fingerprint: self.settings.fingerprint, order, epoch_id: self.epoch_id };
+        let body = Body { request, fingerprint: self.settings.fingerprint, order, epoch_id: self.epoch.id };
         let mut record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
         let mut entry = Entry::from_record(record.clone()).expect("the record has a body");
         entry.is_submission_confirmed = false;
@@ -172,7 +172,7 @@ impl Leader {
     /// An absent node may hold a later state that was never confirmed. It loses to one of this epoch, so no client sees
     /// a state of an earlier epoch.
     fn start_preceding_write(&mut self, id: RequestId, operation: &Operation) -> bool {
-        let counter = self.counter;
+        let counter = self.epoch.counter;
         let entry = self.get_entry(id);
         if entry.state.phase == EXPIRED && entry.state.version.epoch_counter >= counter {
             self.erase_request(id, Vec::new());

@@ -1,11 +1,11 @@
 //! Deletion and expiry, which must also hold when an absent node returns with writes that were never confirmed.
 
 use super::entry::Entry;
-use super::{Leader, Pending, RankCall};
+use super::{BACKGROUND_TICKET, BACKUP_INTERVAL, Leader, Pending, RankCall};
 use crate::api::{RequestError, RequestId};
-use crate::marker::{Marker, get_key_condition};
+use crate::marker::{Condition, Marker, get_key_condition};
 use crate::message::Operation;
-use crate::record::{Phase, Update};
+use crate::record::{Phase, State, Update};
 use crate::store::StoreCommand;
 
 /// The first of the two writes of an expiry. Any call that finds it writes the tombstone.
@@ -22,19 +22,41 @@ impl Leader {
     /// An unacknowledged submission with the same idempotency key has the same text, so it is erased too.
     pub(super) fn delete_request(&mut self, id: RequestId) {
         let Entry { body, state, .. } = &self.entries[&id];
-        let marker = body.request.idempotency.as_ref().map(|key| Marker::Deletion {
-            epoch_id: self.epoch_id,
-            conditions: vec![get_key_condition(&key.key_hash)],
-            binding_limit: body.get_binding_counter(state),
-        });
-        self.erase_request(id, marker.into_iter().map(Marker::into_update).collect());
+        let condition = body.request.idempotency.as_ref().map(|key| get_key_condition(&key.key_hash));
+        let binding_limit = body.get_binding_counter(state);
+        let marker = condition.map(|condition| self.create_deletion_marker(vec![condition], binding_limit));
+        self.erase_request(id, Vec::from_iter(marker));
+    }
+
+    fn create_deletion_marker(&mut self, conditions: Vec<Condition>, binding_limit: u64) -> Update {
+        if self.epoch.is_full {
+            return self.create_unconfirmed_marker();
+        }
+        let id_source = ("deletion", self.epoch.id, self.allocate_sequence());
+        Marker::Deletion { epoch_id: self.epoch.id, conditions, binding_limit }.into_update_with_id(&id_source)
+    }
+
+    fn create_unconfirmed_marker(&self) -> Update {
+        Marker::Unconfirmed { epoch_id: self.epoch.id, epoch_counter: self.epoch.counter }.into_update()
+    }
+
+    /// Erases the hashes of the markers `ids`, which this full epoch has applied to the requests of every node.
+    pub(super) fn replace_deletion_markers(&mut self, ids: Vec<RequestId>) {
+        if ids.is_empty() {
+            return;
+        }
+        // There may be more markers than one batch.
+        self.next_expiry_at = self.now + BACKUP_INTERVAL;
+        let tombstones = ids.into_iter().map(|id| Update::from_state(id, State::TOMBSTONE));
+        let updates = tombstones.chain([self.create_unconfirmed_marker()]).collect();
+        self.broadcast_command(BACKGROUND_TICKET, StoreCommand::Write(updates));
     }
 
     /// A tombstone wins every merge. If it reached only one node, it would end a request that the others have resumed.
     pub(super) fn expire_request(&mut self, id: RequestId) {
         let state = &self.entries[&id].state;
         match state.phase {
-            Phase::Completed(_) | Phase::Failed(_) if state.version.epoch_counter >= self.counter => {
+            Phase::Completed(_) | Phase::Failed(_) if state.version.epoch_counter >= self.epoch.counter => {
                 self.erase_request(id, Vec::new());
             }
             _ => self.write_phase(id, EXPIRED),
@@ -58,10 +80,7 @@ impl Leader {
     /// Saves a deletion by owner or label, before the requests that match are deleted one by one.
     pub(super) fn save_deletion(&mut self, call: RankCall) {
         let Operation::SaveDeletion(condition_lists) = &call.call.operation else { return };
-        let create_marker = |conditions: &Vec<_>| {
-            Marker::Deletion { epoch_id: self.epoch_id, conditions: conditions.clone(), binding_limit: u64::MAX }
-                .into_update()
-        };
+        let create_marker = |conditions: &Vec<_>| self.create_deletion_marker(conditions.clone(), u64::MAX);
         let command = StoreCommand::Write(condition_lists.iter().map(create_marker).collect());
         let (ticket, awaited_count) = (self.allocate_sequence(), self.node_names.len());
         self.pending.insert(ticket, Pending::SaveDeletion { call, awaited_count });

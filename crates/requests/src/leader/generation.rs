@@ -121,7 +121,7 @@ impl Leader {
             let Some(&id) = self.generations.get(&generation_id) else { continue };
             match event {
                 GenerationEvent::Progress { cached_token_count, processed_token_count, .. } => {
-                    let counter = self.counter;
+                    let counter = self.epoch.counter;
                     let Entry { state, tokens, is_first_prefill, .. } = self.get_entry(id);
                     *is_first_prefill |= state.cached_token_count.is_none();
                     // Pages from disk, or from a concurrent request, raise the count after the first event.

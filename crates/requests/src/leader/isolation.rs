@@ -162,7 +162,7 @@ impl Leader {
 
     /// Prefill beyond the furthest position of any earlier epoch counts as progress, until there is a token.
     pub(super) fn record_prefill(&mut self, id: RequestId, processed_token_count: u32) {
-        let counter = self.counter;
+        let counter = self.epoch.counter;
         let entry = self.get_entry(id);
         let suspicion = entry.get_current_suspicion().filter(|_| entry.tokens.is_empty());
         if suspicion.is_some_and(|suspicion| processed_token_count > suspicion.prefill_token_count) {

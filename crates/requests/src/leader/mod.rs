@@ -58,15 +58,23 @@ enum Pending {
     SaveTokens { started_at: Duration, awaited_count: usize },
     ListUsage(RankCall),
     InspectMarkers,
+    ListDeletionMarkers,
     ListExpired,
     ListErased,
     Directory,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct EpochIdentity {
+    pub counter: u64,
+    pub id: EpochId,
+    /// No node is absent.
+    pub is_full: bool,
+}
+
 pub(crate) struct Leader {
     settings: Arc<Settings>,
-    counter: u64,
-    epoch_id: EpochId,
+    epoch: EpochIdentity,
     node_names: Vec<String>,
     scheduler: SchedulerHandle,
     /// The time of the input that is being handled.
@@ -105,17 +113,15 @@ pub(crate) struct Leader {
 impl Leader {
     pub fn start(
         settings: Arc<Settings>,
-        counter: u64,
-        epoch_id: EpochId,
+        epoch: EpochIdentity,
         node_names: Vec<String>,
         scheduler: SchedulerHandle,
         now: Duration,
     ) -> Self {
-        let (merge, action) = Merge::start(node_names.len(), counter);
+        let (merge, action) = Merge::start(node_names.len(), epoch.counter);
         let mut leader = Self {
             settings,
-            counter,
-            epoch_id,
+            epoch,
             barrier: ReadBarrier::default(),
             rank_events: vec![Vec::new(); node_names.len()],
             node_names,
@@ -147,7 +153,7 @@ impl Leader {
         // This leader knows what it has released, which spares a later cancellation the headroom of the limit.
         for entry in self.entries.values_mut().filter(|entry| entry.state.is_running()) {
             entry.state.release_limit = entry.get_final_limit();
-            entry.state.increment_version(self.counter);
+            entry.state.increment_version(self.epoch.counter);
         }
         self.take_unsaved_updates()
     }
@@ -199,6 +205,9 @@ impl Leader {
             self.broadcast_command(BACKGROUND_TICKET, StoreCommand::SaveClock);
             let retention_ms = u64::try_from(retention.as_millis()).unwrap_or(u64::MAX);
             self.query_store(Pending::ListExpired, StoreCommand::ListExpired { retention_ms });
+            if self.epoch.is_full {
+                self.query_store(Pending::ListDeletionMarkers, StoreCommand::ListDeletionMarkers);
+            }
         }
     }
 
@@ -252,6 +261,7 @@ impl Leader {
             (Pending::InspectMarkers, StoreReply::Markers { deleted_ids, latest_epoch_ids }) => {
                 self.confirm_running_requests(&deleted_ids, latest_epoch_ids);
             }
+            (Pending::ListDeletionMarkers, StoreReply::Ids(ids)) => self.replace_deletion_markers(ids),
             (Pending::ListExpired, StoreReply::Summaries(summaries)) => {
                 if !summaries.is_empty() {
                     // More requests than one batch may have expired.
@@ -297,7 +307,7 @@ impl Leader {
     fn confirm_running_requests(&mut self, deleted_ids: &[RequestId], parent_ids: Vec<EpochId>) {
         let mut phases = self.assess_running_requests();
         phases.iter_mut().filter(|(id, _)| deleted_ids.contains(id)).for_each(|(_, phase)| *phase = Phase::Deleted);
-        self.write_phases_and_markers(phases, vec![Marker::Epoch { id: self.epoch_id, parent_ids }.into_update()]);
+        self.write_phases_and_markers(phases, vec![Marker::Epoch { id: self.epoch.id, parent_ids }.into_update()]);
     }
 
     fn start_serving(&mut self) {
@@ -362,7 +372,7 @@ impl Leader {
 
     /// Writes the new phases with all unsaved tokens, and stops the requests that no longer run.
     fn write_phases_and_markers(&mut self, phases: Vec<(RequestId, Phase)>, markers: Vec<Update>) {
-        let (counter, retention, mut updates) = (self.counter, self.settings.options.retention, Vec::new());
+        let (counter, retention, mut updates) = (self.epoch.counter, self.settings.options.retention, Vec::new());
         for (id, phase) in phases {
             let entry = self.get_entry(id);
             let deleted_usage = (phase == Phase::Deleted).then(|| entry.get_usage()).flatten().map(Box::new);

@@ -8,26 +8,39 @@ use crate::api::RequestId;
 use crate::marker::{EpochId, MAX_MARKER_LIST_LENGTH, Marker, list_met_conditions};
 use crate::record::Phase;
 
-/// The parents of each epoch that has a marker.
 #[derive(Default)]
 #[cfg_attr(test, derive(Clone, serde::Serialize))]
-pub(super) struct EpochGraph(BTreeMap<EpochId, Vec<EpochId>>);
+pub(super) struct MarkerIndex {
+    /// By epoch.
+    parent_ids: BTreeMap<EpochId, Vec<EpochId>>,
+    /// The counters of the epochs that have a `Marker::Unconfirmed`.
+    unconfirmed_limits: BTreeMap<EpochId, u64>,
+    /// The records that hold a `Marker::Deletion`.
+    pub deletion_ids: BTreeSet<RequestId>,
+}
 
-impl EpochGraph {
-    pub fn add_epoch(&mut self, id: EpochId, parent_ids: &[EpochId]) {
-        self.0.insert(id, parent_ids.to_vec());
+impl MarkerIndex {
+    pub fn add_marker(&mut self, record_id: RequestId, marker: &Marker) {
+        match marker {
+            Marker::Epoch { id, parent_ids } => drop(self.parent_ids.insert(*id, parent_ids.clone())),
+            Marker::Unconfirmed { epoch_id, epoch_counter } => {
+                self.unconfirmed_limits.extend([(*epoch_id, *epoch_counter)])
+            }
+            Marker::Deletion { .. } => self.deletion_ids.extend([record_id]),
+            Marker::Usage(_) => {}
+        }
     }
 
     /// Any further ones are left to the next epoch.
     fn list_latest_epochs(&self) -> Vec<EpochId> {
-        let parent_ids: BTreeSet<_> = self.0.values().flatten().collect();
-        self.0.keys().filter(|id| !parent_ids.contains(id)).take(MAX_MARKER_LIST_LENGTH).copied().collect()
+        let parent_ids: BTreeSet<_> = self.parent_ids.values().flatten().collect();
+        self.parent_ids.keys().filter(|id| !parent_ids.contains(id)).take(MAX_MARKER_LIST_LENGTH).copied().collect()
     }
 
     /// Returns the epochs that follow `first_id`.
     fn find_later_epochs(&self, first_id: EpochId) -> BTreeSet<EpochId> {
         let children: BTreeSet<_> = self
-            .0
+            .parent_ids
             .iter()
             .flat_map(|(&id, parent_ids)| parent_ids.iter().map(move |&parent_id| (parent_id, id)))
             .collect();
@@ -49,7 +62,7 @@ impl<D: Database> Store<D> {
                 deleted_ids.push(id);
             }
         }
-        Ok(StoreReply::Markers { deleted_ids, latest_epoch_ids: self.index.epochs.list_latest_epochs() })
+        Ok(StoreReply::Markers { deleted_ids, latest_epoch_ids: self.index.markers.list_latest_epochs() })
     }
 
     /// `later_epochs` caches `find_later_epochs`.
@@ -60,11 +73,16 @@ impl<D: Database> Store<D> {
     ) -> StoreResult<bool> {
         let body = self.database.read_body(id)?;
         let later_ids =
-            later_epochs.entry(body.epoch_id).or_insert_with(|| self.index.epochs.find_later_epochs(body.epoch_id));
+            later_epochs.entry(body.epoch_id).or_insert_with(|| self.index.markers.find_later_epochs(body.epoch_id));
         if later_ids.is_empty() {
             return Ok(false);
         }
-        let (met_conditions, binding_counter) = (list_met_conditions(&body), self.read_binding_counter(id, &body)?);
+        let state = self.read_state(id)?;
+        let mut limits = later_ids.iter().filter_map(|epoch_id| self.index.markers.unconfirmed_limits.get(epoch_id));
+        if limits.any(|&limit| state.version.epoch_counter < limit) {
+            return Ok(true);
+        }
+        let (met_conditions, binding_counter) = (list_met_conditions(&body), body.get_binding_counter(&state));
         for &condition in &met_conditions {
             for marker_id in self.find_requests(Some(LookupKey::from_condition(condition)))? {
                 if let Some(row) = self.read_row(marker_id)?

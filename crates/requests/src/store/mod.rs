@@ -24,10 +24,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_marker_keys};
-use self::markers::EpochGraph;
+use self::markers::MarkerIndex;
 use crate::api::{RequestId, Token};
 use crate::marker::{EpochId, Marker};
-use crate::record::{Body, Phase, Summary, Update, encode_value};
+use crate::record::{Body, Phase, State, Summary, Update, encode_value};
 use crate::usage::{Usage, UsageAccount, UsageCounts, UsageFilter, UsageTotals};
 
 /// Records are grouped by the leading bits of their IDs, and formation lists only buckets whose digests differ.
@@ -103,6 +103,8 @@ pub(crate) enum StoreCommand {
     },
     /// Returns `Markers`.
     InspectMarkers,
+    /// Returns `Ids` with one batch of the records that hold a `Marker::Deletion`.
+    ListDeletionMarkers,
     /// Returns `Summaries`.
     ListExpired {
         retention_ms: u64,
@@ -113,6 +115,8 @@ pub(crate) enum StoreCommand {
     ListUsage(UsageFilter),
     SaveClock,
     Image(ImageCommand),
+    #[cfg(test)]
+    Panic,
 }
 
 /// Copies a whole database file to another node. The worker executes these, since they replace the store.
@@ -268,7 +272,7 @@ struct RowIndex {
     digests: Vec<u128>,
     lookup_digests: LookupDigests,
     running_ids: BTreeSet<RequestId>,
-    epochs: EpochGraph,
+    markers: MarkerIndex,
     usage_totals: UsageTotals,
     /// By bucket, a lower bound of `Row::ended_at_ms`.
     earliest_ends_ms: BTreeMap<usize, i64>,
@@ -283,8 +287,8 @@ impl RowIndex {
         if row.summary.state.is_running() {
             self.running_ids.insert(id);
         }
-        if let Phase::Marker(Marker::Epoch { id, parent_ids }) = &row.summary.state.phase {
-            self.epochs.add_epoch(*id, parent_ids);
+        if let Phase::Marker(marker) = &row.summary.state.phase {
+            self.markers.add_marker(id, marker);
         }
         if let Some(ended_at_ms) = row.ended_at_ms {
             let earliest_ms = self.earliest_ends_ms.entry(bucket).or_insert(ended_at_ms);
@@ -296,6 +300,7 @@ impl RowIndex {
         self.digests[get_bucket(row.summary.id)] ^= hash_summary(&row.summary);
         self.lookup_digests.toggle_row(row);
         self.running_ids.remove(&row.summary.id);
+        self.markers.deletion_ids.remove(&row.summary.id);
         row.get_usage().into_iter().for_each(|usage| self.usage_totals.update_total(usage, u64::wrapping_sub));
     }
 }
@@ -324,7 +329,7 @@ impl<D: Database> Store<D> {
             digests: vec![0; BUCKET_COUNT],
             lookup_digests: LookupDigests::default(),
             running_ids: BTreeSet::new(),
-            epochs: EpochGraph::default(),
+            markers: MarkerIndex::default(),
             usage_totals: UsageTotals::default(),
             earliest_ends_ms: BTreeMap::new(),
         };
@@ -375,16 +380,16 @@ impl<D: Database> Store<D> {
         self.index.lookup_digests.verify_entries(&digests, key).map(|()| ids)
     }
 
-    fn read_binding_counter(&mut self, id: RequestId, body: &Body) -> StoreResult<u64> {
+    fn read_state(&mut self, id: RequestId) -> StoreResult<State> {
         let row = self.read_row(id)?.ok_or_else(|| StoreError::Corrupt(format!("{id} has a body and no row")))?;
-        Ok(body.get_binding_counter(&row.summary.state))
+        Ok(row.summary.state)
     }
 
     fn find_key(&mut self, key_hash: &[u8; 32], binding_limit: u64) -> StoreResult<StoreReply> {
         let mut selected = None;
         for id in self.find_requests(Some(LookupKey::from_idempotency_key(key_hash)))? {
             let body = self.database.read_body(id)?;
-            let binding_counter = self.read_binding_counter(id, &body)?;
+            let binding_counter = body.get_binding_counter(&self.read_state(id)?);
             selected = selected.max((binding_counter < binding_limit).then_some((binding_counter, body.order, id)));
         }
         Ok(StoreReply::Key(selected.map(|(.., id)| id)))
@@ -450,6 +455,11 @@ impl<D: Database> Store<D> {
             StoreCommand::FindKey(key_hash) => return self.find_key(key_hash, u64::MAX),
             StoreCommand::FindDuplicate { key_hash, binding_limit } => return self.find_key(key_hash, *binding_limit),
             StoreCommand::InspectMarkers => return self.inspect_markers(),
+            StoreCommand::ListDeletionMarkers => {
+                return Ok(StoreReply::Ids(
+                    self.index.markers.deletion_ids.iter().take(EXPIRY_BATCH_SIZE).copied().collect(),
+                ));
+            }
             StoreCommand::ListExpired { retention_ms } => {
                 return self.list_ended(clock_ms.saturating_sub_unsigned(*retention_ms)).map(StoreReply::Summaries);
             }
@@ -473,6 +483,8 @@ impl<D: Database> Store<D> {
             StoreCommand::FinishMerge => {}
             StoreCommand::SaveClock => self.is_dirty = true,
             StoreCommand::Image(_) => unreachable!("the worker executes image commands"),
+            #[cfg(test)]
+            StoreCommand::Panic => panic!("injected in the store"),
         }
         Ok(StoreReply::Done)
     }

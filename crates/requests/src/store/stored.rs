@@ -304,6 +304,7 @@ enum StoredMarker {
     Epoch { id: EpochId, parent_ids: Vec<EpochId> },
     Deletion { epoch_id: EpochId, conditions: Vec<Condition>, binding_limit: u64 },
     Usage(#[serde(with = "StoredUsage")] Usage),
+    Unconfirmed { epoch_id: EpochId, epoch_counter: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

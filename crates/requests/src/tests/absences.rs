@@ -7,9 +7,11 @@ use caldera_engine::FinishReason;
 use super::engine::{OWNER, compute_reference, create_request};
 use super::group::Group;
 use crate::api::*;
+use crate::leader::EpochIdentity;
 use crate::listing::RequestFilter;
-use crate::marker::list_filter_conditions;
+use crate::marker::{Marker, list_filter_conditions};
 use crate::message::Operation;
+use crate::record::Phase;
 use crate::store::StoreError;
 use crate::store::memory::Disk;
 
@@ -49,6 +51,11 @@ fn save_deletion(group: &mut Group, filter: RequestFilter) {
 
 fn count_bodies(group: &Group) -> Vec<usize> {
     (0..group.machines.len()).map(|rank| group.get_disk(rank).bodies.len()).collect()
+}
+
+fn count_deletion_markers(group: &Group) -> usize {
+    let rows = (0..group.machines.len()).flat_map(|rank| group.get_disk(rank).rows.values());
+    rows.filter(|row| matches!(row.summary.state.phase, Phase::Marker(Marker::Deletion { .. }))).count()
 }
 
 #[test]
@@ -215,6 +222,38 @@ fn deletion_by_owner_or_label_erases_only_the_earlier_requests_that_match() {
 }
 
 #[test]
+fn deletion_erases_the_unacknowledged_request_of_a_disk_that_returns_after_the_hashes_are_erased() {
+    for is_deleted_in_full_group in [false, true] {
+        let mut group = Group::start(3);
+        let (acknowledged_id, _) = group.submit_request(0, create_request(1, 100_000)).unwrap();
+        group.start_submission(0, create_labelled_request("a")).unwrap();
+        sync_only_on(&mut group, 0);
+        let removed_disk = group.get_disk(0).clone();
+        assert_eq!(count_bodies(&group), [2, 1, 1]);
+        group.restart_node(0, Some(Disk::default()));
+        if is_deleted_in_full_group {
+            form_full_group(&mut group)
+        } else {
+            form_without(&mut group, 0)
+        }
+        let labels = create_labelled_request("a").metadata.labels;
+        save_deletion(&mut group, RequestFilter { labels, ..RequestFilter::default() });
+        group.run_steps(20);
+        assert_eq!(count_deletion_markers(&group), if is_deleted_in_full_group { 0 } else { 2 });
+        let disk_with_marker = group.get_disk(1).clone();
+        form_full_group(&mut group);
+        group.run_steps(20);
+        assert_eq!(count_deletion_markers(&group), 0);
+
+        group.restart_node(0, Some(removed_disk));
+        group.restart_node(2, Some(disk_with_marker));
+        form_full_group(&mut group);
+        assert_eq!((count_bodies(&group), count_deletion_markers(&group)), (vec![1; 3], 0));
+        assert_eq!(group.get_snapshot(acknowledged_id).unwrap().status, RequestStatus::Running);
+    }
+}
+
+#[test]
 fn old_deletion_erases_no_request_of_a_group_whose_counters_started_again() {
     let mut group = Group::start(3);
     (0..5).for_each(|_| group.form_epoch());
@@ -245,6 +284,6 @@ fn node_is_caught_up_from_the_end_of_the_merge_until_it_restarts_or_loses_its_st
     // Formation has already counted this node.
     let node = &mut group.machines[1].node;
     node.handle_store_error(&StoreError::Corrupt(String::new()));
-    node.start_epoch(2, 2, 1, vec![String::new(); 3], None);
+    node.start_epoch(EpochIdentity { counter: 2, id: 2, is_full: true }, 1, vec![String::new(); 3], None);
     assert!(node.failure.is_some() && !is_caught_up(&mut group, 1));
 }

@@ -10,6 +10,7 @@ use caldera_engine::{GenerationEvent, create_scheduler};
 use super::create_id;
 use super::engine::{LIMITS, OWNER, ScriptedEngine, create_settings};
 use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, StreamEvent};
+use crate::leader::EpochIdentity;
 use crate::message::{CallId, Message, Operation, Reply};
 use crate::node::{Node, Output};
 use crate::options::{RequestOptions, Settings, WINDOW_TOKEN_COUNT};
@@ -146,13 +147,13 @@ impl Group {
         let counter = self.machines.iter().map(|machine| machine.store.get_epoch_counter()).max().unwrap() + 1;
         let node_names: Vec<_> = (0..self.machines.len()).map(|rank| format!("node-{rank}")).collect();
         self.epoch_count += 1;
-        let epoch_id = self.epoch_count;
+        let epoch = EpochIdentity { counter, id: self.epoch_count, is_full: self.absent_machine.is_none() };
         let (handle, port) = create_scheduler(LIMITS, drop);
         self.engine.insert(ScriptedEngine::new(port)).cached_ids = std::mem::take(&mut self.cached_ids);
         for rank in 0..self.machines.len() {
             self.machines[rank].is_in_epoch = true;
             let scheduler = (rank == 0).then(|| handle.clone());
-            self.update_node(rank, |node| node.start_epoch(counter, epoch_id, rank, node_names.clone(), scheduler));
+            self.update_node(rank, |node| node.start_epoch(epoch, rank, node_names.clone(), scheduler));
         }
     }
 

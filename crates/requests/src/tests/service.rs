@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::engine::{LIMITS, OWNER, ScriptedEngine, compute_reference, create_settings};
 use super::{create_id, create_record, create_request};
+use crate::marker::list_filter_conditions;
 use crate::record::{Fingerprint, Phase, State, Update};
 use crate::store::StoreCommand;
 use crate::store::files::StoreFiles;
@@ -62,6 +63,10 @@ impl RunningEpoch {
 
     /// The epoch ends when a rank has sent more than `max_byte_count`.
     pub fn spawn_tasks(services: &[RequestService], max_byte_count: usize) -> Self {
+        Self::spawn_members(services, max_byte_count, true)
+    }
+
+    fn spawn_members(services: &[RequestService], max_byte_count: usize, is_full: bool) -> Self {
         let counter = services.iter().map(RequestService::get_last_epoch_counter).max().unwrap() + 1;
         let (senders, receivers): (Vec<_>, Vec<_>) = services.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let (ended, mut tasks) = (CancellationToken::new(), JoinSet::new());
@@ -85,6 +90,7 @@ impl RunningEpoch {
                 counter,
                 rank,
                 node_names: (0..services.len()).map(|rank| format!("node-{rank}")).collect(),
+                is_full,
                 send: Box::new(move |peer, message| {
                     if byte_count.fetch_add(message.len(), Ordering::Relaxed) + message.len() > max_byte_count {
                         sender_ended.cancel();
@@ -221,23 +227,59 @@ async fn listing_covers_a_store_of_several_pages() {
     epoch.end_epoch().await;
 }
 
-/// The test runs itself in a child process, in which the coordinator panics on the thread of a submission.
+/// The test runs itself in a child process for each origin of the panic, so that only one guard can end the process.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn panic_in_the_coordinator_ends_the_process() {
+async fn panic_in_the_coordinator_or_the_store_thread_ends_the_process() {
     const DIRECTORY_VARIABLE: &str = "CALDERA_TEST_PANIC_DIRECTORY";
-    if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
-        let mut settings = create_settings(RequestOptions::default(), Fingerprint::default());
-        settings.create_stop_detector = Box::new(|_| panic!("injected"));
-        let services = [RequestService::open_with_settings(directory.as_ref(), settings).unwrap()];
-        let _epoch = RunningEpoch::start(&services).await;
-        let submission = services[0].submit(create_request(1, 1), Admission::Open);
-        let _ = tokio::time::timeout(Duration::from_secs(20), submission).await;
+    const ORIGIN_VARIABLE: &str = "CALDERA_TEST_PANIC_ORIGIN";
+    if let (Some(directory), Ok(origin)) = (std::env::var_os(DIRECTORY_VARIABLE), std::env::var(ORIGIN_VARIABLE)) {
+        let service = open_service(directory.as_ref(), RequestOptions::default());
+        // A task that panics does not end its process.
+        let task = tokio::spawn(async move {
+            if origin == "coordinator" {
+                service.inject_coordinator_panic();
+            }
+            service.execute_store_command(StoreCommand::Panic).await
+        });
+        let _ = tokio::time::timeout(Duration::from_secs(20), task).await;
         std::process::exit(0);
     }
-    let (directory, mut command) = (tempdir().unwrap(), std::process::Command::new(std::env::current_exe().unwrap()));
-    command.args(["--nocapture", "panic_in_the_coordinator"]).env(DIRECTORY_VARIABLE, directory.path());
-    let output = command.output().unwrap();
-    assert!(output.status.code() == Some(101) && String::from_utf8_lossy(&output.stderr).contains("injected"));
+    for origin in ["coordinator", "store"] {
+        let (directory, mut command) =
+            (tempdir().unwrap(), std::process::Command::new(std::env::current_exe().unwrap()));
+        command.args(["--nocapture", "panic_in_the_coordinator"]);
+        let output = command.env(DIRECTORY_VARIABLE, directory.path()).env(ORIGIN_VARIABLE, origin).output().unwrap();
+        assert_eq!(output.status.code(), Some(101), "{origin}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("injected in the {origin}")));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn files_hold_the_hash_of_a_deleted_label_only_while_a_node_is_absent() {
+    let directories = create_directories(2);
+    let services = open_services(&directories);
+    let filter = RequestFilter { labels: [("matter".into(), "1234".into())].into(), ..RequestFilter::default() };
+    let hash = list_filter_conditions(&filter)[0][0].to_be_bytes();
+    let has_hash = || {
+        let entries = directories.iter().flat_map(|directory| std::fs::read_dir(directory).unwrap());
+        let mut files = entries.filter_map(|entry| std::fs::read(entry.unwrap().path()).ok());
+        files.any(|bytes| bytes.windows(hash.len()).any(|window| window == hash))
+    };
+    for is_full in [true, false] {
+        let members = &services[..1 + usize::from(is_full)];
+        let epoch = RunningEpoch::spawn_members(members, usize::MAX, is_full);
+        epoch.wait_until_serving_or_ended(members).await;
+        services[0].save_deletion(&filter).await.unwrap();
+        epoch.end_epoch().await;
+        assert_eq!(has_hash(), !is_full);
+    }
+    let (epoch, started_at) = (RunningEpoch::start(&services).await, Instant::now());
+    while has_hash() {
+        assert!(started_at.elapsed() < TIMEOUT, "the full group did not erase the hash");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    epoch.end_epoch().await;
+    assert!(!has_hash());
 }
 
 fn get_store_path(directory: &TempDir) -> PathBuf {

@@ -153,6 +153,7 @@ impl TestServer {
             counter: service.get_last_epoch_counter() + 1,
             rank: 0,
             node_names: vec!["node-0".into()],
+            is_full: true,
             send: Box::new(move |rank, message| drop(sender.send((rank, message)))),
             receiver,
             lease: Box::new(|| true),
