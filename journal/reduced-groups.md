@@ -67,6 +67,19 @@ so that one restart cost three attempts. A node now accepts any proposal that ha
 Checking all records against all deletions at each formation would cost time in proportion to the store. Instead, a new request's end is not written until its
 submission is confirmed. An unconfirmed request is then always running, and only running requests are checked.
 
+The first markers kept their hashes for good, so anyone with a disk could confirm that a guessed matter number had been deleted.
+
+| Option | Outcome |
+|---|---|
+| A keyed hash | The key would lie on the same disk |
+| A hash of a few bits | With few markers it still confirms a guess, and a collision erases another request |
+| Erase the marker after a full merge, and save nothing | A disk that was replaced, and is put back later, revives its unacknowledged request |
+| Never save hashes: erase every running request that the deletion's epoch lacked | After `caldera failover` on stale disks, it erases acknowledged requests that only the absent node has |
+| Hashes while a node is absent; in a full group, one marker for the epoch without conditions, which also replaces the hashed ones | Chosen. Under the defaults no hash is written, and an epoch has one marker however many deletions it has |
+
+A marker's ID was the hash of its content, and a tombstone keeps the ID, so it would have confirmed a guess as well. It now derives from the epoch and a sequence number.
+One limit remains. If all disks are restored from an older copy, the group deletes something, and a newer disk then returns, the requests that were running on that disk alone are erased.
+
 ## API keys
 
 Key lists were exchanged beside the epochs, and a node refused calls until it had every peer's list, which an absent node would block for ever. Moving keys into the request

@@ -4,7 +4,7 @@ mod support;
 
 use std::process::Output;
 
-use serde_json::{Value, json};
+use serde_json::json;
 use support::{EventStream, TestGroup, create_body, create_command, wait_until};
 
 fn run_command(group: &TestGroup, arguments: &[&str]) -> Output {
@@ -55,21 +55,38 @@ fn operator_selects_requests_by_id_owner_and_label_and_revocation_cancels_them()
     wait_until("the request is cancelled", || list_requests(&group, &[&ids[3]]) == [create_row(3, "cancelled")]);
 }
 
+fn read_peak_memory_byte_count(process_id: u32) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    kib.unwrap().parse::<usize>().unwrap() << 10
+}
+
 #[test]
-fn concurrent_replays_of_a_long_output_end_no_epoch() {
-    const TOKEN_COUNT: u32 = 3000;
+fn concurrent_replays_of_a_long_output_take_bounded_memory_and_end_no_epoch() {
+    const TOKEN_COUNT: u32 = 10_000;
+    const STREAM_COUNT: usize = 200;
+    /// A third of one copy of the output, whose tokens have 20 pairs of an ID and a log-probability.
+    const MAX_STREAM_BYTE_COUNT: usize = TOKEN_COUNT as usize * 20 * 8 / 3;
     let group = TestGroup::start(2, &[]);
     let mut body = create_body(0, 4, TOKEN_COUNT);
-    (body["logprobs"], body["stream"]) = (20.into(), false.into());
-    let completion: Value = group.send_post(0, "/v1/completions", &body).json().unwrap();
-    let id = completion["id"].as_str().unwrap();
-    std::thread::scope(|scope| {
-        for index in 0..200 {
-            let group = &group;
-            scope.spawn(move || {
-                assert_eq!(group.resume_stream(index % 2, id, i64::from(TOKEN_COUNT) - 201).count(), 201)
-            });
-        }
+    body["logprobs"] = 20.into();
+    let mut stream = group.open_stream(1, &body);
+    let id = stream.request_id.clone();
+    assert_eq!(stream.by_ref().count(), TOKEN_COUNT as usize + 1);
+    let initial_byte_count = read_peak_memory_byte_count(group.get_process_id(0));
+    // Node 1 holds the connections, so the leader's memory is that of the replays alone.
+    let replay = |last_index: i64, event_count: usize| {
+        let mut stream = group.resume_stream(1, &id, last_index);
+        assert_eq!(stream.by_ref().take(event_count).count(), event_count);
+        stream
+    };
+    let _open_streams: Vec<_> = std::thread::scope(|scope| {
+        let get_last_index = |index: usize| if index < STREAM_COUNT / 4 { i64::from(TOKEN_COUNT) - 201 } else { -1 };
+        let threads: Vec<_> =
+            (0..STREAM_COUNT).map(|index| scope.spawn(move || replay(get_last_index(index), 201))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     });
     assert_eq!(group.get_cluster_status(0)["ended_epoch_count"], 0);
+    let added_byte_count = read_peak_memory_byte_count(group.get_process_id(0)) - initial_byte_count;
+    assert!(added_byte_count < STREAM_COUNT * MAX_STREAM_BYTE_COUNT, "the leader grew by {added_byte_count} bytes");
 }
