@@ -90,7 +90,17 @@ and 30% to 15% and 20%. That made one session worse (-27% to -36%), whose matric
 
 **The scheduler keeps its own model.** It fits six linear terms to the steps that it measures, and evaluates them for each candidate draft. The
 planner must answer for hardware that it has never run on, and needs the overlap of reading and arithmetic and the choice of schedule, which are not
-linear. Using the planner's parts as the scheduler's terms would fix the ratio of reading to arithmetic, which is what decides a draft's cost. Not built.
+linear. The planner's parts were tried as the scheduler's terms, offline, on about 1,300 traced steps of `patents-16` and `patents-4` with drafts. The table has the
+root mean square of the relative error. Each fit also has a constant, and terms for rows, KV bytes and scores.
+
+| Further terms | Fitted and tested on all | Fitted on 4 sessions, tested on 16 | The reverse |
+|---|---|---|---|
+| The share of experts under uniform routing (the scheduler's) | 7.2% | 8.8% | 7.3% |
+| The planner's MLP time and its wait | 7.2% | 9.6% | 7.3% |
+| The planner's whole step without context | 7.3% | 8.6% | 7.4% |
+
+No variant predicts better, and the planner's terms would need a table for each epoch, since one evaluation visits every layer. So the two stay separate.
+They share the division of time between prefill and decode, and the planner shares the layouts and the collectives' costs with the forward pass.
 
 ## Open
 
