@@ -1,5 +1,7 @@
 //! Copies rows of activations to another buffer, directly or as bytes. A copy gives the same products as its original.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 use caldera_system::{ThreadPool, split_evenly};
 
@@ -100,19 +102,21 @@ impl Kernels {
         });
     }
 
-    /// Copies the first `row_count` rows of `input` to `output`, from `first_output_row` on. Panics unless the widths
+    /// Copies `rows` of `input` to `output`, from `first_output_row` on. Panics unless the widths
     /// are equal, and `input` has the float form, or else both have the same quantized forms.
     pub fn copy_rows(
         self,
         pool: &ThreadPool,
         input: &Activations,
-        row_count: usize,
+        rows: Range<usize>,
         output: &mut Activations,
         first_output_row: usize,
     ) {
+        let (first_row, row_count) = (rows.start, rows.len());
         if output.get_forms().float {
-            let get_bytes =
-                |row: usize| Some(bytemuck::cast_slice(input.get_float_row(row.checked_sub(first_output_row)?)));
+            let get_bytes = |row: usize| {
+                Some(bytemuck::cast_slice(input.get_float_row(first_row + row.checked_sub(first_output_row)?)))
+            };
             return self.decode_rows(pool, output, RowEncoding::Float, first_output_row + row_count, get_bytes);
         }
         let (writer, thread_count) = (output.get_writer(), pool.get_thread_count());
@@ -120,7 +124,7 @@ impl Kernels {
             for row in split_evenly(row_count, thread_count, thread_index) {
                 // SAFETY: the threads' rows are disjoint.
                 unsafe { writer.get_quantized_row(first_output_row + row) }
-                    .copy_from_slice(input.get_quantized_row(row));
+                    .copy_from_slice(input.get_quantized_row(first_row + row));
             }
         });
     }

@@ -119,6 +119,7 @@ impl Rank {
             communicator: Some(communicator),
             assignment: plan.assignment,
             on_progress: &|| self.monitor.record_progress(),
+            background: None,
         };
         let layer_count = self.shard.config.layer_count;
         let layers = plan.chunk_layers.clone().unwrap_or(0..layer_count);
@@ -128,7 +129,9 @@ impl Rank {
             if layers.start == 0 {
                 executor.begin_batch(&mut self.chunk, &segments, executor.choose_layout(&segments));
             }
-            executor.run_batches(&mut [(&mut self.chunk, layers.clone())])?;
+            let get_stage_index = |layer_index| 2 * layer_index + usize::from(layer_index == layer_count);
+            executor
+                .run_batches(&mut [(&mut self.chunk, get_stage_index(layers.start)..get_stage_index(layers.end))])?;
         }
 
         let tokens = self.sample_own_rows(communicator, plan, sampling_ranks)?;

@@ -7,7 +7,7 @@ use caldera_engine::Numerics;
 use caldera_kernels::{Kernels, KvCache};
 use caldera_model::{
     AttentionSplit, BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Partition, RankWeights, Segment,
-    StepTimer,
+    StepTimer, count_stages,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
@@ -69,7 +69,7 @@ fn run_batch(ranks: &mut [TestRank], token_ids: &[u32], layout: BatchLayout, abo
                 let executor = Executor::with_single_rank(shard, &pool, kv_cache, timer);
                 let mut executor = Executor { communicator: Some(communicator), on_progress, ..executor };
                 executor.begin_batch(batch, segments, layout);
-                let result = executor.run_batches(&mut [(batch, 0..shard.config.layer_count)]);
+                let result = executor.run_batches(&mut [(batch, 0..count_stages(shard.config.layer_count))]);
                 assert_eq!(result.is_err(), abort_index.is_some());
             });
         }
@@ -113,7 +113,7 @@ fn an_interrupted_pass_leaves_nothing_in_the_next_batch() {
     for (layout, collective_count) in LAYOUTS.into_iter().zip([5, 5, 10]) {
         for abort_index in 0..collective_count {
             run_batch(&mut ranks, &create_token_ids(2, token_ids.len()), layout, Some(abort_index));
-            assert!(ranks.iter().all(|rank| rank.batch.get_next_layer_index().is_none()));
+            assert!(ranks.iter().all(|rank| rank.batch.get_next_stage_index().is_none()));
             assert!(compute_result(&mut ranks, &token_ids, layout) == expected, "{layout:?} after {abort_index}");
         }
     }

@@ -7,8 +7,8 @@ use caldera_collective::{Communicator, LinkEmulation, TopologyKind, connect_loca
 use caldera_engine::{Numerics, Precision, compute_fingerprint};
 use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    Assignment, AttentionSplit, BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Partition, RankWeights,
-    Segment, StandbyWeights, StepTimer,
+    Assignment, AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Partition,
+    RankWeights, Segment, StandbyWeights, StepTimer, count_stages,
 };
 use caldera_system::{MAX_RANK_COUNT, NodeSet, PoolOptions, ThreadPool, WaitPolicy};
 use rand::seq::SliceRandom;
@@ -171,9 +171,11 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
     };
     let (kv_cache, timer) = (&mut kv_cache, &mut StepTimer::default());
     let (communicator, assignment) = (Some(communicator), scenario.assignment);
-    let mut executor = Executor { shard, pool: &pool, kv_cache, timer, communicator, assignment, on_progress };
-    let (mut batch, mut other_batch, layer_count) =
-        (BatchState::default(), BatchState::default(), shard.config.layer_count);
+    let mut executor =
+        Executor { shard, pool: &pool, kv_cache, timer, communicator, assignment, on_progress, background: None };
+    let (mut batch, mut other_batch, stage_count) =
+        (BatchState::default(), BatchState::default(), count_stages(shard.config.layer_count));
+    let mut slice_rng = ChaCha8Rng::seed_from_u64(shard.share.rank as u64);
     let other_segment = Segment {
         token_ids: &[3, 4],
         first_position: 0,
@@ -186,13 +188,26 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
         let segments: Vec<_> = step.iter().map(|&(_, segment)| segment).collect();
         executor.begin_batch(&mut batch, &segments, scenario.layout);
         if scenario.is_layer_wise {
-            for layer_index in 0..layer_count {
+            for stage_index in 0..stage_count {
                 executor.begin_batch(&mut other_batch, &[other_segment], BatchLayout::default());
-                let batches = &mut [(&mut other_batch, 0..layer_count), (&mut batch, layer_index..layer_index + 1)];
+                let batches = &mut [(&mut other_batch, 0..stage_count), (&mut batch, stage_index..stage_index + 1)];
                 executor.run_batches(batches).unwrap();
+                // Each rank computes another part of the next stage in the background: none, some or all.
+                for _ in 0..3 {
+                    let slice_ns = [None, Some(1), Some(1), Some(200_000)][slice_rng.random_range(0..4)];
+                    let (batch, timer) = (&mut batch, &mut StepTimer::default());
+                    let mut executor = Executor {
+                        background: slice_ns.map(|slice_ns| BackgroundWork { batch, slice_ns, timer }),
+                        kv_cache: executor.kv_cache,
+                        timer: executor.timer,
+                        communicator: executor.communicator.as_deref_mut(),
+                        ..executor
+                    };
+                    executor.run_step(&mut other_batch, &[other_segment]).unwrap();
+                }
             }
         } else {
-            executor.run_batches(&mut [(&mut batch, 0..layer_count)]).unwrap();
+            executor.run_batches(&mut [(&mut batch, 0..stage_count)]).unwrap();
         }
         executor.compute_logits(&mut batch);
         assert!(!batch.list_row_failures().any(|has_failed| has_failed));

@@ -3,6 +3,8 @@
 //! Each thread runs all jobs, for its own output columns or output rows, so no two threads write the same sum. Many jobs
 //! on the same rows take the path of `buffered` instead.
 
+use std::ops::Range;
+
 use caldera_system::{SharedSlice, ThreadPool};
 
 use super::assert_readable;
@@ -37,13 +39,16 @@ pub struct ReducedProjection<'a> {
 #[derive(Default)]
 struct ReducedPlan<'a> {
     jobs: Vec<ReducedJob<'a>>,
+    /// The selected panels of the matrices, and their length with the others.
+    first_panel: usize,
     panel_count: usize,
+    row_length: usize,
     workload: Workload,
 }
 
 impl<'a> ReducedPlan<'a> {
-    fn new(job_count: usize, get_job: &dyn Fn(usize) -> ReducedProjection<'a>) -> Self {
-        let mut plan = Self { jobs: Vec::with_capacity(job_count), ..Self::default() };
+    fn new(job_count: usize, get_job: &dyn Fn(usize) -> ReducedProjection<'a>, selection: Range<usize>) -> Self {
+        let mut plan = Self { jobs: Vec::with_capacity(job_count), first_panel: selection.start, ..Self::default() };
         for ReducedProjection { matrix, slice_width, input_rows, input_column, output_rows, multipliers } in
             (0..job_count).map(get_job)
         {
@@ -61,11 +66,12 @@ impl<'a> ReducedPlan<'a> {
                 layout.output_count
             );
             assert!(
-                plan.jobs.is_empty() || plan.panel_count == layout.get_panel_count(),
+                plan.jobs.is_empty() || plan.row_length == layout.output_count,
                 "output_count differs between jobs"
             );
-            plan.panel_count = layout.get_panel_count();
-            let panels = matrix.get_panels();
+            let selection = selection.start..selection.end.min(layout.get_panel_count());
+            (plan.panel_count, plan.row_length) = (selection.len(), layout.output_count);
+            let panels = matrix.get_panels().select(selection);
             let cost = plan.panel_count * estimate_panel_cost(panels, input_rows.len());
             plan.workload.add_job(&[panels], output_rows, 4 * plan.panel_count, cost);
             let (slice_block_count, first_input_block) = (slice_width / BLOCK_WIDTH, input_column / BLOCK_WIDTH);
@@ -105,7 +111,20 @@ impl Kernels {
         sums: &mut [i64],
         failures: &mut [i64],
     ) {
-        let plan = ReducedPlan::new(job_count, &get_job);
+        self.project_reduced_panels(pool, input, (job_count, get_job), 0..usize::MAX, sums, failures);
+    }
+
+    /// Like `project_reduced`, but only for the output columns of `panels`, each of which has `PANEL_WIDTH`.
+    pub fn project_reduced_panels<'a>(
+        self,
+        pool: &ThreadPool,
+        input: &Activations,
+        (job_count, get_job): (usize, impl Fn(usize) -> ReducedProjection<'a>),
+        panels: Range<usize>,
+        sums: &mut [i64],
+        failures: &mut [i64],
+    ) {
+        let plan = ReducedPlan::new(job_count, &get_job, panels);
         run_reduced_projections(self, pool, input, &plan, sums, failures);
     }
 
@@ -119,7 +138,7 @@ impl Kernels {
         thread_count: usize,
         mut visit: impl FnMut(&'a [u8]),
     ) {
-        let plan = ReducedPlan::new(job_count, &get_job);
+        let plan = ReducedPlan::new(job_count, &get_job, 0..usize::MAX);
         plan.visit_bytes(thread_index, thread_count, &mut visit);
     }
 }
@@ -132,7 +151,7 @@ fn run_reduced_projections(
     sums: &mut [i64],
     failures: &mut [i64],
 ) {
-    let (row_count, row_length) = (plan.workload.row_count, plan.panel_count * PANEL_WIDTH);
+    let (row_count, row_length) = (plan.workload.row_count, plan.row_length);
     if plan.jobs.is_empty() {
         return;
     }
@@ -147,7 +166,7 @@ fn run_reduced_projections(
         failures.len()
     );
     let output = Output {
-        sums: SharedSlice::new(sums),
+        sums: SharedSlice::new(&mut sums[plan.first_panel * PANEL_WIDTH..]),
         failures: SharedSlice::new(failures),
         row_length,
         wait_policy: pool.get_wait_policy(),

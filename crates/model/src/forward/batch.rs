@@ -1,4 +1,4 @@
-//! The state of a batch, from its embeddings to its logits. It may stop between two layers and continue in a later step.
+//! The state of a batch, from its embeddings to its logits. It may stop between two stages and continue in a later step.
 
 use super::output_head::OutputHead;
 use super::{BatchLayout, Segment};
@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use caldera_system::NodeSet;
 
 use super::micro_batch::MicroBatch;
+use super::slices::SliceState;
 use crate::layers::{JointExperts, LayerContext};
 
 /// The buffers of a micro-batch hold at least this many rows, so that decode steps of any usual size share them.
@@ -15,15 +16,16 @@ const MIN_ROW_CAPACITY: usize = 64;
 /// Serves one `ModelShard`. Its buffers grow to the largest batch, and the next batch reuses them.
 #[derive(Default)]
 pub struct BatchState {
-    buffers: Vec<MicroBatch>,
-    micro_batch_count: usize,
+    pub(super) buffers: Vec<MicroBatch>,
+    pub(super) micro_batch_count: usize,
     joint_experts: Option<RefCell<JointExperts>>,
-    has_joint_experts: bool,
+    pub(super) has_joint_experts: bool,
+    pub(super) slices: SliceState,
     output_head: OutputHead,
     /// They hold the rows and have planned the attention, so they cannot change within a batch.
     pub(super) participants: NodeSet,
     /// `None` before the first batch, and after a failed collective.
-    pub(super) next_layer_index: Option<usize>,
+    pub(super) next_stage_index: Option<usize>,
 }
 
 fn get_row_capacity(row_count: usize) -> usize {
@@ -36,8 +38,9 @@ impl BatchState {
         let split_row = layout.split_row.unwrap_or(row_count).min(row_count);
         let has_row_owners = layout.has_row_owners && context.get_participants().len() > 1;
         self.output_head.row_count = 0;
+        self.slices.discard_progress();
         self.participants = context.get_participants();
-        (self.micro_batch_count, self.next_layer_index) = (0, Some(0));
+        (self.micro_batch_count, self.next_stage_index) = (0, Some(0));
         for rows in [0..split_row, split_row..row_count].into_iter().filter(|rows| !rows.is_empty()) {
             let create_buffers = || MicroBatch::new(context.shard, get_row_capacity(rows.len()));
             match self.buffers.get_mut(self.micro_batch_count) {
@@ -75,10 +78,10 @@ impl BatchState {
         self.output_head.compute_logits(context, &inputs);
     }
 
-    /// Returns the layer with which the batch continues, or the layer count if it is complete. Returns `None` if the
+    /// Returns the first stage that has no input yet, or the stage count if the batch is complete. Returns `None` if the
     /// batch has to begin again.
-    pub fn get_next_layer_index(&self) -> Option<usize> {
-        self.next_layer_index
+    pub fn get_next_stage_index(&self) -> Option<usize> {
+        self.next_stage_index
     }
 
     /// Returns the residual of each output row of a complete batch, before the output norm.

@@ -12,7 +12,7 @@ use caldera_system::ThreadPool;
 
 use super::micro_batch::MicroBatch;
 use super::task::{SharedState, TaskContext};
-use super::{BatchLayout, BatchState, LayoutEstimate, Segment, StepTimer, run_layers};
+use super::{BackgroundWork, BatchLayout, BatchState, LayoutEstimate, Segment, StepTimer, count_stages, run_stages};
 use crate::layers::{LayerContext, project_prediction_input};
 use crate::{Assignment, ModelShard};
 
@@ -28,6 +28,8 @@ pub struct Executor<'a> {
     pub assignment: Assignment,
     /// Called before each collective.
     pub on_progress: &'a dyn Fn(),
+    /// Its batch has the participants of `assignment`, and shares no KV page that another batch writes.
+    pub background: Option<BackgroundWork<'a>>,
 }
 
 impl<'a> Executor<'a> {
@@ -46,6 +48,7 @@ impl<'a> Executor<'a> {
             communicator: None,
             assignment: Assignment::default(),
             on_progress: &|| {},
+            background: None,
         }
     }
 
@@ -61,7 +64,7 @@ impl<'a> Executor<'a> {
     /// Takes `segments` through all layers and the output head, and stores their KV.
     pub fn run_step(&mut self, batch: &mut BatchState, segments: &[Segment]) -> Result<(), CollectiveError> {
         self.begin_batch(batch, segments, self.choose_layout(segments));
-        self.run_batches(&mut [(batch, 0..self.shard.config.layer_count)])?;
+        self.run_batches(&mut [(batch, 0..count_stages(self.shard.config.layer_count))])?;
         self.compute_logits(batch);
         Ok(())
     }
@@ -79,7 +82,7 @@ impl<'a> Executor<'a> {
             let MicroBatch { residual, input, .. } = micro_batch;
             project_prediction_input(&self.get_layer_context(), &input.rows, hidden_states, residual.get_values_mut());
         }
-        self.run_batches(&mut [(batch, 0..self.shard.config.layer_count)])?;
+        self.run_batches(&mut [(batch, 0..count_stages(self.shard.config.layer_count))])?;
         self.compute_logits(batch);
         Ok(())
     }
@@ -96,13 +99,13 @@ impl<'a> Executor<'a> {
         batch.begin_rows(&self.get_layer_context(), segments, layout);
     }
 
-    /// Takes each batch through its range of layers. While one waits for other ranks, another computes.
+    /// Takes each batch to the input of the last of its stages. While one waits for other ranks, another computes.
     /// No batch may read a KV page that another one writes.
     ///
-    /// Panics unless each range starts at the next layer of its batch, with the participants that began it.
+    /// Panics unless each range starts at the next stage of its batch, with the participants that began it.
     /// After an error, every batch has to begin again.
     pub fn run_batches(&mut self, batches: &mut [(&mut BatchState, Range<usize>)]) -> Result<(), CollectiveError> {
-        let layer_count = self.shard.config.layer_count;
+        let stage_count = count_stages(self.shard.config.layer_count);
         let shared = SharedState {
             layer_context: LayerContext {
                 shard: self.shard,
@@ -118,8 +121,9 @@ impl<'a> Executor<'a> {
         };
         let stage_counts: Vec<[Cell<usize>; 2]> = vec![Default::default(); batches.len()];
         let mut futures = Vec::new();
-        for ((batch, layers), stage_counts) in batches.iter_mut().zip(&stage_counts) {
-            assert_eq!(batch.next_layer_index.take(), Some(layers.start), "the batch cannot run layers {layers:?}");
+        for ((batch, stages), stage_counts) in batches.iter_mut().zip(&stage_counts) {
+            let has_sums = batch.finish_slices(&shared.layer_context, &mut shared.kv_cache.borrow_mut());
+            assert_eq!(batch.next_stage_index.take(), Some(stages.start), "the batch cannot run stages {stages:?}");
             assert_eq!(batch.participants, shared.layer_context.get_participants(), "the participants have changed");
             let (micro_batches, joint_experts) = batch.split_parts();
             let stage_counts = &stage_counts[..micro_batches.len()];
@@ -131,13 +135,13 @@ impl<'a> Executor<'a> {
                     stage_counts,
                     joint_experts,
                 };
-                futures.push(Box::pin(run_layers(task, micro_batch, layers.clone())));
+                futures.push(Box::pin(run_stages(task, micro_batch, stages.clone(), has_sums)));
             }
         }
-        poll_futures(&shared, futures)?;
-        for (batch, layers) in batches {
-            batch.next_layer_index = Some(layers.end);
-            if layers.contains(&(layer_count - 1)) {
+        poll_futures(&shared, futures, self.background.as_mut())?;
+        for (batch, stages) in batches {
+            batch.next_stage_index = Some(stages.end);
+            if stages.contains(&(stage_count - 1)) {
                 batch.get_micro_batches_mut().iter_mut().for_each(|micro_batch| micro_batch.finish_rows());
             }
         }
@@ -146,20 +150,23 @@ impl<'a> Executor<'a> {
 
     /// Runs the output head on the output rows of a complete batch.
     pub fn compute_logits(&mut self, batch: &mut BatchState) {
-        assert_eq!(batch.next_layer_index, Some(self.shard.config.layer_count), "the batch is not complete");
+        let stage_count = count_stages(self.shard.config.layer_count);
+        assert_eq!(batch.next_stage_index, Some(stage_count), "the batch is not complete");
         batch.compute_logits(&self.get_layer_context());
     }
 }
 
 /// Polls `futures` in turn until all are ready. It serves the links after each kernel, and waits for them when no
-/// future can continue.
+/// future can continue, after a slice of `background`.
 fn poll_futures(
     shared: &SharedState,
     mut futures: Vec<Pin<Box<impl Future<Output = Result<(), CollectiveError>>>>>,
+    mut background: Option<&mut BackgroundWork>,
 ) -> Result<(), CollectiveError> {
     let (mut index, mut blocked_count) = (0, 0);
     while !futures.is_empty() {
-        shared.is_alone.set(futures.len() == 1);
+        background.take_if(|background| !background.batch.has_slices(shared.layer_context.shard));
+        shared.is_alone.set(futures.len() == 1 && background.is_none());
         index %= futures.len();
         let poll = futures[index].as_mut().poll(&mut Context::from_waker(Waker::noop()))?;
         match poll {
@@ -171,6 +178,9 @@ fn poll_futures(
             shared.poll_links(Wait::None)?;
             blocked_count = 0;
         } else if blocked_count >= futures.len() {
+            if let Some(background) = &mut background {
+                background.run_slice(&shared.layer_context, &mut shared.kv_cache.borrow_mut());
+            }
             shared.poll_links(Wait::BLOCKING)?;
             blocked_count = 0;
         }

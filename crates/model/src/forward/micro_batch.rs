@@ -24,13 +24,13 @@ pub struct MicroBatch {
     pub attention: Attention,
     pub mlp: MlpStage,
     pub checksum: Checksum,
-    experts: Experts,
-    expert_pairs: Vec<ExpertPair>,
+    pub experts: Experts,
+    pub expert_pairs: Vec<ExpertPair>,
     /// `None` if every rank normalizes and routes every row.
     row_owners: Option<RowOwners>,
     /// The buffer of `row_owners`, which outlives a batch.
     message: Vec<u8>,
-    segments: SegmentList,
+    pub segments: SegmentList,
     prefetcher: Prefetcher,
     /// For each row, including those that the last layer removes. It is complete after `finish_rows`.
     failures: Vec<bool>,

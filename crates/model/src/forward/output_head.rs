@@ -35,7 +35,7 @@ impl OutputHead {
             };
             let (joined, mut first_row) = (self.joined_input.get_or_insert_with(create_input), 0);
             for StageInput { rows, activations, .. } in inputs {
-                kernels.copy_rows(context.pool, activations, rows.len(), joined, first_row);
+                kernels.copy_rows(context.pool, activations, 0..rows.len(), joined, first_row);
                 first_row += rows.len();
             }
             joined

@@ -18,6 +18,8 @@ pub struct StepTimes {
     pub sampling_ns: u64,
     /// The draft model. It is no part of the compute time, because ranks draft for unequal numbers of sequences.
     pub draft_ns: u64,
+    /// Slices of a prefill chunk, during the collectives of another batch. It is no part of any other time.
+    pub background_ns: u64,
     /// Collectives, including the wait for slower ranks.
     pub wait_ns: u64,
     /// The part of `mlp_ns` that selects experts.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use caldera_kernels::Activations;
+use caldera_kernels::{Activations, PANEL_WIDTH};
 use caldera_system::split_evenly;
 
 use super::mlp::{create_channel_buffer, describe_down_job, describe_gated_job, list_channel_counts};
@@ -134,7 +134,22 @@ impl Experts {
         run_index: usize,
         run_count: usize,
     ) {
-        let jobs = &self.jobs[split_evenly(self.jobs.len(), run_count, run_index)];
+        self.project_gated_jobs(context, layer_index, input, split_evenly(self.jobs.len(), run_count, run_index));
+    }
+
+    /// Returns the number of parts of experts that have pairs.
+    pub fn get_job_count(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn project_gated_jobs(
+        &mut self,
+        context: &LayerContext,
+        layer_index: usize,
+        input: &Activations,
+        job_indexes: Range<usize>,
+    ) {
+        let jobs = &self.jobs[job_indexes];
         let parts = jobs.iter().map(|&(part_index, _)| get_part(context.shard, layer_index, part_index));
         let matrices = parts.flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
         let byte_count: usize = matrices.map(|matrix| matrix.get_layout().get_byte_count()).sum();
@@ -149,6 +164,17 @@ impl Experts {
 
     /// Completes the pairs, after all runs of `project_gated`.
     pub fn project_down(&self, context: &LayerContext, layer_index: usize, output: StageOutput) {
+        self.project_down_panels(context, layer_index, 0..context.shard.config.hidden_size / PANEL_WIDTH, output);
+    }
+
+    /// Like `project_down`, for the output columns of `panels`.
+    pub fn project_down_panels(
+        &self,
+        context: &LayerContext,
+        layer_index: usize,
+        panels: Range<usize>,
+        output: StageOutput,
+    ) {
         let get_job = |index: usize| {
             let (part_index, ref pairs) = self.jobs[index];
             let mlp = get_part(context.shard, layer_index, part_index);
@@ -160,7 +186,14 @@ impl Experts {
             )
         };
         let (kernels, StageOutput { sums, overflow_counts }) = (context.shard.kernels, output);
-        kernels.project_reduced(context.pool, &self.channels, self.jobs.len(), get_job, sums, overflow_counts);
+        kernels.project_reduced_panels(
+            context.pool,
+            &self.channels,
+            (self.jobs.len(), get_job),
+            panels,
+            sums,
+            overflow_counts,
+        );
         context.record_part(|times| &mut times.mlp_ns);
     }
 }

@@ -74,7 +74,7 @@ impl JointExperts {
     pub fn add_rows(&mut self, context: &LayerContext, index: usize, input: &StageInput, pairs: &[ExpertPair]) {
         let (first_row, row_count) = (self.rows[index].start, input.rows.len());
         (self.rows[index], self.is_routed[index]) = (first_row..first_row + row_count, true);
-        context.shard.kernels.copy_rows(context.pool, &input.activations, row_count, &mut self.input, first_row);
+        context.shard.kernels.copy_rows(context.pool, &input.activations, 0..row_count, &mut self.input, first_row);
         self.pending_pairs.extend(pairs.iter().map(|&pair| ExpertPair { row: first_row as u32 + pair.row, ..pair }));
         context.record_part(|times| &mut times.mlp_ns);
     }

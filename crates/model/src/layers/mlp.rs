@@ -108,15 +108,23 @@ impl MlpStage {
         probe_row.map_or(&[], |row| &self.router_logits[row * expert_count..])
     }
 
-    /// Runs the dense MLP or the shared expert, if this rank has a part of one.
-    pub fn run_dense(&mut self, context: &LayerContext, layer_index: usize, input: &StageInput, output: StageOutput) {
+    /// Runs the dense MLP or the shared expert on `rows`, if this rank has a part of one.
+    pub fn run_dense(
+        &mut self,
+        context: &LayerContext,
+        layer_index: usize,
+        input: &StageInput,
+        rows: Range<usize>,
+        output: StageOutput,
+    ) {
         let LayerContext { shard, pool, .. } = *context;
-        let (parts, row_count) = (list_dense_parts(context, layer_index), input.rows.len());
-        let get_job = |index: usize| describe_gated_job(parts[index], &input.rows, index * row_count);
+        let (parts, row_count) = (list_dense_parts(context, layer_index), rows.len());
+        let (multipliers, rows) = (&input.multipliers[rows.clone()], &input.rows[rows]);
+        let get_job = |index: usize| describe_gated_job(parts[index], rows, index * row_count);
         shard.kernels.project_gated(pool, &input.activations, parts.len(), get_job, &mut self.dense_channels);
         let get_job = |index: usize| {
             let input_rows = &self.channel_rows[index * row_count..][..row_count];
-            describe_down_job(parts[index], input_rows, &input.rows, &input.multipliers)
+            describe_down_job(parts[index], input_rows, rows, multipliers)
         };
         shard.kernels.project_reduced(
             pool,

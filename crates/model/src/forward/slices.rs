@@ -1,0 +1,211 @@
+//! Computes the next stage of a paused batch in slices of a given duration, while another batch waits for its links.
+//!
+//! The kernels of a stage need no other rank, and their integer sums commute. So each rank cuts them where it likes, and
+//! no frame belongs to a slice. See journal/background-prefill.md.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use caldera_kernels::{Activations, KvCache, PANEL_WIDTH};
+use caldera_system::get_monotonic_ns;
+
+use super::micro_batch::MicroBatch;
+use super::segment::SegmentList;
+use super::{BatchState, Stage, StepTimer};
+use crate::ModelShard;
+use crate::layers::{LayerContext, StageInput, StageOutput};
+
+/// Each slice of attention reads the projections and the KV again, which fewer rows would not repay.
+const ATTENTION_ROW_COUNTS: Range<usize> = 8..256;
+const MIN_DENSE_ROW_COUNT: usize = 32;
+const MIN_DOWN_PANEL_COUNT: usize = 4;
+/// The weight of the last slice in the duration of a unit.
+const SMOOTHING: f64 = 0.5;
+/// A slice that has used less than this fraction of its time continues with the next pass.
+const MIN_USED_FRACTION: f64 = 0.5;
+
+/// A part of a stage whose units take about equal times.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    /// By rows, in their order, so that each finds the KV of the earlier ones.
+    Attention,
+    /// By rows.
+    Dense,
+    /// By experts.
+    Gated,
+    /// By panels of output columns. Slices by expert would each pass over all sums.
+    Down,
+}
+
+/// The next unit of a stage.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Cursor {
+    micro_batch_index: usize,
+    pass_index: usize,
+    unit_index: usize,
+}
+
+/// How far a batch has come in the stage at which it paused.
+#[derive(Default)]
+pub(super) struct SliceState {
+    cursor: Cursor,
+    /// For each `Pass`, a moving average.
+    unit_ns: [Option<f64>; 4],
+    /// A copy of the rows of one slice of attention.
+    input: Option<StageInput>,
+}
+
+/// A paused batch that computes during the waits of another.
+pub struct BackgroundWork<'a> {
+    pub batch: &'a mut BatchState,
+    /// The intended duration of the slice in each wait.
+    pub slice_ns: u64,
+    /// Gets the parts of the slices. The executor's timer gets their total, as `background_ns`.
+    pub timer: &'a mut StepTimer,
+}
+
+impl BackgroundWork<'_> {
+    pub(super) fn run_slice(&mut self, context: &LayerContext, kv_cache: &mut KvCache) {
+        context.record_part(|times| &mut times.wait_ns);
+        self.timer.start_step();
+        let slice_context = LayerContext { timer: RefCell::new(self.timer), ..*context };
+        self.batch.run_slice(&slice_context, kv_cache, self.slice_ns as f64);
+        context.record_part(|times| &mut times.background_ns);
+    }
+}
+
+impl BatchState {
+    /// Returns the layer index and the passes of the stage at which the batch paused, if slices can compute it.
+    fn list_passes(&self, shard: &ModelShard) -> Option<(usize, &'static [Pass])> {
+        let config = &shard.config;
+        // The last layer drops rows, an indexer needs a collective, and joint experts have buffers of their own.
+        let has_indexer = config.get_latent().is_some_and(|latent| latent.indexer.is_some());
+        match Stage::from_index(self.next_stage_index?.checked_sub(1)?, config.layer_count) {
+            Stage::Attention(layer_index) if !has_indexer => Some((layer_index, &[Pass::Attention][..])),
+            Stage::Mlp(layer_index) if !self.has_joint_experts => {
+                Some((layer_index, &[Pass::Dense, Pass::Gated, Pass::Down][..]))
+            }
+            _ => None,
+        }
+        .filter(|&(layer_index, _)| layer_index + 1 < config.layer_count)
+    }
+
+    /// Returns whether slices can compute any more of the stage at which the batch paused.
+    pub fn has_slices(&self, shard: &ModelShard) -> bool {
+        self.list_passes(shard).is_some() && self.slices.cursor.micro_batch_index < self.micro_batch_count
+    }
+
+    /// Completes a stage that slices have begun, and returns whether there was one.
+    pub(super) fn finish_slices(&mut self, context: &LayerContext, kv_cache: &mut KvCache) -> bool {
+        let has_begun = self.slices.cursor != Cursor::default();
+        if has_begun {
+            self.run_slice(context, kv_cache, f64::INFINITY);
+        }
+        self.slices.discard_progress();
+        has_begun
+    }
+
+    fn run_slice(&mut self, context: &LayerContext, kv_cache: &mut KvCache, slice_ns: f64) {
+        let Some((layer_index, passes)) = self.list_passes(context.shard) else { return };
+        let (slices, mut used_ns) = (&mut self.slices, 0.0);
+        while slices.cursor.micro_batch_index < self.micro_batch_count && used_ns <= MIN_USED_FRACTION * slice_ns {
+            let Cursor { micro_batch_index, pass_index, unit_index } = slices.cursor;
+            let (batch, pass, start_ns) =
+                (&mut self.buffers[micro_batch_index], passes[pass_index], get_monotonic_ns());
+            if (pass, unit_index) == (Pass::Gated, 0) {
+                batch.experts.group_pairs(&batch.expert_pairs);
+            }
+            let (unit_count, lengths) = count_units(context, batch, pass);
+            let length = slices.unit_ns[pass as usize].map_or(0.0, |unit_ns| (slice_ns - used_ns) / unit_ns);
+            let length = (length.round() as usize).clamp(lengths.start, lengths.end);
+            let units = unit_index..unit_count.min(unit_index.saturating_add(length));
+            if !units.is_empty() {
+                slices.run_units(context, (batch, kv_cache), layer_index, pass, units.clone());
+            }
+            let duration_ns = (get_monotonic_ns() - start_ns) as f64;
+            used_ns += duration_ns;
+            if units.len() == length || slices.unit_ns[pass as usize].is_none() && !units.is_empty() {
+                let sample_ns = duration_ns.max(1.0) / units.len() as f64;
+                let mean_ns = slices.unit_ns[pass as usize].get_or_insert(sample_ns);
+                *mean_ns += SMOOTHING * (sample_ns.min(2.0 * *mean_ns) - *mean_ns);
+            }
+            slices.cursor = if units.end < unit_count {
+                Cursor { unit_index: units.end, ..slices.cursor }
+            } else if pass_index + 1 < passes.len() {
+                Cursor { micro_batch_index, pass_index: pass_index + 1, unit_index: 0 }
+            } else {
+                Cursor { micro_batch_index: micro_batch_index + 1, ..Cursor::default() }
+            };
+        }
+    }
+}
+
+/// Returns the units of `pass`, and the least and the greatest count in one call of its kernels.
+fn count_units(context: &LayerContext, batch: &MicroBatch, pass: Pass) -> (usize, Range<usize>) {
+    let (row_count, expert_count) = (batch.input.rows.len(), batch.experts.get_job_count());
+    let panel_count = if expert_count == 0 { 0 } else { context.shard.config.hidden_size / PANEL_WIDTH };
+    match pass {
+        Pass::Attention => (row_count, ATTENTION_ROW_COUNTS),
+        Pass::Dense => (row_count, MIN_DENSE_ROW_COUNT..usize::MAX),
+        Pass::Gated => (expert_count, 1..usize::MAX),
+        Pass::Down => (panel_count, MIN_DOWN_PANEL_COUNT..usize::MAX),
+    }
+}
+
+impl SliceState {
+    pub(super) fn discard_progress(&mut self) {
+        self.cursor = Cursor::default();
+    }
+
+    fn run_units(
+        &mut self,
+        context: &LayerContext,
+        (batch, kv_cache): (&mut MicroBatch, &mut KvCache),
+        layer_index: usize,
+        pass: Pass,
+        units: Range<usize>,
+    ) {
+        let MicroBatch { residual, input, mlp, experts, .. } = batch;
+        match pass {
+            Pass::Attention => self.attend_rows(context, batch, kv_cache, layer_index, units),
+            Pass::Dense => mlp.run_dense(context, layer_index, input, units, residual.get_output()),
+            Pass::Gated => experts.project_gated_jobs(context, layer_index, &input.activations, units),
+            Pass::Down => experts.project_down_panels(context, layer_index, units, residual.get_output()),
+        }
+    }
+
+    /// Runs the attention stage of `rows` as that of a batch of their own.
+    fn attend_rows(
+        &mut self,
+        context: &LayerContext,
+        batch: &mut MicroBatch,
+        kv_cache: &mut KvCache,
+        layer_index: usize,
+        rows: Range<usize>,
+    ) {
+        let (source, all_segments) = (&batch.input.activations, batch.segments.list_segments());
+        // With row owners, `source` is current only in the forms that attention reads.
+        let forms = context.shard.numerics.precision.extend_forms(context.shard.weights.input_forms.attention);
+        let input = self.input.get_or_insert_with(|| StageInput {
+            rows: Vec::new(),
+            activations: Activations::new(ATTENTION_ROW_COUNTS.end, source.get_width(), forms),
+            multipliers: Vec::new(),
+        });
+        input.rows.clear();
+        input.rows.extend(0..rows.len() as u32);
+        context.shard.kernels.copy_rows(context.pool, source, rows.clone(), &mut input.activations, 0);
+        let mut segments = SegmentList::default();
+        segments.copy_rows(&all_segments, rows.clone());
+
+        let StageOutput { sums, overflow_counts } = batch.residual.get_output();
+        let sums = &mut sums[rows.start * source.get_width()..];
+        let output = StageOutput { sums, overflow_counts: &mut overflow_counts[rows.start..] };
+        batch.attention.plan_rows(context, &segments.list_segments(), false);
+        batch.attention.project_input(context, layer_index, input);
+        batch.attention.attend(context, layer_index, kv_cache);
+        batch.attention.project_output(context, layer_index, &batch.input.multipliers[rows.clone()], output);
+        if rows.end == batch.input.rows.len() {
+            batch.attention.plan_rows(context, &all_segments, false);
+        }
+    }
+}
