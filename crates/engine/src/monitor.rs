@@ -54,8 +54,10 @@ pub struct SchedulerStatistics {
     /// Steps that were planned again without a silent node.
     pub abandoned_step_total: u64,
     pub preemption_total: u64,
-    /// How often a prefill chunk stopped between two layers.
+    /// How often a prefill chunk stopped between two stages.
     pub chunk_pause_total: u64,
+    /// The time for which the mean rank computed prefill chunks during the waits of decode.
+    pub background_ns_total: u64,
 }
 
 /// Of a node's KV pages on disk. The totals count one KV head of a page as one, over the life of the process.

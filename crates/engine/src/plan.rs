@@ -49,9 +49,11 @@ pub struct StepPlan {
     pub transfers: Vec<PageTransfer>,
     pub disk: DiskPlan,
     pub segments: Vec<PlannedSegment>,
-    /// `Some` if the only segment is a prefill chunk, which samples nothing and passes only these layers. It begins at
-    /// layer 0 and replaces the previous chunk. Later plans repeat the segment with the next layers.
-    pub chunk_layers: Option<Range<usize>>,
+    /// `Some` if the only segment is a prefill chunk, which samples nothing and gets only the inputs of these stages.
+    /// It begins at stage 0 and replaces the previous chunk. Later plans repeat the segment with the next stages.
+    pub chunk_stages: Option<Range<usize>>,
+    /// `Some` if each wait for the links computes a slice of about this duration of the paused chunk's next stage.
+    pub slice_ns: Option<u64>,
 }
 
 /// `parent` is the page that holds the preceding tokens.
@@ -150,6 +152,9 @@ pub struct NodeLoad {
     /// The longest time since the last report for which another program had the core of a compute thread.
     pub run_delay_ns: u64,
     pub is_standby_loaded: bool,
+    /// The slices of the chunk, which are no part of `busy_ns`, and whether its next stage has more.
+    pub background_ns: u64,
+    pub has_slices: bool,
 }
 
 /// What the leader learns from a step.

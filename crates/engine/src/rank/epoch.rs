@@ -188,8 +188,15 @@ impl Rank {
         };
         let mut draft_context_counts = vec![0; partition.get_rank_count()];
         reports.0.iter().for_each(|(node, report)| draft_context_counts[*node] = report.draft_context_count);
-        self.group_shape =
-            Some(GroupShape { draft_context_counts, limits, layer_count: config.layer_count, memory, placement });
+        self.group_shape = Some(GroupShape {
+            draft_context_counts,
+            limits,
+            layer_count: config.layer_count,
+            link_latency_ns: if self.members.len() > 1 { 1e3 * communicator.get_link_model().latency_us } else { 0.0 },
+            has_attention_slices: caldera_model::can_slice_attention(config),
+            memory,
+            placement,
+        });
         Ok(EpochStart { limits, standby_nodes, recovered_pages, has_diverged })
     }
 }

@@ -1,7 +1,7 @@
 //! Executes one plan. Every rank runs this code with the same plan.
 
 use caldera_collective::Communicator;
-use caldera_model::{Executor, Segment, StepTimes};
+use caldera_model::{BackgroundWork, Executor, Segment, StepTimer, StepTimes, count_stages};
 use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
 
 use super::{EpochError, Rank, decode_message, encode_message};
@@ -70,6 +70,8 @@ impl Rank {
             expert_byte_count: get_increase(|times| times.expert_byte_count),
             run_delay_ns: self.run_delay_meter.take_delay_ns(),
             is_standby_loaded: self.is_standby_loaded(),
+            background_ns: get_increase(|times| times.background_ns),
+            has_slices: self.chunk.has_slices(&self.shard),
         }
     }
 
@@ -86,7 +88,10 @@ impl Rank {
         communicator.gather(&self.pool, &report, &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
         if self.is_participant(plan)
-            && plan.chunk_layers.as_ref().is_none_or(|layers| layers.len() == self.shard.config.layer_count)
+            && plan
+                .chunk_stages
+                .as_ref()
+                .is_none_or(|stages| stages.len() == count_stages(self.shard.config.layer_count))
         {
             self.step_bound.finish_step(get_monotonic_ns());
         }
@@ -111,6 +116,7 @@ impl Rank {
             output_row_count: planned.sampling.len(),
         });
         let segments: Vec<_> = segments.collect();
+        let mut slice_timer = StepTimer::default();
         let mut executor = Executor {
             shard: &self.shard,
             pool: &self.pool,
@@ -121,24 +127,27 @@ impl Rank {
             on_progress: &|| self.monitor.record_progress(),
             background: None,
         };
-        let layer_count = self.shard.config.layer_count;
-        let layers = plan.chunk_layers.clone().unwrap_or(0..layer_count);
-        if plan.chunk_layers.is_none() {
+        let stage_count = count_stages(self.shard.config.layer_count);
+        let stages = plan.chunk_stages.clone().unwrap_or(0..stage_count);
+        if plan.chunk_stages.is_none() {
+            executor.background = plan.slice_ns.map(|slice_ns| BackgroundWork {
+                batch: &mut self.chunk,
+                slice_ns,
+                timer: &mut slice_timer,
+            });
             executor.run_step(&mut self.batch, &segments)?;
         } else {
-            if layers.start == 0 {
+            if stages.start == 0 {
                 executor.begin_batch(&mut self.chunk, &segments, executor.choose_layout(&segments));
             }
-            let get_stage_index = |layer_index| 2 * layer_index + usize::from(layer_index == layer_count);
-            executor
-                .run_batches(&mut [(&mut self.chunk, get_stage_index(layers.start)..get_stage_index(layers.end))])?;
+            executor.run_batches(&mut [(&mut self.chunk, stages.clone())])?;
         }
 
         let tokens = self.sample_own_rows(communicator, plan, sampling_ranks)?;
         let (draft_proposals, draft_times) = self.propose_drafts(plan, sampling_ranks, &tokens);
         let (mut hidden_state_checksum, mut failed_rows) = (0, Vec::new());
-        if layers.end == layer_count {
-            let batch = if plan.chunk_layers.is_some() { &self.chunk } else { &self.batch };
+        if stages.end == stage_count {
+            let batch = if plan.chunk_stages.is_some() { &self.chunk } else { &self.batch };
             hidden_state_checksum = batch.get_checksum();
             let failures = batch.list_row_failures().enumerate();
             failed_rows.extend(failures.filter_map(|(row, has_failed)| has_failed.then_some(row)));

@@ -133,7 +133,7 @@ impl Rank {
             let outcome = self.attempt_plan(communicator, &plan)?;
             let (silent_node, end_ns) = (control.as_ref().and_then(|control| control.end_watch()), get_monotonic_ns());
             if let Some(outcome) = outcome {
-                if plan.chunk_layers.is_none() && !plan.segments.is_empty() {
+                if plan.chunk_stages.is_none() && !plan.segments.is_empty() {
                     // A step that has waited for a pause must not delay the detection of the next one.
                     layer_ns = (2 * layer_ns.max(MIN_PING_DELAY_NS))
                         .min((end_ns - start_ns) / self.shard.config.layer_count as u64);
@@ -144,7 +144,8 @@ impl Rank {
                 scheduler.abandon_step(silent_node, end_ns);
                 communicator.set_excluded_rank(Some(silent_node))?;
                 let disk = DiskPlan { operations: plan.disk.operations, ..DiskPlan::default() };
-                let operations = StepPlan { disk, transfers: Vec::new(), segments: Vec::new(), ..*plan };
+                let operations =
+                    StepPlan { disk, transfers: Vec::new(), segments: Vec::new(), slice_ns: None, ..*plan };
                 communicator
                     .broadcast(&self.pool, &mut encode_message(&LeaderMessage::Abandoned(Box::new(operations))))?;
             }

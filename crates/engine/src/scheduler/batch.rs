@@ -210,8 +210,9 @@ impl Scheduler<'_> {
         let draft_ns = self.draft_nodes.record_times(&outcome.draft_times);
         self.statistics.draft_ns_total += draft_ns as u64;
         let duration_ns = duration_ns.map(|duration_ns| (duration_ns - draft_ns).max(1.0));
-        self.grant_prefill_time(batch, duration_ns, draft_ns);
-        if let Some(duration_ns) = duration_ns {
+        let sliced_ns = self.record_slices(&outcome.loads);
+        self.grant_prefill_time(batch, duration_ns, draft_ns, sliced_ns);
+        if let Some(duration_ns) = duration_ns.filter(|_| sliced_ns == 0.0) {
             let is_outlier = self.cost_models.step.is_outlier(&batch.load, duration_ns);
             let prefill_row_count = batch.load.row_count - batch.decode_load.row_count;
             self.last_prefill_row_count = if is_outlier { 0 } else { prefill_row_count };
@@ -227,18 +228,24 @@ impl Scheduler<'_> {
         ended_indexes.into_iter().rev().for_each(|index| self.remove_sequence(index));
     }
 
-    fn grant_prefill_time(&mut self, batch: &Batch, duration_ns: Option<f64>, draft_ns: f64) {
+    fn grant_prefill_time(&mut self, batch: &Batch, duration_ns: Option<f64>, draft_ns: f64, sliced_ns: f64) {
         let predict_ns = |load| self.cost_models.step.predict_ns(load);
         let predicted_ns = predict_ns(&batch.load);
         // A step with a paused rank must not earn prefill a long pause of its own.
-        let duration_ns = duration_ns.map_or(predicted_ns, |duration_ns| duration_ns.min(2.0 * predicted_ns));
-        let decode_ns =
-            if batch.load.has_prefill { predict_ns(&batch.decode_load).min(duration_ns) } else { duration_ns };
+        let duration_ns =
+            duration_ns.map_or(predicted_ns, |duration_ns| duration_ns.min(2.0 * predicted_ns + sliced_ns));
+        let decode_ns = if batch.load.has_prefill || sliced_ns > 0.0 {
+            predict_ns(&batch.decode_load).min(duration_ns)
+        } else {
+            duration_ns
+        };
         self.last_decode = self.describe_decode(batch, decode_ns + draft_ns);
         match self.last_decode {
             Some(decode) => {
                 let granted_ns = self.get_granted_prefill_ns(&decode);
-                self.time_credit.record_step(&decode, granted_ns, duration_ns - decode_ns);
+                let chunk_ns = if sliced_ns > 0.0 { duration_ns - decode_ns } else { 0.0 };
+                self.time_credit.record_step(&decode, granted_ns, duration_ns - decode_ns - chunk_ns);
+                self.time_credit.record_chunk_step(chunk_ns);
             }
             None => self.time_credit.record_step(&DecodeLoad::default(), duration_ns, duration_ns),
         }

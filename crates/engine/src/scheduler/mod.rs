@@ -1,7 +1,7 @@
 //! The leader's scheduler: a state machine without I/O that turns commands into plans, and outcomes into events.
 //!
 //! `admission` decides which sequences have memory and a slot. A step is then either the `batch` of the sequences with a
-//! slot, or some layers of a `prefill` chunk. `time_share` divides the time between the two.
+//! slot, or some stages of a `prefill` chunk. `time_share` divides the time between the two.
 
 mod admission;
 mod assignment;
@@ -91,6 +91,10 @@ impl SchedulerOptions {
 pub struct GroupShape {
     pub limits: GroupLimits,
     pub layer_count: usize,
+    /// 0 without links.
+    pub link_latency_ns: f64,
+    /// Whether a rank can compute the attention stage of a chunk in slices.
+    pub has_attention_slices: bool,
     pub memory: GroupMemory,
     pub placement: GroupPlacement,
     /// The sequences that each node's draft model can serve.
@@ -120,6 +124,8 @@ pub struct Scheduler<'a> {
     options: SchedulerOptions,
     limits: GroupLimits,
     layer_count: usize,
+    link_latency_ns: f64,
+    has_attention_slices: bool,
     assigner: Assigner,
     stall_tracker: StallTracker,
     exclusion: Option<Exclusion>,
@@ -165,6 +171,8 @@ impl<'a> Scheduler<'a> {
             options,
             limits: group.limits,
             layer_count: group.layer_count,
+            link_latency_ns: group.link_latency_ns,
+            has_attention_slices: group.has_attention_slices,
             assigner: Assigner::new(&group.placement),
             cost_models,
             events: vec![GenerationEvent::CacheRecovered { request_tags: blocks.list_request_tags() }],
@@ -257,17 +265,19 @@ impl<'a> Scheduler<'a> {
         self.events.extend(prompts.filter_map(|sequence| sequence.report_progress(now_ns)));
 
         let transfers = self.blocks.plan_transfers();
-        let (work, segments, chunk_layers) = match self.plan_chunk_step() {
-            Some((segment, layers)) => (StepWork::Chunk(layers.clone()), vec![segment], Some(layers)),
+        let mut slice_ns = None;
+        let (work, segments, chunk_stages) = match self.plan_chunk_step() {
+            Some((segment, stages)) => (StepWork::Chunk(stages.clone()), vec![segment], Some(stages)),
             None => {
                 let batch = self.build_batch();
                 let mut segments = self.plan_segments(&batch);
                 self.request_drafts(&batch, &mut segments);
+                slice_ns = self.plan_slice_ns().filter(|_| !segments.is_empty() && !batch.load.has_prefill);
                 (StepWork::Batch(batch), segments, None)
             }
         };
         self.report_queue_positions(now_ns);
-        let paused_chunk = self.chunk.as_ref().filter(|chunk| chunk.next_layer_index > 0);
+        let paused_chunk = self.chunk.as_ref().filter(|chunk| chunk.next_stage_index > 0);
         let page_operations = self.blocks.take_operations(paused_chunk.map(|chunk| chunk.id));
         let disk = self.blocks.take_disk_plan(&page_operations);
         let released_draft_ids = std::mem::take(&mut self.draft_nodes.released_ids);
@@ -285,13 +295,14 @@ impl<'a> Scheduler<'a> {
         self.last_step_id += 1;
         Some(StepPlan {
             step_id: self.last_step_id,
-            assignment: self.assigner.get_assignment(chunk_layers.is_some()),
+            assignment: self.assigner.get_assignment(chunk_stages.is_some()),
             released_draft_ids,
             page_operations,
             transfers,
             disk,
             segments,
-            chunk_layers,
+            chunk_stages,
+            slice_ns,
         })
     }
 
@@ -328,7 +339,7 @@ impl<'a> Scheduler<'a> {
         }
         match work {
             StepWork::Batch(batch) => self.complete_batch(&batch, outcome, duration_ns, end_ns),
-            StepWork::Chunk(layers) => self.complete_chunk_step(layers, &outcome, duration_ns),
+            StepWork::Chunk(stages) => self.complete_chunk_step(stages, &outcome, duration_ns),
         }
     }
 

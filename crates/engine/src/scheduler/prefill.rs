@@ -1,33 +1,57 @@
-//! Prefill by layer. A large chunk of one long prompt passes a few layers between two decode steps, so that gaps stay
+//! Prefill by stage. A large chunk of one long prompt passes a few stages between two decode steps, so that gaps stay
 //! short and each weight is read once per chunk. See journal/prefill-by-layer.md.
+//!
+//! Where decode waits long enough for its links, the ranks compute the chunk's next stage in those waits, and a step of
+//! the chunk has only its collectives. See journal/background-prefill.md.
 
 use std::ops::Range;
+
+use caldera_model::count_stages;
 
 use super::Scheduler;
 use super::assignment::AttentionWork;
 use super::cost_model::StepLoad;
 use super::time_share::{IDLE_STEP_FACTOR, IDLE_STEP_NS};
 use crate::api::{GenerationEvent, GenerationId, Refusal};
-use crate::plan::{PlannedSegment, StepOutcome};
+use crate::plan::{NodeLoad, PlannedSegment, StepOutcome};
 
 /// Predictions hold only near measured loads, so beside decode, chunks start at this size and at most double.
 pub const FIRST_CHUNK_ROW_COUNT: usize = 128;
 /// A chunk has this many rows whatever their predicted time. They also show the cost model what rows cost.
 const MIN_CHUNK_ROW_COUNT: usize = 16;
 /// The duration of a step while no request has a slot. A new request waits for its end.
-const IDLE_CHUNK_STEP_NS: f64 = 50e6;
-/// The last layer only stores KV, so it costs about this fraction of another.
-const LAST_LAYER_COST: f64 = 0.25;
+const IDLE_CHUNK_STEP_NS: Range<f64> = 50e6..1000e6;
+/// Within those limits such a step has this many layers, since nothing hides its last collectives.
+const IDLE_CHUNK_LAYER_COUNT: f64 = 4.0;
+/// The embedding, and the last layer, which only stores KV, each cost about this fraction of an MLP stage.
+const OUTER_STAGE_COST: f64 = 0.12;
+/// The MLP's fraction of a layer without context.
+const MLP_FRACTION: f64 = 0.55;
+/// The collectives, the norm and the router after a stage cost about this fraction of an MLP stage.
+const COLLECTIVE_FRACTION: f64 = 0.25;
+/// Slices pay if the latency of a link is at least the time of this many rows in one layer.
+const MIN_SLICE_ROW_COUNT: f64 = 3.0;
+/// The collectives after a sliced stage may overdraw the credit by this much, so that slices continue at once.
+const MAX_OVERDRAFT_NS: f64 = 50e6;
+/// The fraction of the credit that the slices of one step spend, if it waits twice in each layer.
+const SLICE_CREDIT_FRACTION: f64 = 0.4;
+
+/// The durations of one layer's attention stage and MLP stage, with their collectives.
+type StageTimes = [f64; 2];
 
 /// Rows of a long prompt on their way through the layers. They are never its last, so they sample nothing.
 pub struct Chunk {
     pub id: GenerationId,
     segment: PlannedSegment,
     load: StepLoad,
-    pub next_layer_index: usize,
-    /// The duration of one layer: predicted at first, and then measured.
-    layer_ns: f64,
-    /// The duration of its steps so far.
+    /// The first stage that has no input yet.
+    pub next_stage_index: usize,
+    /// Predicted at first, and then measured.
+    stage_ns: StageTimes,
+    /// The time of the slices since its last step, and whether any rank has more.
+    sliced_ns: f64,
+    has_slices: bool,
+    /// The duration of its steps and slices so far.
     elapsed_ns: f64,
     /// No step of it has also transferred pages.
     is_timed: bool,
@@ -44,61 +68,149 @@ pub fn find_greatest_count(mut low: usize, mut high: usize, fits: impl Fn(usize)
     low
 }
 
-impl Scheduler<'_> {
-    /// Returns the cost of `layers` as a multiple of that of one whole layer.
-    fn get_layer_cost(&self, layers: &Range<usize>) -> f64 {
-        let has_cheap_layer = layers.end == self.layer_count && self.layer_count > 1;
-        layers.len() as f64 - if has_cheap_layer { 1.0 - LAST_LAYER_COST } else { 0.0 }
+/// Returns the work that yields the inputs of `stages`, as multiples of the entries of `StageTimes`.
+fn weigh_stages(stages: &Range<usize>, layer_count: usize) -> StageTimes {
+    let mut weights = [0.0; 2];
+    for index in stages.clone().filter(|&index| index < 2 * layer_count) {
+        if index == 0 || index == 2 * layer_count - 1 {
+            weights[1] += OUTER_STAGE_COST;
+        } else {
+            weights[(index - 1) % 2] += 1.0;
+        }
+    }
+    weights
+}
+
+impl Chunk {
+    /// Returns the duration of the work that yields the inputs of `stages`, if no slice does any of it.
+    fn predict_work_ns(&self, stages: &Range<usize>, layer_count: usize) -> f64 {
+        weigh_stages(stages, layer_count).iter().zip(self.stage_ns).map(|(weight, ns)| weight * ns).sum()
     }
 
-    /// Returns the next layers of a chunk if it is their turn.
+    /// Returns the duration of a step up to `end_index`.
+    fn predict_step_ns(&self, end_index: usize, layer_count: usize) -> f64 {
+        let first_index = self.next_stage_index;
+        let first_ns = self.predict_work_ns(&(first_index..first_index + 1), layer_count);
+        let is_sliced = self.sliced_ns > 0.0 && !self.has_slices;
+        let remaining_ns = if is_sliced { 0.0 } else { first_ns - self.sliced_ns };
+        remaining_ns.max(first_ns.min(COLLECTIVE_FRACTION * self.stage_ns[1]))
+            + self.predict_work_ns(&(first_index + 1..end_index), layer_count)
+    }
+}
+
+impl Scheduler<'_> {
+    fn predict_stage_times(&self, first_position: usize, row_count: usize) -> StageTimes {
+        let [attention_weight, mlp_weight] = weigh_stages(&(0..count_stages(self.layer_count)), self.layer_count);
+        let predict_ns =
+            |position| self.cost_models.chunk.predict_ns(&StepLoad::default().add_prefill(position, row_count));
+        let layer_ns = predict_ns(0) / (attention_weight * (1.0 - MLP_FRACTION) + mlp_weight * MLP_FRACTION);
+        let context_ns = (predict_ns(first_position) - predict_ns(0)) / attention_weight.max(1.0);
+        [(1.0 - MLP_FRACTION) * layer_ns + context_ns, MLP_FRACTION * layer_ns]
+    }
+
+    /// Returns whether the waits of decode are long enough for slices, and no page of the prompt awaits a transfer. Ranks
+    /// run slices at different times, so a transfer could replace rows that its target has stored and its source has not.
+    fn can_slice_stages(&self, id: GenerationId) -> bool {
+        let row_count = super::MAX_CHUNK_ROW_COUNT;
+        let row_ns = self.predict_stage_times(0, row_count).iter().sum::<f64>() / row_count as f64;
+        self.link_latency_ns >= MIN_SLICE_ROW_COUNT * row_ns
+            && (self.blocks.get_missing_nodes(id) & self.assigner.get_participants()).is_empty()
+    }
+
+    /// Returns the longest step that a chunk cannot avoid.
+    fn get_longest_step_ns(&self, [attention_ns, mlp_ns]: StageTimes, has_slices: bool) -> f64 {
+        let collective_ns = COLLECTIVE_FRACTION * mlp_ns;
+        match (has_slices, self.has_attention_slices) {
+            (true, true) => collective_ns,
+            (true, false) => collective_ns.max(attention_ns),
+            (false, _) => mlp_ns.max(attention_ns),
+        }
+    }
+
+    /// Returns the next stages of a chunk if it is their turn.
     pub(super) fn plan_chunk_step(&mut self) -> Option<(PlannedSegment, Range<usize>)> {
         let is_idle = !self.sequences.iter().any(|sequence| self.is_in_batch(sequence));
-        let max_pause_ns = match self.last_decode.filter(|_| !is_idle) {
-            Some(decode) => decode.get_max_pause_ns(),
-            None => IDLE_STEP_NS,
+        let decode = self.last_decode.filter(|_| !is_idle);
+        let max_pause_ns = decode.map_or(IDLE_STEP_NS, |decode| decode.get_max_pause_ns());
+        let has_streams = decode.is_some();
+        let is_too_large = |chunk: &Chunk| {
+            chunk.has_idle_size
+                && self.get_longest_step_ns(chunk.stage_ns, self.can_slice_stages(chunk.id)) > max_pause_ns
         };
-        let has_streams = max_pause_ns != IDLE_STEP_NS;
-        self.chunk.take_if(|chunk| has_streams && chunk.has_idle_size && chunk.layer_ns > max_pause_ns);
-        if self.chunk.is_none() {
+        if self.chunk.as_ref().is_none_or(|chunk| has_streams && is_too_large(chunk)) {
             self.chunk = self.create_chunk(max_pause_ns, has_streams);
         }
         let Some(chunk) = &self.chunk else {
             self.time_credit.chunk_ns = 0.0;
             return None;
         };
-        let (first_layer_index, credit_ns) = (chunk.next_layer_index, &mut self.time_credit.chunk_ns);
-        *credit_ns = if is_idle { IDLE_CHUNK_STEP_NS } else { credit_ns.min(max_pause_ns.max(chunk.layer_ns)) };
-        let credit_ns = *credit_ns;
-        let fits = |end| self.get_layer_cost(&(first_layer_index..end)) * chunk.layer_ns <= credit_ns;
-        if !is_idle && (self.was_chunk_step || !fits(first_layer_index + 1)) {
-            return None;
-        }
-        let end_layer_index = find_greatest_count(first_layer_index + 1, self.layer_count, fits);
-        Some((chunk.segment.clone(), first_layer_index..end_layer_index))
+        let (layer_count, min_end_index) = (self.layer_count, chunk.next_stage_index + 1);
+        let step_ns = if is_idle {
+            self.time_credit.chunk_ns = 0.0;
+            let layers_ns = IDLE_CHUNK_LAYER_COUNT * chunk.stage_ns.iter().sum::<f64>();
+            layers_ns.clamp(IDLE_CHUNK_STEP_NS.start, IDLE_CHUNK_STEP_NS.end)
+        } else {
+            let min_step_ns = chunk.predict_step_ns(min_end_index, layer_count);
+            let credit_ns = self.time_credit.chunk_ns.min(max_pause_ns.max(min_step_ns));
+            self.time_credit.chunk_ns = credit_ns;
+            let overdraft_ns =
+                if !chunk.has_slices && self.can_slice_stages(chunk.id) { MAX_OVERDRAFT_NS } else { 0.0 };
+            if self.was_chunk_step || credit_ns < (min_step_ns - overdraft_ns).max(0.0) {
+                return None;
+            }
+            credit_ns
+        };
+        let stage_count = count_stages(layer_count);
+        let end_index =
+            find_greatest_count(min_end_index, stage_count, |end| chunk.predict_step_ns(end, layer_count) <= step_ns);
+        // The last two stages cost little, and slices cannot compute them.
+        let end_index = if end_index + 2 >= stage_count { stage_count } else { end_index };
+        Some((chunk.segment.clone(), chunk.next_stage_index..end_index))
     }
 
-    /// Returns the largest chunk of the next long prompt of which one layer takes at most `max_layer_ns`.
-    fn create_chunk(&mut self, max_layer_ns: f64, has_streams: bool) -> Option<Chunk> {
+    /// Returns the duration of the slices of the chunk in a step that only decodes. A link's latency is nearly free.
+    pub(super) fn plan_slice_ns(&self) -> Option<u64> {
+        self.chunk.as_ref().filter(|chunk| chunk.has_slices && self.can_slice_stages(chunk.id))?;
+        let credit_ns = self.time_credit.chunk_ns.min(self.last_decode?.get_max_pause_ns());
+        let paid_ns = SLICE_CREDIT_FRACTION * credit_ns.max(0.0) / (2 * self.layer_count) as f64;
+        (credit_ns > -2.0 * MAX_OVERDRAFT_NS).then_some((self.link_latency_ns + paid_ns) as u64)
+    }
+
+    /// Records the slices of a step, and returns their mean time on a rank.
+    pub(super) fn record_slices(&mut self, loads: &[NodeLoad]) -> f64 {
+        // Until a chunk's first step, the ranks report on an earlier one, whose pages may be free.
+        let Some(chunk) = self.chunk.as_mut().filter(|chunk| chunk.next_stage_index > 0) else { return 0.0 };
+        let total_ns: u64 = loads.iter().map(|load| load.background_ns).sum();
+        let mean_ns = total_ns as f64 / self.assigner.get_participants().len() as f64;
+        chunk.sliced_ns += mean_ns;
+        chunk.has_slices = loads.iter().any(|load| load.has_slices);
+        self.statistics.background_ns_total += mean_ns as u64;
+        mean_ns
+    }
+
+    /// Returns the largest chunk of the next long prompt whose steps need not take more than `max_step_ns`.
+    fn create_chunk(&mut self, max_step_ns: f64, has_streams: bool) -> Option<Chunk> {
         let is_ready =
             |sequence: &super::Sequence| sequence.is_running() && self.blocks.is_ready(sequence.generation.id);
         let index = self.prefill_queue.find_next_prompt(&self.sequences, is_ready)?;
-        let (sequence, total_cost) = (&self.sequences[index], self.get_layer_cost(&(0..self.layer_count)));
+        let sequence = &self.sequences[index];
         let (id, first_position) = (sequence.generation.id, sequence.computed_count);
-        let get_load = |row_count| StepLoad::default().add_prefill(first_position, row_count);
-        let predict_layer_ns = |row_count| self.cost_models.chunk.predict_ns(&get_load(row_count)) / total_cost;
-        // On a slow group, the fixed cost of a layer alone may reach the limit.
-        let max_layer_ns =
-            if has_streams { max_layer_ns } else { max_layer_ns.max(IDLE_STEP_FACTOR * predict_layer_ns(1)) };
+        let has_slices = has_streams && self.can_slice_stages(id);
+        let predict_step_ns =
+            |row_count| self.get_longest_step_ns(self.predict_stage_times(first_position, row_count), has_slices);
+        // On a slow group, the fixed cost of a stage alone may reach the limit.
+        let max_step_ns =
+            if has_streams { max_step_ns } else { max_step_ns.max(IDLE_STEP_FACTOR * predict_step_ns(1)) };
+        // With slices, a wrong prediction lengthens only the collectives.
+        let growth_limit = self.chunk_row_limit as f64 / if has_slices { COLLECTIVE_FRACTION } else { 1.0 };
         let row_limit = self.options.max_prefill_row_count.min(super::MAX_CHUNK_ROW_COUNT);
-        let row_limit = if has_streams { row_limit.min(self.chunk_row_limit) } else { row_limit };
+        let row_limit = if has_streams { row_limit.min(growth_limit as usize) } else { row_limit };
         let max_row_count = find_greatest_count(MIN_CHUNK_ROW_COUNT.min(row_limit), row_limit, |row_count| {
-            predict_layer_ns(row_count) <= max_layer_ns
+            predict_step_ns(row_count) <= max_step_ns
         });
         // Equal chunks avoid a small last one, which would read the weights for a few rows.
         let remaining_count = sequence.get_pending_count() - 1;
         let row_count = remaining_count.div_ceil(remaining_count.div_ceil(max_row_count));
-        let (load, layer_ns) = (get_load(row_count), predict_layer_ns(row_count));
 
         let token_ids = sequence.token_ids[first_position..][..row_count].to_vec();
         let pages = self.blocks.allocate_slots(id, first_position + row_count).to_vec();
@@ -109,29 +221,45 @@ impl Scheduler<'_> {
             missing_nodes: self.blocks.get_missing_nodes(id),
         };
         let attention_split = self.assigner.assign_attention(&[work])[0];
-        let segment = PlannedSegment { token_ids, first_position, pages, attention_split, ..PlannedSegment::default() };
         self.sequences[index].has_had_chunk = true;
-        let has_idle_size = !has_streams;
-        Some(Chunk { id, segment, load, next_layer_index: 0, layer_ns, elapsed_ns: 0.0, is_timed: true, has_idle_size })
+        Some(Chunk {
+            id,
+            segment: PlannedSegment { token_ids, first_position, pages, attention_split, ..PlannedSegment::default() },
+            load: StepLoad::default().add_prefill(first_position, row_count),
+            next_stage_index: 0,
+            stage_ns: self.predict_stage_times(first_position, row_count),
+            sliced_ns: 0.0,
+            has_slices: false,
+            elapsed_ns: 0.0,
+            is_timed: true,
+            has_idle_size: !has_streams,
+        })
     }
 
     /// `duration_ns` is `None` if the step also transferred pages.
     pub(super) fn complete_chunk_step(
         &mut self,
-        layers: Range<usize>,
+        stages: Range<usize>,
         outcome: &StepOutcome,
         duration_ns: Option<f64>,
     ) {
-        let layer_cost = self.get_layer_cost(&layers);
         let mut chunk = self.chunk.take().expect("the step had a chunk");
-        chunk.next_layer_index = layers.end;
         chunk.is_timed &= duration_ns.is_some();
-        let duration_ns = duration_ns.unwrap_or(layer_cost * chunk.layer_ns);
-        chunk.elapsed_ns += duration_ns;
-        // A paused rank must not make the next layer wait for credit that it does not need.
-        chunk.layer_ns = (duration_ns / layer_cost).min(2.0 * chunk.layer_ns);
-        self.time_credit.record_chunk_step(duration_ns);
-        if layers.end < self.layer_count {
+        let duration_ns = duration_ns.unwrap_or(chunk.predict_step_ns(stages.end, self.layer_count));
+        let work_ns = duration_ns + std::mem::take(&mut chunk.sliced_ns);
+        chunk.elapsed_ns += work_ns;
+        // A paused rank must not make the next stage wait for credit that it does not need.
+        let ratio = (work_ns / chunk.predict_work_ns(&stages, self.layer_count)).min(2.0);
+        let is_first_sample = stages.start <= 1 && stages.end > 1;
+        for (stage_ns, weight) in chunk.stage_ns.iter_mut().zip(weigh_stages(&stages, self.layer_count)) {
+            *stage_ns *= if weight >= 1.0 || is_first_sample { ratio } else { 1.0 };
+        }
+        (chunk.next_stage_index, chunk.has_slices) = (stages.end, outcome.loads.iter().any(|load| load.has_slices));
+        // Time that no stream waited for is no debt.
+        if self.sequences.iter().any(|sequence| self.is_in_batch(sequence)) {
+            self.time_credit.record_chunk_step(duration_ns);
+        }
+        if stages.end < count_stages(self.layer_count) {
             self.statistics.chunk_pause_total += 1;
             self.chunk = Some(chunk);
             return;

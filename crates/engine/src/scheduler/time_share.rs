@@ -12,8 +12,10 @@ const MIN_PREFILL_RATIO: f64 = 0.1;
 /// Without a reachable floor, an owner with prompts counts as one decoding request, but among no more than this many.
 const MAX_COMPETING_DECODE_COUNT: usize = 3;
 const MAX_PREFILL_RATIO: f64 = 2.0;
-/// The longest intended gap between two steps of a stream, unless decode alone takes half of it.
+/// The longest intended gap between two steps of a stream, unless decode alone takes most of it.
 const MAX_GAP_NS: f64 = 200e6;
+/// Prefill may always add this fraction to a gap.
+const MIN_PAUSE_RATIO: f64 = 0.2;
 /// The longest step while nothing decodes. It bounds the delay of a new request or a cancellation.
 pub const IDLE_STEP_NS: f64 = 400e6;
 /// On a slow group, such a step may take this multiple of its time without rows.
@@ -41,9 +43,9 @@ impl DecodeLoad {
         MAX_BURST_RATIO * self.step_ns
     }
 
-    /// Returns the most prefill time between two steps.
+    /// Returns the most prefill time between two steps. It grows again where decode alone exceeds the intended gap.
     pub fn get_max_pause_ns(&self) -> f64 {
-        (MAX_GAP_NS - self.step_ns).max(self.step_ns)
+        (MAX_GAP_NS - self.step_ns).abs().max(MIN_PAUSE_RATIO * self.step_ns)
     }
 }
 

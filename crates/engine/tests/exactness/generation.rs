@@ -104,16 +104,17 @@ fn a_preempted_request_continues_with_the_reference_output() {
     }
 }
 
-/// With a floor that is out of reach, a chunk gets one layer at a time.
+/// With a floor that is out of reach, a chunk gets one stage at a time, which slices compute in the waits of decode.
 #[test]
-fn chunks_that_pause_between_layers_give_the_reference_output() {
+fn chunks_that_pause_between_stages_give_the_reference_output() {
     for model in MODEL_NAMES.map(TestModel::generate) {
         let generations = [create_generation(1, 10, 400), create_generation(2, 700, 9), create_generation(3, 385, 9)];
         let mut group = Group::load_edited(&model, Topology::mesh(8).unwrap(), 64, |group| {
             (group.scheduler_options.min_tokens_per_s, group.scheduler_options.max_prefill_row_count) = (1e6, 200);
+            group.link_latency_us = 500.0;
         });
         assert_expected_tokens(&group.run_generations(&generations), &model.list_expected_tokens(&generations));
-        assert!(group.get_statistics().chunk_pause_total > 0);
+        assert!(group.get_statistics().chunk_pause_total > 0 && group.get_statistics().background_ns_total > 0);
     }
 }
 

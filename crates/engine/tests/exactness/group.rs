@@ -140,6 +140,7 @@ pub struct Group {
     pub scheduler_options: SchedulerOptions,
     /// 0 disables KV on disk.
     pub disk_byte_count: u64,
+    pub link_latency_us: f64,
     pub fingerprint: [u8; 32],
     pub draft_model: Option<DraftModelOptions>,
     ranks: Vec<Rank>,
@@ -176,6 +177,7 @@ impl Group {
                 ..SchedulerOptions::default()
             },
             disk_byte_count: 0,
+            link_latency_us: 0.0,
             fingerprint: [0; 32],
             draft_model: None,
             ranks,
@@ -269,7 +271,7 @@ impl Group {
 
     fn connect_members(&self) -> Vec<Communicator> {
         let topology = self.topology.select_members(self.get_members()).unwrap();
-        connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park)
+        connect_local_group(&topology, LinkEmulation { latency_us: self.link_latency_us, gbps: None }, WaitPolicy::Park)
     }
 
     /// Runs an epoch over new connections, and aborts it as soon as `run_client` returns.

@@ -27,7 +27,7 @@ pub use self::executor::Executor;
 pub use self::layout::{BatchLayout, LayoutEstimate};
 use self::micro_batch::MicroBatch;
 pub use self::segment::{AttentionSplit, Segment};
-pub use self::slices::BackgroundWork;
+pub use self::slices::{BackgroundWork, can_slice_attention};
 use self::task::TaskContext;
 pub use self::times::{StepTimer, StepTimes};
 use crate::ModelShard;

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
+use caldera_checkpoint::ModelConfig;
 use caldera_kernels::{Activations, KvCache, PANEL_WIDTH};
 use caldera_system::get_monotonic_ns;
 
@@ -74,14 +75,18 @@ impl BackgroundWork<'_> {
     }
 }
 
+/// An indexer needs a collective within the stage.
+pub fn can_slice_attention(config: &ModelConfig) -> bool {
+    config.get_latent().is_none_or(|latent| latent.indexer.is_none())
+}
+
 impl BatchState {
     /// Returns the layer index and the passes of the stage at which the batch paused, if slices can compute it.
     fn list_passes(&self, shard: &ModelShard) -> Option<(usize, &'static [Pass])> {
         let config = &shard.config;
-        // The last layer drops rows, an indexer needs a collective, and joint experts have buffers of their own.
-        let has_indexer = config.get_latent().is_some_and(|latent| latent.indexer.is_some());
+        // The last layer drops rows, and joint experts have buffers of their own.
         match Stage::from_index(self.next_stage_index?.checked_sub(1)?, config.layer_count) {
-            Stage::Attention(layer_index) if !has_indexer => Some((layer_index, &[Pass::Attention][..])),
+            Stage::Attention(layer_index) if can_slice_attention(config) => Some((layer_index, &[Pass::Attention][..])),
             Stage::Mlp(layer_index) if !self.has_joint_experts => {
                 Some((layer_index, &[Pass::Dense, Pass::Gated, Pass::Down][..]))
             }

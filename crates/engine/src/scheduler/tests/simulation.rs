@@ -23,6 +23,7 @@ pub const RANK_COUNT: usize = 4;
 pub const FAILING_TOKEN_ID: u32 = 999;
 pub const SECOND_NS: u64 = 1_000_000_000;
 const LAYER_COUNT: usize = 96;
+const STAGE_COUNT: usize = 2 * LAYER_COUNT + 1;
 /// Larger groups skip the checks of every page after every step.
 const MAX_CHECKED_PAGE_COUNT: usize = 100;
 
@@ -107,7 +108,7 @@ pub struct Simulation {
     /// This node reports no status while it is excluded.
     pub silent_node: Option<NodeId>,
     pub records: BTreeMap<GenerationId, Record>,
-    /// The segment and the next layer of the nodes' chunk.
+    /// The segment and the next stage of the nodes' chunk.
     chunk: Option<(PlannedSegment, usize)>,
 }
 
@@ -137,6 +138,8 @@ fn form_epoch(
         draft_context_counts: Vec::new(),
         limits: GroupLimits { context_length: 65_536, vocabulary_size: 1000, kv_token_capacity, queue_limit: 128 },
         layer_count: LAYER_COUNT,
+        link_latency_ns: 0.0,
+        has_attention_slices: true,
         memory: GroupMemory {
             page_count,
             unused_start,
@@ -384,31 +387,31 @@ impl Simulation {
                 }
             }
         }
-        let layers = plan.chunk_layers.clone().unwrap_or(0..LAYER_COUNT);
-        if plan.chunk_layers.is_some() {
-            let (segment, previous) = (&plan.segments[0], self.chunk.take().filter(|_| layers.start > 0));
-            let continues = |(other, next_layer): (PlannedSegment, _)| {
-                next_layer == layers.start && (&other.token_ids, &other.pages) == (&segment.token_ids, &segment.pages)
+        let stages = plan.chunk_stages.clone().unwrap_or(0..STAGE_COUNT);
+        if plan.chunk_stages.is_some() {
+            let (segment, previous) = (&plan.segments[0], self.chunk.take().filter(|_| stages.start > 0));
+            let continues = |(other, next_stage): (PlannedSegment, _)| {
+                next_stage == stages.start && (&other.token_ids, &other.pages) == (&segment.token_ids, &segment.pages)
             };
-            assert!(layers.start == 0 || previous.is_some_and(continues));
-            self.chunk = Some((segment.clone(), layers.end));
+            assert!(stages.start == 0 || previous.is_some_and(continues));
+            self.chunk = Some((segment.clone(), stages.end));
         }
         let mut step_ns = if plan.segments.is_empty() { 0 } else { self.fixed_step_ns };
         for PlannedSegment { token_ids, first_position, .. } in &plan.segments {
             let (row_count, context_length) = (token_ids.len() as u64, *first_position as u64);
             step_ns += row_count * (self.row_ns + 20 * (context_length + row_count / 2)) + 50 * context_length;
         }
-        self.now_ns += 100_000 + step_ns * layers.len() as u64 / LAYER_COUNT as u64;
+        self.now_ns += 100_000 + step_ns * stages.len() as u64 / STAGE_COUNT as u64;
         for node in participants {
             let node = &mut self.nodes[node];
             node.table.begin_segments(&plan.segments);
-            for (layer, _) in [0, LAYER_COUNT - 1].iter().enumerate().filter(|(_, index)| layers.contains(index)) {
+            for (layer, _) in [1, STAGE_COUNT - 2].iter().enumerate().filter(|(_, index)| stages.contains(index)) {
                 plan.segments.iter().for_each(|segment| node.write_segment(segment, layer));
             }
         }
         plan.segments
             .iter()
-            .map(|segment| self.compute_outcome(segment, participants, layers.end == LAYER_COUNT))
+            .map(|segment| self.compute_outcome(segment, participants, stages.end == STAGE_COUNT))
             .collect()
     }
 
