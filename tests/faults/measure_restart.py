@@ -159,25 +159,35 @@ def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
         if count < len(stream.token_ids)
     )
     group.wait_until_saved()
+    with group.open_response("/v1/cluster") as response:
+        generated_count = json.load(response)["scheduler"]["generated_token_total"]
     return {
         "case": case,
         "streams": len(delays_s),
         "median_s": round(delays_s[len(delays_s) // 2], 2),
         "max_s": round(delays_s[-1], 2),
+        "regenerated_tokens": generated_count - sum(len(stream.token_ids) for stream in streams) + sum(delivered_counts),
         "read_pages": group.sum_disk_statistic("read_page_total"),
     }
 
 
-def create_body(index: int, context_length: int, token_count: int) -> dict[str, Any]:
-    prompt = random.Random(index).choices(range(300, 2000), k=context_length)
+def list_prompts(arguments: argparse.Namespace) -> list[list[int]]:
+    if arguments.prompt_records:
+        records = map(json.loads, arguments.prompt_records.read_text().splitlines())
+        return [record["body"]["prompt"] for record in records if record["turn_index"] == 0]
+    lengths = map(int, arguments.contexts.split(","))
+    return [random.Random(index).choices(range(300, 2000), k=length) for index, length in enumerate(lengths)]
+
+
+def create_body(prompt: list[int], token_count: int) -> dict[str, Any]:
     return {"prompt": prompt, "max_tokens": token_count, "temperature": 0, "ignore_eos": True, "stream": True}
 
 
 def run_without_fault(group: Group, records_path: Path) -> None:
-    lengths = [int(length) for length in group.arguments.contexts.split(",")]
-    group.run_streams([Stream(create_body(index, length, 1)) for index, length in enumerate(lengths)])
+    prompts = list_prompts(group.arguments)
+    group.run_streams([Stream(create_body(prompt, 1)) for prompt in prompts])
     group.wait_until_saved()
-    streams = [Stream(create_body(index, length, group.arguments.tokens)) for index, length in enumerate(lengths)]
+    streams = [Stream(create_body(prompt, group.arguments.tokens)) for prompt in prompts]
     started_at_s, thread_time_s = time.monotonic(), group.read_disk_thread_time_s()
     group.run_streams(streams)
     duration_s, thread_time_s = time.monotonic() - started_at_s, group.read_disk_thread_time_s() - thread_time_s
@@ -198,6 +208,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=8080)
     parser.add_argument("--ranks", type=int, default=8)
     parser.add_argument("--contexts", default=CONTEXT_LENGTHS, help="the prompt lengths, separated by commas")
+    parser.add_argument("--prompt-records", type=Path, help="take the first turns of `bench workload --records` instead")
     parser.add_argument("--tokens", type=int, default=160, help="of each reply; the fault comes after half of them")
     parser.add_argument("--cases", nargs="*", choices=[*CASES, "external"], default=CASES)
     arguments, up_options = parser.parse_known_args()
