@@ -114,6 +114,11 @@ pub struct PlannedSegment {
 }
 
 impl StepPlan {
+    /// Returns whether a stream that has begun waits for this step.
+    pub fn is_decoding(&self) -> bool {
+        self.segments.iter().flat_map(|segment| &segment.sampling).any(|row| row.token_index > 0)
+    }
+
     /// Returns the rank that samples each output row: the one that drafts for its sequence, or else each participant in turn.
     pub fn list_sampling_ranks(&self, rank_count: usize) -> Vec<usize> {
         let rows = self.segments.iter().flat_map(|segment| segment.sampling.iter().map(move |_| segment));

@@ -21,10 +21,11 @@ use std::time::Instant;
 use caldera_system::panic_guard::PanicGuard;
 
 use self::files::DiskFiles;
+pub(crate) use self::files::TAG_BYTE_COUNT;
 use self::index::{DiskIndex, Entry};
 pub use self::protocol::*;
 pub use self::reader::ReadJob;
-use self::reader::{READER_THREAD_COUNT, ReadQueue};
+use self::reader::{READ_AHEAD_BYTE_COUNT, READER_THREAD_COUNT, ReadQueue};
 use self::writer::{PageWrite, Writer};
 use crate::api::RequestTag;
 use crate::monitor::DiskStatistics;
@@ -32,6 +33,14 @@ use crate::plan::{PageHash, PageIdentity};
 
 /// A node stops copying its own pages into the write queue at this size. Backups may double it.
 const WRITE_QUEUE_BYTE_COUNT: usize = 32 << 20;
+/// The buffers of finished writes that are kept. A new one costs the rank's thread its page faults, and its release
+/// interrupts every compute thread.
+const SPARE_BUFFER_BYTE_COUNT: usize = 8 << 20;
+
+/// Returns the most memory in the queues of a node with `kv_byte_count` of KV memory, whose pages fill them.
+pub fn predict_queue_byte_count(kv_byte_count: usize) -> usize {
+    kv_byte_count.min(READ_AHEAD_BYTE_COUNT + 2 * WRITE_QUEUE_BYTE_COUNT + SPARE_BUFFER_BYTE_COUNT)
+}
 
 #[derive(Clone, Debug)]
 pub struct KvDiskOptions {
@@ -50,6 +59,8 @@ struct State {
     index: DiskIndex,
     writes: VecDeque<PageWrite>,
     queued_byte_count: usize,
+    /// They hold only ciphertext.
+    spare_buffers: Vec<Vec<u8>>,
     is_writer_busy: bool,
     /// The erasure of a deleted request's secrets is synced, and that of evicted pages is not.
     has_released_request: bool,
@@ -174,15 +185,17 @@ impl KvDisk {
         self.shared.lock_state().queued_byte_count >= WRITE_QUEUE_BYTE_COUNT
     }
 
-    /// Calls `export_page` and queues the write, if the page is known and lacks this file. Returns the byte count.
-    pub(crate) fn save_page(&self, hash: PageHash, kv_head: KvHead, export_page: impl FnOnce() -> Vec<u8>) -> usize {
-        let (locator, state) = (PageLocator::from_hash(&hash), self.shared.lock_state());
+    /// Lets `export_page` fill an empty buffer and queues the write, if the page is known and lacks this file. Returns the byte count.
+    pub(crate) fn save_page(&self, hash: PageHash, kv_head: KvHead, export_page: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let (locator, mut state) = (PageLocator::from_hash(&hash), self.shared.lock_state());
         let is_needed = state.index.contains_page(locator) && state.index.find_file(locator, kv_head).is_none();
         if !is_needed || state.queued_byte_count >= 2 * WRITE_QUEUE_BYTE_COUNT {
             return 0;
         }
+        let mut bytes = state.spare_buffers.pop().unwrap_or_default();
         drop(state);
-        let bytes = export_page();
+        bytes.clear();
+        export_page(&mut bytes);
         let byte_count = bytes.len();
         self.update_state(|state| {
             state.queued_byte_count += byte_count;

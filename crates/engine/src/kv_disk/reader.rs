@@ -15,7 +15,7 @@ use crate::plan::PageHash;
 pub const READER_THREAD_COUNT: usize = 4;
 
 /// The pages that are read and not yet taken.
-const READ_AHEAD_BYTE_COUNT: usize = 128 << 20;
+pub const READ_AHEAD_BYTE_COUNT: usize = 128 << 20;
 
 pub struct ReadJob {
     pub id: ReadId,

@@ -32,7 +32,7 @@ fn save_document(disk: &KvDisk, owner: u8, document: u8, page_count: u8) {
         let identity = PageIdentity { hash: create_hash(document, page_index), parent_hash, owner: [owner; 32] };
         disk.add_page(&identity, [document; 16]);
         disk.retain_page([document; 16], PageLocator::from_hash(&identity.hash), 0);
-        disk.save_page(identity.hash, 0, || CONTENT.repeat(100));
+        disk.save_page(identity.hash, 0, |buffer| buffer.extend(CONTENT.repeat(100)));
         while disk.take_report().is_writing {
             std::thread::yield_now();
         }
@@ -129,7 +129,7 @@ fn write_that_was_queued_before_a_deletion_leaves_no_file() {
         let identity = PageIdentity { hash: create_hash(document, 0), parent_hash: None, owner: [0; 32] };
         disk.add_page(&identity, [document; 16]);
         disk.retain_page([document; 16], PageLocator::from_hash(&identity.hash), 0);
-        assert!(disk.save_page(identity.hash, 0, || CONTENT.to_vec()) > 0);
+        assert!(disk.save_page(identity.hash, 0, |buffer| buffer.extend(CONTENT)) > 0);
         std::thread::sleep(std::time::Duration::from_micros(document.into()));
         disk.release_request([document; 16]);
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use super::files::get_file_byte_count;
 use super::index::{Entry, FileSecret};
 use super::protocol::{KvHead, PageLocator};
-use super::{Shared, State};
+use super::{SPARE_BUFFER_BYTE_COUNT, Shared, State};
 use crate::plan::PageHash;
 
 /// Free space is checked at this interval, also without writes, since another program may fill the disk.
@@ -138,6 +138,9 @@ impl<'a> Writer<'a> {
             state.statistics.written_page_total += 1;
         } else {
             state.index.obsolete_secrets.push(secret);
+        }
+        if result.is_ok() && state.spare_buffers.len() * bytes.capacity() < SPARE_BUFFER_BYTE_COUNT {
+            state.spare_buffers.push(bytes);
         }
         let used_byte_count = state.index.get_byte_count();
         drop(state);

@@ -11,6 +11,7 @@ use crate::api::RequestTag;
 use crate::block_manager::RecoveredPage;
 use crate::kv_disk::{
     DiskInventory, DiskOperation, DiskReport, KvDisk, KvHead, LoadId, PageLoad, PageLocator, ReadId, ReadJob,
+    TAG_BYTE_COUNT,
 };
 use crate::monitor::DiskStatistics;
 use crate::plan::{PageHash, PageId, PageIdentity, PageOperation, StepPlan};
@@ -21,6 +22,8 @@ const STEP_LOAD_BYTE_COUNT: usize = 64 << 20;
 const STEP_SEND_BYTE_COUNT: usize = 16 << 20;
 /// What one step copies into the write queue.
 const STEP_SAVE_BYTE_COUNT: usize = 8 << 20;
+/// A decode step copies one page, or this fraction of the unsaved ones. Sessions often fill their pages together.
+const SAVE_STEP_COUNT: usize = 16;
 /// A step without rows waits this long for a read, so that an idle group does not spin through empty steps.
 const IDLE_READ_TIMEOUT: Duration = Duration::from_millis(1);
 
@@ -128,7 +131,7 @@ impl Rank {
         if plan.disk.has_exchange {
             self.exchange_pages(communicator, plan)?;
         }
-        self.save_pages();
+        self.save_pages(plan);
         Ok(())
     }
 
@@ -225,7 +228,10 @@ impl Rank {
                 match (header, &self.disk_state.disk) {
                     (PageHeader::Loaded(id), _) => self.import_loaded_page(id, bytes, !plan.segments.is_empty()),
                     (PageHeader::Backup { hash, kv_head }, Some(disk)) => {
-                        disk.save_page(hash, kv_head, || bytes.to_vec());
+                        disk.save_page(hash, kv_head, |buffer| {
+                            buffer.reserve_exact(byte_count + TAG_BYTE_COUNT);
+                            buffer.extend_from_slice(bytes);
+                        });
                     }
                     (PageHeader::Backup { .. }, None) => {}
                 }
@@ -236,20 +242,21 @@ impl Rank {
         result
     }
 
-    pub(super) fn save_pages(&mut self) {
+    pub(super) fn save_pages(&mut self, plan: &StepPlan) {
         let Some(disk) = &self.disk_state.disk else { return };
-        let mut saved_byte_count = 0;
-        while saved_byte_count < STEP_SAVE_BYTE_COUNT
+        let (byte_count, mut saved_byte_count) = (self.kv_cache.get_shape().get_head_page_byte_count(), 0);
+        let backlog_byte_count = self.disk_state.unsaved_hashes.len() * byte_count * self.shard.share.kv_heads.len();
+        let step_count = if plan.is_decoding() { SAVE_STEP_COUNT } else { 1 };
+        while saved_byte_count < (backlog_byte_count / step_count).clamp(1, STEP_SAVE_BYTE_COUNT)
             && !self.disk_state.unsaved_hashes.is_empty()
             && !disk.is_congested()
             && let Some(hash) = self.disk_state.unsaved_hashes.pop_front()
         {
             let Some(page) = self.page_table.find_present_page(&hash) else { continue };
             for (local_head, kv_head) in self.list_kv_heads().into_iter().enumerate() {
-                saved_byte_count += disk.save_page(hash, kv_head, || {
-                    let mut bytes = Vec::with_capacity(self.kv_cache.get_shape().get_head_page_byte_count() + 16);
-                    self.kv_cache.export_head_page(page, local_head, &mut bytes);
-                    bytes
+                saved_byte_count += disk.save_page(hash, kv_head, |buffer| {
+                    buffer.reserve_exact(byte_count + TAG_BYTE_COUNT);
+                    self.kv_cache.export_head_page(page, local_head, buffer);
                 });
             }
         }

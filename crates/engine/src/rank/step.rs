@@ -23,7 +23,7 @@ impl Rank {
         } else {
             self.report_excluded_status(plan.step_id);
             if !self.is_leader() {
-                self.save_pages();
+                self.save_pages(plan);
                 self.monitor.set_in_step(false);
                 return Ok(StepOutcome::default());
             }
