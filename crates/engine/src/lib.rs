@@ -17,7 +17,7 @@ pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
 pub use control::{ControlMessage, EpochControl};
 pub use draft::{DraftModelOptions, MAX_DRAFT_COUNT};
-pub use kv_disk::{KvDisk, KvDiskOptions};
+pub use kv_disk::{KvDisk, KvDiskOptions, predict_queue_byte_count};
 pub use monitor::{
     DiskStatistics, RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics, StandbyStatistics,
 };
@@ -25,7 +25,7 @@ pub use queue::WaitingSet;
 pub use rank::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 pub use rank::{EpochError, LoadError, Rank, RankOptions, StandbyLoader};
 pub use reference::Reference;
-pub use scheduler::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits};
+pub use scheduler::{DecodeLoad, MAX_BUFFERED_ROW_COUNT, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits};
 
 /// Returns a hash of everything besides a request itself that its tokens depend on.
 pub fn compute_fingerprint(content_hash: &[u8; 32], Numerics { precision, kv_type }: Numerics) -> [u8; 32] {

@@ -12,6 +12,7 @@ mod weights;
 
 pub use error::ModelError;
 pub use forward::*;
+pub use layers::predict_latent_row_byte_count;
 pub use local_group::InProcessGroup;
 pub use numerics::{Numerics, Precision, PrecisionError};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_width};

@@ -208,6 +208,7 @@ impl<'a> Planner<'a> {
             rank,
             kv_type: self.steps.numerics.kv_type,
             other_byte_count: buffer_byte_count,
+            has_kv_disk: true,
             kv_memory: None,
             available_memory: ByteSize(self.steps.hardware.memory_byte_count),
             sharing_node_count: 1,
@@ -218,7 +219,7 @@ impl<'a> Planner<'a> {
         Ok(RankMemory {
             weight_byte_count: plan.weight_byte_count as u64,
             standby_byte_count: plan.standby_byte_count as u64,
-            buffer_byte_count: buffer_byte_count as u64,
+            buffer_byte_count: (buffer_byte_count + plan.extra_buffer_byte_count) as u64,
             kv_token_byte_count: plan.kv_token_byte_count as u64,
             kv_byte_count: (token_count * plan.kv_token_byte_count) as u64,
             kv_capacity_byte_count: plan.kv_byte_count as u64,

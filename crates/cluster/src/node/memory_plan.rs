@@ -3,8 +3,9 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use caldera_checkpoint::Checkpoint;
+use caldera_engine::{MAX_BUFFERED_ROW_COUNT, predict_queue_byte_count};
 use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
-use caldera_model::{Partition, RankWeights, StandbyWeights};
+use caldera_model::{Partition, RankWeights, StandbyWeights, predict_latent_row_byte_count};
 use caldera_system::NodeSet;
 
 use crate::resources::plan_kv_memory;
@@ -12,13 +13,17 @@ use crate::resources::plan_kv_memory;
 /// Standby copies that nobody asked for leave KV memory for the peak, or this share of the tokens that fit without them.
 const MIN_KV_CAPACITY_PERCENT: usize = 75;
 
+/// A small machine plans at most this fraction for the disk's queues. The default KV memory leaves the remainder free.
+const MIN_MEMORY_PER_QUEUED_BYTE: u64 = 16;
+
 pub struct MemoryDemand<'a> {
     pub checkpoint: &'a Checkpoint,
     pub work_shares: &'a [usize],
     pub rank: usize,
     pub kv_type: KvType,
-    /// Buffers and the draft model.
+    /// The draft model, and the buffers that depend only on the hidden size.
     pub other_byte_count: usize,
+    pub has_kv_disk: bool,
     pub kv_memory: Option<ByteSize>,
     pub available_memory: ByteSize,
     /// The number of nodes that count on the same `available_memory`.
@@ -36,6 +41,8 @@ pub struct MemoryPlan {
     pub weight_byte_count: usize,
     /// The standby copies that load in the background.
     pub standby_byte_count: usize,
+    /// The buffers of latent attention, and the queues of the KV pages on disk.
+    pub extra_buffer_byte_count: usize,
     pub kv_byte_count: usize,
     /// The KV of one token, or 0 for a rank without heads.
     pub kv_token_byte_count: usize,
@@ -71,12 +78,18 @@ impl MemoryDemand<'_> {
         let share = partition.get_share(self.rank);
         let weight_byte_count = RankWeights::predict_byte_count(checkpoint, share);
         let standby_byte_count = StandbyWeights::predict_byte_count(checkpoint, share);
-        let fixed_memory = ByteSize((weight_byte_count + standby_byte_count + self.other_byte_count) as u64);
+        let max_kv_byte_count = self.kv_memory.unwrap_or(ByteSize(available_memory.0 / MIN_MEMORY_PER_QUEUED_BYTE)).0;
+        let extra_buffer_byte_count = MAX_BUFFERED_ROW_COUNT
+            * predict_latent_row_byte_count(config, share.stored_heads.len())
+            + usize::from(self.has_kv_disk) * predict_queue_byte_count(max_kv_byte_count.try_into()?);
+        let other_byte_count = self.other_byte_count + extra_buffer_byte_count;
+        let fixed_memory = ByteSize((weight_byte_count + standby_byte_count + other_byte_count) as u64);
         let page_byte_count = config.get_kv_shape(self.kv_type, share.kv_heads.len()).get_page_byte_count();
         Ok(MemoryPlan {
             has_standby_copies,
             weight_byte_count,
             standby_byte_count,
+            extra_buffer_byte_count,
             kv_byte_count: plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0.try_into()?,
             kv_token_byte_count: page_byte_count / PAGE_TOKEN_COUNT,
         })
@@ -90,6 +103,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn plan_has_the_buffers_of_latent_attention_and_the_queues_of_the_disk() {
+        let plan_buffer_mib = |shape_name, has_kv_disk| {
+            let demand = MemoryDemand {
+                checkpoint: &Checkpoint::from_shape(&GeneratedShape::from_name(shape_name).unwrap()).unwrap(),
+                work_shares: &[1; 8],
+                rank: 0,
+                kv_type: KvType::default(),
+                other_byte_count: 0,
+                has_kv_disk,
+                kv_memory: None,
+                available_memory: ByteSize::gb(512),
+                sharing_node_count: 1,
+                peak_token_count: 0,
+                standby_copies: Some(false),
+            };
+            demand.plan_memory().unwrap().extra_buffer_byte_count >> 20
+        };
+        assert_eq!((plan_buffer_mib("full-width", false), plan_buffer_mib("full-width", true)), (0, 200));
+        assert!((150..250).contains(&plan_buffer_mib("kimi-k2", false)));
+        assert!(plan_buffer_mib("glm-5", false) > plan_buffer_mib("kimi-k2", false) + 80);
+    }
+
+    #[test]
     fn standby_copies_need_memory_beside_the_kv_of_the_peak() {
         let checkpoint = Checkpoint::from_shape(&GeneratedShape::from_name("full-width").unwrap()).unwrap();
         let plan_memory = |available_gb, kv_memory, sharing_node_count, standby_copies| {
@@ -99,6 +135,7 @@ mod tests {
                 rank: 3,
                 kv_type: KvType::default(),
                 other_byte_count: 0,
+                has_kv_disk: false,
                 kv_memory,
                 available_memory: ByteSize::gb(available_gb),
                 sharing_node_count,

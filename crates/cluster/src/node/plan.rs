@@ -72,6 +72,7 @@ impl NodePlan {
             rank,
             kv_type: numerics.kv_type,
             other_byte_count: buffer_byte_count + draft_byte_count,
+            has_kv_disk: settings.kv_disk != Some(ByteSize(0)),
             kv_memory: settings.kv_memory,
             available_memory,
             sharing_node_count: if is_local && settings.memory_limit.is_none() { work_shares.len() } else { 1 },
@@ -104,7 +105,7 @@ impl NodePlan {
             rank_options,
             weight_byte_count,
             standby_byte_count,
-            buffer_byte_count,
+            buffer_byte_count: buffer_byte_count + memory.extra_buffer_byte_count,
             draft_byte_count,
         })
     }

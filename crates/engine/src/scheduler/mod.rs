@@ -47,6 +47,8 @@ use crate::queue::WaitingSet;
 pub const MAX_STEP_ROW_COUNT: usize = 1024;
 /// The most rows in a chunk of a long prompt: two micro-batches, each of which reads every expert.
 pub const MAX_CHUNK_ROW_COUNT: usize = 2048;
+/// The rows that a rank holds at once: a chunk, and a step with short prompts.
+pub const MAX_BUFFERED_ROW_COUNT: usize = MAX_CHUNK_ROW_COUNT + MAX_STEP_ROW_COUNT / 2;
 /// The share of `1 / min_tokens_per_s` that a predicted step may take. The rest absorbs prediction error.
 const STEP_BUDGET_SHARE: f64 = 0.9;
 

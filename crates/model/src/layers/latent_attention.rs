@@ -1,7 +1,7 @@
 //! Latent attention, computed in the latent space: each head projects its query into that space, attends to the cached
 //! latent vectors, and projects the result to its value. Every rank stores all tokens and computes its own heads.
 
-use caldera_checkpoint::LatentConfig;
+use caldera_checkpoint::{LatentConfig, ModelConfig};
 use caldera_kernels::{
     Activations, AttendedTokens, HeadLayout, HeadSource, IndexQueries, KvCache, Norm, Projection, RopeTable,
     TokenBatch, TokenInput, TokenQueries, TokenSequence,
@@ -58,6 +58,19 @@ fn create_norm(weights: &[f32]) -> Norm<'_> {
 fn list_head_jobs<'a>(layer: &'a LayerWeights, head_rows: &'a [Vec<u32>], index: usize) -> Vec<Projection<'a>> {
     let heads = layer.head_groups.iter().flat_map(|group| group.heads.clone().zip(&group.head_projections));
     heads.map(|(head, pair)| Projection { matrix: &pair[index], rows: &head_rows[head], output_column: 0 }).collect()
+}
+
+/// Returns about the memory that latent attention adds to each row of a batch, on a rank that stores `head_count` heads.
+pub fn predict_latent_row_byte_count(config: &ModelConfig, head_count: usize) -> usize {
+    let Some(latent) = config.get_latent() else { return 0 };
+    // A selected position is stored once, and half of it again in the sums of 8 bytes.
+    let index_count =
+        latent.indexer.as_ref().map_or(0, |index| (index.head_count + 1) * index.head_size + 2 * index.top_k);
+    let float_count = latent.query_rank.unwrap_or(0) + latent.latent_size + latent.rope_size + index_count;
+    let float_count = float_count + head_count * (config.head_size + latent.latent_size + config.value_size);
+    let activation_count = latent.query_rank.unwrap_or(0) + head_count * (config.head_size + latent.latent_size);
+    // The quantized form has 2 bytes for each value.
+    size_of::<f32>() * float_count + (size_of::<f32>() + 2) * activation_count
 }
 
 impl LatentAttention {

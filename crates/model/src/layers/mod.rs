@@ -21,6 +21,7 @@ use caldera_system::{NodeSet, ThreadPool};
 pub use self::attention::Attention;
 pub use self::experts::{ExpertPair, Experts};
 pub use self::joint_experts::JointExperts;
+pub use self::latent_attention::predict_latent_row_byte_count;
 pub use self::mlp::MlpStage;
 pub use self::prediction::project_prediction_input;
 pub use self::routing::Route;
