@@ -189,6 +189,21 @@ fn tokens_survive_the_leader_in_memory_and_all_nodes_on_disk() {
 }
 
 #[test]
+fn running_tokens_are_written_once_for_each_save_interval() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(0, create_request(1, 2000)).unwrap();
+    let run_step = |_| {
+        group.run_steps(1);
+        group.get_disk(1).tokens.get(&id).map_or(0, Vec::len)
+    };
+    // The first write for the release limit comes later.
+    let mut saved_counts: Vec<_> = (0..180).map(run_step).filter(|&count| count > 0).collect();
+    saved_counts.dedup();
+    // The interval of 500 ms has 20 steps.
+    assert_eq!(saved_counts, Vec::from_iter((1..180).step_by(20)));
+}
+
+#[test]
 fn stop_string_is_found_across_an_epoch() {
     let request = NewRequest { output_options_json: STOP_OPTIONS.into(), ..create_request(1, 500) };
     let reference = compute_reference(&request);
