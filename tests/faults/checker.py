@@ -13,7 +13,7 @@ Each rule is followed by the name of its violation. The last three are speed lim
   `refusal_not_retryable`.
 - If reduced groups are permitted, the unaffected nodes serve, and an isolated node or one end of a cut connection
   refuses: `no_failover`, `split_group`.
-- A 200 ms pause, overlapping pauses or a duplicate process causes no error and no new epoch: `needless_outage`.
+- A 200 ms pause, overlapping pauses or a duplicate process causes no error and no new epoch: `spurious_outage`.
 - A confirmed cancellation or deletion is permanent: `cancellation_undone`, `deletion_undone`.
 - No node exits by itself, and the group recovers: `incident`.
 - A process that lives for 30 minutes does not grow: `memory_growth`, `descriptor_growth`, `store_growth`.
@@ -159,10 +159,10 @@ def check_failover(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
         yield Violation("split_group", f"ranks {fault.affected_ranks} all answered calls during {name}")
 
 
-def check_harmless_fault(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
+def check_transient_fault(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
     name = describe_fault(fault)
     if fault.epoch_after != fault.epoch_before:
-        yield Violation("needless_outage", f"{name} changed the epoch from {fault.epoch_before} to {fault.epoch_after}")
+        yield Violation("spurious_outage", f"{name} changed the epoch from {fault.epoch_before} to {fault.epoch_after}")
     for call in timeline.calls:
         is_failure = call.ending in ("broken", "timeout") or (call.error or {}).get("retryable")
         # The lease of a node can lapse while both its own pause and its peer's delay the echoes.
@@ -170,7 +170,7 @@ def check_harmless_fault(fault: Fault, timeline: Timeline) -> Iterator[Violation
             continue
         # A stream that outlives this fault may fail in the next one.
         if is_failure and fault.started_at <= call.ended_at <= (fault.settled_at or float("inf")):
-            yield Violation("needless_outage", f"{describe_call(call)} failed during {name}")
+            yield Violation("spurious_outage", f"{describe_call(call)} failed during {name}")
 
 
 def check_speed(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
@@ -220,8 +220,8 @@ def check_history(history: History, has_speed_limits: bool = True) -> list[Viola
             violations += check_outage(fault, timeline)
         elif fault.effect == "failover":
             violations += check_failover(fault, timeline)
-        elif fault.effect == "harmless":
-            violations += check_harmless_fault(fault, timeline)
+        elif fault.effect == "transient":
+            violations += check_transient_fault(fault, timeline)
         if has_speed_limits:
             violations += check_speed(fault, timeline)
     return violations

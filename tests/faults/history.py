@@ -39,9 +39,9 @@ class Call:
     request_status: str | None = None
 
 
-# `outage`: lasts beyond the halt limit. `restart`: the node restarts at once. `harmless`: must end no epoch.
+# `outage`: lasts beyond the halt limit. `restart`: the node restarts at once. `transient`: must end no epoch.
 # `failover`: the other nodes must serve without one of `Fault.affected_ranks`.
-Effect = Literal["outage", "restart", "harmless", "failover"]
+Effect = Literal["outage", "restart", "transient", "failover"]
 
 
 @dataclass

@@ -277,7 +277,7 @@ class Injector:
     async def inject_short_pause(self) -> None:
         rank = self.generator.choice(RANKS)
         with self.group.pause_node(rank):
-            async with self.record_fault("harmless", f"rank {rank}", paused_ranks=[rank]):
+            async with self.record_fault("transient", f"rank {rank}", paused_ranks=[rank]):
                 await asyncio.sleep(SHORT_PAUSE_S)
         # A wrongly expired timeout would end the epoch within this time.
         await asyncio.sleep(1.0)
@@ -289,7 +289,7 @@ class Injector:
                 await asyncio.sleep(OVERLAPPING_PAUSE_S)
 
         ranks, delay_s = self.generator.sample(RANKS, 2), self.generator.uniform(0.3, OVERLAPPING_PAUSE_S)
-        async with self.record_fault("harmless", f"ranks {ranks}", paused_ranks=ranks):
+        async with self.record_fault("transient", f"ranks {ranks}", paused_ranks=ranks):
             await asyncio.gather(pause_node(ranks[0], 0.0), pause_node(ranks[1], delay_s))
         await asyncio.sleep(1.0)
 
@@ -390,7 +390,7 @@ class Injector:
 
     async def inject_duplicate_process(self) -> None:
         rank = self.generator.choice(RANKS)
-        async with self.record_fault("harmless", f"rank {rank}"):
+        async with self.record_fault("transient", f"rank {rank}"):
             processes = self.group.start_duplicates(rank)
             try:
                 await asyncio.sleep(OUTAGE_S)

@@ -24,7 +24,7 @@ def measure_fault(fault: Fault, timeline: Timeline) -> Iterator[tuple[str, float
     if fault.effect == "failover":
         yield "Gap", timeline.get_failover_s(fault)
         yield "Rejoin gap", timeline.get_rejoin_s(fault)
-    elif fault.effect != "harmless" and fault.serving_at:
+    elif fault.effect != "transient" and fault.serving_at:
         yield "Serving after healing", fault.serving_at - fault.healed_at
         yield "Streams after healing", timeline.get_resume_s(fault)
 

@@ -38,43 +38,43 @@ def create_history() -> History:
     return History([submit, resume, audit, *probes], [fault])
 
 
-def plant_duplicate_index(history: History) -> None:
+def inject_duplicate_index(history: History) -> None:
     history.calls[1].tokens.insert(0, history.calls[0].tokens[-1])
 
 
-def plant_index_gap(history: History) -> None:
+def inject_index_gap(history: History) -> None:
     del history.calls[0].tokens[1]
 
 
-def plant_revised_token(history: History) -> None:
+def inject_revised_token(history: History) -> None:
     history.calls[2].tokens[2] = history.calls[2].tokens[2]._replace(token_id=7)
 
 
-def plant_unknown_request(history: History) -> None:
+def inject_unknown_request(history: History) -> None:
     history.calls[2] = Call("audit", "key", 7, 14.0, status=404, error={"code": "request_not_found"}, ending="error")
 
 
-def plant_unfinished_request(history: History) -> None:
+def inject_unfinished_request(history: History) -> None:
     del history.calls[1:3]
 
 
-def plant_second_request_id(history: History) -> None:
+def inject_second_request_id(history: History) -> None:
     history.calls[1].request_id = "req-2"
 
 
-def plant_wrong_last_index(history: History) -> None:
+def inject_wrong_last_index(history: History) -> None:
     history.calls[0].error = REFUSAL | {"request_id": "req-1", "last_delivered_index": 2}
 
 
-def plant_broken_connection(history: History) -> None:
+def inject_broken_connection(history: History) -> None:
     history.calls[0].error, history.calls[0].ending = None, "broken"
 
 
-def plant_truncated_replay(history: History) -> None:
+def inject_truncated_replay(history: History) -> None:
     history.calls[2].tokens.pop()
 
 
-def plant_shortened_cancellation(history: History) -> None:
+def inject_shortened_cancellation(history: History) -> None:
     """The replay must have the 4 delivered tokens, even after all nodes were killed."""
     history.faults[0].killed_ranks = list(range(8))
     history.calls[1] = Call("cancel", "key", 2, 13.5, status=200, ending="done", ended_at=13.6)
@@ -83,55 +83,55 @@ def plant_shortened_cancellation(history: History) -> None:
     audit.error = {"code": "request_cancelled", "request_id": "req-1", "last_delivered_index": 1}
 
 
-def plant_undone_cancellation(history: History, request_status: str = "cancelling") -> None:
+def inject_undone_cancellation(history: History, request_status: str = "cancelling") -> None:
     history.calls.insert(1, Call("cancel", "key", 2, 13.4, status=200, ending="done", request_status=request_status))
 
 
-def plant_ignored_cancellation(history: History) -> None:
-    plant_undone_cancellation(history, "running")
+def inject_ignored_cancellation(history: History) -> None:
+    inject_undone_cancellation(history, "running")
 
 
-def plant_undone_deletion(history: History) -> None:
+def inject_undone_deletion(history: History) -> None:
     history.calls.insert(2, Call("delete", "key", 0, 13.9, status=200, ending="done"))
 
 
-def plant_late_token(history: History) -> None:
+def inject_late_token(history: History) -> None:
     history.calls[0].tokens[3] = history.calls[0].tokens[3]._replace(received_at=12.01)
 
 
-def plant_late_acknowledgement(history: History) -> None:
+def inject_late_acknowledgement(history: History) -> None:
     history.calls[-1].status = 200
 
 
-def plant_late_refusal(history: History) -> None:
+def inject_late_refusal(history: History) -> None:
     history.calls[3].ended_at = 12.01
 
 
-def plant_missing_retry_after(history: History) -> None:
+def inject_missing_retry_after(history: History) -> None:
     history.calls[-1].has_retry_after = False
 
 
-def plant_epoch_change_after_pause(history: History) -> None:
-    history.faults.append(Fault("pause_200_ms", "harmless", "", 20.0, 20.2, [], [1], 21.2, 21.3, 2, 3))
+def inject_epoch_change_after_pause(history: History) -> None:
+    history.faults.append(Fault("pause_200_ms", "transient", "", 20.0, 20.2, [], [1], 21.2, 21.3, 2, 3))
 
 
-def plant_error_during_pause(history: History) -> None:
-    history.faults[0] = Fault("pause_200_ms", "harmless", "", 11.0, 11.2, [], [7], 12.2, 12.3, 1, 1)
+def inject_error_during_pause(history: History) -> None:
+    history.faults[0] = Fault("pause_200_ms", "transient", "", 11.0, 11.2, [], [7], 12.2, 12.3, 1, 1)
     del history.calls[3:]
 
 
-def plant_long_gap(history: History) -> None:
-    history.faults.append(Fault("pause_200_ms", "harmless", "", 13.67, 13.87, [], [1], 14.9, 15.0, 2, 2))
+def inject_long_gap(history: History) -> None:
+    history.faults.append(Fault("pause_200_ms", "transient", "", 13.67, 13.87, [], [1], 14.9, 15.0, 2, 2))
     history.calls[1].tokens[-1] = history.calls[1].tokens[-1]._replace(received_at=13.99)
 
 
-def plant_slow_recovery(history: History) -> None:
+def inject_slow_recovery(history: History) -> None:
     history.faults[0].effect = "restart"
 
 
-def plant_slow_recovery_beside_earlier_gap(history: History) -> None:
+def inject_slow_recovery_beside_earlier_gap(history: History) -> None:
     """Another stream has a longer gap, which began before the fault and ended in time."""
-    plant_slow_recovery(history)
+    inject_slow_recovery(history)
     history.faults[0].healed_at = 10.1
     tokens = create_tokens(range(1), 5.0) + create_tokens(range(1, 2), 10.5)
     history.calls.append(
@@ -144,35 +144,35 @@ def test_correct_history_has_no_violations() -> None:
 
 
 @pytest.mark.parametrize(
-    ("plant_defect", "expected_rule"),
+    ("inject_defect", "expected_rule"),
     [
-        (plant_duplicate_index, "duplicate_index"),
-        (plant_index_gap, "index_gap"),
-        (plant_revised_token, "revised_token"),
-        (plant_unknown_request, "lost_request"),
-        (plant_unfinished_request, "lost_request"),
-        (plant_second_request_id, "lost_request"),
-        (plant_wrong_last_index, "wrong_last_index"),
-        (plant_broken_connection, "no_explicit_error"),
-        (plant_truncated_replay, "revised_outcome"),
-        (plant_shortened_cancellation, "revised_outcome"),
-        (plant_undone_cancellation, "cancellation_undone"),
-        (plant_ignored_cancellation, "cancellation_undone"),
-        (plant_undone_deletion, "deletion_undone"),
-        (plant_late_token, "late_halt"),
-        (plant_late_acknowledgement, "late_refusal"),
-        (plant_late_refusal, "late_refusal"),
-        (plant_missing_retry_after, "refusal_not_retryable"),
-        (plant_epoch_change_after_pause, "needless_outage"),
-        (plant_error_during_pause, "needless_outage"),
-        (plant_long_gap, "long_gap"),
-        (plant_slow_recovery, "slow_recovery"),
-        (plant_slow_recovery_beside_earlier_gap, "slow_recovery"),
+        (inject_duplicate_index, "duplicate_index"),
+        (inject_index_gap, "index_gap"),
+        (inject_revised_token, "revised_token"),
+        (inject_unknown_request, "lost_request"),
+        (inject_unfinished_request, "lost_request"),
+        (inject_second_request_id, "lost_request"),
+        (inject_wrong_last_index, "wrong_last_index"),
+        (inject_broken_connection, "no_explicit_error"),
+        (inject_truncated_replay, "revised_outcome"),
+        (inject_shortened_cancellation, "revised_outcome"),
+        (inject_undone_cancellation, "cancellation_undone"),
+        (inject_ignored_cancellation, "cancellation_undone"),
+        (inject_undone_deletion, "deletion_undone"),
+        (inject_late_token, "late_halt"),
+        (inject_late_acknowledgement, "late_refusal"),
+        (inject_late_refusal, "late_refusal"),
+        (inject_missing_retry_after, "refusal_not_retryable"),
+        (inject_epoch_change_after_pause, "spurious_outage"),
+        (inject_error_during_pause, "spurious_outage"),
+        (inject_long_gap, "long_gap"),
+        (inject_slow_recovery, "slow_recovery"),
+        (inject_slow_recovery_beside_earlier_gap, "slow_recovery"),
     ],
 )
-def test_planted_defect_is_reported(plant_defect: Callable[[History], None], expected_rule: str) -> None:
+def test_injected_defect_is_reported(inject_defect: Callable[[History], None], expected_rule: str) -> None:
     history = create_history()
-    plant_defect(history)
+    inject_defect(history)
     assert expected_rule in {violation.rule for violation in check_history(history)}
 
 
@@ -187,11 +187,11 @@ def create_failover_history() -> History:
     return History([stream, *probes, refusal], [fault])
 
 
-def plant_refusing_member(history: History) -> None:
+def inject_refusing_member(history: History) -> None:
     history.calls[3] = dataclasses.replace(history.calls[-1], rank=2)
 
 
-def plant_answering_isolated_node(history: History) -> None:
+def inject_answering_isolated_node(history: History) -> None:
     history.calls[-1] = dataclasses.replace(history.calls[1], rank=7)
 
 
@@ -201,20 +201,20 @@ def delay_tokens(history: History, indexes: range, time: float) -> None:
 
 
 @pytest.mark.parametrize(
-    ("plant_defect", "expected_rules"),
+    ("inject_defect", "expected_rules"),
     [
         (lambda _: None, []),
-        (plant_refusing_member, ["no_failover"]),
-        (plant_answering_isolated_node, ["split_group"]),
+        (inject_refusing_member, ["no_failover"]),
+        (inject_answering_isolated_node, ["split_group"]),
         (lambda history: delay_tokens(history, range(1, 3), 13.0), ["slow_failover"]),
         (lambda history: delay_tokens(history, range(5, 7), 15.0), ["slow_rejoin"]),
     ],
 )
-def test_planted_failover_defect_is_reported(
-    plant_defect: Callable[[History], None], expected_rules: list[str]
+def test_injected_failover_defect_is_reported(
+    inject_defect: Callable[[History], None], expected_rules: list[str]
 ) -> None:
     history = create_failover_history()
-    plant_defect(history)
+    inject_defect(history)
     assert [violation.rule for violation in check_history(history)] == expected_rules
 
 
