@@ -1,7 +1,6 @@
 """Runs `caldera up` for the client tests.
 
-CALDERA_BINARY (default: target/release/caldera), CALDERA_TEST_MODEL, CALDERA_TEST_TOOL_MODEL and CALDERA_TEST_PORT
-override the defaults.
+CALDERA_BINARY (default: target/release/caldera), CALDERA_TEST_MODEL and CALDERA_TEST_TOOL_MODEL override the defaults.
 """
 
 import contextlib
@@ -12,6 +11,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator, Sequence
@@ -26,7 +26,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("CALDERA_BINARY", str(REPOSITORY / "target/release/caldera"))
 MODEL = os.environ.get("CALDERA_TEST_MODEL", "hf:HuggingFaceTB/SmolLM2-135M-Instruct")
 TOOL_MODEL = os.environ.get("CALDERA_TEST_TOOL_MODEL", "hf:ibm-granite/granite-3.1-1b-a400m-instruct")
-FIRST_PORT = int(os.environ.get("CALDERA_TEST_PORT", "17100"))
+RESERVED_SOCKETS: list[socket.socket] = []
 # Covers the download of the model.
 START_TIMEOUT_S = 600
 # Of the browser.
@@ -58,14 +58,13 @@ def fetch_status_code(url: str, api_key: str = "none") -> int | None:
         return None
 
 
-def find_free_ports(count: int) -> int:
-    """Returns the first of `count` consecutive free ports."""
-    for first_port in range(FIRST_PORT, FIRST_PORT + 500, count):
-        with contextlib.suppress(OSError):
-            for port in range(first_port, first_port + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first_port
-    raise OSError(f"no {count} consecutive ports are free above {FIRST_PORT}")
+def reserve_port() -> int:
+    """Returns a port that only a listener with SO_REUSEADDR can take, until this process ends."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("", 0))
+    RESERVED_SOCKETS.append(reservation)
+    return int(reservation.getsockname()[1])
 
 
 @contextlib.contextmanager
@@ -79,12 +78,12 @@ def run_process(command: list[str], **options: Any) -> Iterator["subprocess.Pope
 
 @dataclass
 class Group:
-    first_port: int
     rank_count: int
     data_directory: Path
 
     def get_url(self, rank: int = 0) -> str:
-        return f"http://127.0.0.1:{self.first_port + rank}"
+        nodes = tomllib.loads((self.data_directory / "cluster.toml").read_text())["node"]
+        return f"http://{nodes[rank]['api']}"
 
     def create_client(self, rank: int = 0, api_key: str = "none") -> OpenAI:
         return OpenAI(base_url=f"{self.get_url(rank)}/v1", api_key=api_key, max_retries=0)
@@ -94,7 +93,10 @@ class Group:
             return json.load(response)
 
     def is_serving(self) -> bool:
-        return all(fetch_status_code(f"{self.get_url(rank)}/health") == 200 for rank in range(self.rank_count))
+        # The cluster file is absent or incomplete until `caldera up` has chosen the ports.
+        with contextlib.suppress(FileNotFoundError, LookupError, tomllib.TOMLDecodeError):
+            return all(fetch_status_code(f"{self.get_url(rank)}/health") == 200 for rank in range(self.rank_count))
+        return False
 
     def kill_rank(self, rank: int) -> int:
         """Returns the epoch that this ends. `caldera up` restarts the node."""
@@ -125,8 +127,8 @@ def start_group(
     launcher: Sequence[str] = (),
 ) -> Iterator[Group]:
     """`launcher` is a command that executes its arguments."""
-    group = Group(find_free_ports(rank_count), rank_count, data_directory)
-    options = {"model": model, "ranks": rank_count, "port": group.first_port, "data-dir": data_directory}
+    group = Group(rank_count, data_directory)
+    options = {"model": model, "ranks": rank_count, "port": 0, "data-dir": data_directory}
     options |= {"threads": 2 if rank_count == 1 else 1, "wait": "park", "kv-memory": "512MiB"}
     command = [*launcher, BINARY, "up", *arguments, *(f"--{name}={value}" for name, value in options.items())]
     with run_process(command) as process:
@@ -166,7 +168,7 @@ def write_nginx_config(directory: Path, port: int, upstream_url: str) -> Path:
 @contextlib.contextmanager
 def start_nginx(directory: Path, upstream_url: str) -> Iterator[str]:
     """Yields the URL of a proxy with the settings of docs/api.md."""
-    port = find_free_ports(1)
+    port = reserve_port()
     config_path, url = write_nginx_config(directory, port, upstream_url), f"http://127.0.0.1:{port}"
     with run_process(["nginx", "-e", "stderr", "-p", str(directory), "-c", str(config_path)]) as process:
         wait_until(lambda: process.poll() is not None or fetch_status_code(f"{url}/health") == 200, "nginx serves")

@@ -16,7 +16,7 @@ from local_group import (
     LONG_REPLY_TOKEN_COUNT,
     TIMEOUT_MS,
     Group,
-    find_free_ports,
+    reserve_port,
     run_keys_command,
     run_process,
     start_group,
@@ -296,10 +296,10 @@ def test_sign_in_revocation_and_sign_out_behind_a_proxy(page: Page, expected_tex
 
 def test_chat_moves_to_another_node_over_tls(group: Group, page: Page, expected_text: str, tmp_path: Path) -> None:
     model = tomllib.loads((group.data_directory / "cluster.toml").read_text())["settings"]["model"]
-    port = find_free_ports(2)
+    port = reserve_port()
     command = [BINARY, "init", f"--output={tmp_path}/site", f"--data-dir={tmp_path}", f"--model={model}"]
     command += ["--node=a=127.0.0.1", "--node=b=127.0.0.2", "--shared-network"]
-    subprocess.run([*command, f"--api-port={port}", f"--cluster-port={port + 1}"], check=True)
+    subprocess.run([*command, f"--api-port={port}", f"--cluster-port={reserve_port()}"], check=True)
     node_options = {}
     for name in "ab":
         path = tmp_path / f"site/bundles/{name}/cluster.toml"

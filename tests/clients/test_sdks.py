@@ -17,7 +17,7 @@ from local_group import (
     REPOSITORY,
     Group,
     fetch_status_code,
-    find_free_ports,
+    reserve_port,
     run_process,
     start_group,
     wait_until,
@@ -119,15 +119,15 @@ def test_example_resumes_on_another_node(group: Group, expected_text: str) -> No
 
 
 @pytest.fixture(scope="module")
-def fragile_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group]:
+def no_restart_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group]:
     """A killed rank of this group does not return."""
-    with start_group(2, tmp_path_factory.mktemp("fragile"), arguments=["--no-restart", "--outage-grace-s=1"]) as group:
+    with start_group(2, tmp_path_factory.mktemp("no-restart"), arguments=["--no-restart", "--outage-grace-s=1"]) as group:
         yield group
 
 
 @pytest.fixture(scope="module")
 def gateway(
-    shared_group: Group, fragile_group: Group, tmp_path_factory: pytest.TempPathFactory
+    shared_group: Group, no_restart_group: Group, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[openai.OpenAI]:
     """A client of a LiteLLM proxy with the models `caldera` and `fragile`."""
     models = [
@@ -135,11 +135,11 @@ def gateway(
             "model_name": name,
             "litellm_params": {"model": "openai/caldera", "api_base": f"{group.get_url()}/v1", "api_key": "none"},
         }
-        for name, group in (("caldera", shared_group), ("fragile", fragile_group))
+        for name, group in (("caldera", shared_group), ("no-restart", no_restart_group))
     ]
     config_path = tmp_path_factory.mktemp("litellm") / "config.yaml"
     config_path.write_text(json.dumps({"model_list": models}))
-    port, master_key = find_free_ports(1), f"sk-{os.urandom(16).hex()}"
+    port, master_key = reserve_port(), f"sk-{os.urandom(16).hex()}"
     command = [
         str(Path(sys.executable).with_name("litellm")),
         f"--config={config_path}",
@@ -157,10 +157,10 @@ def test_litellm_streams_across_a_crash(group: Group, expected_text: str, gatewa
     assert join_content(read_across_crash(stream_chunks(gateway), group, rank=4)) == expected_text
 
 
-def test_permanent_loss_raises_directly_and_through_litellm(fragile_group: Group, gateway: openai.OpenAI) -> None:
-    streams = [stream_chunks(client, "fragile") for client in (gateway, fragile_group.create_client())]
+def test_permanent_loss_raises_directly_and_through_litellm(no_restart_group: Group, gateway: openai.OpenAI) -> None:
+    streams = [stream_chunks(client, "no-restart") for client in (gateway, no_restart_group.create_client())]
     chunk_lists = [[next(stream)] for stream in streams]
-    fragile_group.kill_rank(1)
+    no_restart_group.kill_rank(1)
     for stream, chunks in zip(streams, chunk_lists, strict=True):
         with pytest.raises(openai.APIError, match=f"request {chunks[0]['id']}, last delivered index") as raised:
             chunks.extend(stream)

@@ -6,6 +6,7 @@ import itertools
 import json
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import tomllib
@@ -16,8 +17,6 @@ from history import Sample
 from proxy import HOST, Link
 
 RANKS = range(8)
-# API and control ports, two API ports and a control port for duplicate processes, and up to 56 proxies.
-PORT_COUNT = 80
 DEFAULT_SETTINGS = {
     "threads": "1",
     "wait": '"park"',
@@ -25,25 +24,38 @@ DEFAULT_SETTINGS = {
     # Shorter than the long pause, so that streams also end with an error event.
     "outage_grace_s": "6",
 }
+RESERVED_SOCKETS: list[socket.socket] = []
+
+
+def reserve_port() -> int:
+    """Returns a port that only a listener with SO_REUSEADDR can take, until this process ends."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("", 0))
+    RESERVED_SOCKETS.append(reservation)
+    return int(reservation.getsockname()[1])
 
 
 class NodeGroup:
-    def __init__(self, binary: Path, model: Path, directory: Path, first_port: int, settings: dict[str, str]) -> None:
+    def __init__(self, binary: Path, model: Path, directory: Path, settings: dict[str, str]) -> None:
         self.binary = binary
         self.directory = directory
-        self.first_port = first_port
+        self.api_ports = [reserve_port() for _ in RANKS]
+        self.control_ports = [reserve_port() for _ in RANKS]
         self.settings = {"model": json.dumps(str(model))} | DEFAULT_SETTINGS | settings
         # Rank `r` has the value at index `r` modulo the value count.
         self.node_settings: dict[str, list[str]] = {}
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        # The arguments before the binary in the command of each node that starts later.
+        self.command_prefix: list[str] = []
         self.cables: list[Link] = []
         self.control_links: list[Link] = []
 
     def get_api_port(self, rank: int) -> int:
-        return self.first_port + rank
+        return self.api_ports[rank]
 
     def get_control_port(self, rank: int) -> int:
-        return self.first_port + len(RANKS) + rank
+        return self.control_ports[rank]
 
     def get_data_directory(self, rank: int) -> Path:
         return self.directory / f"data-{rank}"
@@ -64,11 +76,10 @@ class NodeGroup:
         subprocess.run([str(argument) for argument in command], check=True, stdout=subprocess.DEVNULL)
         cluster = tomllib.loads((self.directory / "init/cluster.toml").read_text())
         cabled_names = [{cable["a"]["node"], cable["b"]["node"]} for cable in cluster["cable"]]
-        ports = iter(range(self.first_port + 20, self.first_port + PORT_COUNT))
         for low, high in itertools.combinations(RANKS, 2):
-            self.control_links.append(Link((low, high), next(ports), self.get_control_port(low)))
+            self.control_links.append(Link((low, high), reserve_port(), self.get_control_port(low)))
             if {f"node-{low}", f"node-{high}"} in cabled_names:
-                self.cables.append(Link((low, high), next(ports), self.get_control_port(low)))
+                self.cables.append(Link((low, high), reserve_port(), self.get_control_port(low)))
         for link in self.cables + self.control_links:
             await link.listen()
         self.start_nodes(RANKS)
@@ -98,7 +109,7 @@ class NodeGroup:
         path.write_text(cluster_file)
         command = [str(self.binary), "node", f"--config={path}", f"--name=node-{rank}", "--exit-with-parent"]
         with (self.directory / f"{label}.log").open("ab") as log:
-            return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+            return subprocess.Popen(self.command_prefix + command, stdin=subprocess.PIPE, stdout=log, stderr=log)
 
     def start_nodes(self, ranks: Iterable[int]) -> None:
         for rank in ranks:
@@ -118,9 +129,9 @@ class NodeGroup:
 
     def start_duplicates(self, rank: int) -> list[subprocess.Popen[bytes]]:
         """Starts two more processes with the name and certificate of `rank`: with its files, and with other ones."""
-        directory, port = self.get_data_directory(rank), self.first_port + 2 * len(RANKS)
-        same_files = self.render_cluster_file(rank, directory, port, self.get_control_port(rank))
-        other_files = self.render_cluster_file(rank, self.directory / "data-duplicate", port + 1, port + 2)
+        directory = self.get_data_directory(rank)
+        same_files = self.render_cluster_file(rank, directory, 0, self.get_control_port(rank))
+        other_files = self.render_cluster_file(rank, self.directory / "data-duplicate", 0, reserve_port())
         return [
             self.spawn_process(rank, "duplicate-a", same_files),
             self.spawn_process(rank, "duplicate-b", other_files),

@@ -17,7 +17,7 @@ from client import Client
 from history import Incident, read_history, write_entry
 from injector import Injector, limit_time
 from load import SESSION_COUNT, Load
-from node_group import PORT_COUNT, NodeGroup
+from node_group import NodeGroup
 from reference import check_reference
 from report import render_report
 
@@ -38,7 +38,6 @@ def parse_arguments() -> argparse.Namespace:
     add("--setting", action="append", default=[], metavar="KEY=TOML", help="a cluster file setting; repeatable")
     add("--node-setting", action="append", default=[], metavar="KEY=TOML,...", help="values by rank, which repeat")
     add("--surviving-rank", type=int, choices=range(8), help="never kill this rank, so that a leak would accumulate")
-    add("--first-port", type=int, default=18000, help=f"the first of {PORT_COUNT} free, non-ephemeral ports")
     add(
         "--no-speed-limits",
         action="store_true",
@@ -113,7 +112,7 @@ def main() -> int:
     model, history_path = directory / "model.gguf", directory / "history.jsonl"
     subprocess.run([binary, "generate-model", model, "--shape", arguments.shape], check=True)
     settings = dict(setting.split("=", 1) for setting in arguments.setting)
-    group = NodeGroup(binary, model, directory, arguments.first_port, settings)
+    group = NodeGroup(binary, model, directory, settings)
     for key, values in (setting.split("=", 1) for setting in arguments.node_setting):
         group.node_settings[key] = values.split(",")
     asyncio.run(record_history(arguments, group, history_path))

@@ -7,6 +7,7 @@ use std::net::TcpListener;
 use std::process::{Command, Output, Stdio};
 use std::time::Instant;
 
+use caldera_cluster::PortReservation;
 use serde_json::{Value, json};
 use support::*;
 use tempfile::TempDir;
@@ -40,17 +41,18 @@ fn a_closed_output_pipe_causes_no_panic() {
 
 #[test]
 fn up_refuses_bad_input_with_one_line() {
-    let (directory, ports) = (TempDir::new().unwrap(), reserve_ports());
+    let directory = TempDir::new().unwrap();
     let model_bytes = std::fs::read(generate_model(directory.path(), "tiny")).unwrap();
     std::fs::write(directory.path().join("truncated.gguf"), &model_bytes[..model_bytes.len() / 2]).unwrap();
     std::fs::write(directory.path().join("notes.gguf"), "This is not a model, but it is longer than a header.")
         .unwrap();
     std::fs::write(directory.path().join("broken.jinja"), "{% for").unwrap();
-    let assert_refused = |options: &str, expected_text: &str| {
+    let assert_refused_at_port = |port: u16, options: &str, expected_text: &str| {
         let mut command = create_command();
-        command.current_dir(directory.path()).args(["up", "--port", &ports.first_port.to_string()]);
+        command.current_dir(directory.path()).args(["up", "--port", &port.to_string()]);
         assert_fails_with_one_line(command.args(options.split(' ')), expected_text);
     };
+    let assert_refused = |options: &str, expected_text: &str| assert_refused_at_port(0, options, expected_text);
     assert_refused("--model absent.gguf", "absent.gguf");
     assert_refused("--model truncated.gguf", "truncated.gguf");
     assert_refused("--model notes.gguf", "notes.gguf");
@@ -61,8 +63,30 @@ fn up_refuses_bad_input_with_one_line() {
     assert_refused("--model tiny.gguf --link-gbps 0", "link_gbps");
     assert_refused("--model tiny.gguf --chat-template broken.jinja", "broken.jinja");
     assert_refused("--model tiny.gguf --ranks 2 --kv-memory 1000TiB", "available");
-    let _listener = TcpListener::bind(("127.0.0.1", ports.first_port + 3)).unwrap();
-    assert_refused("--model tiny.gguf", &format!("port {}", ports.first_port + 3));
+    let ports = reserve_consecutive_ports(4);
+    let _listener = TcpListener::bind(("127.0.0.1", ports[3].port)).unwrap();
+    assert_refused_at_port(ports[0].port, "--model tiny.gguf", &format!("listen on port {}", ports[3].port));
+}
+
+fn reserve_consecutive_ports(count: u16) -> Vec<PortReservation> {
+    let try_reserve = || {
+        let first = PortReservation::new(0).unwrap();
+        // Without `SO_REUSEADDR`, the bind also fails on the reservation of another test.
+        let is_unused = |port: &u16| tokio::net::TcpSocket::new_v4().unwrap().bind(([0; 4], *port).into()).is_ok();
+        let ports = (1..count).map(|offset| first.port.checked_add(offset).filter(is_unused));
+        let others: Vec<_> = ports.map(|port| PortReservation::new(port?).ok()).collect::<Option<_>>()?;
+        Some(std::iter::once(first).chain(others).collect())
+    };
+    std::iter::repeat_with(try_reserve).take(1000).flatten().next().expect("consecutive ports are free")
+}
+
+#[test]
+fn up_serves_on_consecutive_ports_from_its_first_port() {
+    let ports = reserve_consecutive_ports(2);
+    let group = TestGroup::start(2, &["--port", &ports[0].port.to_string()]);
+    for (rank, reservation) in ports.iter().enumerate() {
+        assert_eq!(group.get_url(rank), format!("http://127.0.0.1:{}", reservation.port));
+    }
 }
 
 #[test]
@@ -105,9 +129,9 @@ fn no_restart_leaves_the_survivors_running() {
 
 #[test]
 fn a_second_group_cannot_use_the_same_data_directory() {
-    let (group, ports) = (TestGroup::start(1, &[]), reserve_ports());
+    let group = TestGroup::start(1, &[]);
     let mut command = create_command();
-    command.args(["up", "--port", &ports.first_port.to_string(), "--model"]).arg(&group.model_path);
+    command.args(["up", "--port", "0", "--model"]).arg(&group.model_path);
     assert_fails_with_one_line(command.arg("--data-dir").arg(group.get_data_directory()), "another process");
     assert!(group.is_healthy(0));
 }

@@ -101,12 +101,12 @@ fn forward_bytes(mut source: TcpStream, mut target: TcpStream) {
 }
 
 /// Starts a proxy that closes a connection when the upstream server has been silent for `PROXY_IDLE_TIMEOUT`.
-fn start_proxy(upstream_port: u16) -> SocketAddr {
+fn start_proxy(upstream_address: SocketAddr) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for client in listener.incoming().map(Result::unwrap) {
-            let upstream = TcpStream::connect(("127.0.0.1", upstream_port)).unwrap();
+            let upstream = TcpStream::connect(upstream_address).unwrap();
             upstream.set_read_timeout(Some(PROXY_IDLE_TIMEOUT)).unwrap();
             let (client_copy, upstream_copy) = (client.try_clone().unwrap(), upstream.try_clone().unwrap());
             std::thread::spawn(|| forward_bytes(client_copy, upstream_copy));
@@ -120,7 +120,7 @@ fn start_proxy(upstream_port: u16) -> SocketAddr {
 fn prefill_of_30_s_streams_through_a_proxy_that_times_out_a_plain_request() {
     // The link latency, not the CPU, sets the duration of each chunk.
     let group = TestGroup::start(2, &["--link-latency-us", "50000", "--max-prefill-tokens", "16"]);
-    let url = format!("http://{}/v1/completions", start_proxy(group.ports.first_port + 1));
+    let url = format!("http://{}/v1/completions", start_proxy(group.find_api_address(1).unwrap()));
     let mut body = create_body(2, 3000, 4);
     body["stream"] = false.into();
     assert!(!group.client.post(&url).json(&body).send().unwrap_err().is_timeout());

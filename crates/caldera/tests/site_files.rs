@@ -70,9 +70,7 @@ fn up_and_init_leave_the_files_of_running_nodes_unchanged() {
     command.args(["node", "--name", "node-0", "--exit-with-parent", "--config"]).arg(&data_directory);
     let mut node = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     wait_until("the node serves", || group.is_healthy(0));
-    let port = group.ports.first_port + 8;
-    let up_command = format!("up --model tiny.gguf --ranks 2 --data-dir data --port {port}");
-    for command in [&up_command, "init --output data"] {
+    for command in ["up --model tiny.gguf --ranks 2 --data-dir data --port 0", "init --output data"] {
         let error = run_command(&root, command).unwrap_err();
         assert!(error.contains("another process uses"), "{error}");
         assert!(read_configuration_files(&data_directory) == files, "{command} changed a file");
@@ -83,14 +81,14 @@ fn up_and_init_leave_the_files_of_running_nodes_unchanged() {
 
 #[test]
 fn up_keeps_a_cluster_file_of_init_and_init_keeps_data_in_a_bundle() {
-    let (directory, ports) = (TempDir::new().unwrap(), reserve_ports());
+    let directory = TempDir::new().unwrap();
     let root = directory.path();
     generate_model(root, "tiny");
     run_command(root, INIT_COMMAND).unwrap();
     let bundle = root.join("site/bundles/ws1");
     let files = read_configuration_files(&bundle);
-    let up_command = format!("up --model tiny.gguf --ranks 1 --data-dir site/bundles/ws1 --port {}", ports.first_port);
-    assert!(run_command(root, &up_command).unwrap_err().contains("was not written by `caldera up`"));
+    let up_command = "up --model tiny.gguf --ranks 1 --data-dir site/bundles/ws1 --port 0";
+    assert!(run_command(root, up_command).unwrap_err().contains("was not written by `caldera up`"));
     assert!(read_configuration_files(&bundle) == files);
 
     // The default data directory is beside the cluster file.
@@ -173,10 +171,8 @@ fn group_serves_and_exits_while_its_output_pipe_is_full() {
         command.stdout(writer.try_clone().unwrap()).stderr(writer.try_clone().unwrap()).spawn().unwrap()
     };
     let node_commands = [0, 1].map(|index| format!("node --config data --name node-{index} --exit-with-parent"));
-    let up_command = format!(
-        "up --model tiny.gguf --ranks 2 --threads 1 --wait park --kv-memory 64MiB --data-dir data --port {}",
-        group.ports.first_port
-    );
+    let up_command =
+        "up --model tiny.gguf --ranks 2 --threads 1 --wait park --kv-memory 64MiB --data-dir data --port 0".to_owned();
     for commands in [&node_commands[..], &[up_command]] {
         let mut processes: Vec<_> = commands.iter().map(|command| spawn_process(command)).collect();
         wait_until("both nodes serve", || group.is_healthy(0) && group.is_healthy(1));

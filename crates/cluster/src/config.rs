@@ -47,7 +47,7 @@ pub struct NodeConfig {
     pub control: SocketAddr,
     /// The address that others dial to reach `control`, if a proxy or NAT is in between.
     pub control_dial: Option<SocketAddr>,
-    /// The listen address for HTTP.
+    /// The listen address for HTTP. With port 0, the operating system chooses a port at each start.
     pub api: SocketAddr,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Settings,
@@ -305,8 +305,8 @@ impl ClusterConfig {
         if settings.model.is_none() && self.settings.model.is_none() {
             return Err(format!("node {name} has no model; add model = \"PATH\" to [settings]"));
         }
-        if api.port() == 0 || api == control {
-            return Err(format!("the api address of {name} is {api}; give it a nonzero port of its own"));
+        if api == control {
+            return Err(format!("the api address of {name} is {api}; give it a port of its own"));
         }
         if settings.max_missing_nodes.is_some() {
             return Err("max_missing_nodes must be equal on all nodes; move it to [settings]".to_owned());

@@ -6,6 +6,7 @@ pub mod formation;
 mod local;
 pub mod network;
 mod node;
+mod port;
 pub mod resources;
 mod settings;
 mod status;
@@ -18,5 +19,6 @@ pub use config::{
 };
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
 pub use node::{MemoryDemand, MemoryPlan, ModelInfo, Node, NodeOptions, NodePlan, open_draft_model};
+pub use port::PortReservation;
 pub use settings::{ByteSize, Settings, WaitMode};
 pub use status::*;

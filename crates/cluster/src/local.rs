@@ -1,7 +1,7 @@
 //! Writes the cluster file and the certificates of a group whose nodes all run on this machine.
 
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -9,22 +9,19 @@ use bytesize::ByteSize;
 
 use crate::certificates::{Authority, CertificateUse};
 use crate::config::{CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
+use crate::port::PortReservation;
 use crate::resources::{
     check_directory_unlocked, get_available_memory, get_core_count, get_default_kv_disk, get_default_thread_count,
     lock_directory,
 };
 use crate::settings::{Settings, WaitMode};
 
-/// The distance from the first API port to the first cluster port. Ports from the operating system's ephemeral range
-/// are not used, because an outgoing connection could take one while its node restarts.
-const CLUSTER_PORT_OFFSET: u16 = 500;
-
 #[derive(Clone, Debug)]
 pub struct LocalClusterOptions {
     /// Gets `cluster.toml`, `certificates` and one data directory `node-i` for each rank.
     pub directory: PathBuf,
     pub rank_count: usize,
-    /// Node `i` serves HTTP on `first_api_port + i`.
+    /// Node `i` serves HTTP on `first_api_port + i`. With 0, the operating system chooses each port.
     pub first_api_port: u16,
     /// Pairs of ranks, as from `Topology::get_links`.
     pub cables: Vec<(usize, usize)>,
@@ -39,6 +36,8 @@ pub struct LocalCluster {
     pub config_path: PathBuf,
     /// While it is open, `write_local_cluster` refuses the same directory.
     pub lock: File,
+    /// The ports that the operating system chose. They stay free while their nodes restart.
+    pub ports: Vec<PortReservation>,
 }
 
 /// Replaces the cluster file and the certificates in `options.directory`, and keeps the data directories.
@@ -46,7 +45,7 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
     let LocalClusterOptions { directory, rank_count, first_api_port, cables, mut settings, api } = options;
     ensure!((1..=MAX_NODE_COUNT).contains(&rank_count), "the rank count is {rank_count}; use 1 to {MAX_NODE_COUNT}");
     ensure!(
-        first_api_port > 0 && first_api_port.checked_add(rank_count as u16 - 1).is_some(),
+        first_api_port.checked_add(rank_count as u16 - 1).is_some(),
         "{rank_count} consecutive ports from port {first_api_port} are not all in the range 1 to 65535"
     );
     let directory = std::path::absolute(directory)?;
@@ -62,21 +61,20 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
             directory.display()
         );
     }
-    let get_address = |port: u16| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-    let first_cluster_port = match first_api_port.checked_add(2 * CLUSTER_PORT_OFFSET) {
-        Some(_) => first_api_port + CLUSTER_PORT_OFFSET,
-        None => first_api_port - CLUSTER_PORT_OFFSET,
+    let mut ports = Vec::new();
+    let mut reserve_port = || {
+        let reservation = PortReservation::new(0).context("cannot reserve a TCP port")?;
+        let port = reservation.port;
+        ports.push(reservation);
+        anyhow::Ok(port)
     };
-    let mut free_addresses = (first_cluster_port..first_cluster_port + CLUSTER_PORT_OFFSET)
-        .map(get_address)
-        .filter(|address| TcpListener::bind(address).is_ok());
 
     let mut nodes = Vec::new();
     let authority = Authority::generate(CertificateUse::Cluster)?;
     for (rank, name) in names.into_iter().enumerate().take(rank_count) {
-        let control = free_addresses.next().with_context(|| format!("no free port from {first_cluster_port} up"))?;
         authority.issue_certificate(&directory.join("certificates"), &name, &[])?;
-        let api = get_address(first_api_port + rank as u16);
+        let api_port = if first_api_port == 0 { reserve_port()? } else { first_api_port + rank as u16 };
+        let [control, api] = [reserve_port()?, api_port].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         nodes.push(NodeConfig { name, control, control_dial: None, api, settings: Settings::default() });
     }
     let get_end = |rank: usize| CableEnd { node: nodes[rank].name.clone(), address: nodes[rank].control, dial: None };
@@ -98,5 +96,5 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
         *path = std::path::absolute(&path)?;
     }
     let config_path = ClusterConfig { settings, api, nodes, cables, ..ClusterConfig::default() }.save(&directory)?;
-    Ok(LocalCluster { config: ClusterConfig::load(&config_path)?, config_path, lock })
+    Ok(LocalCluster { config: ClusterConfig::load(&config_path)?, config_path, lock, ports })
 }

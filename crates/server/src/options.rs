@@ -89,8 +89,9 @@ impl ServerOptions {
         let uses_tls = |node: &NodeConfig| settings.tls.unwrap_or(!node.api.ip().is_loopback());
         // To a browser on another machine, a loopback address means that machine.
         let is_page_local = node.api.ip().is_loopback() && allowed_hosts.is_empty();
-        let is_reachable =
-            |peer: &&NodeConfig| peer.name != node.name && (is_page_local || !peer.api.ip().is_loopback());
+        let is_reachable = |peer: &&NodeConfig| {
+            peer.name != node.name && peer.api.port() != 0 && (is_page_local || !peer.api.ip().is_loopback())
+        };
         let peers = config.nodes.iter().filter(is_reachable).map(|peer| NodeOrigin::from_config(peer, uses_tls(peer)));
         Ok(Self {
             peers: peers.collect(),

@@ -28,11 +28,12 @@ pub fn run(arguments: NodeArguments) -> Result<()> {
         watch_parent()?;
     }
     raise_descriptor_limit()?;
-    let config = ClusterConfig::load(&arguments.config)?;
+    let mut config = ClusterConfig::load(&arguments.config)?;
     let rank = config.get_rank(&arguments.name)?;
     block_on(async {
         let termination = watch_termination()?;
         let server = Server::bind(ServerOptions::from_config(&config, rank)?)?;
+        config.nodes[rank].api = server.get_address();
         let start = Node::start(NodeOptions { config, name: arguments.name });
         let Some((membership, startup)) = termination.run_until_cancelled(start).await.transpose()? else {
             return Ok(());

@@ -13,7 +13,7 @@ use crate::runtime::{block_on, watch_termination};
 
 #[derive(Args)]
 pub struct UpArguments {
-    /// Node i serves HTTP on 127.0.0.1 at this port + i
+    /// Node i serves HTTP on 127.0.0.1 at this port + i. With 0, the system chooses free ports, which DIR/cluster.toml lists
     #[arg(long, default_value_t = 8080)]
     port: u16,
     /// Node i keeps its data in DIR/node-i
@@ -33,7 +33,8 @@ pub struct UpArguments {
 }
 
 pub fn run(arguments: UpArguments, logging: &LogArguments) -> Result<()> {
-    let mut prepared = arguments.group.prepare_group(&arguments.data_dir, Some(arguments.port))?;
+    let mut prepared =
+        arguments.group.prepare_group(&arguments.data_dir, Some(arguments.port).filter(|&port| port != 0))?;
     let repository =
         arguments.group.model.as_deref().and_then(|model| model.strip_prefix("hf:")?.split([':', '@']).next());
     let model_name =

@@ -21,8 +21,6 @@ use super::thread_migration::InitialCores;
 use crate::model_source::{KernelArguments, open_checkpoint, parse_weight_type, resolve_model};
 
 const DEFAULT_SHAPE: &str = "narrow-96";
-/// Below the ephemeral ports of Linux and macOS, which an outgoing connection could take while a node restarts.
-const AUTOMATIC_PORTS: std::ops::Range<u16> = 20_000..31_000;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum WaitChoice {
@@ -138,10 +136,7 @@ impl GroupArguments {
         ensure!((1..=MAX_RANK_COUNT).contains(&rank_count), "--ranks is {rank_count}; use 1 to {MAX_RANK_COUNT}");
         let topology = self.topology.unwrap_or(TopologyKind::Mesh).build_topology(rank_count)?;
         self.kernels.select_kernels()?;
-        let first_api_port = match first_port {
-            Some(port) => check_ports(port, rank_count).map(|()| port)?,
-            None => find_free_ports(rank_count)?,
-        };
+        first_port.map(|port| check_ports(port, rank_count)).transpose()?;
         let model_path = match &self.model {
             Some(source) => resolve_model(source)?,
             None => generate_default_model(directory)?,
@@ -190,7 +185,7 @@ impl GroupArguments {
         let mut cluster = write_local_cluster(LocalClusterOptions {
             directory: directory.to_owned(),
             rank_count,
-            first_api_port,
+            first_api_port: first_port.unwrap_or(0),
             cables: topology.get_links(),
             settings,
             api: self
@@ -220,7 +215,7 @@ impl GroupArguments {
 }
 
 fn check_ports(first_port: u16, rank_count: usize) -> Result<()> {
-    let last_port = first_port.checked_add(rank_count as u16 - 1).filter(|_| first_port > 0);
+    let last_port = first_port.checked_add(rank_count as u16 - 1);
     let last_port =
         last_port.ok_or_else(|| anyhow!("--port {first_port} leaves no {rank_count} ports in 1 to 65535"))?;
     for port in first_port..=last_port {
@@ -229,12 +224,6 @@ fn check_ports(first_port: u16, rank_count: usize) -> Result<()> {
         })?;
     }
     Ok(())
-}
-
-fn find_free_ports(rank_count: usize) -> Result<u16> {
-    let mut candidates = (0..100).map(|_| rand::random_range(AUTOMATIC_PORTS));
-    let first_port = candidates.find(|&port| check_ports(port, rank_count).is_ok());
-    first_port.with_context(|| format!("found no {rank_count} consecutive free ports on 127.0.0.1"))
 }
 
 fn generate_default_model(directory: &Path) -> Result<PathBuf> {

@@ -106,9 +106,7 @@ fn doctor_and_status_name_the_machine_and_the_fix() {
 
 #[test]
 fn status_names_the_rank_with_slow_kernels_and_shows_that_the_others_wait() {
-    if Kernels::detect().get_name() == "portable" {
-        return;
-    }
+    assert_ne!(Kernels::detect().get_name(), "portable", "this test needs a CPU with AVX2 or NEON");
     let mut site = Site::install_with_shape("narrow-96", 2, "mesh", "");
     site.edit_config(1, |config| config.settings.kernels = Some("portable".to_owned()));
     (0..2).for_each(|index| site.start_node(index));

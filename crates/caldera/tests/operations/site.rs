@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use caldera_cluster::{ClusterConfig, ClusterStatus};
+use caldera_cluster::{ClusterConfig, ClusterStatus, PortReservation};
 use reqwest::blocking::{Client, Response};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -23,9 +23,11 @@ pub struct Site {
     pub http: Client,
     /// The first three bytes of each machine's address.
     network: String,
+    api_port: PortReservation,
+    cluster_port: PortReservation,
     /// The response bodies and their tokens, for `verify_outputs`.
     records: Vec<Value>,
-    _turn: Option<MutexGuard<'static, ()>>,
+    _exclusive_guard: Option<MutexGuard<'static, ()>>,
 }
 
 pub fn wait_until(timeout: Duration, description: &str, mut condition: impl FnMut() -> bool) {
@@ -51,10 +53,10 @@ impl Site {
 
     pub fn install_with_shape(shape: &str, machine_count: usize, topology: &str, settings: &str) -> Self {
         static NEXT_SITE_INDEX: AtomicU32 = AtomicU32::new(0);
-        // With few cores, the groups take turns.
-        static TURN: Mutex<()> = Mutex::new(());
+        // With few cores, only one group runs at a time.
+        static EXCLUSIVE_LOCK: Mutex<()> = Mutex::new(());
         let has_few_cores = caldera_cluster::resources::get_core_count() < 8;
-        let _turn = has_few_cores.then(|| TURN.lock().unwrap_or_else(PoisonError::into_inner));
+        let _exclusive_guard = has_few_cores.then(|| EXCLUSIVE_LOCK.lock().unwrap_or_else(PoisonError::into_inner));
         let (prefix, site_index) = (1 + std::process::id() % 250, NEXT_SITE_INDEX.fetch_add(2, Ordering::Relaxed));
         let site = Self {
             directory: TempDir::new().unwrap(),
@@ -67,15 +69,17 @@ impl Site {
                 .build()
                 .unwrap(),
             network: format!("127.{prefix}.{site_index}"),
+            api_port: PortReservation::new(0).unwrap(),
+            cluster_port: PortReservation::new(0).unwrap(),
             records: Vec::new(),
-            _turn,
+            _exclusive_guard,
         };
         let root = site.directory.path().display();
         get_text(site.run_command(&format!("generate-model model.gguf --shape {shape}")), true);
         let nodes: String =
             (0..machine_count).map(|index| format!(" --node ws{index}={}.{}", site.network, index + 1)).collect();
-        let addresses =
-            format!("--cable-network 127.{prefix}.{}.0 --cluster-port 9900 --api-port 9901", site_index + 1);
+        let ports = format!("--cluster-port {} --api-port {}", site.cluster_port.port, site.api_port.port);
+        let addresses = format!("--cable-network 127.{prefix}.{}.0 {ports}", site_index + 1);
         let paths = format!("--output site --model {root}/model.gguf --data-dir {root}/data");
         get_text(site.run_command(&format!("init {paths} --topology {topology} {addresses}{nodes}")), true);
         let (path, settings) = (
@@ -151,7 +155,7 @@ impl Site {
     }
 
     pub fn get_url(&self, index: usize, path: &str) -> String {
-        format!("http://{}.{}:9901{path}", self.network, index + 1)
+        format!("http://{}.{}:{}{path}", self.network, index + 1, self.api_port.port)
     }
 
     pub fn send_get(&self, index: usize, path: &str) -> reqwest::Result<Response> {

@@ -83,7 +83,7 @@ fn eight_ranks_with_less_memory_than_the_model_load_within_ten_percent_of_the_pr
 #[test]
 fn node_refuses_less_memory_than_its_plan_or_a_directory_in_use() {
     let site = Site::start(2, "mesh", "");
-    site.edit_config(1, |config| config.nodes[1].api.set_port(16902));
+    site.edit_config(1, |config| config.nodes[1].api.set_port(0));
     assert!(
         get_text(site.run_on_machine(1, "node --name ws1"), false).contains("another process uses the data directory")
     );
@@ -176,4 +176,15 @@ fn node_starts_only_if_the_model_has_the_pinned_hash() {
     pin_hash(&site, &hash.to_uppercase());
     site.start_node(0);
     site.wait_until_serving();
+}
+
+#[test]
+fn node_with_api_port_0_reports_the_port_that_it_serves() {
+    let mut site = Site::install(2, "mesh", "");
+    site.edit_config(0, |config| config.nodes.iter_mut().for_each(|node| node.api.set_port(0)));
+    (0..2).for_each(|index| site.start_node(index));
+    wait_until(TIMEOUT, "the group serves", || site.run_on_machine(0, "status").status.success());
+    let text = get_text(site.run_on_machine(0, "status --name ws0 --json"), true);
+    let address = serde_json::from_str::<caldera_cluster::ClusterStatus>(&text).unwrap().nodes[0].api_address;
+    assert_eq!(site.http.get(format!("http://{address}/health")).send().unwrap().status(), 200);
 }

@@ -5,11 +5,12 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Lines};
-use std::net::TcpListener;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use caldera_cluster::{ClusterConfig, PortReservation};
 use reqwest::blocking::{Client, Response};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
@@ -53,33 +54,13 @@ pub fn is_running(process_id: u32) -> bool {
     output.status.success() && !output.stdout.trim_ascii_start().starts_with(b"Z")
 }
 
-/// 16 API ports from `first_port`, and the cluster ports that `caldera up` derives from them.
-pub struct PortReservation {
-    pub first_port: u16,
-    /// Excludes other tests, also those of other processes.
-    _lock: TcpListener,
-}
-
-pub fn reserve_ports() -> PortReservation {
-    let reserve_block = |first_port: u16| {
-        let lock = TcpListener::bind(("127.0.0.1", first_port + 19)).ok()?;
-        let is_free = (first_port..first_port + 16).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-        is_free.then_some(PortReservation { first_port, _lock: lock })
-    };
-    let mut reservation = None;
-    wait_until("a block of ports is free", || {
-        reservation = (14_000..14_500).step_by(20).find_map(reserve_block);
-        reservation.is_some()
-    });
-    reservation.unwrap()
-}
-
 /// A `caldera up` process with one parking thread for each rank. Dropping it ends all its processes.
 pub struct TestGroup {
     pub supervisor: Child,
     pub model_path: PathBuf,
     pub rank_count: usize,
-    pub ports: PortReservation,
+    /// The ports of the stopped group, so that a test can start its nodes by hand.
+    ports: Vec<PortReservation>,
     pub client: Client,
     pub directory: TempDir,
 }
@@ -93,9 +74,9 @@ impl TestGroup {
     }
 
     pub fn start_with_model(directory: TempDir, model_path: PathBuf, rank_count: usize, options: &[&str]) -> Self {
-        let ports = reserve_ports();
-        let supervisor = spawn_supervisor(directory.path(), &model_path, ports.first_port, rank_count, options);
-        let mut group = Self { supervisor, model_path, rank_count, ports, client: create_client(), directory };
+        let supervisor = spawn_supervisor(directory.path(), &model_path, rank_count, options);
+        let mut group =
+            Self { supervisor, model_path, rank_count, ports: Vec::new(), client: create_client(), directory };
         group.wait_until_serving();
         group
     }
@@ -104,8 +85,7 @@ impl TestGroup {
     pub fn restart(&mut self, rank_count: usize, options: &[&str]) {
         self.stop();
         self.rank_count = rank_count;
-        self.supervisor =
-            spawn_supervisor(self.directory.path(), &self.model_path, self.ports.first_port, rank_count, options);
+        self.supervisor = spawn_supervisor(self.directory.path(), &self.model_path, rank_count, options);
         self.wait_until_serving();
     }
 
@@ -114,11 +94,24 @@ impl TestGroup {
         if self.supervisor.try_wait().unwrap().is_none() {
             send_signal(self.supervisor.id(), Signal::TERM);
         }
-        self.supervisor.wait().unwrap()
+        let status = self.supervisor.wait().unwrap();
+        let nodes = self.load_config().into_iter().flat_map(|config| config.nodes);
+        let addresses = nodes.flat_map(|node| [node.api, node.control]);
+        self.ports.extend(addresses.filter_map(|address| PortReservation::new(address.port()).ok()));
+        status
+    }
+
+    /// Returns `None` while `caldera up` writes the cluster file.
+    fn load_config(&self) -> Option<ClusterConfig> {
+        ClusterConfig::load(&self.get_data_directory()).ok()
+    }
+
+    pub fn find_api_address(&self, rank: usize) -> Option<SocketAddr> {
+        Some(self.load_config()?.nodes.get(rank)?.api)
     }
 
     pub fn get_url(&self, rank: usize) -> String {
-        format!("http://127.0.0.1:{}", usize::from(self.ports.first_port) + rank)
+        format!("http://{}", self.find_api_address(rank).unwrap())
     }
 
     pub fn get_data_directory(&self) -> PathBuf {
@@ -139,7 +132,8 @@ impl TestGroup {
     }
 
     pub fn is_healthy(&self, rank: usize) -> bool {
-        self.send_get(rank, "/health").is_ok_and(|response| response.status().is_success())
+        let Some(address) = self.find_api_address(rank) else { return false };
+        self.client.get(format!("http://{address}/health")).send().is_ok_and(|response| response.status().is_success())
     }
 
     pub fn wait_until_serving(&mut self) {
@@ -200,14 +194,16 @@ impl Drop for TestGroup {
     }
 }
 
-fn spawn_supervisor(directory: &Path, model_path: &Path, port: u16, rank_count: usize, options: &[&str]) -> Child {
+fn spawn_supervisor(directory: &Path, model_path: &Path, rank_count: usize, options: &[&str]) -> Child {
     let log = File::options().create(true).append(true).open(directory.join("up.log")).unwrap();
     let mut command = create_command();
     command.args(["up", "--threads", "1", "--wait", "park", "--model"]).arg(model_path);
-    command.args(["--ranks", &rank_count.to_string(), "--port", &port.to_string()]);
+    command.args(["--ranks", &rank_count.to_string()]);
     command.arg("--data-dir").arg(directory.join("data")).args(options);
-    if !options.contains(&"--kv-memory") {
-        command.args(["--kv-memory", "64MiB"]);
+    for default in [["--kv-memory", "64MiB"], ["--port", "0"]] {
+        if !options.contains(&default[0]) {
+            command.args(default);
+        }
     }
     command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap()
 }

@@ -1,6 +1,4 @@
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, TcpListener};
-use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -15,44 +13,21 @@ use tokio::sync::mpsc;
 pub const HALT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const TIMEOUT: Duration = Duration::from_secs(15);
 
-/// `write_local_cluster` takes the cluster ports from this far above the API ports, which these tests never bind.
-const CLUSTER_PORT_OFFSET: u16 = 500;
-const BLOCK_PORT_COUNT: u16 = 10;
-
-/// An outgoing connection or a proxy may take a port of this range before its node binds it.
-fn get_ephemeral_ports() -> RangeInclusive<u16> {
-    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or("49152 65535".to_owned());
-    let bounds: Vec<u16> = range.split_whitespace().map(|bound| bound.parse().unwrap()).collect();
-    bounds[0]..=bounds[1]
-}
-
-/// Returns the first port of a free block that is not ephemeral, if there is one. A listener on the block's last port
-/// keeps other tests from choosing it until this process ends.
-fn reserve_ports() -> u16 {
-    let ephemeral_ports = get_ephemeral_ports();
-    let mut blocks: Vec<_> =
-        (9200..64_000).step_by(BLOCK_PORT_COUNT.into()).map(|port| port..port + BLOCK_PORT_COUNT).collect();
-    blocks.sort_by_key(|block| block.clone().any(|port| ephemeral_ports.contains(&port)));
-    let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
-    let first_port = blocks.into_iter().find_map(|mut block| {
-        let lock = bind_port(block.next_back()?)?;
-        block.clone().all(|port| bind_port(port).is_some()).then(|| std::mem::forget(lock)).map(|()| block.start)
-    });
-    first_port.expect("a block of ports is free")
-}
-
 /// Returns a cluster of `rank_count` nodes in a chain, on ports that no other test uses.
 pub fn create_config(rank_count: usize) -> (ClusterConfig, TempDir) {
     let directory = TempDir::new().unwrap();
     let options = LocalClusterOptions {
         directory: directory.path().to_owned(),
         rank_count,
-        first_api_port: reserve_ports() - CLUSTER_PORT_OFFSET,
+        first_api_port: 0,
         cables: (1..rank_count).map(|rank| (rank - 1, rank)).collect(),
         settings: Settings { model: Some("model.gguf".into()), ..Settings::default() },
         api: Default::default(),
     };
-    (write_local_cluster(options).unwrap().config, directory)
+    let cluster = write_local_cluster(options).unwrap();
+    // The ports stay reserved until this process ends.
+    std::mem::forget(cluster.ports);
+    (cluster.config, directory)
 }
 
 pub fn load_credentials(config: &ClusterConfig, rank: usize) -> Credentials {
