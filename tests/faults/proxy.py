@@ -43,6 +43,12 @@ class Endpoint(asyncio.Protocol):
             self.connection_lost(None)
 
     def data_received(self, data: bytes) -> None:
+        if self.link.delay_s:
+            asyncio.get_running_loop().call_later(self.link.delay_s, self.forward_data, data)
+        else:
+            self.forward_data(data)
+
+    def forward_data(self, data: bytes) -> None:
         self.received_byte_count += len(data)
         self.buffer += data
         if self.on_truncation and len(self.buffer) > 1:
@@ -92,6 +98,8 @@ class Link:
         self.endpoints: set[Endpoint] = set()
         self.cut_source_ranks: set[int] = set()
         self.stalls_new_connections = False
+        # Added in each direction. Lowering it would reorder the bytes in flight.
+        self.delay_s = 0.0
 
     async def listen(self) -> None:
         loop = asyncio.get_running_loop()

@@ -60,6 +60,17 @@ impl GroupState {
 }
 
 impl NodeState {
+    pub const ALL: [Self; 8] = [
+        Self::Missing,
+        Self::Refused,
+        Self::Loading,
+        Self::Waiting,
+        Self::Excluded,
+        Self::Joining,
+        Self::Serving,
+        Self::Stopping,
+    ];
+
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Missing => "missing",

@@ -155,11 +155,19 @@ impl SnapshotRegistry {
         let samples = ["serving", "reduced", "forming", "draining", "disk_full"]
             .map(|name| (vec![("state", name.to_owned())], Some((name == status.state.get_name()).into())));
         self.add_gauges("group_state", "1 for the state of the group, as this node sees it", samples.into_iter());
+        self.add_gauge("max_missing_nodes", "The setting of that name", status.max_missing_nodes as f64);
         self.add_counter("ended_epochs", "Epochs that ended in the life of this process", status.ended_epoch_count);
     }
 
     fn add_nodes(&mut self, status: &ClusterStatus) {
         let get_labels = |node: &NodeStatus| vec![("node", node.name.clone()), ("rank", node.rank.to_string())];
+        let state_samples = status.nodes.iter().flat_map(|node| {
+            NodeState::ALL.map(|state| {
+                let labels = [get_labels(node), vec![("state", state.get_name().to_owned())]].concat();
+                (labels, Some((state == node.state).into()))
+            })
+        });
+        self.add_gauges("node_state", "1 for the state of the node, as this node sees it", state_samples);
         let mut add = |name, help, get_value: &dyn Fn(&NodeStatus) -> Option<f64>| {
             self.add_gauges(name, help, status.nodes.iter().map(|node| (get_labels(node), get_value(node))));
         };
@@ -167,6 +175,12 @@ impl SnapshotRegistry {
             |node: &NodeStatus, get: fn(&RankStatistics) -> usize| Some(get(node.statistics.as_ref()?) as f64);
         add("node_connected", "0 if the node is missing or refused", &|node| {
             Some((!matches!(node.state, NodeState::Missing | NodeState::Refused)).into())
+        });
+        add("node_duplicate", "1 if the node serves, and another process with its name is refused", &|node| {
+            Some((node.state == NodeState::Serving && node.problem.is_some()).into())
+        });
+        add("node_disk_full", "1 if the node's data volume is too full for new requests", &|node| {
+            Some(node.is_disk_nearly_full.into())
         });
         add("node_serving", "1 if the node is in a serving group", &|node| {
             Some((node.state == NodeState::Serving).into())
