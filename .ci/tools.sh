@@ -1,8 +1,9 @@
 # Installs the tools of the checks. Concurrent stages may call these functions. Source it in the root of the checkout.
 
-# Python environments, llama.cpp, nginx and the Arm toolchain. They are kept between runs, and are outside the checkout.
+# Python environments, other programs and cross toolchains. They are kept between runs, outside the checkout.
 TOOL_DIRECTORY=${CALDERA_CI_TOOLS:-${XDG_CACHE_HOME:-$HOME/.cache}/caldera-ci}
 TARGET_DIRECTORY=${CARGO_TARGET_DIR:-$PWD/target}
+MIN_RUST_VERSION=1.94.0
 mkdir -p "$TOOL_DIRECTORY"
 
 # acquire_lock NAME: holds the lock until the calling subshell ends.
@@ -21,6 +22,18 @@ install_packages() (
   acquire_lock apt
   run_as_root apt-get update -qq
   run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "${@:2}"
+)
+
+# extract_package PACKAGE: unpacks one Debian package into the directory PACKAGE, without its dependencies or scripts.
+extract_package() (
+  acquire_lock apt
+  [ ! -d "$TOOL_DIRECTORY/$1" ] || return 0
+  run_as_root apt-get update -qq
+  cd "$(mktemp -d "$TOOL_DIRECTORY/$1.XXXXXX")"
+  trap 'rm -rf "$PWD"' EXIT
+  apt-get download -qq "$1"
+  dpkg-deb --extract ./*.deb files
+  mv files "$TOOL_DIRECTORY/$1"
 )
 
 # install_conda_packages NAME PACKAGE...: creates the environment NAME, unless it already has exactly these packages.

@@ -7,7 +7,6 @@
 //! `vpdpwssd`; it is omitted without AVX-512 VNNI. The roofline is the greater of the two.
 
 use std::error::Error;
-use std::hint::black_box;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -270,13 +269,13 @@ fn run_dot_products() {
         use std::arch::x86_64::{_mm512_dpwssd_epi32, _mm512_set1_epi32};
         #[target_feature(enable = "avx512vnni")]
         fn run_chains() {
-            let mut sums = black_box([_mm512_set1_epi32(0); 16]);
+            let mut sums = std::hint::black_box([_mm512_set1_epi32(0); 16]);
             for _ in 0..DOT_COUNT / 16 {
                 for sum in &mut sums {
                     *sum = _mm512_dpwssd_epi32(*sum, *sum, *sum);
                 }
             }
-            black_box(sums);
+            std::hint::black_box(sums);
         }
         // SAFETY: the feature was detected above.
         unsafe { run_chains() }

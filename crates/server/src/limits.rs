@@ -30,4 +30,5 @@ pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub const HEADER_TIMEOUT: Duration = Duration::from_secs(130);
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Closes a connection whose peer neither reads nor acknowledges data.
+#[cfg(target_os = "linux")]
 pub const SEND_TIMEOUT: Duration = Duration::from_secs(120);
