@@ -41,16 +41,25 @@ def create_prompt(task: str, words: list[str], rng: random.Random) -> str:
     return f'Copy the following text word for word, but replace "may" with "can".\n\n{text}'
 
 
-def wait_until_serving(url: str, group: subprocess.Popen[bytes]) -> None:
+def is_group_ready(url: str) -> bool:
+    """Return whether the group serves and has loaded its standby copies, which disturb the steps until then."""
+    try:
+        urllib.request.urlopen(f"{url}/health").close()
+        with urllib.request.urlopen(f"{url}/v1/cluster") as response:
+            ranks = [node["statistics"] for node in json.load(response)["nodes"]]
+    except OSError:
+        return False
+    return all(rank and (rank["standby"]["byte_count"] == 0 or rank["standby"]["covered_absences"]) for rank in ranks)
+
+
+def wait_until_ready(url: str, group: subprocess.Popen[bytes]) -> None:
     deadline = time.monotonic() + START_TIMEOUT_S
     while group.poll() is None and time.monotonic() < deadline:
-        try:
-            urllib.request.urlopen(f"{url}/health").close()
+        if is_group_ready(url):
             return
-        except OSError:
-            time.sleep(0.1)
+        time.sleep(0.1)
     if group.returncode is None:
-        raise SystemExit(f"caldera up does not serve after {START_TIMEOUT_S} s")
+        raise SystemExit(f"caldera up is not ready after {START_TIMEOUT_S} s")
     raise SystemExit(f"caldera up exited with status {group.returncode}")
 
 
@@ -111,7 +120,7 @@ def main() -> None:
         for drafter in arguments.drafters * arguments.repeats:
             group = subprocess.Popen([*command, *drafter_options[drafter]], stdout=subprocess.DEVNULL)
             try:
-                wait_until_serving(url, group)
+                wait_until_ready(url, group)
                 stream_reply(url, "Describe three rivers.", 0.0, 32)
                 for session_count, case in cases:
                     replies, rate = run_case(url, case, session_count, arguments)

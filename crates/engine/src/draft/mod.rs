@@ -11,6 +11,7 @@ mod model;
 mod selection;
 #[cfg(test)]
 mod tests;
+mod weights;
 
 use caldera_system::NodeId;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ pub use self::job::list_draft_jobs;
 pub use self::lookup::PromptLookup;
 pub use self::model::{DraftModel, DraftModelOptions};
 pub use self::selection::{DraftChain, DraftPrices, merge_drafts, select_drafts};
+pub use self::weights::{RateHistory, compute_weights};
 use crate::api::GenerationId;
 
 /// The most drafts of one sequence in a step.
@@ -52,7 +54,7 @@ pub struct DraftRequest {
     pub context: Option<Vec<u32>>,
     /// The tokens that a context keeps when it starts again.
     pub window_token_count: usize,
-    /// The time for which the node may prefill its contexts in this step.
+    /// The time for which the node may prefill its contexts in this step. Meanwhile they draft from their last tokens.
     pub max_prefill_ns: u64,
     pub max_draft_count: usize,
     /// Another draft follows while the probability that all earlier ones are accepted is at least this.

@@ -56,7 +56,9 @@ struct Context {
     pages: Vec<u32>,
     token_ids: Vec<u32>,
     hidden_states: Vec<f32>,
-    /// Leading tokens that have KV.
+    /// Leading tokens that the model does not see, because no step has had time for their prefill yet.
+    skipped_count: usize,
+    /// The tokens after them that have KV.
     computed_count: usize,
     appended_count: usize,
     /// Leading token slots that were ever written.
@@ -65,7 +67,21 @@ struct Context {
 
 impl Context {
     fn get_pending_count(&self) -> usize {
-        self.token_ids.len() - self.computed_count
+        self.token_ids.len() - self.skipped_count - self.computed_count
+    }
+
+    /// Starts again from all tokens, unless the model sees most of them already.
+    fn restore_skipped_tokens(&mut self) {
+        if self.skipped_count > self.computed_count {
+            (self.skipped_count, self.computed_count) = (0, 0);
+        }
+    }
+
+    /// Lets a context whose prefill has not begun draft from its last tokens.
+    fn skip_prefill(&mut self) {
+        if self.computed_count == 0 {
+            self.skipped_count = self.token_ids.len().saturating_sub(MAX_PASS_ROW_COUNT);
+        }
     }
 
     fn append_tokens(&mut self, job: &DraftJob, vocabulary_size: u32, state_size: usize) {
@@ -80,7 +96,7 @@ impl Context {
             let dropped_count = self.token_ids.len() - window_count;
             self.token_ids.drain(..dropped_count);
             self.hidden_states.drain(..dropped_count * state_size);
-            self.computed_count = 0;
+            (self.skipped_count, self.computed_count) = (0, 0);
         }
     }
 }
@@ -121,6 +137,12 @@ impl DraftModel {
         let byte_count = options.context_count * page_count * shard.get_kv_shape().get_page_byte_count();
         let kv_cache = KvCache::new(shard.get_kv_shape(), options.context_count * page_count)
             .map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
+        // Otherwise the first request of each context waits for a huge-page fault in every layer.
+        let committer = kv_cache.get_committer();
+        for arena in 0..committer.get_arena_count() {
+            // After an error, the pages are committed on first access.
+            let _ = committer.commit_pages(arena, 0..kv_cache.get_page_count());
+        }
         let pages: Vec<u32> = (0..kv_cache.get_page_count() as u32).collect();
         Ok(Self {
             vocabulary_size: vocabulary_size.min(shard.config.vocabulary_size),
@@ -229,7 +251,12 @@ impl DraftModel {
         deadline_ns: u64,
         on_progress: &dyn Fn(),
     ) -> usize {
-        let mut total_row_count = 0;
+        let (context, mut total_row_count) = (self.contexts.get_mut(&id).expect("the job has a context"), 0);
+        if get_monotonic_ns() >= deadline_ns {
+            context.skip_prefill();
+            return 0;
+        }
+        context.restore_skipped_tokens();
         while self.contexts[&id].get_pending_count() > MAX_PASS_ROW_COUNT && get_monotonic_ns() < deadline_ns {
             let row_count = PREFILL_CHUNK_ROW_COUNT.min(self.contexts[&id].get_pending_count() - 1);
             let rows = self.take_pending_rows(id, row_count);
@@ -246,8 +273,9 @@ impl DraftModel {
         let first_position = context.computed_count;
         context.computed_count += row_count;
         context.written_count = context.written_count.max(context.computed_count + MAX_MODEL_DRAFT_COUNT);
-        let token_ids = context.token_ids[first_position..][..row_count].to_vec();
-        let hidden_states = context.hidden_states[first_position * state_size..][..row_count * state_size].to_vec();
+        let first_index = context.skipped_count + first_position;
+        let token_ids = context.token_ids[first_index..][..row_count].to_vec();
+        let hidden_states = context.hidden_states[first_index * state_size..][..row_count * state_size].to_vec();
         PassRows { id, token_ids, hidden_states, first_position }
     }
 

@@ -135,7 +135,7 @@ impl Sequence {
     pub fn record_token_time(&mut self, token_count: usize, now_ns: u64) {
         self.mean_tokens_per_step += RATE_SMOOTHING * (token_count as f64 - self.mean_tokens_per_step);
         if let Some(last_token_ns) = self.last_token_ns.replace(now_ns) {
-            self.drafts.record_step(token_count, now_ns - last_token_ns);
+            self.drafts.history.record_step(token_count, now_ns - last_token_ns);
             let smoothing = if self.mean_token_interval_ns == 0.0 { 1.0 } else { RATE_SMOOTHING * token_count as f64 };
             let interval_ns = (now_ns - last_token_ns) as f64 / token_count as f64;
             self.mean_token_interval_ns += smoothing.min(1.0) * (interval_ns - self.mean_token_interval_ns);

@@ -4,30 +4,27 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::NodeId;
 
 use super::Scheduler;
-use super::batch::Batch;
+use super::batch::{Batch, BatchEntry};
+use super::sequence::Sequence;
 use crate::api::GenerationId;
 use crate::draft::{
     Calibration, DraftChain, DraftPrices, DraftProposal, DraftRequest, DraftTimes, Drafter, MAX_DRAFT_COUNT,
-    ModelChain, PromptLookup, merge_drafts, select_drafts,
+    ModelChain, PromptLookup, RateHistory, compute_weights, merge_drafts, select_drafts,
 };
 use crate::plan::PlannedSegment;
 
-/// A token's weight is its sequence's time per token, relative to the mean, to this power. It favours the slowest.
-const WEIGHT_EXPONENT: f64 = 4.0;
-const MAX_WEIGHT_RATIO: f64 = 8.0;
-/// A sequence's time per token covers about its last 500 tokens, and starts with this many at the mean of the others.
-const RATE_DECAY: f64 = 0.998;
-const RATE_PRIOR_TOKEN_COUNT: f64 = 32.0;
 /// One step in this many verifies more drafts than are predicted to pay.
 const EXPLORATION_INTERVAL: u64 = 32;
 /// In the first steps of each interval the models draft even if that is predicted not to pay, which renews the measurements.
 const PROBE_INTERVAL: u64 = 1024;
 const PROBE_STEP_COUNT: u64 = 16;
-/// The prefill of the draft contexts may take the time of this many steps for a set of new requests.
-const WINDOW_STEP_COUNT: f64 = 4.0;
-const MIN_WINDOW_TOKEN_COUNT: usize = 64;
+/// The prefill of a draft context may take this share of the steps of its reply, divided among the decoding sequences,
+/// which all wait for it. A reply counts as `EXPECTED_REPLY_TOKEN_COUNT` steps unless its limit is lower.
+const WINDOW_TIME_SHARE: f64 = 0.01;
+const EXPECTED_REPLY_TOKEN_COUNT: usize = 400;
+const MIN_WINDOW_TOKEN_COUNT: usize = 48;
 const MAX_WINDOW_TOKEN_COUNT: usize = 1024;
-const MAX_PREFILL_NS: f64 = 30e6;
+const MAX_PREFILL_NS: u64 = 50_000_000;
 /// The model proposes nothing while prompt lookup's next draft is at least this likely.
 const MIN_LOOKUP_ONLY_PROBABILITY: f32 = 0.8;
 const TIME_SMOOTHING: f64 = 0.1;
@@ -42,27 +39,19 @@ pub struct SequenceDrafts {
     lookup: PromptLookup,
     model: ModelChain,
     context: Option<DraftContext>,
-    /// Decaying sums over its steps.
-    token_count: f64,
-    elapsed_ns: f64,
+    pub history: RateHistory,
 }
 
 impl SequenceDrafts {
     pub fn new(temperature: f32) -> Self {
         let (lookup, model) = (PromptLookup::default(), ModelChain::new(temperature));
-        Self { lookup, model, context: None, token_count: 0.0, elapsed_ns: 0.0 }
+        Self { lookup, model, context: None, history: RateHistory::default() }
     }
 
     pub fn observe_token(&mut self, token_ids: &[u32]) {
         let drafters: [&mut dyn Drafter; 2] = [&mut self.lookup, &mut self.model];
         drafters.into_iter().for_each(|drafter| drafter.observe_token(token_ids));
         self.context.iter_mut().for_each(|context| context.appended_count += 1);
-    }
-
-    pub fn record_step(&mut self, token_count: usize, elapsed_ns: u64) {
-        let decay = libm::pow(RATE_DECAY, token_count as f64);
-        self.token_count = decay * self.token_count + token_count as f64;
-        self.elapsed_ns = decay * self.elapsed_ns + elapsed_ns as f64;
     }
 }
 
@@ -106,6 +95,14 @@ impl DraftNodes {
         drafts.model.replace_drafts(&proposal.unwrap_or_default().drafts, &mut self.calibration);
     }
 
+    /// `step_share_ns` is the duration of a step over its sequence count.
+    fn choose_window_token_count(&self, step_share_ns: f64, remaining_count: usize) -> usize {
+        let window_ns = WINDOW_TIME_SHARE * remaining_count.min(EXPECTED_REPLY_TOKEN_COUNT) as f64 * step_share_ns;
+        let token_count =
+            self.prefill_row_ns.map_or(MAX_WINDOW_TOKEN_COUNT / 8, |row_ns| (window_ns / row_ns) as usize);
+        token_count.clamp(MIN_WINDOW_TOKEN_COUNT, MAX_WINDOW_TOKEN_COUNT)
+    }
+
     /// Returns the time by which drafting lengthened the step.
     pub fn record_times(&mut self, times: &[DraftTimes]) -> f64 {
         let slowest = times.iter().max_by_key(|times| times.pass_ns).copied().unwrap_or_default();
@@ -121,23 +118,23 @@ impl DraftNodes {
 }
 
 impl Scheduler<'_> {
+    fn count_remaining_tokens(&self, sequence: &Sequence) -> usize {
+        sequence.generation.get_length_limit(self.limits.context_length) - sequence.token_ids.len()
+    }
+
     /// Adds the drafts that maximize the expected rate. `batch` has only its decode rows and forced tokens.
     pub(super) fn add_drafts(&self, batch: &mut Batch) {
         let sequences: Vec<_> = batch.entries.iter().map(|entry| &self.sequences[entry.sequence_index]).collect();
-        let (token_count, elapsed_ns) = sequences.iter().fold((1.0, 1.0), |(token_count, elapsed_ns), sequence| {
-            (token_count + sequence.drafts.token_count, elapsed_ns + sequence.drafts.elapsed_ns)
-        });
-        let mut chains = Vec::new();
-        for sequence in sequences {
+        let histories =
+            sequences.iter().map(|sequence| (sequence.drafts.history, self.count_remaining_tokens(sequence)));
+        let (weights, mut chains) = (compute_weights(&histories.collect::<Vec<_>>()), Vec::new());
+        for (sequence, weight) in sequences.into_iter().zip(weights) {
             let (generation, token_ids, state) = (&sequence.generation, &sequence.token_ids, &sequence.drafts);
             let reserved_count = self.blocks.get_reserved_page_count(generation.id) * PAGE_TOKEN_COUNT;
             let length_limit = reserved_count.min(generation.get_length_limit(self.limits.context_length) - 1);
             let mut drafts = merge_drafts(&state.lookup.list_drafts(token_ids), &state.model.list_drafts(token_ids));
             let max_count = if generation.list_pending_forced_tokens().is_empty() { MAX_DRAFT_COUNT } else { 0 };
             drafts.truncate(max_count.min(length_limit - token_ids.len()));
-            let relative_time = (state.elapsed_ns * token_count / elapsed_ns + RATE_PRIOR_TOKEN_COUNT)
-                / (state.token_count + RATE_PRIOR_TOKEN_COUNT);
-            let weight = libm::pow(relative_time, WEIGHT_EXPONENT).clamp(1.0 / MAX_WEIGHT_RATIO, MAX_WEIGHT_RATIO);
             let weight = weight * generation.policy.class.get_weight();
             chains.push(DraftChain { drafts, weight, context_length: sequence.computed_count });
         }
@@ -155,6 +152,8 @@ impl Scheduler<'_> {
 
     /// Asks the draft models for the drafts of the step after `batch`, whose `segments` these are.
     pub(super) fn request_drafts(&mut self, batch: &Batch, segments: &mut [PlannedSegment]) {
+        let count_remaining = |entry: &BatchEntry| self.count_remaining_tokens(&self.sequences[entry.sequence_index]);
+        let remaining_counts: Vec<_> = batch.entries.iter().map(count_remaining).collect();
         let nodes = &mut self.draft_nodes;
         let participants = self.assigner.get_participants();
         let get_count = |(node, &count): (NodeId, &usize)| if participants.contains(node) { count } else { 0 };
@@ -179,14 +178,12 @@ impl Scheduler<'_> {
         let max_draft_count = DraftPrices::choose_draft_count(&prices, pass_ns).max(is_probe.into());
         nodes.step_count += 1;
 
-        let step_ns = self.cost_models.step.predict_ns(&batch.load);
-        let window_ns = WINDOW_STEP_COUNT * step_ns / decode_count as f64;
-        let window_token_count =
-            nodes.prefill_row_ns.map_or(MAX_WINDOW_TOKEN_COUNT / 4, |row_ns| (window_ns / row_ns) as usize);
-        let window_token_count = window_token_count.clamp(MIN_WINDOW_TOKEN_COUNT, MAX_WINDOW_TOKEN_COUNT);
+        let step_share_ns = self.cost_models.step.predict_ns(&batch.load) / decode_count as f64;
         // The step of a prompt may yield its first token, which must not wait for a draft model's prefill.
-        let max_prefill_ns = if batch.load.has_prefill { 0 } else { step_ns.min(MAX_PREFILL_NS) as u64 };
-        for ((entry, segment), (prices, acceptance_rate)) in batch.entries.iter().zip(segments).zip(prices) {
+        let max_prefill_ns = if batch.load.has_prefill { 0 } else { MAX_PREFILL_NS };
+        let entries = batch.entries.iter().zip(segments).zip(remaining_counts);
+        for (((entry, segment), remaining_count), (prices, acceptance_rate)) in entries.zip(prices) {
+            let window_token_count = nodes.choose_window_token_count(step_share_ns, remaining_count);
             let sequence = &mut self.sequences[entry.sequence_index];
             let (token_ids, drafts, mut context) = (&sequence.token_ids, &mut sequence.drafts, None);
             let is_generating =
