@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut, Range};
 
 use crate::CACHE_LINE_BYTE_COUNT;
+use crate::memory::advise_huge_pages;
 
 /// A `Vec` is aligned to 16 bytes only. Every 64-byte access to it then spans two lines, and threads that write adjacent
 /// column ranges share a line in every row.
@@ -12,10 +13,15 @@ pub struct AlignedBuffer<T> {
 }
 
 impl<T: Copy + Default> AlignedBuffer<T> {
-    /// Returns `length` default values. For a number type, their memory is committed on first access.
+    /// Returns `length` default values, in committed memory. A page that is first read and then written, as sums are,
+    /// would start as the shared zero page, and its replacement interrupts every thread of the process.
     pub fn new(length: usize) -> Self {
         const { assert!(size_of::<T>() == align_of::<T>() && size_of::<T>() <= CACHE_LINE_BYTE_COUNT) };
-        let values = vec![T::default(); length + CACHE_LINE_BYTE_COUNT / size_of::<T>()];
+        let padded_length = length + CACHE_LINE_BYTE_COUNT / size_of::<T>();
+        let mut values = Vec::with_capacity(padded_length);
+        advise_huge_pages(values.spare_capacity_mut());
+        // Without `black_box`, the optimizer may merge the allocation and the writes into one `calloc`.
+        values.resize(padded_length, std::hint::black_box(T::default()));
         let start = values.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTE_COUNT / size_of::<T>();
         Self { values, range: start..start + length }
     }

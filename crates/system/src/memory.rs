@@ -52,6 +52,18 @@ impl DerefMut for HugeBuffer {
     }
 }
 
+/// Requests huge pages for the whole ones within `values`. It only affects speed, so a refusal is ignored.
+pub(crate) fn advise_huge_pages<T>(values: &mut [T]) {
+    let start = values.as_mut_ptr().cast::<u8>();
+    let offset = start.addr().wrapping_neg() % HUGE_PAGE_BYTE_COUNT;
+    let byte_count = size_of_val(values).saturating_sub(offset) / HUGE_PAGE_BYTE_COUNT * HUGE_PAGE_BYTE_COUNT;
+    if byte_count > 0 {
+        // SAFETY: the range is within `values`, and this advice changes no contents.
+        #[cfg(target_os = "linux")]
+        let _ = unsafe { rustix::mm::madvise(start.add(offset).cast(), byte_count, rustix::mm::Advice::LinuxHugepage) };
+    }
+}
+
 /// Zeroed words in huge pages, which threads share.
 pub(crate) struct AtomicWords {
     mapping: MmapRaw,
