@@ -3,12 +3,17 @@
 
 use std::ops::Range;
 
+use caldera_system::prefetch_into_l1;
+
 use super::Line;
 use super::execute::Call;
 use super::partial::{get_partial_line_count, merge_partials};
 use super::rows::RowScratch;
 use super::schedule::Query;
 use crate::simd::Simd;
+
+/// How far ahead of the merge the partial results are prefetched. Most of them are in another core's cache.
+const PREFETCH_LINE_COUNT: usize = 72;
 
 /// Consecutive spans of one node that one thread computes.
 #[derive(Clone)]
@@ -35,6 +40,14 @@ pub(super) struct GatherScratch {
     query_indexes: Vec<usize>,
     queries: Vec<Query>,
     states: Vec<Line>,
+    merges: Vec<Merge>,
+}
+
+/// One partial result in `DeferredSpans::partials` of thread `owner_index`, and the index of its query's state.
+struct Merge {
+    slot: usize,
+    owner_index: usize,
+    first_line: usize,
 }
 
 impl Call<'_> {
@@ -59,7 +72,7 @@ impl Call<'_> {
             let Range { start, end } = schedule.nodes[segment.node_index].queries;
             (start + (thread_index + thread_count - start % thread_count) % thread_count..end).step_by(thread_count)
         };
-        let GatherScratch { segments, query_indexes, queries, states } = scratch;
+        let GatherScratch { segments, query_indexes, queries, states, merges } = scratch;
         segments.clear();
         for (owner_index, owner) in threads.iter().enumerate() {
             segments.extend(owner.segments.iter().map(|segment| (segment.clone(), owner_index)));
@@ -77,18 +90,33 @@ impl Call<'_> {
             queries.push(schedule.queries[query_index]);
             states.extend_from_slice(&shared_states[query_index * line_count..][..line_count]);
         }
+        merges.clear();
         for (segment, owner_index) in segments.iter() {
             let node_queries = &schedule.nodes[segment.node_index].queries;
-            let partials = &threads[*owner_index].partials[segment.first_line..];
-            for query_index in list_own_queries(segment) {
-                let slot = query_indexes.partition_point(|&other| other < query_index);
-                let state = &mut states[slot * line_count..][..line_count];
-                for span_offset in
-                    0..segment.spans.end.min(queries[slot].count_spans()).saturating_sub(segment.spans.start)
-                {
-                    let partial_index = span_offset * node_queries.len() + query_index - node_queries.start;
-                    merge_partials(simd, line_count, state, &partials[partial_index * line_count..][..line_count]);
+            let first_slot = query_indexes.partition_point(|&other| other < node_queries.start);
+            for (span_offset, span_index) in segment.spans.clone().enumerate() {
+                for (slot, query_index) in (first_slot..).zip(list_own_queries(segment)) {
+                    if span_index < queries[slot].count_spans() {
+                        let partial_index = span_offset * node_queries.len() + query_index - node_queries.start;
+                        let first_line = segment.first_line + partial_index * line_count;
+                        merges.push(Merge { slot, owner_index: *owner_index, first_line });
+                    }
                 }
+            }
+        }
+        let get_partial = |merge: &Merge| &threads[merge.owner_index].partials[merge.first_line..][..line_count];
+        let distance = PREFETCH_LINE_COUNT.div_ceil(line_count);
+        for index in 0..merges.len() + distance {
+            if let Some(merge) = merges.get(index) {
+                prefetch_into_l1(bytemuck::cast_slice(get_partial(merge)));
+            }
+            if let Some(merge) = merges.get(index.wrapping_sub(distance)) {
+                merge_partials(
+                    simd,
+                    line_count,
+                    &mut states[merge.slot * line_count..][..line_count],
+                    get_partial(merge),
+                );
             }
         }
         // SAFETY: each query has one remainder, and no thread has finished a query with a deferred segment.

@@ -35,6 +35,8 @@ const SPLIT_COST: f64 = 1500.0;
 const SPLIT_COST_FRACTION: f64 = 0.03;
 /// A longer chain, at about a microsecond per thread, is slower than a barrier and a gather.
 const MAX_CHAIN_THREAD_COUNT: usize = 8;
+/// Above this cost per thread, the merges within each link of a chain take longer than a barrier, so a gather is faster.
+const MIN_LARGE_THREAD_COST: f64 = 400_000.0;
 
 /// An `AttentionSequence` whose page numbers are `pages[page_offset..]` of the plan.
 #[derive(Clone)]
@@ -211,7 +213,8 @@ impl Schedule {
             (thread.spans, thread.cost) = (0..0, 0.0);
         }
         self.split_span_jobs(thread_cost);
-        self.uses_gather = self.count_chain_threads() > MAX_CHAIN_THREAD_COUNT;
+        let max_chain_thread_count = if thread_cost > MIN_LARGE_THREAD_COST { 2 } else { MAX_CHAIN_THREAD_COUNT };
+        self.uses_gather = self.count_chain_threads() > max_chain_thread_count;
         self.record_readers(batch);
         self.assign_store_jobs(batch);
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use bytemuck::Zeroable;
-use caldera_system::Backoff;
+use caldera_system::{Backoff, prefetch_into_l1};
 
 use super::execute::Call;
 use super::format::QuantizedHead;
@@ -232,6 +232,10 @@ impl<'a, S: Simd> Worker<'a, S> {
                 token_counts: &token_counts,
             };
             let targets = &mut partials[self.deferred_line_count + query_index * self.line_count..];
+            // Unlike the lines of a span that merges at once, these were last used in another call.
+            if self.deferred_line_count > 0 {
+                prefetch_into_l1(bytemuck::cast_slice(&targets[..tile_size * self.line_count]));
+            }
             tile.compute_partials(self.simd, tile_scratch, targets);
             tile_index += 1;
             query_index += tile_size;
