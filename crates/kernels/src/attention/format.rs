@@ -147,7 +147,11 @@ pub(super) struct QuantizedHead {
     pub(super) scale: f32,
     /// For Q: the initial value of a dot product, which cancels the storage bias of K.
     pub(super) bias_correction: i32,
-    padding: [i32; LANE_COUNT - 2],
+    /// For Q, where a tile may use `winograd`: its self product.
+    pub(super) self_product: i32,
+    /// Likewise, the greatest absolute value of `integers`.
+    pub(super) max_magnitude: i32,
+    padding: [i32; LANE_COUNT - 4],
 }
 
 /// The byte layout of a group.

@@ -8,6 +8,7 @@ use bytemuck::Zeroable;
 use super::execute::AttentionInput;
 use super::format::{QuantizedHead, get_storage_bias};
 use super::rope::{Rope, RopeLayout};
+use super::winograd::add_self_products;
 use super::{Line, MAX_HEAD_SIZE};
 use crate::activations::BLOCK_WIDTH;
 use crate::simd::{LANE_COUNT, Simd};
@@ -189,9 +190,16 @@ impl<'a> HeadBatch<'a> {
         let norms = self.sum_squares(simd).map(f32::sqrt);
         self.quantize_heads(simd, norms, NORM_LIMIT, 0, targets);
         for target in &mut targets[..self.head_count] {
-            let mut sums = simd.splat_i32(0);
-            for integers in target.integers[..self.get_padded_size()].as_chunks().0 {
-                sums = simd.add_i32(sums, simd.widen_i16(integers));
+            let (zero, integers) = (simd.splat_i32(0), &target.integers[..self.get_padded_size()]);
+            let (mut sums, mut products) = (zero, zero);
+            for pairs in integers.as_chunks::<BLOCK_WIDTH>().0 {
+                let pairs = simd.load_bytes(bytemuck::cast_slice(pairs));
+                sums = simd.dot_i16(sums, pairs, simd.splat_i32(0x1_0001));
+                products = add_self_products(simd, products, pairs);
+            }
+            if simd.has_spare_add_ports() {
+                target.self_product = simd.reduce_sum_i32(products);
+                target.max_magnitude = integers.iter().fold(0, |max, integer| integer.unsigned_abs().max(max)).into();
             }
             target.bias_correction = simd.reduce_sum_i32(sums).wrapping_mul(-get_storage_bias(key_bits));
             target.scale *= score_factor;

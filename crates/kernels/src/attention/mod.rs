@@ -26,6 +26,7 @@ mod softmax;
 #[allow(unsafe_code)]
 mod span;
 mod token_major;
+mod winograd;
 #[allow(unsafe_code)]
 mod worker;
 

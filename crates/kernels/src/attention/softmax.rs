@@ -5,7 +5,9 @@ use bytemuck::{Pod, Zeroable};
 use super::format::get_storage_bias;
 use super::partial::MIN_EXPONENT;
 use super::reduce::{INTEGER_SUM, MAX, SUM, reduce_tile};
-use super::{GROUP_TOKEN_COUNT, Line, MAX_TILE_SIZE, SPAN_GROUP_COUNT, SPAN_TOKEN_COUNT};
+use super::winograd::add_self_products;
+use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT, SPAN_TOKEN_COUNT};
+use crate::activations::BLOCK_WIDTH;
 use crate::simd::{LANE_COUNT, Simd};
 use crate::vector_math::ROUNDING_BIAS;
 
@@ -33,6 +35,11 @@ pub(super) struct TileScratch {
     pub(super) value_scales: SpanLines,
     /// Indexed `[group][query]`, with the tile's query count as the stride.
     pub(super) weights: [GroupWeights; SPAN_GROUP_COUNT * MAX_TILE_SIZE],
+    /// The self products of the first column of each group's keys, and of each block's values.
+    pub(super) key_products: [Line; SPAN_GROUP_COUNT],
+    pub(super) value_products: [Line; MAX_HEAD_SIZE / BLOCK_WIDTH],
+    /// The groups of the current span that those cover.
+    pub(super) product_group_count: usize,
 }
 
 /// The value of query `i` of a tile of `SIZE` queries is in the lanes from `i * 16 / SIZE` on.
@@ -52,12 +59,14 @@ pub(super) struct TileStatistics<const SIZE: usize> {
     pub(super) weight_scales: QueryLanes<SIZE>,
     /// The bits of the initial value of an output sum, which cancels the storage bias of V.
     pub(super) bias_corrections: QueryLanes<SIZE>,
+    /// The bits of the self products of the weights, for Winograd's inner product.
+    pub(super) self_products: QueryLanes<SIZE>,
 }
 
 /// Converts `scratch.scores` to `scratch.weights`, which are zero past the `token_counts` of their query. Each pass runs
 /// over all queries, which share its horizontal reduction.
 #[inline(always)]
-pub(super) fn compute_weights<S: Simd, const SIZE: usize, const BITS: usize>(
+pub(super) fn compute_weights<S: Simd, const SIZE: usize, const BITS: usize, const IS_WINOGRAD: bool>(
     simd: S,
     token_counts: &[usize; SIZE],
     scratch: &mut TileScratch,
@@ -99,7 +108,7 @@ pub(super) fn compute_weights<S: Simd, const SIZE: usize, const BITS: usize>(
     let probability_sums = QueryLanes(simd.to_array_f32(reduce_tile::<S, SIZE, SUM>(simd, probability_sums)));
 
     let negated_biases = simd.splat_i32(bytemuck::cast([-get_storage_bias(BITS) as i16; 2]));
-    let mut corrections = [zero; SIZE];
+    let (mut corrections, mut products) = ([zero; SIZE], [zero; SIZE]);
     for (group_index, targets) in scratch.weights.as_chunks_mut::<SIZE>().0[..group_count].iter_mut().enumerate() {
         for (index, target) in targets.iter_mut().enumerate() {
             let (inverse_scale, [low, high]) =
@@ -113,6 +122,10 @@ pub(super) fn compute_weights<S: Simd, const SIZE: usize, const BITS: usize>(
                 let sums = simd.dot_i16(simd.to_bits(corrections[index]), integers, negated_biases);
                 corrections[index] = simd.cast_bits_to_f32(sums);
             }
+            if IS_WINOGRAD {
+                products[index] =
+                    simd.cast_bits_to_f32(add_self_products(simd, simd.to_bits(products[index]), integers));
+            }
         }
     }
     TileStatistics {
@@ -120,6 +133,7 @@ pub(super) fn compute_weights<S: Simd, const SIZE: usize, const BITS: usize>(
         probability_sums,
         weight_scales: QueryLanes(simd.to_array_f32(scales)),
         bias_corrections: QueryLanes(simd.to_array_f32(reduce_tile::<S, SIZE, INTEGER_SUM>(simd, corrections))),
+        self_products: QueryLanes(simd.to_array_f32(reduce_tile::<S, SIZE, INTEGER_SUM>(simd, products))),
     }
 }
 

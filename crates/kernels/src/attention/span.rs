@@ -9,6 +9,7 @@ use super::format::{KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, SCALE_BYTE_CO
 use super::groups::{Group, SpanGroups};
 use super::partial::{EXPONENT_LANE, SUM_LANE, get_partial_line_count};
 use super::softmax::{GroupWeights, TileScratch, TileStatistics, compute_weights};
+use super::winograd::{add_crossed_product, has_headroom};
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT};
 use crate::activations::BLOCK_WIDTH;
 use crate::simd::{Simd, VECTOR_BYTE_COUNT};
@@ -81,30 +82,63 @@ fn add_products<S: Simd, const STRIDE: usize, const PAIR: usize>(
     });
 }
 
+/// Like two calls of `add_products` for the pairs from `first_pair` on and two columns, of which the first takes
+/// Winograd's form without the self products. `vectors` is indexed `[pair][column]`.
+#[inline(always)]
+fn add_winograd_products<S: Simd, const STRIDE: usize>(
+    simd: S,
+    vectors: [Columns<S>; 2],
+    pairs: &[i32],
+    first_pair: usize,
+    sums: &mut [Columns<S>],
+) {
+    unroll!(QUERY in [0, 1, 2, 3, 4, 5, 6, 7] {
+        if let Some([first_sum, second_sum, ..]) = sums.get_mut(QUERY) {
+            let index = QUERY * STRIDE + first_pair;
+            let row = [simd.splat_i32(pairs[index]), simd.splat_i32(pairs[index + 1])];
+            *second_sum = simd.dot_i16(*second_sum, vectors[0][1], row[0]);
+            *first_sum = add_crossed_product(simd, *first_sum, row, [vectors[0][0], vectors[1][0]]);
+            *second_sum = simd.dot_i16(*second_sum, vectors[1][1], row[1]);
+        }
+    });
+}
+
 impl Tile<'_> {
     /// Writes one partial result per query to `partials`.
     #[inline(always)]
     pub(super) fn compute_partials<S: Simd>(&self, simd: S, scratch: &mut TileScratch, partials: &mut [Line]) {
+        let kv_type = self.groups.get_layout().kv_type;
         macro_rules! call_kernel {
-            ($size:literal, $key_bits:literal, $value_bits:literal) => {
+            ($size:literal, $key_bits:literal, $value_bits:literal, $is_winograd:literal) => {
                 simd.vectorize(
                     #[inline(always)]
                     || {
-                        let kernel = TileKernel::<S, $size, { $key_bits / 4 }, { $value_bits / 4 }>::new(simd, self);
-                        let token_counts = self.token_counts.first_chunk().expect("a tile has at most 8 queries");
-                        kernel.compute_scores(scratch);
-                        let statistics = compute_weights::<S, $size, $value_bits>(simd, token_counts, scratch);
-                        kernel.compute_outputs(scratch, &statistics, partials);
+                        TileKernel::<S, $size, { $key_bits / 4 }, { $value_bits / 4 }, $is_winograd>::new(simd, self)
+                            .compute_partials::<$value_bits>(scratch, partials)
                     },
                 )
             };
             ($size:literal) => {
-                match self.groups.get_layout().kv_type {
-                    KvType::K8V8 => call_kernel!($size, 8, 8),
-                    KvType::K12V8 => call_kernel!($size, 12, 8),
-                    KvType::K16V16 => call_kernel!($size, 16, 16),
+                match kv_type {
+                    KvType::K8V8 => call_kernel!($size, 8, 8, false),
+                    KvType::K12V8 => call_kernel!($size, 12, 8, false),
+                    KvType::K16V16 => call_kernel!($size, 16, 16, false),
                 }
             };
+        }
+        if self.tile_index == 0 {
+            scratch.product_group_count = 0;
+        }
+        if const { S::REGISTER_COUNT >= 32 }
+            && simd.has_spare_add_ports()
+            && self.queries.len() == MAX_TILE_SIZE
+            && self.queries.iter().all(|query| has_headroom(query, kv_type.get_key_bits()))
+        {
+            match kv_type {
+                KvType::K8V8 => return call_kernel!(8, 8, 8, true),
+                KvType::K12V8 => return call_kernel!(8, 12, 8, true),
+                KvType::K16V16 => {}
+            }
         }
         match self.queries.len() {
             8 if const { S::REGISTER_COUNT >= 16 } => call_kernel!(8),
@@ -117,7 +151,7 @@ impl Tile<'_> {
 }
 
 /// A tile of `SIZE` queries, whose quads of keys and values have `KEY_QUAD` and `VALUE_QUAD` lines.
-struct TileKernel<'a, S, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: usize> {
+struct TileKernel<'a, S, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: usize, const IS_WINOGRAD: bool> {
     simd: S,
     tile: &'a Tile<'a>,
     /// The groups that contain the tokens of the last query.
@@ -128,8 +162,8 @@ struct TileKernel<'a, S, const SIZE: usize, const KEY_QUAD: usize, const VALUE_Q
     first_value_line: usize,
 }
 
-impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: usize>
-    TileKernel<'a, S, SIZE, KEY_QUAD, VALUE_QUAD>
+impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: usize, const IS_WINOGRAD: bool>
+    TileKernel<'a, S, SIZE, KEY_QUAD, VALUE_QUAD, IS_WINOGRAD>
 {
     #[inline(always)]
     fn new(simd: S, tile: &'a Tile<'a>) -> Self {
@@ -145,6 +179,23 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
     }
 
     #[inline(always)]
+    fn compute_partials<const VALUE_BITS: usize>(&self, scratch: &mut TileScratch, partials: &mut [Line]) {
+        let token_counts = self.tile.token_counts.first_chunk().expect("a tile has at most 8 queries");
+        self.compute_scores(scratch);
+        let statistics = compute_weights::<S, SIZE, VALUE_BITS, IS_WINOGRAD>(self.simd, token_counts, scratch);
+        self.compute_outputs(scratch, &statistics, partials);
+        if IS_WINOGRAD {
+            scratch.product_group_count = self.group_count;
+        }
+    }
+
+    /// Returns whether this tile must compute the self products of the span, which later tiles reuse.
+    #[inline(always)]
+    fn needs_self_products(&self, scratch: &TileScratch) -> bool {
+        IS_WINOGRAD && scratch.product_group_count != self.group_count
+    }
+
+    #[inline(always)]
     fn compute_scores(&self, scratch: &mut TileScratch) {
         let (simd, column_count) = (self.simd, const { get_sum_count::<S>(SIZE) });
         let queries = &self.tile.queries[..SIZE];
@@ -155,7 +206,12 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
             for (index, column) in columns[..column_count].iter_mut().enumerate() {
                 *column = (self.tile.groups.get_group((first_column + index) / 2), (first_column + index) % 2);
             }
-            let sums = self.multiply_keys(queries, &columns[..column_count]);
+            let needs_products = self.needs_self_products(scratch);
+            let products = &mut scratch.key_products[first_column / 2];
+            let sums = match needs_products {
+                true => self.multiply_keys::<true>(queries, &columns[..column_count], products),
+                false => self.multiply_keys::<false>(queries, &columns[..column_count], products),
+            };
             for (index, &(group, half)) in columns[..column_count].iter().enumerate() {
                 // SAFETY: a group starts with its scales.
                 let scales = unsafe { &group.get_lines::<SCALE_LINE_COUNT>(0)[half] };
@@ -174,13 +230,22 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
 
     /// Returns the dot products of `queries` and the keys of `columns`.
     #[inline(always)]
-    fn multiply_keys(&self, queries: &[QuantizedHead], columns: &[(Group, usize)]) -> [Columns<S>; SIZE] {
+    fn multiply_keys<const NEEDS_PRODUCTS: bool>(
+        &self,
+        queries: &[QuantizedHead],
+        columns: &[(Group, usize)],
+        self_products: &mut Line,
+    ) -> [Columns<S>; SIZE] {
         let (simd, quad_count, is_first_tile) =
             (self.simd, self.block_count * BLOCK_QUAD_COUNT, self.tile.tile_index == 0);
         let mut sums = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; SIZE];
         for (sums, query) in sums.iter_mut().zip(queries) {
             *sums = [simd.splat_i32(query.bias_correction); MAX_COLUMN_COUNT];
+            if IS_WINOGRAD {
+                sums[0] = simd.splat_i32(query.bias_correction.wrapping_add(query.self_product));
+            }
         }
+        let mut products = simd.splat_i32(0);
         for quad_index in 0..quad_count {
             if is_first_tile {
                 for &(group, half) in columns {
@@ -191,33 +256,67 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                 }
             }
             let pairs = &bytemuck::cast_slice(queries)[4 * quad_index..];
+            let mut keys = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; 2];
             unroll!(PAIR in [0, 1, 2, 3] {
-                let mut keys = [simd.splat_i32(0); MAX_COLUMN_COUNT];
                 for (index, &(group, half)) in columns.iter().enumerate() {
                     let first_line = SCALE_LINE_COUNT + (half * quad_count + quad_index) * KEY_QUAD;
                     // SAFETY: the group has `2 * quad_count` quads of keys.
-                    keys[index] = unpack_vector(simd, unsafe { group.get_lines::<KEY_QUAD>(first_line) }, PAIR);
+                    keys[PAIR % 2][index] = unpack_vector(simd, unsafe { group.get_lines::<KEY_QUAD>(first_line) }, PAIR);
                 }
-                add_products::<S, QUERY_STRIDE, PAIR>(simd, &keys[..columns.len()], pairs, &mut sums, 0);
+                if !IS_WINOGRAD {
+                    add_products::<S, QUERY_STRIDE, PAIR>(simd, &keys[PAIR % 2][..columns.len()], pairs, &mut sums, 0);
+                } else if PAIR % 2 == 1 {
+                    add_winograd_products::<S, QUERY_STRIDE>(simd, keys, pairs, PAIR / 2 * 2, &mut sums);
+                    if NEEDS_PRODUCTS {
+                        products = simd.dot_i16(products, keys[0][0], keys[1][0]);
+                    }
+                }
             });
+        }
+        self.finish_sums::<NEEDS_PRODUCTS>(sums, products, self_products)
+    }
+
+    /// Adds the self products of the first column to `sums`. If `NEEDS_PRODUCTS`, they are `products`, and are saved.
+    #[inline(always)]
+    fn finish_sums<const NEEDS_PRODUCTS: bool>(
+        &self,
+        mut sums: [Columns<S>; SIZE],
+        products: S::I32,
+        saved_products: &mut Line,
+    ) -> [Columns<S>; SIZE] {
+        let simd = self.simd;
+        if NEEDS_PRODUCTS {
+            saved_products.0 = simd.to_array_f32(simd.cast_bits_to_f32(products));
+        }
+        if IS_WINOGRAD {
+            for sums in &mut sums {
+                sums[0] = simd.add_i32(sums[0], simd.to_bits(simd.load_f32(&saved_products.0)));
+            }
         }
         sums
     }
 
     #[inline(always)]
-    fn compute_outputs(&self, scratch: &TileScratch, statistics: &TileStatistics<SIZE>, partials: &mut [Line]) {
+    fn compute_outputs(&self, scratch: &mut TileScratch, statistics: &TileStatistics<SIZE>, partials: &mut [Line]) {
         let (simd, line_count) = (self.simd, get_partial_line_count(self.tile.groups.get_layout()));
         let (sum_count, column_count) = (const { get_sum_count::<S>(SIZE) }, const { get_sum_count::<S>(SIZE) }.min(2));
         let partials = &mut partials[..SIZE * line_count];
         for block_index in 0..self.block_count {
             unroll!(COLUMN in [0, 1] {
                 if COLUMN.is_multiple_of(column_count) {
-                    for (index, sums) in self.multiply_values(scratch, block_index, COLUMN).iter().enumerate() {
+                    let sums = match self.needs_self_products(scratch) {
+                        true => self.multiply_values::<true>(scratch, block_index, COLUMN),
+                        false => self.multiply_values::<false>(scratch, block_index, COLUMN),
+                    };
+                    for (index, sums) in sums.iter().enumerate() {
                         let correction = simd.to_bits(simd.splat_f32(statistics.bias_corrections.get_value(index)));
                         let scale = simd.splat_f32(statistics.weight_scales.get_value(index));
                         let lines = &mut partials[index * line_count + 2 * block_index + COLUMN..][..column_count];
                         for (column, line) in lines.iter_mut().enumerate() {
                             let mut sum = correction;
+                            if IS_WINOGRAD && column == 0 {
+                                sum = simd.add_i32(sum, simd.to_bits(simd.splat_f32(statistics.self_products.get_value(index))));
+                            }
                             for part_index in 0..sum_count / column_count {
                                 sum = simd.add_i32(sum, sums[part_index * column_count + column]);
                             }
@@ -237,7 +336,12 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
     /// Returns the weighted sums of the values for the columns of `block_index` from `first_column` on. A block has two
     /// columns. With four sums per query, each column has two partial sums, which shortens the dependency chains.
     #[inline(always)]
-    fn multiply_values(&self, scratch: &TileScratch, block_index: usize, first_column: usize) -> [Columns<S>; SIZE] {
+    fn multiply_values<const NEEDS_PRODUCTS: bool>(
+        &self,
+        scratch: &mut TileScratch,
+        block_index: usize,
+        first_column: usize,
+    ) -> [Columns<S>; SIZE] {
         let (simd, &Tile { groups, tile_index, tile_count, .. }) = (self.simd, self.tile);
         let (sum_count, column_count) = (const { get_sum_count::<S>(SIZE) }, const { get_sum_count::<S>(SIZE) }.min(2));
         // The first 1, 2 or 4 tiles prefetch equal shares of each group's keys, in `step_count` steps of each pass.
@@ -249,6 +353,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
         let next_quad = (2 * (tile_index * self.block_count + block_index) + first_column) * step_count;
 
         let mut sums = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; SIZE];
+        let mut products = simd.splat_i32(0);
         for (group_index, weights) in scratch.weights.as_chunks::<SIZE>().0[..self.group_count].iter().enumerate() {
             let (group, next_group) = (groups.get_group(group_index), next_groups.get_group(group_index));
             if step_count > 0 && next_quad == 0 {
@@ -263,20 +368,27 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                 }
                 // The four pairs belong to two quads: those of the tokens `4 * step_index..` of each half of the group.
                 let pairs = &bytemuck::cast_slice(weights)[4 * step_index..];
+                let mut values = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; 2];
                 unroll!(PAIR in [0, 1, 2, 3] {
                     let quad_index = (PAIR / 2 * BLOCK_QUAD_COUNT + step_index) * self.block_count + block_index;
                     let first_line = self.first_value_line + quad_index * VALUE_QUAD;
                     // SAFETY: the group has `2 * BLOCK_QUAD_COUNT * block_count` quads of values.
                     let quad = unsafe { group.get_lines::<VALUE_QUAD>(first_line) };
-                    let mut values = [simd.splat_i32(0); 2];
-                    for (column, value) in values[..column_count].iter_mut().enumerate() {
+                    for (column, value) in values[PAIR % 2][..column_count].iter_mut().enumerate() {
                         *value = unpack_vector(simd, quad, 2 * (first_column + column) + PAIR % 2);
                     }
-                    let first_sum = PAIR * column_count % sum_count;
-                    add_products::<S, WEIGHT_STRIDE, PAIR>(simd, &values[..column_count], pairs, &mut sums, first_sum);
+                    if !IS_WINOGRAD {
+                        let (values, first_sum) = (&values[PAIR % 2][..column_count], PAIR * column_count % sum_count);
+                        add_products::<S, WEIGHT_STRIDE, PAIR>(simd, values, pairs, &mut sums, first_sum);
+                    } else if PAIR % 2 == 1 {
+                        add_winograd_products::<S, WEIGHT_STRIDE>(simd, values, pairs, PAIR / 2 * 2, &mut sums);
+                        if NEEDS_PRODUCTS {
+                            products = simd.dot_i16(products, values[0][0], values[1][0]);
+                        }
+                    }
                 });
             }
         }
-        sums
+        self.finish_sums::<NEEDS_PRODUCTS>(sums, products, &mut scratch.value_products[block_index])
     }
 }

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 use std::mem::transmute;
 
 use super::avx2::reduce_register;
-use super::{LANE_COUNT, Line, Simd, define_operations};
+use super::{LANE_COUNT, Line, Simd, define_operations, is_amd_cpu};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Avx512(());
@@ -27,6 +27,12 @@ unsafe impl Simd for Avx512 {
 
     const REGISTER_COUNT: usize = 32;
     const DOT_OFFSET: i32 = 128;
+
+    /// AMD cores have four vector ports, of which two multiply. Intel cores run all 512-bit operations on two ports.
+    #[inline(always)]
+    fn has_spare_add_ports(self) -> bool {
+        is_amd_cpu()
+    }
 
     #[inline(always)]
     fn vectorize<T>(self, kernel: impl FnOnce() -> T) -> T {
@@ -65,6 +71,7 @@ unsafe impl Simd for Avx512 {
         }
         add_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_add_epi32(left, right) }
         sub_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_sub_epi32(left, right) }
+        sub_i16(left: __m512i, right: __m512i) -> __m512i { _mm512_sub_epi16(left, right) }
         max_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_max_epi32(left, right) }
         and_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_and_epi32(left, right) }
         or_i32(left: __m512i, right: __m512i) -> __m512i { _mm512_or_epi32(left, right) }

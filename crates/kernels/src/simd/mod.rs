@@ -38,6 +38,12 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     /// Whether one instruction adds the dot products of bytes to 32-bit lanes. Otherwise `dot_u7_i8_pairs` is faster.
     const HAS_BYTE_DOT: bool = true;
 
+    /// Whether the CPU has vector ports that can add integers but not multiply them. It affects only speed.
+    #[inline(always)]
+    fn has_spare_add_ports(self) -> bool {
+        false
+    }
+
     /// Calls `kernel`, an `#[inline(always)]` closure, in a separate function that has the backend's target features.
     fn vectorize<T>(self, kernel: impl FnOnce() -> T) -> T;
 
@@ -60,6 +66,13 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     /// Wraps on overflow, like all integer operations.
     fn add_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
     fn sub_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
+    /// Subtracts each 16-bit half.
+    #[inline(always)]
+    fn sub_i16(self, left: Self::I32, right: Self::I32) -> Self::I32 {
+        let [mut halves, right] = [left, right].map(|vector| bytemuck::cast::<_, [i16; 32]>(self.to_array_i32(vector)));
+        halves.iter_mut().zip(right).for_each(|(left, right)| *left = left.wrapping_sub(right));
+        self.load_bytes(bytemuck::cast_slice(&halves))
+    }
     fn max_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
     fn and_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
     fn or_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
@@ -220,6 +233,16 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     fn to_magnitude_bits(self, vector: Self::F32) -> Self::I32 {
         self.and_i32(self.to_bits(vector), self.splat_i32(i32::MAX))
     }
+}
+
+/// Selects between code paths that give the same result.
+#[inline(always)]
+pub(crate) fn is_amd_cpu() -> bool {
+    // Only AMD implements SSE4a.
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("sse4a");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
 }
 
 #[inline(always)]
