@@ -23,6 +23,7 @@
 //! groups fill a byte from its low bits upwards. A K-quant panel starts with the f16 scales of its super-blocks. A
 //! K-quant matrix starts with one line that holds its *phase*, the index of its first block in the first super-block.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use caldera_system::{CACHE_LINE_BYTE_COUNT, HugeBuffer};
@@ -263,8 +264,12 @@ fn pack_quantized_column(
 pub struct Matrix {
     layout: MatrixLayout,
     buffer: Arc<HugeBuffer>,
-    byte_offset: usize,
-    phase: usize,
+    /// The packed bytes in `buffer`.
+    bytes: Range<usize>,
+    phase: u8,
+    /// Those of `layout`, which a small product cannot afford to compute in each call.
+    panel_line_count: u32,
+    header_line_count: u32,
 }
 
 impl Matrix {
@@ -274,8 +279,15 @@ impl Matrix {
     pub fn new(layout: MatrixLayout, buffer: Arc<HugeBuffer>, byte_offset: usize) -> Self {
         layout.assert_valid();
         let bytes = &buffer[byte_offset..][..layout.get_byte_count()];
-        let phase = if layout.get_prefix_line_count() > 0 { usize::from(bytes[0]) % SUPER_BLOCK_LENGTH } else { 0 };
-        Self { layout, buffer, byte_offset, phase }
+        let phase = if layout.get_prefix_line_count() > 0 { bytes[0] % SUPER_BLOCK_LENGTH as u8 } else { 0 };
+        Self {
+            layout,
+            bytes: byte_offset..byte_offset + bytes.len(),
+            buffer,
+            phase,
+            panel_line_count: layout.get_panel_line_count() as u32,
+            header_line_count: layout.get_panel_header_line_count() as u32,
+        }
     }
 
     /// Packs `source` into a buffer of its own.
@@ -308,16 +320,17 @@ impl Matrix {
 
     /// Returns the packed bytes.
     pub fn get_bytes(&self) -> &[u8] {
-        &self.buffer[self.byte_offset..][..self.layout.get_byte_count()]
+        &self.buffer[self.bytes.clone()]
     }
 
+    #[inline]
     pub(crate) fn get_panels(&self) -> Panels<'_> {
         Panels {
-            lines: &self.get_bytes().as_chunks().0[self.layout.get_prefix_line_count()..],
-            panel_line_count: self.layout.get_panel_line_count() as u32,
-            header_line_count: self.layout.get_panel_header_line_count() as u32,
+            lines: &self.get_bytes().as_chunks().0[self.header_line_count.min(1) as usize..],
+            panel_line_count: self.panel_line_count,
+            header_line_count: self.header_line_count,
             block_count: self.layout.get_block_count() as u32,
-            phase: self.phase as u8,
+            phase: self.phase,
             weight_type: self.layout.weight_type,
         }
     }
@@ -342,7 +355,7 @@ pub(crate) struct Panels<'a> {
 
 impl<'a> Panels<'a> {
     #[inline(always)]
-    pub(crate) fn select(self, panels: std::ops::Range<usize>) -> Self {
+    pub(crate) fn select(self, panels: Range<usize>) -> Self {
         let line_count = self.panel_line_count as usize;
         Self { lines: &self.lines[panels.start * line_count..panels.end * line_count], ..self }
     }

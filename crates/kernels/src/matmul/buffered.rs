@@ -17,14 +17,19 @@ use super::reduce_tile::{MAX_NARROW_SLICE_COUNT, NarrowSums, NarrowTarget, Outpu
 use super::schedule::Workload;
 use crate::activations::Activations;
 use crate::kernel_set::{Kernels, dispatch};
-use crate::matrix::Line;
 use crate::simd::{LANE_COUNT, Simd};
 
 /// The buffer is used if a row occurs in at least this many jobs on average.
 const MIN_JOBS_PER_ROW: usize = 3;
 /// The weights of a unit, in lines. Shorter reads lose memory bandwidth, and longer ones balance worse.
 const UNIT_LINE_COUNT: usize = 1024;
+/// The same for streamed weights, which need no space in the L2 cache.
+const STREAMED_UNIT_LINE_COUNT: usize = 3072;
 const MAX_BUFFER_BYTE_COUNT: usize = 2 << 20;
+/// With more rows, each thread starts in a stripe of its own, because the flushes of one stripe wait for each other.
+const MAX_SHARED_STRIPE_ROW_COUNT: usize = 256;
+/// See `Workload::is_streaming`. A row takes more arithmetic here than in a plain product.
+const MAX_STREAMED_MEAN_ROW_COUNT: f32 = 1.75;
 /// How many rows ahead the 64-bit sums are prefetched when the buffer is added to them.
 const FLUSH_PREFETCH_ROW_COUNT: usize = 2;
 
@@ -58,6 +63,7 @@ pub(super) struct BufferedReduction<'a> {
     /// The first stripe that no thread has entered.
     next_stripe_index: CachePadded<AtomicUsize>,
     thread_count: usize,
+    is_streaming: bool,
 }
 
 /// Returns whether `jobs` gain from the buffer, and provably cannot overflow it.
@@ -85,9 +91,14 @@ impl<'a> BufferedReduction<'a> {
         workload: &Workload,
     ) {
         let thread_count = if workload.is_parallel() { pool.get_thread_count() } else { 1 };
-        let max_panel_count = MAX_BUFFER_BYTE_COUNT / size_of::<NarrowSums>() / workload.row_count;
+        let mut max_panel_count = MAX_BUFFER_BYTE_COUNT / size_of::<NarrowSums>() / workload.row_count;
+        if workload.row_count > MAX_SHARED_STRIPE_ROW_COUNT {
+            max_panel_count = max_panel_count.min(panel_count.div_ceil(thread_count));
+        }
+        let is_streaming = workload.is_streaming(MAX_STREAMED_MEAN_ROW_COUNT);
+        let unit_line_count = if is_streaming { STREAMED_UNIT_LINE_COUNT } else { UNIT_LINE_COUNT };
         let stripe_panel_count =
-            (UNIT_LINE_COUNT / jobs[0].panels.panel_line_count as usize).min(max_panel_count).max(1);
+            (unit_line_count / jobs[0].panels.panel_line_count as usize).min(max_panel_count).max(1);
         let reduction = Self {
             input,
             jobs,
@@ -98,6 +109,7 @@ impl<'a> BufferedReduction<'a> {
             stripes: (0..panel_count.div_ceil(stripe_panel_count)).map(|_| CachePadded::default()).collect(),
             next_stripe_index: CachePadded::new(thread_count.into()),
             thread_count,
+            is_streaming,
         };
         let run_thread = |thread_index| {
             thread_local!(static BUFFER: RefCell<NarrowBuffer> =
@@ -116,8 +128,8 @@ impl<'a> BufferedReduction<'a> {
         self.stripe_panel_count | 1
     }
 
-    fn get_weights(&self, unit: Unit) -> &'a [Line] {
-        self.jobs[unit.job_index].panels.select(self.get_panels(unit.stripe_index)).lines
+    fn select_job(&self, unit: Unit) -> ReducedJob<'a> {
+        self.jobs[unit.job_index].select_panels(self.get_panels(unit.stripe_index))
     }
 
     /// Claims a job of `stripe_index`, or else of a new stripe, or else of the stripe with the most unclaimed jobs.
@@ -157,14 +169,13 @@ impl<'a> BufferedReduction<'a> {
             job.output_rows.iter().for_each(|&row| buffer.is_row_used[row as usize] = true);
             let lock = &self.stripes[stripe_index].lock;
             let product = ReducedProduct {
-                job: ReducedJob { panels: job.panels.select(panels.clone()), ..job },
+                job: job.select_panels(panels.clone()),
                 first_panel: panels.start,
                 input: self.input,
                 output: self.output,
                 narrow_target: Some(NarrowTarget { sums: &mut buffer.sums, row_stride, lock }),
             };
-            let next_job = next_unit.map(|unit| &self.jobs[unit.job_index]);
-            product.compute_tiles(simd, next_unit.map_or(&[], |unit| self.get_weights(unit)), next_job);
+            product.compute_tiles(simd, next_unit.map(|unit| self.select_job(unit)).as_ref(), self.is_streaming);
             if next_unit.is_none_or(|unit| unit.stripe_index != stripe_index) {
                 self.flush_sums(simd, stripe_index, buffer);
             }

@@ -53,6 +53,7 @@ impl<'a, const N: usize> Task<'_, 'a, N> {
 pub(super) struct ColumnPlan<'a, const N: usize> {
     pub(super) jobs: Vec<ColumnJob<'a, N>>,
     pub(super) workload: Workload,
+    pub(super) unit_count: usize,
     /// Whether a unit is a few rows instead of a whole chunk.
     has_small_units: bool,
 }
@@ -65,10 +66,13 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
         thread_count: usize,
     ) -> Self {
         let jobs = (0..job_count).map(get_job);
-        let panel_count: usize = jobs.clone().map(|(matrices, ..)| matrices[0].get_layout().get_panel_count()).sum();
         // Threads that divide the rows of a panel each read its weights, and have lower tiles.
-        let has_small_units = panel_count < thread_count;
-        let mut plan = Self { jobs: Vec::with_capacity(job_count), workload: Workload::default(), has_small_units };
+        let mut panel_count = 0;
+        let has_small_units = jobs.clone().all(|(matrices, ..)| {
+            panel_count += matrices[0].get_layout().get_panel_count();
+            panel_count < thread_count
+        });
+        let mut plan = Self { jobs: Vec::with_capacity(job_count), has_small_units, ..Self::default() };
         jobs.for_each(|(matrices, rows, output_offset)| plan.add_job(matrices, rows, output_offset));
         plan
     }
@@ -128,6 +132,7 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
         };
         let panel_count = job.get_panel_count();
         self.workload.add_job(&matrices, rows, 2 * panel_count, job.unit_cost * unit_count * panel_count);
+        self.unit_count += unit_count * panel_count;
         self.jobs.push(job);
     }
 

@@ -4,15 +4,14 @@
 //! prefetched, so the weights are one steady stream from memory and take no room from the inputs in the L2 cache.
 
 use std::cell::Cell;
-
-use caldera_system::split_evenly;
+use std::ops::Range;
 
 use super::column_plan::{ColumnJob, ColumnPlan, MAX_TASK_ROW_COUNT, Task, TaskList};
-use super::prefetch::PanelPrefetcher;
+use super::prefetch::{MAX_STREAMED_ROW_COUNT, PanelPrefetcher, STREAMED_LINE_COUNT, Section, list_section_runs};
 use super::schedule::Piece;
 use super::tile::{PanelProduct, PanelRow, get_tile_height, split_into_tiles};
 use crate::activations::Activations;
-use crate::matrix::{Line, Panels};
+use crate::matrix::Panels;
 use crate::simd::Simd;
 
 const SECTION_LINE_COUNT: usize = 512;
@@ -45,14 +44,13 @@ pub(super) fn multiply_tasks<'a, S: Simd, const N: usize>(
         |task, next_task| {
             let rows = &task.job.rows[task.rows.clone()];
             for (index, products) in products[..N].iter_mut().enumerate() {
-                let next_panel = if index + 1 < N {
-                    Some(task.get_panel(index + 1))
-                } else {
-                    next_task.map(|next| next.get_panel(0))
+                let next_panel = match next_task {
+                    _ if !piece.is_prefetching => None,
+                    _ if index + 1 < N => Some(SplitPanel::new(task, index + 1, &piece)),
+                    next_task => next_task.map(|next| SplitPanel::new(next, 0, &piece)),
                 };
-                let next_lines =
-                    next_panel.filter(|_| piece.is_prefetching).map_or(&[][..], |next| get_section(next, 0));
-                multiply_panel(simd, input, task.get_panel(index), rows, next_lines, products);
+                let next_section = next_panel.map_or(Section::default(), |next| next.get_sections(0..1));
+                multiply_panel(simd, input, SplitPanel::new(task, index, &piece), rows, next_section, products);
             }
             for offset in 0..rows.len() {
                 store(task, task.rows.start + offset, std::array::from_fn(|index| &products[index][0][offset]));
@@ -62,38 +60,66 @@ pub(super) fn multiply_tasks<'a, S: Simd, const N: usize>(
     PRODUCTS.set(Some(products));
 }
 
-#[inline(always)]
-fn count_sections(panel: Panels<'_>) -> usize {
-    panel.lines.len().div_ceil(SECTION_LINE_COUNT).max(1)
+/// A panel and its sections.
+#[derive(Clone, Copy)]
+struct SplitPanel<'a> {
+    panel: Panels<'a>,
+    section_count: usize,
+    is_streamed: bool,
 }
 
-/// Returns the lines to prefetch for section `index`. With a header, they are offset from its blocks by a few lines.
-#[inline(always)]
-fn get_section(panel: Panels<'_>, index: usize) -> &[Line] {
-    &panel.lines[split_evenly(panel.lines.len(), count_sections(panel), index)]
+impl<'a> SplitPanel<'a> {
+    #[inline(always)]
+    fn new<const N: usize>(task: &Task<'_, 'a, N>, matrix_index: usize, piece: &Piece) -> Self {
+        let panel = task.get_panel(matrix_index);
+        let is_streamed = piece.is_streaming && task.rows.len() <= MAX_STREAMED_ROW_COUNT;
+        let section_count = match is_streamed {
+            true => panel.lines.len().div_ceil(STREAMED_LINE_COUNT),
+            false => panel.lines.len().div_ceil(SECTION_LINE_COUNT),
+        };
+        Self { panel, section_count: section_count.max(1), is_streamed }
+    }
+
+    /// Returns the part of `0..count` that belongs to `sections`.
+    #[inline(always)]
+    fn select_part(&self, count: usize, sections: Range<usize>) -> Range<usize> {
+        match self.section_count {
+            1 => 0..count,
+            section_count => count * sections.start / section_count..count * sections.end / section_count,
+        }
+    }
+
+    /// With a header, the lines are offset from the blocks of `sections` by a few.
+    #[inline(always)]
+    fn get_sections(&self, sections: Range<usize>) -> Section<'a> {
+        let lines = &self.panel.lines[self.select_part(self.panel.lines.len(), sections)];
+        Section { lines, is_streamed: self.is_streamed }
+    }
 }
 
-/// Writes the product of `panel` and `rows` to `products[0]`, and prefetches `next_lines` during the last section.
+/// Writes the product of the panel and `rows` to `products[0]`, and prefetches `next_section` during the last section.
 #[inline(always)]
 fn multiply_panel<S: Simd>(
     simd: S,
     activations: &Activations,
-    panel: Panels<'_>,
+    split_panel @ SplitPanel { panel, section_count, .. }: SplitPanel<'_>,
     rows: &[u32],
-    next_lines: &[Line],
+    next_section: Section<'_>,
     products: &mut [[PanelRow; MAX_TASK_ROW_COUNT]; 2],
 ) {
-    let (height, section_count) = (get_tile_height::<S>(panel), count_sections(panel));
+    let height = get_tile_height::<S>(panel);
     let part_offsets = activations.list_part_offsets(panel.weight_type);
     let pass_count = split_into_tiles(rows.len(), height).count() * part_offsets.len();
-    for section_index in 0..section_count {
-        let blocks = split_evenly(panel.block_count as usize, section_count, section_index);
-        let next_lines =
-            if section_index + 1 < section_count { get_section(panel, section_index + 1) } else { next_lines };
-        let prefetcher = &mut PanelPrefetcher::new(next_lines, pass_count * blocks.len());
+    for sections in list_section_runs(section_count, pass_count) {
+        let blocks = split_panel.select_part(panel.block_count as usize, sections.clone());
+        let next_section = match sections.end < section_count {
+            true => split_panel.get_sections(sections.start + 1..sections.end + 1),
+            false => next_section,
+        };
+        let prefetcher = &mut PanelPrefetcher::new(next_section, || pass_count * blocks.len());
         for (first_input_block, outputs) in part_offsets.clone().zip(&mut *products) {
             for tile in split_into_tiles(rows.len(), height) {
-                let (rows, outputs, is_continued) = (&rows[tile.clone()], &mut outputs[tile], section_index > 0);
+                let (rows, outputs, is_continued) = (&rows[tile.clone()], &mut outputs[tile], sections.start > 0);
                 let blocks = blocks.clone();
                 PanelProduct { panel, blocks, activations, rows, first_input_block, prefetcher, is_continued, outputs }
                     .compute(simd);

@@ -128,7 +128,7 @@ fn run_projections(
     }
     let output = SharedSlice::new(output);
     let jobs = plan.jobs.as_slice();
-    plan.workload.run_pieces(pool, plan.workload.cost, move |piece| {
+    plan.workload.run_pieces(pool, plan.workload.cost, plan.unit_count, move |piece| {
         dispatch!(kernels, |simd| multiply_tasks(
             simd,
             input,
@@ -174,7 +174,7 @@ fn run_gated_projections(
     }
     let writer = output.get_writer();
     let jobs = plan.jobs.as_slice();
-    plan.workload.run_pieces(pool, plan.workload.cost, move |piece| {
+    plan.workload.run_pieces(pool, plan.workload.cost, plan.unit_count, move |piece| {
         dispatch!(kernels, |simd| multiply_tasks(
             simd,
             input,

@@ -17,7 +17,7 @@ use crate::matrix::{Matrix, PANEL_WIDTH};
 use crate::simd::Simd;
 
 /// The weights over which the tiles of rows pass in turn while the next ones are prefetched, in lines.
-const GROUP_LINE_COUNT: usize = 1024;
+const GROUP_LINE_COUNT: usize = 2048;
 const MAX_CHUNK_ROW_COUNT: usize = 24 * 64;
 
 /// For each `i` and each slice of `matrix`: `sums[output_rows[i]] += round_ties_even(dot * multipliers[i])`, where
@@ -175,7 +175,9 @@ fn run_reduced_projections(
     if should_buffer_sums(input, jobs, row_count) {
         return BufferedReduction::run_jobs(kernels, pool, (input, &output), jobs, plan.panel_count, &plan.workload);
     }
-    plan.workload.run_pieces(pool, plan.panel_count, move |piece| {
+    // Each piece reads all input rows, so smaller ones than half a group cost more than they balance.
+    let max_piece_count = plan.panel_count / get_group_length(&jobs[0]).div_ceil(2);
+    plan.workload.run_pieces(pool, plan.panel_count, max_piece_count, move |piece| {
         dispatch!(kernels, |simd| reduce_piece(simd, input, jobs, &output, &piece));
     });
 }
@@ -200,12 +202,18 @@ fn reduce_piece<S: Simd>(simd: S, input: &Activations, jobs: &[ReducedJob], outp
                 } else {
                     (&jobs[0], panels.end..piece.share_end)
                 };
-                let next_length =
-                    if piece.is_prefetching { get_group_length(next_job).min(next_panels.len()) } else { 0 };
-                let next_lines = next_job.panels.select(next_panels.start..next_panels.start + next_length).lines;
-                let job = ReducedJob { panels: job.panels.select(first_panel..end_panel), ..chunk };
-                ReducedProduct { job, first_panel, input, output, narrow_target: None }
-                    .compute_tiles(simd, next_lines, None);
+                let next_job = (piece.is_prefetching && !next_panels.is_empty()).then(|| {
+                    let end_panel = next_panels.end.min(next_panels.start + get_group_length(next_job));
+                    next_job
+                        .select_rows(piece.select_rows(next_job.output_rows))
+                        .select_panels(next_panels.start..end_panel)
+                });
+                let job = chunk.select_panels(first_panel..end_panel);
+                ReducedProduct { job, first_panel, input, output, narrow_target: None }.compute_tiles(
+                    simd,
+                    next_job.as_ref(),
+                    piece.is_streaming,
+                );
             }
         }
     }

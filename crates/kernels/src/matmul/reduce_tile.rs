@@ -7,7 +7,9 @@ use std::sync::{Mutex, MutexGuard};
 use caldera_system::{Backoff, SharedSlice, WaitPolicy, prefetch_into_l1};
 
 use super::block::{Format, Tile};
-use super::prefetch::{PanelPrefetcher, prefetch_line};
+use super::prefetch::{
+    MAX_STREAMED_ROW_COUNT, PanelPrefetcher, STREAMED_LINE_COUNT, Section, list_section_runs, prefetch_line,
+};
 use super::tile::{
     MAX_TILE_HEIGHT, PanelProduct, PanelRow, TileInputs, TileKernel, get_tile_height, run_tile, split_into_tiles,
 };
@@ -41,7 +43,25 @@ pub(super) struct ReducedJob<'a> {
     pub(super) multipliers: &'a [f32],
 }
 
-impl ReducedJob<'_> {
+impl<'a> ReducedJob<'a> {
+    #[inline(always)]
+    pub(super) fn select_panels(self, panels: Range<usize>) -> Self {
+        Self { panels: self.panels.select(panels), ..self }
+    }
+
+    /// Returns the weights that the preceding product prefetches. They are whole panels.
+    #[inline(always)]
+    fn get_first_section(&self, is_streaming: bool) -> Section<'a> {
+        let (lines, is_streamed) = (self.panels.lines, is_streaming && self.input_rows.len() <= MAX_STREAMED_ROW_COUNT);
+        // The hint of a streamed panel that exceeds the L1 cache would discard its lines before their use.
+        match self.panels.panel_line_count as usize {
+            count @ ..=STREAMED_LINE_COUNT if is_streamed => {
+                Section { lines: &lines[..lines.len().min(STREAMED_LINE_COUNT.next_multiple_of(count))], is_streamed }
+            }
+            _ => Section { lines, is_streamed: false },
+        }
+    }
+
     #[inline(always)]
     pub(super) fn select_rows(self, rows: Range<usize>) -> Self {
         let (input_rows, output_rows) = (&self.input_rows[rows.clone()], &self.output_rows[rows.clone()]);
@@ -121,31 +141,58 @@ impl ReducedProduct<'_> {
         }
     }
 
-    /// Meanwhile prefetches `next_lines`, and the first inputs of `next_job`.
+    /// Meanwhile prefetches the first weights and inputs of `next_job`. `is_streaming` is that of the `Workload`.
     #[inline(always)]
-    pub(super) fn compute_tiles<S: Simd>(mut self, simd: S, next_lines: &[Line], next_job: Option<&ReducedJob>) {
+    pub(super) fn compute_tiles<S: Simd>(mut self, simd: S, next_job: Option<&ReducedJob>, is_streaming: bool) {
         let (job, input) = (self.job, self.input);
         let (row_count, height) = (job.input_rows.len(), get_tile_height::<S>(job.panels));
         let part_offsets = input.list_part_offsets(job.panels.weight_type);
         let pass_count = split_into_tiles(row_count, height).count() * part_offsets.len();
-        let block_count =
-            job.panels.lines.len() / job.panels.panel_line_count as usize * job.panels.block_count as usize;
-        let mut prefetcher = PanelPrefetcher::new(next_lines, pass_count * block_count);
-        for part_offset in part_offsets {
-            for tile in split_into_tiles(row_count, height) {
-                match next_job {
-                    _ if tile.end < row_count => {
-                        prefetch_inputs(input, &job, tile.end..row_count.min(tile.end + height))
-                    }
-                    Some(next_job) => prefetch_inputs(input, next_job, 0..next_job.input_rows.len().min(height)),
-                    None => {}
+        let Section { lines: first_lines, is_streamed } = job.get_first_section(is_streaming);
+        let panel_count = job.panels.lines.len() / job.panels.panel_line_count as usize;
+        let (section_length, section_count) = match is_streamed {
+            true => (
+                first_lines.len() / job.panels.panel_line_count as usize,
+                job.panels.lines.len().div_ceil(first_lines.len()),
+            ),
+            false => (panel_count, 1),
+        };
+        for sections in list_section_runs(section_count, pass_count) {
+            let get_panel = |section_index: usize| panel_count.min(section_index * section_length);
+            let (panels, is_last) = (get_panel(sections.start)..get_panel(sections.end), sections.end == section_count);
+            let next_section = if is_last {
+                next_job.map_or(Section::default(), |next_job| next_job.get_first_section(is_streaming))
+            } else {
+                Section {
+                    lines: job.panels.select(get_panel(sections.start + 1)..get_panel(sections.end + 1)).lines,
+                    is_streamed,
                 }
-                let job = ReducedJob {
-                    first_input_block: job.first_input_block + part_offset,
-                    ..job.select_rows(tile.clone())
-                };
-                let mut kernel = ReducedTile { product: &mut self, job, prefetcher: &mut prefetcher };
-                run_tile(simd, job.panels.weight_type, tile.len(), &mut kernel);
+            };
+            let mut prefetcher =
+                PanelPrefetcher::new(next_section, || pass_count * panels.len() * job.panels.block_count as usize);
+            for part_offset in part_offsets.clone() {
+                for tile in split_into_tiles(row_count, height) {
+                    match next_job {
+                        Some(_) if tile.end < row_count => {
+                            prefetch_inputs(input, &job, tile.end..row_count.min(tile.end + height))
+                        }
+                        Some(next_job) if is_last => {
+                            prefetch_inputs(input, next_job, 0..next_job.input_rows.len().min(height))
+                        }
+                        _ => {}
+                    }
+                    let job = ReducedJob {
+                        first_input_block: job.first_input_block + part_offset,
+                        ..job.select_rows(tile.clone()).select_panels(panels.clone())
+                    };
+                    let mut kernel = ReducedTile {
+                        product: &mut self,
+                        job,
+                        first_panel_offset: panels.start,
+                        prefetcher: &mut prefetcher,
+                    };
+                    run_tile(simd, job.panels.weight_type, tile.len(), &mut kernel);
+                }
             }
         }
     }
@@ -167,6 +214,8 @@ fn prefetch_inputs(input: &Activations, job: &ReducedJob, rows: Range<usize>) {
 struct ReducedTile<'a, 'p> {
     product: &'a mut ReducedProduct<'p>,
     job: ReducedJob<'a>,
+    /// The index of the first panel of `job` among those of `product`.
+    first_panel_offset: usize,
     prefetcher: &'a mut PanelPrefetcher,
 }
 
@@ -240,7 +289,7 @@ impl TileKernel for ReducedTile<'_, '_> {
         assert!(panels.weight_type == F::TYPE);
         let mut prefetcher = *self.prefetcher;
         let zeros = [[simd.splat_f32(0.0); 2]; R];
-        for (panel_offset, panel) in split_panels(panels).enumerate() {
+        for (panel_offset, panel) in (self.first_panel_offset..).zip(split_panels(panels)) {
             self.product.prefetch_sums(output_rows, panel_offset);
             for blocks in split_blocks(0..block_count, slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT)) {
                 let mut rounder = Rounder::<S, R>::new(simd);
@@ -301,10 +350,10 @@ impl ReducedTile<'_, '_> {
     /// The general path, which defines the result. The product of two `f32` is exact in `f64`.
     #[inline(always)]
     fn reduce_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
-        let ReducedJob { panels, slice_block_count, first_input_block, input_rows: rows, output_rows, multipliers } =
+        let ReducedJob { slice_block_count, first_input_block, input_rows: rows, output_rows, multipliers, .. } =
             self.job;
         let ReducedProduct { input: activations, output, first_panel, .. } = *self.product;
-        let panel = panels.select(panel_offset..panel_offset + 1);
+        let panel = self.product.job.panels.select(panel_offset..panel_offset + 1);
         let (outputs, prefetcher) = (&mut [PanelRow::default(); MAX_TILE_HEIGHT], &mut PanelPrefetcher::default());
         for blocks in split_blocks(blocks, slice_block_count) {
             PanelProduct {

@@ -22,7 +22,12 @@ const TRANSFER_LINE_WEIGHT: usize = 6;
 const MIN_PIECE_COST: usize = 12_000;
 /// The least row count of such a piece in a split by row.
 const PIECE_ROW_COUNT: usize = 16;
-const MAX_PIECES_PER_THREAD: usize = 16;
+const MAX_PIECES_PER_THREAD: usize = 128;
+/// The weights of this many jobs, as experts have, or of this many lines, are not expected in any cache at their next use.
+const MIN_STREAMED_JOB_COUNT: usize = 8;
+const MIN_STREAMED_LINE_COUNT: usize = 1 << 18;
+/// See `Workload::is_streaming`.
+const MAX_STREAMED_MEAN_ROW_COUNT: f32 = 3.5;
 /// The cost of loading one line of weights.
 const LINE_COST: usize = 8;
 /// The part of the L2 cache for the input rows that are multiplied by one panel after another.
@@ -38,6 +43,9 @@ pub(super) fn estimate_panel_cost(panels: Panels<'_>, row_count: usize) -> usize
 /// multiple of 4 and of the tile height, and at most `max_row_count`, which must be at least 32.
 pub(super) fn get_chunk_row_count(panels: Panels<'_>, row_count: usize, max_row_count: usize) -> usize {
     let (block_byte_count, step) = if panels.weight_type.is_quantized() { (64, 12) } else { (128, 8) };
+    if row_count <= 2 * step {
+        return row_count.next_multiple_of(step);
+    }
     let cached_row_count = CHUNK_BYTE_COUNT / (panels.block_count as usize * block_byte_count).max(1);
     let limit = cached_row_count.clamp(32, max_row_count) / step * step;
     row_count.div_ceil(row_count.div_ceil(limit).max(1)).next_multiple_of(step)
@@ -49,6 +57,9 @@ pub(super) struct Workload {
     pub(super) cost: usize,
     /// The greatest row plus 1.
     pub(super) row_count: usize,
+    job_count: usize,
+    /// The sum of the jobs' row counts.
+    job_row_count: usize,
     weight_line_count: usize,
     activation_line_count: usize,
     has_unsorted_rows: bool,
@@ -64,6 +75,8 @@ pub(super) struct Piece {
     pub(super) rows: Option<Range<usize>>,
     /// False for work so small that its weights are expected in the L2 cache, prefetched during a collective.
     pub(super) is_prefetching: bool,
+    /// See `Workload::is_streaming`.
+    pub(super) is_streaming: bool,
 }
 
 impl Piece {
@@ -100,6 +113,8 @@ impl Workload {
     /// Adds a job in which each of `rows` produces `output_line_count` lines from the product with `matrices`.
     pub(super) fn add_job(&mut self, matrices: &[Panels<'_>], rows: &[u32], output_line_count: usize, cost: usize) {
         self.cost += cost;
+        self.job_count += 1;
+        self.job_row_count += rows.len();
         self.row_count = self.row_count.max(rows.iter().fold(0, |last_row, &row| last_row.max(row)) as usize + 1);
         self.weight_line_count += matrices.iter().map(|panels| panels.lines.len()).sum::<usize>();
         self.activation_line_count += rows.len() * (matrices[0].block_count as usize + output_line_count);
@@ -109,6 +124,13 @@ impl Workload {
     /// Returns whether the work is worth a fork-join.
     pub(super) fn is_parallel(&self) -> bool {
         self.cost >= MIN_COLUMN_SPLIT_COST
+    }
+
+    /// Returns whether jobs of at most `MAX_STREAMED_ROW_COUNT` rows should stream their weights. Among larger jobs they
+    /// should not, because the long prefetch distance then hides their memory time behind the others' arithmetic.
+    pub(super) fn is_streaming(&self, max_mean_row_count: f32) -> bool {
+        let is_uncached = self.job_count >= MIN_STREAMED_JOB_COUNT || self.weight_line_count >= MIN_STREAMED_LINE_COUNT;
+        is_uncached && self.is_parallel() && self.job_row_count as f32 <= max_mean_row_count * self.job_count as f32
     }
 
     fn choose_split(&self, thread_count: usize) -> Split {
@@ -134,20 +156,32 @@ impl Workload {
             Split::Columns => (split_evenly(item_count, thread_count, thread_index), None),
         };
         let is_prefetching = rows.is_some() || self.is_parallel();
-        Piece { share_end: items.end, items, rows, is_prefetching }
+        Piece {
+            share_end: items.end,
+            items,
+            is_streaming: rows.is_none() && self.is_streaming(MAX_STREAMED_MEAN_ROW_COUNT),
+            rows,
+            is_prefetching,
+        }
     }
 
     /// Calls `task` for disjoint pieces that cover all rows of the items `0..item_count`.
     ///
     /// Each thread processes its share in order, so its weights are one stream. If the shares are large, a thread that
-    /// has finished steals pieces from the others.
+    /// has finished steals pieces from the others, of which a split by column makes at most `max_piece_count`.
     #[inline]
-    pub(super) fn run_pieces(self, pool: &ThreadPool, item_count: usize, task: impl Fn(Piece) + Sync) {
+    pub(super) fn run_pieces(
+        self,
+        pool: &ThreadPool,
+        item_count: usize,
+        max_piece_count: usize,
+        task: impl Fn(Piece) + Sync,
+    ) {
         let thread_count = pool.get_thread_count();
         let piece_count = match self.choose_split(thread_count) {
             Split::None => return task(self.get_share(item_count, 0, thread_count)),
             Split::Rows => self.row_count / thread_count / PIECE_ROW_COUNT,
-            Split::Columns => (self.cost / MIN_PIECE_COST).min(item_count) / thread_count,
+            Split::Columns => (self.cost / MIN_PIECE_COST).min(max_piece_count) / thread_count,
         };
         let piece_count = piece_count.min(MAX_PIECES_PER_THREAD);
         if piece_count < 2 {

@@ -42,7 +42,8 @@ pub(super) fn split_into_tiles(row_count: usize, max_height: usize) -> impl Iter
         let remaining_count = row_count - start;
         let height = match remaining_count {
             // Two equal tiles instead of a full one and a very short one.
-            5 | 7 | 8 if max_height == 6 => remaining_count.div_ceil(2),
+            7..=10 if max_height == 6 => remaining_count.div_ceil(2),
+            5 if max_height == 6 => 5,
             5 | 7 => remaining_count.div_ceil(2).min(max_height),
             _ => remaining_count.min(max_height),
         };
@@ -90,14 +91,14 @@ fn run_format<S: Simd, F: Format>(simd: S, height: usize, kernel: &mut impl Tile
     macro_rules! run_heights {
         ($($height:literal),*) => {$(
             // The constant condition prevents the instantiation of tiles that are never used.
-            if const { $height <= get_max_tile_height::<S>(F::TYPE) } {
+            if const { $height <= get_max_tile_height::<S>(F::TYPE) && ($height != 5 || F::TYPE.is_quantized()) } {
                 if height == $height {
                     return simd.vectorize(#[inline(always)] || kernel.run::<S, F, $height>(simd));
                 }
             }
         )*};
     }
-    run_heights!(1, 2, 3, 4, 6, 8);
+    run_heights!(1, 2, 3, 4, 5, 6, 8);
     unreachable!("no tile has {height} rows");
 }
 
@@ -132,7 +133,7 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
     ) -> Tile<S::F32, R> {
         let (block_line_count, header_line_count) = (F::TYPE.get_block_line_count(), F::TYPE.get_header_line_count());
         for block_index in blocks {
-            prefetcher.advance();
+            prefetcher.advance::<R>();
             let header_start = (usize::from(panels.phase) + block_index) / SUPER_BLOCK_LENGTH * header_line_count;
             let (scale_line, first_line) = F::TYPE.locate_block(block_index);
             let block_start = panels.header_line_count as usize + first_line;

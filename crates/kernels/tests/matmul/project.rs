@@ -172,6 +172,33 @@ fn gated_rows_do_not_depend_on_the_batch() {
     }
 }
 
+/// Jobs of up to 5 rows stream their weights in small sections if a call has many jobs, and not if it has one.
+#[test]
+fn streamed_jobs_equal_single_jobs() {
+    let (configurations, mut random) = (Configurations::new(), Random::new(11));
+    let (width, job_count, row_count) = (2304, 11, 66);
+    let values = random.draw_values(job_count * width);
+    let rows: Vec<_> = (1..=job_count).map(|count| random.draw_rows(count, job_count)).collect();
+    for weight_type in WeightType::ALL {
+        let [gate, up] = [(); 2].map(|()| Tensor::generate(&mut random, weight_type, 64, width).pack(0..width));
+        let project_in_calls = |kernels: Kernels, pool: &_, call_job_count: usize| {
+            let input = create_activations(kernels, &values, width);
+            let mut output = Activations::new(row_count, 64, ActivationForms::ALL);
+            for rows in rows.chunks(call_job_count) {
+                let get_job = |index: usize| {
+                    let rows = &rows[index][..];
+                    GatedProjection { gate: &gate, up: &up, rows, first_output_row: (0..rows.len()).sum() }
+                };
+                kernels.project_gated(pool, &input, rows.len(), get_job, &mut output);
+            }
+            to_bits(&read_activations(&output))
+        };
+        let actual =
+            configurations.compute_everywhere("streamed", |kernels, pool| project_in_calls(kernels, pool, job_count));
+        assert!(actual == project_in_calls(Kernels::detect(), &create_pool(1), 1), "{weight_type}");
+    }
+}
+
 #[test]
 fn visited_bytes_of_all_threads_cover_each_weight_once_for_one_row() {
     let (kernels, mut random) = (Kernels::detect(), Random::new(5));
