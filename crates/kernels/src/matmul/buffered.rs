@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use caldera_system::ThreadPool;
+use caldera_system::{SharedSlice, ThreadPool};
 use crossbeam_utils::CachePadded;
 
 use super::prefetch::prefetch_line;
@@ -173,7 +173,7 @@ impl<'a> BufferedReduction<'a> {
                 first_panel: panels.start,
                 input: self.input,
                 output: self.output,
-                narrow_target: Some(NarrowTarget { sums: &mut buffer.sums, row_stride, lock }),
+                narrow_target: Some(NarrowTarget { sums: SharedSlice::new(&mut buffer.sums), row_stride, lock }),
             };
             product.compute_tiles(simd, next_unit.map(|unit| self.select_job(unit)).as_ref(), self.is_streaming);
             if next_unit.is_none_or(|unit| unit.stripe_index != stripe_index) {

@@ -108,7 +108,7 @@ impl Output<'_> {
 /// A thread's 32-bit sums of a group of panels, which receive the results of the fast path.
 pub(super) struct NarrowTarget<'a> {
     /// Indexed by `row * row_stride + panel offset`.
-    pub(super) sums: &'a mut [NarrowSums],
+    pub(super) sums: SharedSlice<'a, NarrowSums>,
     pub(super) row_stride: usize,
     /// Guards the 64-bit sums of these panels.
     pub(super) lock: &'a Mutex<()>,
@@ -124,26 +124,36 @@ pub(super) struct ReducedProduct<'a> {
 }
 
 impl ReducedProduct<'_> {
-    /// Requests the sums that a tile adds to once it has multiplied the panel `panel_offset`.
+    /// Returns the address of the sums that the fast path adds to, for `row` and the first of `panel_offsets`. Panics
+    /// unless those of all `panel_offsets` exist.
     #[inline(always)]
-    fn prefetch_sums(&self, output_rows: &[u32], panel_offset: usize) {
-        for &row in output_rows {
-            let (address, line_count) = match &self.narrow_target {
-                Some(target) => {
-                    (target.sums.as_ptr().wrapping_add(row as usize * target.row_stride + panel_offset).addr(), 2)
-                }
-                None => {
-                    let index = row as usize * self.output.row_length + (self.first_panel + panel_offset) * PANEL_WIDTH;
-                    (self.output.sums.as_mut_ptr().wrapping_add(index).addr(), 4)
-                }
-            };
-            (0..line_count).for_each(|line_index| prefetch_line(address + line_index * size_of::<Line>()));
-        }
+    fn locate_sums(&self, row: u32, panel_offsets: &Range<usize>) -> *mut Line {
+        let (address, start, length) = match &self.narrow_target {
+            Some(NarrowTarget { sums, row_stride, .. }) => {
+                (sums.as_mut_ptr().cast::<Line>(), row as usize * row_stride, sums.len())
+            }
+            None => {
+                let Output { sums, row_length, .. } = self.output;
+                (
+                    sums.as_mut_ptr().cast(),
+                    row as usize * (row_length / PANEL_WIDTH) + self.first_panel,
+                    sums.len() / PANEL_WIDTH,
+                )
+            }
+        };
+        assert!(start + panel_offsets.end <= length);
+        address.wrapping_add((start + panel_offsets.start) * self.count_sum_lines())
+    }
+
+    /// Returns the size of those sums for one row and panel.
+    #[inline(always)]
+    fn count_sum_lines(&self) -> usize {
+        if self.narrow_target.is_some() { 2 } else { 4 }
     }
 
     /// Meanwhile prefetches the first weights and inputs of `next_job`. `is_streaming` is that of the `Workload`.
     #[inline(always)]
-    pub(super) fn compute_tiles<S: Simd>(mut self, simd: S, next_job: Option<&ReducedJob>, is_streaming: bool) {
+    pub(super) fn compute_tiles<S: Simd>(self, simd: S, next_job: Option<&ReducedJob>, is_streaming: bool) {
         let (job, input) = (self.job, self.input);
         let (row_count, height) = (job.input_rows.len(), get_tile_height::<S>(job.panels));
         let part_offsets = input.list_part_offsets(job.panels.weight_type);
@@ -185,12 +195,8 @@ impl ReducedProduct<'_> {
                         first_input_block: job.first_input_block + part_offset,
                         ..job.select_rows(tile.clone()).select_panels(panels.clone())
                     };
-                    let mut kernel = ReducedTile {
-                        product: &mut self,
-                        job,
-                        first_panel_offset: panels.start,
-                        prefetcher: &mut prefetcher,
-                    };
+                    let mut kernel =
+                        ReducedTile { product: &self, job, panel_offsets: panels.clone(), prefetcher: &mut prefetcher };
                     run_tile(simd, job.panels.weight_type, tile.len(), &mut kernel);
                 }
             }
@@ -212,10 +218,10 @@ fn prefetch_inputs(input: &Activations, job: &ReducedJob, rows: Range<usize>) {
 
 /// One tile of the rows of `product`.
 struct ReducedTile<'a, 'p> {
-    product: &'a mut ReducedProduct<'p>,
+    product: &'a ReducedProduct<'p>,
     job: ReducedJob<'a>,
-    /// The index of the first panel of `job` among those of `product`.
-    first_panel_offset: usize,
+    /// The indexes of the panels of `job` among those of `product`.
+    panel_offsets: Range<usize>,
     prefetcher: &'a mut PanelPrefetcher,
 }
 
@@ -288,10 +294,23 @@ impl TileKernel for ReducedTile<'_, '_> {
         let inputs = TileInputs::<F, R>::new(self.product.input, self.job.input_rows, first_input_block, block_count);
         assert!(panels.weight_type == F::TYPE);
         let mut prefetcher = *self.prefetcher;
-        let zeros = [[simd.splat_f32(0.0); 2]; R];
-        for (panel_offset, panel) in (self.first_panel_offset..).zip(split_panels(panels)) {
-            self.product.prefetch_sums(output_rows, panel_offset);
-            for blocks in split_blocks(0..block_count, slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT)) {
+        // The sign of zero does not affect a contribution, and with this one the first FMA becomes a multiplication.
+        let zeros = [[simd.splat_f32(-0.0); 2]; R];
+        let (mut row_sums, sum_line_count) = ([std::ptr::null_mut(); R], self.product.count_sum_lines());
+        for (sums, &row) in row_sums.iter_mut().zip(output_rows) {
+            *sums = self.product.locate_sums(row, &self.panel_offsets);
+        }
+        let max_block_count = slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT);
+        for (panel_index, panel) in (0..self.panel_offsets.len()).zip(split_panels(panels)) {
+            let first_sum_line = panel_index * sum_line_count;
+            for sums in &row_sums {
+                let prefetch_sums = |index: usize| prefetch_line(sums.wrapping_add(first_sum_line + index).addr());
+                (0..2).for_each(prefetch_sums);
+                if self.product.narrow_target.is_none() {
+                    (2..4).for_each(prefetch_sums);
+                }
+            }
+            for blocks in split_blocks(0..block_count, max_block_count) {
                 let mut rounder = Rounder::<S, R>::new(simd);
                 // Slices of one block need no inner loop, and no accumulator between blocks.
                 if const { F::TYPE.is_quantized() } && slice_block_count == 1 {
@@ -309,12 +328,13 @@ impl TileKernel for ReducedTile<'_, '_> {
                     }
                 }
                 let Some(totals) = rounder.get_totals(simd) else {
-                    self.run_wide(simd, panel_offset, blocks);
+                    self.run_wide(simd, self.panel_offsets.start + panel_index, blocks);
                     continue;
                 };
-                if let Some(target) = &mut self.product.narrow_target {
+                if self.product.narrow_target.is_some() {
                     for row in 0..R {
-                        let sums = &mut target.sums[output_rows[row] as usize * target.row_stride + panel_offset];
+                        // SAFETY: `locate_sums` checked the bounds, and the buffer belongs to this thread.
+                        let sums = unsafe { &mut *row_sums[row].add(first_sum_line).cast::<NarrowSums>() };
                         for (sums, total) in sums.0.iter_mut().zip(totals[row]) {
                             *sums = simd.to_array_i32(simd.add_i32(simd.load_bytes(bytemuck::cast_slice(sums)), total));
                         }
@@ -322,11 +342,9 @@ impl TileKernel for ReducedTile<'_, '_> {
                     continue;
                 }
                 for row in 0..R {
-                    // SAFETY: this thread owns the tile, and the reference ends with this iteration.
-                    let sums = unsafe {
-                        self.product.output.get_sums(output_rows[row], self.product.first_panel + panel_offset)
-                    };
-                    for (sums, total) in sums.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(totals[row]) {
+                    // SAFETY: `locate_sums` checked the bounds, and this thread owns the tile.
+                    let sums = unsafe { &mut *row_sums[row].add(first_sum_line).cast::<[[i64; LANE_COUNT]; 2]>() };
+                    for (sums, total) in sums.iter_mut().zip(totals[row]) {
                         simd.add_to_i64(total, sums);
                     }
                 }
