@@ -1,5 +1,7 @@
 //! What the formation state machines tell each other.
 
+use std::hash::{Hash, Hasher};
+
 use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
@@ -124,12 +126,21 @@ impl EndCause {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EndReason {
     pub epoch_counter: u64,
     /// The rank that observed `cause`.
     pub rank: usize,
     pub cause: EndCause,
+}
+
+/// Covers only what decides a transition of `Formation`, so that the model checker merges states that differ in no more
+/// than a log message.
+impl Hash for EndReason {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let is_readmission = matches!(self.cause, EndCause::Readmitting { .. });
+        (self.epoch_counter, self.cause.get_specificity(), is_readmission).hash(state);
+    }
 }
 
 /// The whole visible state of a node, so that the latest one supersedes all earlier ones.

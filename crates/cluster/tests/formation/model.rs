@@ -1,6 +1,6 @@
 //! Explores orders of events with a bounded number of faults. Time stands still: a timeout is a `Reset`.
 //!
-//! For two nodes it takes every order. For three, it takes those that differ from a fixed order a few times.
+//! Without reduced groups it takes every order. With them, it takes those that differ from a fixed order a few times.
 
 use stateright::{Checker, Model, Property};
 
@@ -114,12 +114,6 @@ fn two_nodes_start_and_survive_three_faults() {
 }
 
 #[test]
-fn three_serving_nodes_survive_one_fault() {
-    check_model(form_group(World::new(3, &[], 0)), 1, Some(6));
-}
-
-#[test]
-#[ignore = "6.1 million states take 140 s of CPU time"]
 fn three_serving_nodes_survive_one_fault_in_every_order() {
     check_model(form_group(World::new(3, &[], 0)), 1, None);
 }

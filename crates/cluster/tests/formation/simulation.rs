@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::world::{CaughtUpRule, Event, IDENTITY, LOST_WRITE, Process, World};
+use crate::world::{CaughtUpRule, Event, IDENTITY, LOST_WRITE, World};
 
 const STEP_MS: u64 = 10;
 const HALT_LIMIT_MS: u64 = 2000;
@@ -208,7 +208,7 @@ impl Simulation {
         }
         let is_overdue = |fault: &&Fault| (fault.start_ms + HALT_LIMIT_MS..fault.end_ms).contains(now_ms);
         for fault in faults.iter().filter(is_overdue) {
-            for (rank, Process { formation, .. }) in world.processes.iter().enumerate() {
+            for (rank, formation) in world.processes.iter().map(|process| &process.formation).enumerate() {
                 // Paused nodes are included: they must have no lease at the instant at which they wake.
                 let is_late = formation.has_lease(world.get_clock_ns(rank))
                     && self.is_affected(formation.get_members(), fault.kind);

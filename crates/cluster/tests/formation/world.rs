@@ -7,6 +7,8 @@ use caldera_cluster::formation::{
 };
 use caldera_system::NodeSet;
 
+use crate::shared::Shared;
+
 pub const IDENTITY: u64 = 7;
 pub const LOST_WRITE: &str = "a group that serves has the latest confirmed write";
 
@@ -39,7 +41,7 @@ pub struct Connection {
     pub ranks: [usize; 2],
     kind: ChannelKind,
     pub is_open: [bool; 2],
-    pub inboxes: [VecDeque<Heartbeat>; 2],
+    pub inboxes: [VecDeque<Shared<Heartbeat>>; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -90,10 +92,10 @@ pub enum Event {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
-    pub processes: Vec<Process>,
-    pub connections: Vec<Connection>,
+    pub processes: Vec<Shared<Process>>,
+    pub connections: Vec<Shared<Connection>>,
     pub now_ns: u64,
-    rules: GroupRules,
+    rules: Shared<GroupRules>,
     pub max_missing_count: usize,
     pub caught_up_rule: CaughtUpRule,
     /// The source of incarnations and waiver IDs.
@@ -111,19 +113,19 @@ impl World {
         let cables = cables.iter().map(|&(a, b)| ([a.min(b), a.max(b)], ChannelKind::Cable));
         let create_connection =
             |(ranks, kind)| Connection { ranks, kind, is_open: [false; 2], inboxes: Default::default() };
-        let connections = controls.chain(cables).map(create_connection).collect();
+        let connections = controls.chain(cables).map(create_connection).map(Shared::from).collect();
         let mut world = Self {
             processes: Vec::new(),
             connections,
             now_ns: 0,
-            rules,
+            rules: rules.into(),
             max_missing_count,
             caught_up_rule: CaughtUpRule::AtSync,
             next_incarnation: 0,
             served_epoch: None,
             violation: None,
         };
-        world.processes = (0..rank_count).map(|rank| world.create_process(rank, 0, IDENTITY)).collect();
+        world.processes = (0..rank_count).map(|rank| world.create_process(rank, 0, IDENTITY).into()).collect();
         world
     }
 
@@ -134,7 +136,7 @@ impl World {
 
     fn create_process(&mut self, rank: usize, stored_counter: u64, identity: u64) -> Process {
         self.next_incarnation += 1;
-        let mut formation = Formation::new(rank, self.rules.clone(), self.next_incarnation);
+        let mut formation = Formation::new(rank, GroupRules::clone(&self.rules), self.next_incarnation);
         formation.handle_identity(identity, self.get_clock_ns(rank));
         formation.handle_coverage(self.get_all_nodes(), self.get_clock_ns(rank));
         let (has_synced, has_served, is_disk_replaced, loss_count, last_joined_attempt) = Default::default();
@@ -174,7 +176,7 @@ impl World {
     }
 
     fn get_channel_id(&self, connection: usize, side: usize) -> ChannelId {
-        let Connection { ranks, kind, .. } = self.connections[connection];
+        let Connection { ranks, kind, .. } = *self.connections[connection];
         ChannelId { peer_rank: ranks[1 - side], kind }
     }
 
@@ -185,7 +187,7 @@ impl World {
     pub fn is_enabled(&self, event: Event) -> bool {
         match event {
             Event::Connect { connection } => {
-                let Connection { ranks, is_open, .. } = self.connections[connection];
+                let Connection { ranks, is_open, .. } = *self.connections[connection];
                 let is_acceptable = |side: usize| {
                     let formation = &self.processes[ranks[side]].formation;
                     formation
@@ -194,7 +196,7 @@ impl World {
                 !is_open[1] && is_acceptable(0) && is_acceptable(1)
             }
             Event::Receive { connection, side } => {
-                let Connection { is_open, inboxes, .. } = &self.connections[connection];
+                let Connection { is_open, inboxes, .. } = &*self.connections[connection];
                 is_open[side] && (!inboxes[side].is_empty() || !is_open[1 - side])
             }
             Event::Prepare { rank } => matches!(self.get_stage(rank), Stage::Loading | Stage::Stopping),
@@ -258,7 +260,9 @@ impl World {
             Event::Receive { connection, side } => match self.connections[connection].inboxes[side].pop_front() {
                 Some(heartbeat) => {
                     let (rank, id) = (self.connections[connection].ranks[side], self.get_channel_id(connection, side));
-                    self.run_handler(rank, |formation, now_ns| formation.handle_heartbeat(id, heartbeat, now_ns));
+                    self.run_handler(rank, |formation, now_ns| {
+                        formation.handle_heartbeat(id, Heartbeat::clone(&heartbeat), now_ns)
+                    });
                 }
                 None => self.apply_event(Event::Reset { connection, side }),
             },
@@ -267,7 +271,7 @@ impl World {
                 self.run_handler(rank, |formation, now_ns| formation.handle_closed(id, now_ns));
             }
             Event::Prepare { rank } => {
-                let Process { stored_counter, has_synced, has_served, loss_count, .. } = self.processes[rank];
+                let Process { stored_counter, has_synced, has_served, loss_count, .. } = *self.processes[rank];
                 let is_caught_up = match self.caught_up_rule {
                     CaughtUpRule::AtSync => has_synced,
                     CaughtUpRule::AtServing => has_served,
@@ -288,7 +292,7 @@ impl World {
                 self.run_handler(rank, |formation, now_ns| formation.handle_failure(EndCause::StoreStalled, now_ns))
             }
             Event::LoseStore { rank } => {
-                let process = &mut self.processes[rank];
+                let process = &mut *self.processes[rank];
                 (process.stored_counter, process.has_synced, process.has_served) = (0, false, false);
                 (process.is_disk_replaced, process.loss_count) = (true, process.loss_count + 1);
                 self.apply_event(Event::Fail { rank });
@@ -310,7 +314,7 @@ impl World {
                 let stored_counter = if has_empty_disk { 0 } else { self.processes[rank].stored_counter };
                 let is_disk_replaced = has_empty_disk || self.processes[rank].is_disk_replaced;
                 self.processes[rank] =
-                    Process { is_disk_replaced, ..self.create_process(rank, stored_counter, identity) };
+                    Process { is_disk_replaced, ..self.create_process(rank, stored_counter, identity) }.into();
             }
         }
     }
@@ -336,7 +340,7 @@ impl World {
         let has_one_identity = members.iter().all(|member| get_identity(member) == get_identity(rank));
         self.check_property(has_one_identity, "the members of a served epoch have one identity");
         for member in members {
-            let process = &mut self.processes[member];
+            let process = &mut *self.processes[member];
             (process.stored_counter, process.has_synced, process.is_disk_replaced) = (epoch.counter, true, false);
         }
         self.served_epoch = Some(epoch);
@@ -350,7 +354,7 @@ impl World {
                 Action::Send(id, heartbeat) => {
                     let (connection, side) = self.find_connection(rank, id);
                     if connection.is_open[1 - side] {
-                        connection.inboxes[1 - side].push_back(*heartbeat);
+                        connection.inboxes[1 - side].push_back((*heartbeat).into());
                     }
                 }
                 Action::Close(id) => {
