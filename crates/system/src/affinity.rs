@@ -1,5 +1,7 @@
 //! Which cores a thread may run on. It only affects speed, so a refusal leaves the thread as it was.
 
+use std::time::Duration;
+
 #[cfg(target_os = "linux")]
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
@@ -19,6 +21,12 @@ impl SystemThread {
     pub fn is_runnable(self) -> bool {
         let status = std::fs::read_to_string(format!("/proc/{0}/task/{0}/stat", self.0)).unwrap_or_default();
         status.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('R'))
+    }
+
+    /// Returns the total time for which a listed thread has run, or `None` if the kernel does not report it.
+    pub fn read_run_time(self) -> Option<Duration> {
+        let statistics = std::fs::read_to_string(format!("/proc/{0}/task/{0}/schedstat", self.0)).ok()?;
+        statistics.split(' ').next()?.parse().ok().filter(|&run_ns| run_ns > 0).map(Duration::from_nanos)
     }
 
     /// Returns no core if the thread has ended.

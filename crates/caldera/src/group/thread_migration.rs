@@ -1,7 +1,7 @@
 //! Moves the nodes' pinned threads while the group computes, so that each rank stays on cores that share a cache.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use caldera_system::{CoreProbe, SystemThread, restrict_unpinned_threads};
@@ -14,6 +14,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A measurement delays a step, so the interval grows by one `POLL_INTERVAL` after this many that changed nothing.
 const STABLE_COUNT_PER_INTERVAL: u32 = 8;
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Threads move only if each has just run for this share of a sample. A busy loop on its core would leave it half.
+const MIN_RUN_SHARE: f64 = 0.7;
+const RUN_SAMPLE_DURATION: Duration = Duration::from_millis(30);
 
 /// A model with more weights per layer and thread is bound by memory bandwidth, which each L3 cache limits. It is slower
 /// if a rank depends on one cache (journal/core-placement.md).
@@ -64,6 +67,16 @@ fn list_pinned_threads(process_id: u32) -> Vec<(SystemThread, usize)> {
     SystemThread::list_threads(process_id).filter_map(|thread| Some((thread, get_core(thread)?[0]))).collect()
 }
 
+/// Returns false if one of `threads` shares its core or sleeps, as those of a rank that is excluded from the steps do.
+fn are_threads_running(threads: &[SystemThread]) -> bool {
+    let read_run_times = || threads.iter().map(|thread| thread.read_run_time()).collect::<Vec<_>>();
+    let (start, start_times) = (Instant::now(), read_run_times());
+    std::thread::sleep(RUN_SAMPLE_DURATION);
+    let min_run_time = start.elapsed().mul_f64(MIN_RUN_SHARE);
+    let mut pairs = start_times.into_iter().zip(read_run_times()).filter_map(|(start, end)| start.zip(end));
+    pairs.all(|(start_time, end_time)| end_time.saturating_sub(start_time) >= min_run_time)
+}
+
 impl ThreadMigrator {
     fn new(InitialCores { rank_cores, service_cores }: &InitialCores) -> Self {
         let owners = rank_cores.iter().zip((0..).map(Some)).chain([(service_cores, None)]);
@@ -82,7 +95,10 @@ impl ThreadMigrator {
                     improve_assignment(&mut core_ranks, &probe.measure_latencies());
                     stable_count = if core_ranks == self.core_ranks { stable_count + 1 } else { 0 };
                     interval = (POLL_INTERVAL * (1 + stable_count / STABLE_COUNT_PER_INTERVAL)).min(MAX_POLL_INTERVAL);
-                    self.move_threads(core_ranks);
+                    // A swap would give a second rank a shared core, and the steps can do without only one rank.
+                    if stable_count == 0 && are_threads_running(&self.list_threads()) {
+                        self.move_threads(core_ranks);
+                    }
                 }
                 Err(RecvTimeoutError::Timeout) => interval = IDLE_POLL_INTERVAL,
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -98,6 +114,11 @@ impl ThreadMigrator {
 
     fn list_cores(&self, core_ranks: &[Option<usize>], rank: Option<usize>) -> Vec<usize> {
         self.cores.iter().zip(core_ranks).filter(|(_, owner)| **owner == rank).map(|(&core, _)| core).collect()
+    }
+
+    fn list_threads(&self) -> Vec<SystemThread> {
+        let pinned_threads = self.process_ids.iter().flatten().flat_map(|&process_id| list_pinned_threads(process_id));
+        pinned_threads.map(|(thread, _)| thread).collect()
     }
 
     /// A node that is still loading has not pinned all of its threads.
@@ -139,6 +160,24 @@ mod tests {
     use std::process::{Command, Stdio};
 
     use super::*;
+
+    #[test]
+    fn threads_that_share_a_core_do_not_count_as_running() {
+        let core = SystemThread::CURRENT.list_allowed_cores()[0];
+        let mut children = [(); 2].map(|()| Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap());
+        let threads: Vec<_> = children.iter().flat_map(|child| SystemThread::list_threads(child.id())).collect();
+        threads.iter().for_each(|thread| thread.set_allowed_cores(&[core]));
+        let deadline = Instant::now() + Duration::from_secs(10);
+        while Instant::now() < deadline && threads.iter().any(|thread| thread.read_run_time().is_none()) {
+            std::thread::yield_now();
+        }
+        let are_running = are_threads_running(&threads);
+        for child in &mut children {
+            child.kill().unwrap();
+            child.wait().unwrap();
+        }
+        assert!(!are_running);
+    }
 
     #[test]
     fn threads_follow_the_assignment_and_return_when_a_node_exits() {
