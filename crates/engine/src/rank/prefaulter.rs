@@ -44,7 +44,9 @@ impl KvPrefaulter {
             if self.committed_page_count >= (used_page_count + min_headroom).min(cache.get_page_count()) {
                 return;
             }
-            self.target_page_count = used_page_count + self.headroom_page_count;
+            // A restarted node lacks all used pages. Committing them at once would stall the streams for seconds.
+            let base_page_count = if is_decoding { self.committed_page_count } else { used_page_count };
+            self.target_page_count = base_page_count.min(used_page_count) + self.headroom_page_count;
         }
         let (committer, thread_count) = (cache.get_committer(), pool.get_thread_count());
         let arena_count = committer.get_arena_count();
@@ -59,5 +61,28 @@ impl KvPrefaulter {
         if end_arena == arena_count {
             (self.committed_page_count, self.next_arena) = (self.target_page_count, 0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use caldera_kernels::{KvLayer, KvShape, KvType};
+    use caldera_system::PoolOptions;
+
+    use super::*;
+
+    #[test]
+    fn a_restarted_node_commits_the_used_pages_gradually_while_streams_wait() {
+        let layers = vec![KvLayer::Grouped { head_size: 32 }];
+        let cache = KvCache::new(KvShape { kv_type: KvType::K12V8, kv_head_count: 1, layers }, 4000).unwrap();
+        let pool = ThreadPool::new(&PoolOptions::with_parked_threads(1));
+        let mut prefaulter = KvPrefaulter::new(&cache, &pool);
+        let page_counts = [(1500, true), (1500, true), (1500, true), (1500, true), (3000, false)].map(
+            |(used_page_count, is_decoding)| {
+                prefaulter.extend_headroom(&cache, &pool, used_page_count, is_decoding);
+                prefaulter.committed_page_count
+            },
+        );
+        assert_eq!(page_counts, [1024, 1536, 2012, 2012, 3512]);
     }
 }
