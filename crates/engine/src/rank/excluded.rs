@@ -39,6 +39,8 @@ impl Rank {
             probe.undisturbed_start_ns = is_undisturbed.then(|| probe.undisturbed_start_ns.unwrap_or(start_ns));
             probe.next_probe_ns = end_ns + PROBE_INTERVAL_NS;
         }
+        // The delays of the probes must not count against the first step after the return.
+        self.run_delay_meter.take_delay_ns();
         let undisturbed_ns =
             probe.undisturbed_start_ns.map_or(0, |undisturbed_start_ns| start_ns - undisturbed_start_ns);
         self.control.iter().for_each(|control| control.report_status(ExcludedStatus { step_id, undisturbed_ns }));
