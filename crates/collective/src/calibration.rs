@@ -26,6 +26,8 @@ const MAX_PROBE_BYTE_COUNT: usize = 256 << 10;
 const PROBE_DURATION_NS: f64 = 2e6;
 /// Round trips per link and size. The first ones include the arrival of the peer, page faults and TCP slow start.
 const ROUND_TRIP_COUNT: usize = 4;
+/// From this latency, a full calibration of seven links takes over 60 ms, in which the streams of an earlier epoch wait.
+const MIN_REUSED_LATENCY_US: f64 = 300.0;
 
 /// One rank's measurements.
 #[derive(Default, Serialize, Deserialize)]
@@ -123,10 +125,17 @@ fn time_packing() -> f64 {
     durations_ns.min().unwrap_or(0) as f64 / (2 * VALUE_COUNT) as f64
 }
 
+/// Returns the model of an earlier epoch that replaces a full calibration. `models` has that of each rank.
+pub(crate) fn select_reused_model(models: impl IntoIterator<Item = Option<LinkModel>>) -> Option<LinkModel> {
+    models.into_iter().flatten().next().filter(|model| model.latency_us >= MIN_REUSED_LATENCY_US)
+}
+
+/// A brief measurement is precise enough to find a slow link, but not to choose a schedule.
 pub(crate) fn measure_links(
     topology: &Topology,
     rank: usize,
     thread_count: usize,
+    is_brief: bool,
     connections: &mut [CachePadded<Connection>],
     context: WaitContext<'_>,
     id: FrameId,
@@ -135,20 +144,20 @@ pub(crate) fn measure_links(
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let shared_core_count = (context.policy == WaitPolicy::Park).then_some(core_count);
     let payload = vec![1; MAX_PROBE_BYTE_COUNT];
-    let mut links = Vec::new();
+    let (mut links, round_trip_count) = (Vec::new(), if is_brief { 1 } else { ROUND_TRIP_COUNT });
     for peer_rank in order_peers(topology, rank) {
         let connection = connections.iter_mut().find(|connection| connection.peer_rank == peer_rank);
         let connection = connection.expect("every neighbor has a connection");
-        let small = time_swaps(connection, context, id, &[], ROUND_TRIP_COUNT)?;
+        let small = time_swaps(connection, context, id, &[], round_trip_count.max(2))?;
         let trial = time_swaps(connection, context, id, &payload[..TRIAL_BYTE_COUNT], 1)?;
         let large_byte_count =
             if compute_wire_ns(&small, &trial) > SLOW_SWAP_NS { TRIAL_BYTE_COUNT } else { LARGE_BYTE_COUNT };
-        let large = time_swaps(connection, context, id, &payload[..large_byte_count], ROUND_TRIP_COUNT)?;
+        let large = time_swaps(connection, context, id, &payload[..large_byte_count], round_trip_count)?;
         // Only the median over all links is used, which discards a difference that jitter has erased.
         let wire_ns = compute_wire_ns(&small, &large).max(1e3);
         let probe_byte_count = (large.byte_count * PROBE_DURATION_NS / wire_ns) as usize;
         let probe_payload = &payload[..probe_byte_count.min(MAX_PROBE_BYTE_COUNT)];
-        let probe = time_swaps(connection, context, id, probe_payload, ROUND_TRIP_COUNT)?;
+        let probe = time_swaps(connection, context, id, probe_payload, round_trip_count)?;
         let link = LinkModel {
             latency_us: small.one_way_ns / 1e3,
             gbps: large.byte_count * 8.0 / wire_ns,

@@ -10,7 +10,7 @@ use crossbeam_utils::CachePadded;
 
 use crate::all_reduce::{ReduceCall, Reducer};
 use crate::broadcast::Broadcaster;
-use crate::calibration::{Measurements, combine_measurements, measure_links};
+use crate::calibration::{Measurements, combine_measurements, measure_links, select_reused_model};
 use crate::channel::{
     BLOCKING_CHANNEL, BROADCAST_CHANNEL, CHANNEL_COUNT, Channel, OperationShape, PendingOperation, Wait, poll_channels,
 };
@@ -130,29 +130,47 @@ impl Communicator {
 
     /// Measures every link, and selects the schedules from the combined measurements of all ranks. It is a collective.
     pub fn calibrate(&mut self, pool: &ThreadPool) -> Result<(), CollectiveError> {
+        self.recalibrate(pool, None)
+    }
+
+    /// Like `calibrate`, but links of a high latency keep the `previous_model` of the first rank that has one.
+    pub fn recalibrate(&mut self, pool: &ThreadPool, previous_model: Option<LinkModel>) -> Result<(), CollectiveError> {
+        let reused_model = select_reused_model(self.exchange_reports(pool, &previous_model)?);
         let id = self.begin_operation(BLOCKING_CHANNEL, Operation::Calibration)?;
         let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy, step_id: self.step_id };
         let CommunicatorOptions { rank, ref topology, .. } = self.options;
-        let measurements = measure_links(topology, rank, pool.get_thread_count(), &mut self.connections, context, id)
+        let (thread_count, is_brief) = (pool.get_thread_count(), reused_model.is_some());
+        let measurements = measure_links(topology, rank, thread_count, is_brief, &mut self.connections, context, id)
             .map_err(|error| self.monitor.record_error(error))?;
-        let report = postcard::to_vec(&measurements).expect("measurements are serializable");
-        let mut reports = vec![Vec::new(); self.get_rank_count()];
-        self.exchange(pool, &vec![report; reports.len()], &mut reports)?;
-        let parse_report = |(peer_rank, report): (usize, &Vec<u8>)| {
-            if !self.options.topology.get_members().contains(peer_rank) {
-                return Ok(Measurements::default());
-            }
-            let error = CollectiveError::Link { peer_rank, error: LinkError::Malformed("invalid calibration report") };
-            postcard::from_bytes::<Measurements>(report).map_err(|_| self.monitor.record_error(error))
-        };
-        let measurements = reports.iter().enumerate().map(parse_report).collect::<Result<Vec<_>, _>>()?;
+        let measurements = self.exchange_reports(pool, &measurements)?;
         let max_thread_count = measurements.iter().filter_map(Measurements::get_thread_count).max();
         for connection in &mut self.connections {
             connection.is_peer_slow = measurements[connection.peer_rank].get_thread_count() < max_thread_count;
         }
-        self.routes.estimator.set_link_model(combine_measurements(&measurements));
+        let measured_model = combine_measurements(&measurements);
+        let LinkModel { thread_count, shared_core_count, .. } = measured_model;
+        let model = LinkModel { thread_count, shared_core_count, ..reused_model.unwrap_or(measured_model) };
+        self.routes.estimator.set_link_model(model);
         self.inactive_routes.clear();
         Ok(())
+    }
+
+    /// Returns the `report` of each rank, and the default for one that is no member.
+    fn exchange_reports<T>(&mut self, pool: &ThreadPool, report: &T) -> Result<Vec<T>, CollectiveError>
+    where
+        T: Default + serde::Serialize + serde::de::DeserializeOwned,
+    {
+        let report = postcard::to_vec(report).expect("calibration reports are serializable");
+        let mut reports = vec![Vec::new(); self.get_rank_count()];
+        self.exchange(pool, &vec![report; reports.len()], &mut reports)?;
+        let parse_report = |(peer_rank, report): (usize, &Vec<u8>)| {
+            if !self.options.topology.get_members().contains(peer_rank) {
+                return Ok(T::default());
+            }
+            let error = CollectiveError::Link { peer_rank, error: LinkError::Malformed("invalid calibration report") };
+            postcard::from_bytes(report).map_err(|_| self.monitor.record_error(error))
+        };
+        reports.iter().enumerate().map(parse_report).collect()
     }
 
     /// Returns the names of the all-reduce schedules for this topology.

@@ -7,8 +7,8 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use caldera_collective::{
-    CHANNEL_COUNT, CollectiveError, Communicator, LinkEmulation, Topology, TopologyError, TopologyKind, Wait,
-    connect_local_group,
+    CHANNEL_COUNT, CollectiveError, Communicator, LinkEmulation, LinkModel, Topology, TopologyError, TopologyKind,
+    Wait, connect_local_group,
 };
 use caldera_system::{NodeSet, ThreadPool, WaitPolicy};
 use common::{compute_sum, create_rng, generate_graph, generate_values, run_group, run_ranks};
@@ -275,6 +275,20 @@ fn calibration_gives_all_ranks_one_model_that_includes_the_emulated_latency() {
         });
         assert!(models.iter().all(|model| *model == models[0] && model.latency_us >= 300.0), "{models:?}");
     }
+}
+
+#[test]
+fn recalibration_keeps_one_ranks_model_only_if_its_latency_is_high() {
+    let group = connect_local_group(&Topology::mesh(3).unwrap(), LinkEmulation::default(), WaitPolicy::Park);
+    run_ranks(group, |communicator, pool| {
+        for (latency_us, is_kept) in [(1200.0, true), (50.0, false)] {
+            let model = LinkModel { latency_us, gbps: 3.25, thread_count: 9, ..LinkModel::default() };
+            communicator.recalibrate(pool, Some(model).filter(|_| communicator.get_rank() == 1)).unwrap();
+            let LinkModel { gbps, thread_count, .. } = communicator.get_link_model();
+            assert_eq!((gbps == model.gbps, thread_count), (is_kept, 1));
+            assert!(communicator.get_monitor().get_links().iter().all(|link| link.gbps > 0.0));
+        }
+    });
 }
 
 #[test]

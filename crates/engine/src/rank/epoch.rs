@@ -67,8 +67,10 @@ impl Rank {
     /// Measures the links and tells the leader which KV pages survive. All members of the communicator's topology call
     /// it at the start of an epoch. They are all ranks or all but one, and the first of them leads.
     pub fn join_epoch(&mut self, communicator: &mut Communicator) -> Result<GroupLimits, EpochError> {
-        self.members = communicator.get_topology().get_members();
-        communicator.calibrate(&self.pool)?;
+        let previous_members = std::mem::replace(&mut self.members, communicator.get_topology().get_members());
+        // If the same members meet again, a link may have ended the last epoch, and may now have another speed.
+        communicator.recalibrate(&self.pool, self.link_model.filter(|_| self.members != previous_members))?;
+        self.link_model = Some(communicator.get_link_model());
         let report = RankReport {
             work_shares: self.options.work_shares.clone(),
             has_standby_copies: self.shard.share.has_standby_copies,

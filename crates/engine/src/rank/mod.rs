@@ -20,7 +20,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use caldera_checkpoint::Checkpoint;
-use caldera_collective::CollectiveError;
+use caldera_collective::{CollectiveError, LinkModel};
 use caldera_kernels::{Kernels, KvCache};
 use caldera_model::{BatchState, LoadOptions, ModelShard, Numerics, Partition, RankWeights, StandbyWeights, StepTimer};
 use caldera_sampling::Sampler;
@@ -90,9 +90,10 @@ pub enum EpochError {
 
 pub struct Rank {
     options: RankOptions,
-    /// This field and the next are those of the last epoch. The rank's own share is the same in every epoch.
+    /// This field and the next two are those of the last epoch. The rank's own share is the same in every epoch.
     partition: Partition,
     members: NodeSet,
+    link_model: Option<LinkModel>,
     shard: ModelShard,
     pool: ThreadPool,
     kv_cache: KvCache,
@@ -208,6 +209,7 @@ impl Rank {
             timer: StepTimer::default(),
             step_bound: StepBound::default(),
             monitor,
+            link_model: None,
             control: None,
             thread_probe: None,
             has_diverged: false,
