@@ -21,7 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from measure_restart import CONTEXT_LENGTHS, Group, Stream, create_body
+from measure_restart import CONTEXT_LENGTHS, Group, Stream, create_body, list_prompts
 
 PAUSE_S = 0.2
 STEAL_PAUSE_S, STEAL_INTERVAL_S = 0.015, 0.1
@@ -193,10 +193,9 @@ class Run:
 
 
 def run_cases(group: Group) -> None:
-    lengths = [int(length) for length in group.arguments.contexts.split(",")]
-    group.run_streams([Stream(create_body(index, length, 1)) for index, length in enumerate(lengths)])
-    sampling = {"temperature": 1, "seed": 1}
-    bodies = [create_body(index, length, MAX_TOKEN_COUNT) | sampling for index, length in enumerate(lengths)]
+    prompts = list_prompts(group.arguments)
+    group.run_streams([Stream(create_body(prompt, 1)) for prompt in prompts])
+    bodies = [create_body(prompt, MAX_TOKEN_COUNT) | {"temperature": 1, "seed": 1} for prompt in prompts]
     expected = Run(group, bodies)
     expected.wait_until_covered()
     with expected.open_streams():
@@ -231,6 +230,9 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=8080)
     parser.add_argument("--ranks", type=int, default=8)
     parser.add_argument("--contexts", default=CONTEXT_LENGTHS, help="the prompt lengths, separated by commas")
+    parser.add_argument(
+        "--prompt-records", type=Path, help="takes the first turns of `bench workload --records` in place of --contexts"
+    )
     parser.add_argument("--window-s", type=float, default=5, help="the duration of each measurement of the rate")
     parser.add_argument("--cases", default="pause,busy:3,kill:3", help="separated by commas")
     arguments, up_options = parser.parse_known_args()
