@@ -301,7 +301,7 @@ impl Connection {
     }
 
     /// Adds the socket to `poll_set` if progress depends on it. Returns the due time of a frame that is complete.
-    pub(crate) fn register_wait(&self, is_receiving: bool, poll_set: &mut PollSet) -> Option<u64> {
+    pub(crate) fn register_wait<'a>(&'a self, is_receiving: bool, poll_set: &mut PollSet<'a>) -> Option<u64> {
         let due_ns = self.reader.peek_due_ns().ok().flatten().filter(|_| is_receiving);
         poll_set.add_socket(&self.stream, is_receiving && due_ns.is_none(), !self.writer.get_queued_bytes().is_empty());
         due_ns

@@ -23,7 +23,6 @@ mod routes;
 mod routing;
 mod schedule;
 pub mod segment;
-#[allow(unsafe_code)]
 mod socket;
 mod times;
 mod topology;

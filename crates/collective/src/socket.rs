@@ -1,8 +1,10 @@
-//! Socket options and `poll`. All socket calls go through libc, so `LD_PRELOAD` link emulators see them.
+//! Socket options and `poll`.
 
 use std::io;
 use std::net::TcpStream;
-use std::os::fd::AsRawFd;
+
+use arrayvec::ArrayVec;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::topology::MAX_RANK_COUNT;
 
@@ -16,31 +18,28 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
 }
 
 /// The sockets that a thread blocks on.
-pub(crate) struct PollSet {
-    entries: [libc::pollfd; MAX_RANK_COUNT],
-    entry_count: usize,
+#[derive(Default)]
+pub(crate) struct PollSet<'a> {
+    entries: ArrayVec<PollFd<'a>, MAX_RANK_COUNT>,
 }
 
-impl PollSet {
-    pub(crate) fn new() -> Self {
-        Self { entries: [libc::pollfd { fd: -1, events: 0, revents: 0 }; MAX_RANK_COUNT], entry_count: 0 }
-    }
-
+impl<'a> PollSet<'a> {
     pub(crate) fn is_empty(&self) -> bool {
-        self.entry_count == 0
+        self.entries.is_empty()
     }
 
-    pub(crate) fn add_socket(&mut self, stream: &TcpStream, is_reading: bool, is_writing: bool) {
-        let events = if is_reading { libc::POLLIN } else { 0 } | if is_writing { libc::POLLOUT } else { 0 };
-        if events != 0 {
-            self.entries[self.entry_count] = libc::pollfd { fd: stream.as_raw_fd(), events, revents: 0 };
-            self.entry_count += 1;
+    pub(crate) fn add_socket(&mut self, stream: &'a TcpStream, is_reading: bool, is_writing: bool) {
+        let mut events = PollFlags::empty();
+        events.set(PollFlags::IN, is_reading);
+        events.set(PollFlags::OUT, is_writing);
+        if !events.is_empty() {
+            self.entries.push(PollFd::new(stream, events));
         }
     }
 
     /// Blocks until a socket is ready, a signal arrives or the timeout expires. The next read or write reports errors.
     pub(crate) fn wait_until_ready(&mut self, timeout_ms: i32) {
-        // SAFETY: the pointer refers to at least `entry_count` initialized entries, which outlive the call.
-        unsafe { libc::poll(self.entries.as_mut_ptr(), self.entry_count as libc::nfds_t, timeout_ms) };
+        let timeout = Timespec { tv_sec: (timeout_ms / 1000).into(), tv_nsec: (timeout_ms % 1000 * 1_000_000).into() };
+        let _ = poll(&mut self.entries, Some(&timeout));
     }
 }

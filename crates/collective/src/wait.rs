@@ -140,7 +140,7 @@ impl<'a> Waiter<'a> {
 /// Releases the core until the earliest buffered frame is due or, if there is none, until a socket is ready.
 /// Returns false if there is nothing to wait for.
 fn block_until_ready(connections: &[CachePadded<Connection>], is_receiving: &[bool], timeout_ms: i32) -> bool {
-    let mut poll_set = PollSet::new();
+    let mut poll_set = PollSet::default();
     let links = connections.iter().zip(is_receiving);
     let due_ns =
         links.filter_map(|(connection, &is_receiving)| connection.register_wait(is_receiving, &mut poll_set)).min();
