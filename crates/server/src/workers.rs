@@ -1,15 +1,12 @@
 //! Threads that parse and tokenize, so that neither delays the task that sends tokens.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, mpsc};
-use std::{io, thread};
+use std::io;
 
 use caldera_system::lower_thread_priority;
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
 use crate::error::ApiError;
-
-type Job = Box<dyn FnOnce() + Send>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
@@ -20,27 +17,23 @@ pub enum Priority {
 
 /// A fixed number of threads with a FIFO queue. The budget for buffered request bodies bounds the queue.
 pub struct WorkerPool {
-    jobs: mpsc::Sender<Job>,
+    threads: ThreadPool,
 }
 
 impl WorkerPool {
     /// The threads exit when the pool is dropped.
-    pub fn new(thread_name: &str, thread_count: usize, priority: Priority) -> io::Result<Self> {
-        let (jobs, receiver) = mpsc::channel::<Job>();
-        let receiver = Arc::new(Mutex::new(receiver));
-        for _ in 0..thread_count {
-            let receiver = Arc::clone(&receiver);
-            thread::Builder::new().name(thread_name.into()).spawn(move || {
+    pub fn new(thread_name: &'static str, thread_count: usize, priority: Priority) -> io::Result<Self> {
+        let builder = ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .thread_name(move |_| thread_name.to_owned())
+            .start_handler(move |_| {
                 if priority == Priority::Low {
                     lower_thread_priority();
                 }
-                while let Some(job) = receiver.lock().ok().and_then(|receiver| receiver.recv().ok()) {
-                    // After a panic the job's sender is dropped, and `run` reports that.
-                    let _ = catch_unwind(AssertUnwindSafe(job));
-                }
-            })?;
-        }
-        Ok(Self { jobs })
+            })
+            // After a panic the job's sender is dropped, and `run` reports that.
+            .panic_handler(drop);
+        Ok(Self { threads: builder.build().map_err(io::Error::other)? })
     }
 
     /// If the returned future is dropped while `job` is queued, `job` does not run.
@@ -49,11 +42,11 @@ impl WorkerPool {
         job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let (sender, receiver) = oneshot::channel();
-        let _ = self.jobs.send(Box::new(move || {
+        self.threads.spawn_fifo(move || {
             if !sender.is_closed() {
                 let _ = sender.send(job());
             }
-        }));
+        });
         receiver.await.map_err(|_| ApiError::internal("the worker thread for this request failed"))?
     }
 }
@@ -65,7 +58,7 @@ mod tests {
     #[tokio::test]
     async fn pool_survives_a_panic() {
         let pool = WorkerPool::new("test", 1, Priority::Normal).unwrap();
-        assert_eq!(pool.run::<()>(|| panic!("planted")).await.unwrap_err().code, "internal_error");
+        assert_eq!(pool.run::<()>(|| panic!("injected")).await.unwrap_err().code, "internal_error");
         assert_eq!(pool.run(|| Ok(7)).await.unwrap(), 7);
     }
 
