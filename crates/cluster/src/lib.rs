@@ -20,5 +20,5 @@ pub use config::{
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
 pub use node::{MemoryDemand, MemoryPlan, ModelInfo, Node, NodeOptions, NodePlan, open_draft_model};
 pub use port::PortReservation;
-pub use settings::{ByteSize, Settings, WaitMode};
+pub use settings::{ByteSize, Settings};
 pub use status::*;

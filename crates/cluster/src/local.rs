@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use caldera_system::WaitPolicy;
 
 use crate::certificates::{Authority, CertificateUse};
 use crate::config::{CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
@@ -14,7 +15,7 @@ use crate::resources::{
     check_directory_unlocked, get_available_memory, get_core_count, get_default_kv_disk, get_default_thread_count,
     lock_directory,
 };
-use crate::settings::{Settings, WaitMode};
+use crate::settings::Settings;
 
 #[derive(Clone, Debug)]
 pub struct LocalClusterOptions {
@@ -83,7 +84,7 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
     let core_count = get_core_count();
     let thread_count = *settings.threads.get_or_insert(get_default_thread_count(core_count, rank_count));
     let has_enough_cores = thread_count.saturating_mul(rank_count) <= core_count;
-    settings.wait.get_or_insert(if has_enough_cores { WaitMode::Spin } else { WaitMode::Park });
+    settings.wait.get_or_insert(if has_enough_cores { WaitPolicy::Spin } else { WaitPolicy::Park });
     settings.kv_disk.get_or_insert(ByteSize(get_default_kv_disk(&directory)? / rank_count as u64));
     if settings.kv_memory.is_none() {
         settings.memory_limit.get_or_insert(ByteSize(get_available_memory() / rank_count as u64));

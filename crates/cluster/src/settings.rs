@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 pub use bytesize::ByteSize;
+use caldera_system::WaitPolicy;
 use caldera_text::{SamplingDefaults, TemplateClock};
 use serde::{Deserialize, Serialize};
 
@@ -11,16 +12,6 @@ const MAX_WORK_SHARE: usize = 1000;
 
 /// Settings of earlier versions that no longer have an effect. A file that has one still opens, with a warning.
 pub(crate) const REMOVED_SETTINGS: &[&str] = &["lanes"];
-
-/// How compute threads wait for each other and for the network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum WaitMode {
-    /// Busy-wait. Needs one core for each compute thread.
-    Spin,
-    /// Block in the kernel. For oversubscribed cores.
-    Park,
-}
 
 /// Writes a byte count if the text form, which has one decimal, would change the size.
 fn serialize_exact_size<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -79,7 +70,7 @@ define_settings! {
     /// The relative speed of the node, which sets its part of the MLP slices and of the attention. Default: 1.
     work_share: usize,
     /// Default: `spin` if there are more cores than `threads`.
-    wait: WaitMode,
+    wait: WaitPolicy,
     /// `portable`, `avx2`, `avx512` or `neon`. Default: the fastest that the CPU supports.
     kernels: String,
     /// `standard` or `high`, equal on all nodes. Default: `high` if most weights have at least 8 bits.

@@ -3,10 +3,13 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::clock::get_monotonic_ns;
 
 /// How compute threads wait.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum WaitPolicy {
     /// Each thread has its own core: it busy-waits during a step, and parks only when the rank is idle.
     Spin,

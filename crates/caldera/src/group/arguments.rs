@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use caldera_checkpoint::{Checkpoint, GeneratedShape, generate_model};
 use caldera_cluster::{
-    ByteSize, LocalCluster, LocalClusterOptions, Settings, WaitMode, create_private_directory, open_draft_model,
+    ByteSize, LocalCluster, LocalClusterOptions, Settings, create_private_directory, open_draft_model,
     write_local_cluster,
 };
 use caldera_collective::TopologyKind;
@@ -15,19 +15,21 @@ use caldera_kernels::WeightType;
 use caldera_model::{MAX_RANK_COUNT, Partition};
 use caldera_system::{CpuTopology, Placement, WaitPolicy};
 use caldera_text::{TextModel, TextOptions};
-use clap::{Args, ValueEnum};
+use clap::Args;
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 
 use super::thread_migration::InitialCores;
 use crate::model_source::{KernelArguments, open_checkpoint, parse_weight_type, resolve_model};
 
 const DEFAULT_SHAPE: &str = "narrow-96";
 
-#[derive(Clone, Copy, ValueEnum)]
-enum WaitChoice {
-    /// Busy-wait, which needs a core for each thread
-    Spin,
-    /// Block in the kernel
-    Park,
+fn create_wait_parser() -> impl TypedValueParser<Value = WaitPolicy> {
+    let names = [
+        PossibleValue::new("spin").help("Busy-wait, which needs a core for each thread"),
+        PossibleValue::new("park").help("Block in the kernel"),
+    ];
+    PossibleValuesParser::new(names)
+        .map(|name| if name.eq_ignore_ascii_case("spin") { WaitPolicy::Spin } else { WaitPolicy::Park })
 }
 
 #[derive(Args, Clone, Default)]
@@ -51,8 +53,8 @@ pub struct GroupArguments {
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// How compute threads wait [default: spin if each rank has 2 cores or more]
-    #[arg(long, value_name = "MODE", ignore_case = true)]
-    wait: Option<WaitChoice>,
+    #[arg(long, value_name = "MODE", ignore_case = true, value_parser = create_wait_parser())]
+    wait: Option<WaitPolicy>,
     /// Do not pin spinning threads to cores
     #[arg(long)]
     no_pin: bool,
@@ -151,17 +153,15 @@ impl GroupArguments {
         )?;
 
         let placement = Placement::new(CpuTopology::detect(), rank_count, self.threads.map(usize::from));
-        let (wait_mode, wait_name) = match (self.wait, placement.wait_policy) {
-            (Some(WaitChoice::Spin), _) | (None, WaitPolicy::Spin) => (WaitMode::Spin, "spinning"),
-            (Some(WaitChoice::Park), _) | (None, WaitPolicy::Park) => (WaitMode::Park, "parking"),
-        };
+        let wait_policy = self.wait.unwrap_or(placement.wait_policy);
+        let wait_name = if wait_policy == WaitPolicy::Spin { "spinning" } else { "parking" };
         let settings = Settings {
             model: Some(model_path),
             quantize: self.quantize.map(|weight_type| weight_type.to_string()),
             chat_template: self.chat_template.clone(),
             time_zone: self.time_zone.clone(),
             template_date: self.template_date.clone(),
-            wait: Some(wait_mode),
+            wait: Some(wait_policy),
             kernels: self.kernels.kernels.clone(),
             precision: self.kernels.precision.map(|precision| precision.to_string()),
             kv_type: self.kernels.kv_type.map(|kv_type| kv_type.to_string()),
@@ -194,7 +194,7 @@ impl GroupArguments {
                 .into_iter()
                 .collect(),
         })?;
-        let pins_threads = wait_mode == WaitMode::Spin && !placement.rank_cores.is_empty() && !self.no_pin;
+        let pins_threads = wait_policy == WaitPolicy::Spin && !placement.rank_cores.is_empty() && !self.no_pin;
         let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;
         for (rank, node) in cluster.config.nodes.iter_mut().enumerate() {
             node.settings.threads = Some(placement.thread_counts[rank]);

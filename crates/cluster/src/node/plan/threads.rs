@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use caldera_system::{CpuTopology, Placement, PoolOptions, WaitPolicy};
 
 use crate::resources::get_default_thread_count;
-use crate::settings::{Settings, WaitMode};
+use crate::settings::Settings;
 
 /// Returns the options of the pool. A node that has its machine to itself pins its threads, unless `settings` has `cores`,
 /// and then also fills in `settings.service_cores`.
@@ -18,9 +18,9 @@ pub fn plan_threads(settings: &mut Settings, topology: &CpuTopology, is_on_loopb
         cores.len()
     );
     let wait_policy = match settings.wait {
-        Some(WaitMode::Spin) => WaitPolicy::Spin,
+        Some(wait_policy) => wait_policy,
         None if thread_count < core_count => WaitPolicy::Spin,
-        Some(WaitMode::Park) | None => WaitPolicy::Park,
+        None => WaitPolicy::Park,
     };
     // Nodes that share a machine would all choose the same cores.
     let may_share_machine = is_on_loopback || 2 * thread_count <= topology.count_physical_cores();
@@ -48,7 +48,7 @@ mod tests {
             (Settings::default(), true),
             (Settings { threads: Some(8), ..Settings::default() }, false),
             (Settings { cores: Some(Vec::new()), ..Settings::default() }, false),
-            (Settings { wait: Some(WaitMode::Park), ..Settings::default() }, false),
+            (Settings { wait: Some(WaitPolicy::Park), ..Settings::default() }, false),
         ] {
             assert_eq!(plan_cores(settings, is_on_loopback), (Vec::new(), None));
         }
