@@ -281,7 +281,7 @@ fn cancellation_after_all_nodes_died_keeps_the_delivered_tokens() {
 fn request_that_crashes_a_node_fails_and_another_completes() {
     let mut group = TestGroup::start(2, &SLOW_LINKS);
     let body = create_body(1, 10, 400);
-    let innocent = Session { stream: group.open_stream(0, &body), body, token_ids: Vec::new() };
+    let unaffected_session = Session { stream: group.open_stream(0, &body), body, token_ids: Vec::new() };
     let response = group.send_post(0, "/v1/completions", &create_body(2, 30_000, 10));
     let mut lines = BufReader::new(response).lines().map(Result::unwrap).filter(|line| line.contains('{'));
     let mut crash_count = 0;
@@ -297,7 +297,7 @@ fn request_that_crashes_a_node_fails_and_another_completes() {
     };
     assert!(last_line.contains("request_crashed_group") && crash_count >= 7, "{crash_count} crashes: {last_line}");
     println!("{crash_count} crashes");
-    finish_sessions(&group, vec![innocent]);
+    finish_sessions(&group, vec![unaffected_session]);
 }
 
 #[test]

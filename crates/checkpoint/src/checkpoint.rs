@@ -10,7 +10,7 @@ use caldera_kernels::WeightType;
 use crate::binding::BoundModel;
 use crate::config::ModelConfig;
 use crate::error::{Result, ensure, refusal};
-use crate::file::{Content, SourceFile};
+use crate::file::{SourceFile, WeightContent};
 use crate::generate::{GeneratedShape, build_header};
 use crate::gguf::{self, Metadata};
 use crate::hash::{get_file_digest, get_file_sha256};
@@ -57,14 +57,14 @@ impl Checkpoint {
     /// Opens a GGUF file, any part of a split GGUF file, or a safetensors directory. Reads only the headers and
     /// the last rows of each file.
     pub fn open(path: impl AsRef<Path>, options: OpenOptions) -> Result<Self> {
-        let checkpoint = Self::open_files(path.as_ref(), options, Content::Weights)?;
+        let checkpoint = Self::open_files(path.as_ref(), options, WeightContent::Weights)?;
         verify_file_tails(&checkpoint.model)?;
         Ok(checkpoint)
     }
 
     /// Like `open`, for weight files that may end after their headers. The result describes the model, but cannot run it.
     pub fn open_headers(path: impl AsRef<Path>, options: OpenOptions) -> Result<Self> {
-        Self::open_files(path.as_ref(), options, Content::Headers)
+        Self::open_files(path.as_ref(), options, WeightContent::Headers)
     }
 
     /// Fails if `config.json` in `directory` describes an unsupported model. Needs no other file.
@@ -72,7 +72,7 @@ impl Checkpoint {
         transformers::validate_config(directory)
     }
 
-    fn open_files(path: &Path, options: OpenOptions, content: Content) -> Result<Self> {
+    fn open_files(path: &Path, options: OpenOptions, content: WeightContent) -> Result<Self> {
         let mut model =
             if path.is_dir() { transformers::open_model(path, content)? } else { gguf::open_model(path, content)? };
         if let Some(weight_type) = options.quantize {
@@ -89,7 +89,7 @@ impl Checkpoint {
     /// Returns the configuration and tensor sizes of a model of `shape`. It has no weights, so every read fails.
     pub fn from_shape(shape: &GeneratedShape) -> Result<Self> {
         let path = Path::new("/dev/null");
-        let model = gguf::bind_header(build_header(shape), SourceFile::open(path, Content::Headers)?)?;
+        let model = gguf::bind_header(build_header(shape), SourceFile::open(path, WeightContent::Headers)?)?;
         Ok(Self::new(path, OpenOptions::default(), model))
     }
 

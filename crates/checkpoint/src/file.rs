@@ -35,24 +35,24 @@ impl FileIdentity {
 pub(crate) struct SourceFile {
     pub path: PathBuf,
     pub identity: FileIdentity,
-    /// The size that the header must agree with. It is unbounded for `Content::Headers`.
+    /// The size that the header must agree with. It is unbounded for `WeightContent::Headers`.
     pub declared_byte_count: u64,
     file: File,
 }
 
 /// What the weight files of a model contain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Content {
+pub(crate) enum WeightContent {
     Weights,
     /// They may end after their headers.
     Headers,
 }
 
 impl SourceFile {
-    pub fn open(path: &Path, content: Content) -> Result<Arc<Self>> {
+    pub fn open(path: &Path, content: WeightContent) -> Result<Arc<Self>> {
         let file = File::open(path).map_err(CheckpointError::from_io(path))?;
         let identity = FileIdentity::read(&file, path)?;
-        let declared_byte_count = if content == Content::Weights { identity.byte_count } else { i64::MAX as u64 };
+        let declared_byte_count = if content == WeightContent::Weights { identity.byte_count } else { i64::MAX as u64 };
         Ok(Arc::new(Self { path: path.to_owned(), identity, declared_byte_count, file }))
     }
 

@@ -76,7 +76,7 @@ fn is_default(settings: &Settings) -> bool {
 
 /// The part of the file that has an error.
 #[derive(Clone, Copy)]
-enum Section {
+enum FileSection {
     File,
     Settings,
     Node(usize),
@@ -130,10 +130,10 @@ impl ClusterConfig {
         let spans: SectionSpans = toml::from_str(text).map_err(describe_syntax_error)?;
         config.find_error().map_err(|(section, message)| {
             let span = match section {
-                Section::File => None,
-                Section::Settings => spans.settings.as_ref(),
-                Section::Node(index) => spans.node.get(index),
-                Section::Cable(index) => spans.cable.get(index),
+                FileSection::File => None,
+                FileSection::Settings => spans.settings.as_ref(),
+                FileSection::Node(index) => spans.node.get(index),
+                FileSection::Cable(index) => spans.cable.get(index),
             };
             describe_error(span.map(|span| span.span().start), &message)
         })?;
@@ -264,22 +264,22 @@ impl ClusterConfig {
         ranks.into_iter().map(|rank| self.nodes[rank].name.as_str()).collect::<Vec<_>>().join(", ")
     }
 
-    fn find_error(&self) -> Result<(), (Section, String)> {
+    fn find_error(&self) -> Result<(), (FileSection, String)> {
         let node_count = self.nodes.len();
         if !(1..=MAX_NODE_COUNT).contains(&node_count) {
             let message = format!("there are {node_count} [[node]] tables; list from 1 to {MAX_NODE_COUNT} nodes");
-            return Err((Section::File, message));
+            return Err((FileSection::File, message));
         }
-        self.settings.validate_ranges().map_err(|message| (Section::Settings, message))?;
+        self.settings.validate_ranges().map_err(|message| (FileSection::Settings, message))?;
         if self.get_max_missing_count() > 0 && node_count < MIN_FAILOVER_NODE_COUNT {
             let message = format!("max_missing_nodes = 1 needs at least {MIN_FAILOVER_NODE_COUNT} nodes; set it to 0");
-            return Err((Section::Settings, message));
+            return Err((FileSection::Settings, message));
         }
         for rank in 0..node_count {
-            self.validate_node(rank).map_err(|message| (Section::Node(rank), message))?;
+            self.validate_node(rank).map_err(|message| (FileSection::Node(rank), message))?;
         }
         for index in 0..self.cables.len() {
-            self.validate_cable(index).map_err(|message| (Section::Cable(index), message))?;
+            self.validate_cable(index).map_err(|message| (FileSection::Cable(index), message))?;
         }
         let rules = self.create_group_rules();
         let reachable_nodes = rules.find_reachable_nodes(rules.get_all_nodes());
@@ -288,7 +288,7 @@ impl ClusterConfig {
         let (isolated, connected) = (self.join_names(isolated_nodes), self.join_names(reachable_nodes));
         let message =
             format!("no path of cables joins ({isolated}) to ({connected}); add a [[cable]] between the two sets");
-        Err((Section::Node(rank), message))
+        Err((FileSection::Node(rank), message))
     }
 
     fn validate_node(&self, rank: usize) -> Result<(), String> {

@@ -16,7 +16,7 @@ const BUCKETS_PER_QUERY: usize = 8;
 
 /// The commands that another node may run. None of them writes.
 #[derive(Serialize, Deserialize)]
-enum Query {
+enum CatchUpQuery {
     Digests,
     Buckets(Vec<usize>),
     Records(Vec<ReadRange>),
@@ -36,12 +36,12 @@ impl RequestService {
     /// Answers one message of `copy_records`.
     pub async fn answer_copy_query(&self, message: &[u8]) -> Result<Vec<u8>, StoreError> {
         let command = match postcard::from_bytes_exact(message).map_err(|_| create_protocol_error())? {
-            Query::Digests => StoreCommand::GetDigests,
-            Query::Buckets(buckets) if buckets.iter().all(|&bucket| bucket < BUCKET_COUNT) => {
+            CatchUpQuery::Digests => StoreCommand::GetDigests,
+            CatchUpQuery::Buckets(buckets) if buckets.iter().all(|&bucket| bucket < BUCKET_COUNT) => {
                 StoreCommand::ListBuckets(buckets)
             }
-            Query::Buckets(_) => return Err(create_protocol_error()),
-            Query::Records(ranges) => StoreCommand::Read(ranges),
+            CatchUpQuery::Buckets(_) => return Err(create_protocol_error()),
+            CatchUpQuery::Records(ranges) => StoreCommand::Read(ranges),
         };
         Ok(encode_value(&self.execute_store_command(command).await?))
     }
@@ -50,7 +50,7 @@ impl RequestService {
     /// Drop the future before `run_epoch` is called.
     pub async fn copy_records(&self, epoch_counter: u64, source: &mut impl CopySource) -> Result<usize, StoreError> {
         let own_reply = self.execute_store_command(StoreCommand::BeginEpoch { counter: epoch_counter }).await?;
-        let source_reply = send_query(source, Query::Digests).await?;
+        let source_reply = send_query(source, CatchUpQuery::Digests).await?;
         let (StoreReply::Digests { digests: own_digests, .. }, StoreReply::Digests { digests, .. }) =
             (own_reply, source_reply)
         else {
@@ -61,7 +61,7 @@ impl RequestService {
         let mut record_count = 0;
         for buckets in differing_buckets.chunks(BUCKETS_PER_QUERY) {
             let own_reply = self.execute_store_command(StoreCommand::ListBuckets(buckets.to_vec())).await?;
-            let source_reply = send_query(source, Query::Buckets(buckets.to_vec())).await?;
+            let source_reply = send_query(source, CatchUpQuery::Buckets(buckets.to_vec())).await?;
             let (StoreReply::Summaries(own_summaries), StoreReply::Summaries(summaries)) = (own_reply, source_reply)
             else {
                 return Err(create_protocol_error());
@@ -69,7 +69,7 @@ impl RequestService {
             let mut ranges = list_missing_ranges(own_summaries, summaries);
             record_count += ranges.len();
             while !ranges.is_empty() {
-                let reply = send_query(source, Query::Records(ranges.clone())).await?;
+                let reply = send_query(source, CatchUpQuery::Records(ranges.clone())).await?;
                 let StoreReply::Records(records) = reply else { return Err(create_protocol_error()) };
                 let last_index = records.last().and_then(|last| ranges.iter().position(|range| range.id == last.id));
                 ranges.drain(..=last_index.ok_or_else(create_protocol_error)?);
@@ -80,7 +80,7 @@ impl RequestService {
     }
 }
 
-async fn send_query(source: &mut impl CopySource, query: Query) -> Result<StoreReply, StoreError> {
+async fn send_query(source: &mut impl CopySource, query: CatchUpQuery) -> Result<StoreReply, StoreError> {
     let answer = source.exchange_message(encode_value(&query)).await.map_err(StoreError::Io)?;
     postcard::from_bytes_exact(&answer).map_err(|_| create_protocol_error())
 }

@@ -1,6 +1,6 @@
 //! The calls and streams of this node's clients, as a state machine without I/O. It outlives epochs.
 //!
-//! A reader pulls events. One that stops reading delays nobody, and its buffer never exceeds one flow control window.
+//! A reader pulls events. One that stops reading delays no other, and its buffer never exceeds one flow control window.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::{Poll, Waker};
@@ -66,7 +66,7 @@ impl Stream {
     }
 }
 
-struct Client {
+struct ClientCall {
     request_id: RequestId,
     owner: Owner,
     /// The first reply has not arrived, or not all of its tokens.
@@ -85,7 +85,7 @@ struct Client {
     waker: Option<Waker>,
 }
 
-impl Client {
+impl ClientCall {
     fn wake_reader(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
@@ -135,7 +135,7 @@ impl Client {
 }
 
 pub(crate) struct Clients {
-    clients: BTreeMap<CallId, Client>,
+    clients: BTreeMap<CallId, ClientCall>,
     last_call_id: CallId,
     grace_period: Duration,
     window_token_count: u32,
@@ -201,7 +201,7 @@ impl Clients {
             end: None,
         });
         let has_tokens = stream.is_some() || matches!(operation, Operation::Get | Operation::Cancel);
-        let client = Client {
+        let client = ClientCall {
             request_id,
             owner,
             is_awaiting_reply: true,

@@ -57,7 +57,7 @@ struct Shared {
     store_counters: Arc<StoreCounters>,
     /// `CheckSpace` has its own thread, so that a submission does not wait for a slow disk's syncs twice.
     space_checks: mpsc::Sender<ReplyAddress>,
-    /// By ticket, the callers of `execute_store_command`.
+    /// By correlation ID, the callers of `execute_store_command`.
     direct_replies: Mutex<BTreeMap<u64, DirectReplySender>>,
     last_epoch_counter: AtomicU64,
     /// Tells `run_epoch` that the node has failed or that its deadline has changed.
@@ -90,7 +90,7 @@ impl Shared {
                         _ => self.store_jobs.send(Some(job)).is_ok(),
                     };
                     if !is_queued {
-                        node.fail_epoch(EpochEnd::Store("its thread has exited".into()));
+                        node.fail_epoch(EpochEnd::Store("the request store's I/O thread has exited".into()));
                     }
                 }
             }
@@ -158,7 +158,7 @@ pub struct RequestService {
 }
 
 impl RequestService {
-    /// Opens or creates the store in `data_directory`, and sets a corrupt one aside. It blocks.
+    /// Opens or creates the store in `data_directory`, and quarantines a corrupt one. It blocks.
     /// `engine_fingerprint` covers the model, the numerics version and the KV type.
     pub fn open(
         data_directory: &Path,

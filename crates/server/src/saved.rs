@@ -29,7 +29,7 @@ use crate::trace::CallStart;
 type Parameters = Query<Vec<(String, String)>>;
 
 /// The request that a path names.
-pub struct Target {
+pub struct RequestPath {
     caller: Caller,
     owner: Owner,
     id: RequestId,
@@ -37,7 +37,7 @@ pub struct Target {
     is_response: bool,
 }
 
-impl<S: Send + Sync> FromRequestParts<S> for Target {
+impl<S: Send + Sync> FromRequestParts<S> for RequestPath {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
@@ -49,7 +49,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Target {
     }
 }
 
-impl Target {
+impl RequestPath {
     async fn render_snapshot(&self, state: &Arc<ServerState>, snapshot: RequestSnapshot) -> Result<Response, ApiError> {
         let render_response = |output: &Output| render_result(std::slice::from_ref(output));
         let render: fn(&Output) -> Box<RawValue> = if self.is_response { render_response } else { render_request };
@@ -98,7 +98,7 @@ fn parse_position<T: std::str::FromStr>(name: &str, text: &str) -> Result<Option
 
 pub async fn resume_request(
     State(state): SharedState,
-    target: Target,
+    target: RequestPath,
     headers: HeaderMap,
     Query(query): Parameters,
 ) -> Result<Response, ApiError> {
@@ -122,7 +122,7 @@ pub async fn resume_request(
 /// With `stream=true`, it resumes after the event whose `sequence_number` is `starting_after`.
 pub async fn get_response(
     state: SharedState,
-    target: Target,
+    target: RequestPath,
     headers: HeaderMap,
     Query(query): Parameters,
 ) -> Result<Response, ApiError> {
@@ -138,18 +138,18 @@ pub async fn get_response(
     if is_streamed { target.open_stream(state.0, &headers, options).await } else { get_request(state, target).await }
 }
 
-pub async fn get_request(State(state): SharedState, target: Target) -> Result<Response, ApiError> {
+pub async fn get_request(State(state): SharedState, target: RequestPath) -> Result<Response, ApiError> {
     let _permit = state.snapshot_slots.acquire().await;
     target.render_snapshot(&state, state.get_services()?.backend.get_request(target.owner, target.id).await?).await
 }
 
-pub async fn cancel_request(State(state): SharedState, target: Target) -> Result<Response, ApiError> {
+pub async fn cancel_request(State(state): SharedState, target: RequestPath) -> Result<Response, ApiError> {
     let snapshot = state.get_services()?.backend.cancel_request(target.owner, target.id).await?;
     target.apply_to_later_choices(&state, &snapshot.info, RequestAction::Cancel).await?;
     target.render_snapshot(&state, snapshot).await
 }
 
-pub async fn delete_request(State(state): SharedState, target: Target) -> Result<Json<Value>, ApiError> {
+pub async fn delete_request(State(state): SharedState, target: RequestPath) -> Result<Json<Value>, ApiError> {
     let backend = &state.get_services()?.backend;
     // The first choice goes last, so that a repeated call still finds the others.
     match backend.get_request(target.owner, target.id).await {

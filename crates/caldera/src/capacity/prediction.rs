@@ -10,7 +10,7 @@ use caldera_model::Numerics;
 use serde::Serialize;
 
 use super::hardware::Hardware;
-use super::step::{StepLoad, StepModel, StepParts};
+use super::step::{PlannedLoad, StepModel, StepParts};
 
 /// The new tokens of a request whose document is cached.
 const TURN_TOKEN_COUNT: usize = 64;
@@ -186,8 +186,12 @@ impl<'a> Planner<'a> {
         let Drafting { acceptance, weight_byte_count } =
             self.target.drafting.unwrap_or(Drafting { acceptance: 0.0, weight_byte_count: 0 });
         let predict_with_drafts = |draft_count: usize| {
-            let step =
-                self.steps.predict_step(StepLoad { session_count, context_length, draft_count, ..StepLoad::default() });
+            let step = self.steps.predict_step(PlannedLoad {
+                session_count,
+                context_length,
+                draft_count,
+                ..PlannedLoad::default()
+            });
             let draft_ms = draft_count as f64 * self.steps.predict_read_ns(weight_byte_count as f64) / 1e6;
             let tokens_per_step = (0..=draft_count).map(|index| libm::pow(acceptance, index as f64)).sum();
             DecodeStep { step, draft_ms, step_ms: step.get_total_ms() + draft_ms, draft_count, tokens_per_step }
@@ -226,7 +230,7 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn predict_step_ms(&self, load: StepLoad) -> f64 {
+    fn predict_step_ms(&self, load: PlannedLoad) -> f64 {
         self.steps.predict_step(load).get_total_ms()
     }
 
@@ -235,7 +239,7 @@ impl<'a> Planner<'a> {
         let options = SchedulerOptions { min_tokens_per_s: self.target.tokens_per_s, ..SchedulerOptions::default() };
         let predict_chunk_ms = |prefill_position: usize| {
             let prefill_row_count = options.max_prefill_row_count.min(end - prefill_position);
-            self.predict_step_ms(StepLoad { prefill_row_count, prefill_position, ..StepLoad::default() })
+            self.predict_step_ms(PlannedLoad { prefill_row_count, prefill_position, ..PlannedLoad::default() })
         };
         let prefill_ms: f64 = (start..end).step_by(options.max_prefill_row_count).map(predict_chunk_ms).sum();
         if session_count == 0 {

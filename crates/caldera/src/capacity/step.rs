@@ -41,7 +41,7 @@ const PREFILL_SKEW_SHARE: f64 = 0.2;
 
 /// The rows of one step: one and its drafts for each decoding session, and a chunk of one prompt.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct StepLoad {
+pub struct PlannedLoad {
     pub session_count: usize,
     pub context_length: usize,
     pub draft_count: usize,
@@ -49,7 +49,7 @@ pub struct StepLoad {
     pub prefill_position: usize,
 }
 
-impl StepLoad {
+impl PlannedLoad {
     fn count_decode_rows(&self) -> usize {
         self.session_count * (1 + self.draft_count)
     }
@@ -153,7 +153,7 @@ impl<'a> StepModel<'a> {
     }
 
     /// Returns the parts of the step on the slowest rank.
-    pub fn predict_step(&self, load: StepLoad) -> StepParts {
+    pub fn predict_step(&self, load: PlannedLoad) -> StepParts {
         // The scheduler gives whole sessions to the replicas of a KV head where that is faster than splitting heads.
         let replica_count = self.partition.get_replica_count().unwrap_or(1);
         let get_parts = |assigned_count| {
@@ -204,7 +204,7 @@ impl<'a> StepModel<'a> {
     }
 
     /// Each replica computes all heads of `assigned_count` sessions. All other rows are split by heads.
-    fn predict_rank_step(&self, share: &RankShare, load: StepLoad, assigned_count: usize) -> StepParts {
+    fn predict_rank_step(&self, share: &RankShare, load: PlannedLoad, assigned_count: usize) -> StepParts {
         let (config, tensors) = (self.get_config(), self.checkpoint.get_tensors());
         let mut segment_lengths = vec![1 + load.draft_count; load.session_count];
         segment_lengths.extend(Some(load.prefill_row_count).filter(|&row_count| row_count > 0));
@@ -262,7 +262,7 @@ impl<'a> StepModel<'a> {
         &self,
         layer_index: usize,
         share: &RankShare,
-        load: StepLoad,
+        load: PlannedLoad,
         assigned_count: usize,
         kept_row_count: usize,
         micro_batch_count: usize,

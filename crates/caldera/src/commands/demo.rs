@@ -15,7 +15,7 @@ use crate::group::{GroupArguments, LocalGroup};
 use crate::verification::verify_records;
 use crate::workload::presets::create_short_sessions;
 use crate::workload::record::RequestRecord;
-use crate::workload::summary::Summary;
+use crate::workload::summary::WorkloadSummary;
 use crate::workload::{DEFAULT_TOKEN_ID_LIMIT, Workload, WorkloadRunner};
 
 const RANK_COUNT: usize = 8;
@@ -98,7 +98,7 @@ async fn stream_through_crash(
         println!();
     }
     println!("Every session received each token index once, in order, on its original connection");
-    Summary::new(workload, &records, view.started_at.elapsed().as_secs_f64()).print_report();
+    WorkloadSummary::new(workload, &records, view.started_at.elapsed().as_secs_f64()).print_report();
     Ok(records)
 }
 

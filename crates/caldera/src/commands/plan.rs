@@ -294,7 +294,7 @@ fn print_prediction(prediction: &Prediction) {
     let Prediction { target, memory, decode, first_token, recovery, capacity, .. } = prediction;
     let (step, step_ms) = (decode.step, decode.step_ms);
     let Target { session_count, context_length, tokens_per_s, .. } = *target;
-    let verdict = match memory.iter().all(|rank| rank.kv_byte_count <= rank.kv_capacity_byte_count) {
+    let conclusion = match memory.iter().all(|rank| rank.kv_byte_count <= rank.kv_capacity_byte_count) {
         false => "do NOT fit in KV memory".to_owned(),
         true if decode.get_tokens_per_s() >= tokens_per_s => format!("hold {tokens_per_s} tokens/s"),
         true => format!("do NOT hold {tokens_per_s} tokens/s"),
@@ -304,7 +304,7 @@ fn print_prediction(prediction: &Prediction) {
         draft_count => format!(" and yields {:.2} tokens from {draft_count} drafts", decode.tokens_per_step),
     };
     println!(
-        "{session_count} sessions of {context_length} tokens {verdict}: a step takes {step_ms:.1} ms{drafts}, \
+        "{session_count} sessions of {context_length} tokens {conclusion}: a step takes {step_ms:.1} ms{drafts}, \
          which is {:.1} tokens/s each.\n",
         decode.get_tokens_per_s()
     );

@@ -38,7 +38,7 @@ pub struct SupervisorOptions {
 }
 
 #[derive(Default)]
-struct GroupState {
+struct SupervisorState {
     /// By rank.
     process_ids: Vec<Option<Pid>>,
     has_served: bool,
@@ -50,7 +50,7 @@ struct Supervisor {
     cluster: LocalCluster,
     program: PathBuf,
     options: SupervisorOptions,
-    state: Mutex<GroupState>,
+    state: Mutex<SupervisorState>,
     migration_events: Option<Sender<ProcessEvent>>,
     /// Cancelled by `stop`, or after `failure` is set.
     stopping: CancellationToken,
@@ -69,7 +69,7 @@ impl LocalGroup {
             program: std::env::current_exe().context("cannot find the path of this program")?,
             migration_events: options.migrated_cores.as_ref().map(start_thread_migration).transpose()?,
             options,
-            state: Mutex::new(GroupState { process_ids: vec![None; rank_count], ..GroupState::default() }),
+            state: Mutex::new(SupervisorState { process_ids: vec![None; rank_count], ..SupervisorState::default() }),
             stopping: CancellationToken::new(),
         });
         let tasks = (0..rank_count).map(|rank| Arc::clone(&supervisor).supervise_node(rank)).collect();
@@ -117,7 +117,7 @@ impl LocalGroup {
 }
 
 impl Supervisor {
-    fn lock_state(&self) -> MutexGuard<'_, GroupState> {
+    fn lock_state(&self) -> MutexGuard<'_, SupervisorState> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::record::RequestRecord;
 
 #[derive(Serialize)]
-pub struct Summary {
+pub struct WorkloadSummary {
     pub workload: String,
     pub seed: u32,
     pub request_count: usize,
@@ -107,7 +107,7 @@ pub fn compute_step_times(before: &ClusterStatus, after: &ClusterStatus) -> Vec<
     step_times.collect()
 }
 
-impl Summary {
+impl WorkloadSummary {
     pub fn new(workload: &super::Workload, records: &[RequestRecord], wall_s: f64) -> Self {
         let (batch, interactive): (Vec<_>, Vec<_>) =
             records.iter().partition(|record| record.body["service_tier"] == "flex");
@@ -211,7 +211,7 @@ mod tests {
             |token_times: &[f64]| RequestRecord { token_times: token_times.into(), ..Default::default() };
         let batch = RequestRecord { body: serde_json::json!({"service_tier": "flex"}), ..create_record(&[4.0, 9.0]) };
         let records = [create_record(&[1.0, 1.1, 1.5]), create_record(&[3.0, 3.05]), create_record(&[]), batch];
-        let summary = Summary::new(&create_preset("single", 0).unwrap(), &records, 7.0);
+        let summary = WorkloadSummary::new(&create_preset("single", 0).unwrap(), &records, 7.0);
         assert_eq!((summary.slowest_tokens_per_s, summary.total_tokens_per_s), (Some(4.0), 1.0));
         assert_eq!((summary.gap_p50_ms, summary.gap_max_ms), (Some(100.0), Some(400.0)));
         assert_eq!((summary.ttft_max_s, summary.batch_s), (Some(3.0), Some(9.0)));

@@ -181,7 +181,7 @@ fn list_tcp_sockets(pid: u32) -> Vec<(SocketAddr, SocketAddr)> {
 }
 
 #[test]
-fn node_uses_only_configured_addresses_and_drops_strangers() {
+fn node_uses_only_configured_addresses_and_drops_unauthenticated_connections() {
     let mut site = Site::start(3, "ring", SLOW_LINKS);
     let config = site.load_config(1);
     let mut stream = site.open_stream(1, 10, 400);
@@ -195,19 +195,19 @@ fn node_uses_only_configured_addresses_and_drops_strangers() {
     assert_eq!(dialed, [config.nodes[0].control, config.find_cable(1, 0).unwrap().1.address].into());
 
     let payloads: [&[u8]; 4] = [b"", b"GET / HTTP/1.1\r\n\r\n", &[0xff; 4096], &[0x16, 3, 1, 0xff, 0xff]];
-    let mut strangers = Vec::new();
+    let mut connections = Vec::new();
     for address in config.list_listen_addresses(1) {
         for payload in payloads {
-            let mut stranger = TcpStream::connect(address).unwrap();
-            stranger.write_all(payload).unwrap();
-            stranger.set_read_timeout(Some(TIMEOUT)).unwrap();
-            strangers.push(stranger);
+            let mut connection = TcpStream::connect(address).unwrap();
+            connection.write_all(payload).unwrap();
+            connection.set_read_timeout(Some(TIMEOUT)).unwrap();
+            connections.push(connection);
         }
     }
     site.finish_stream(stream);
-    for mut stranger in strangers {
+    for mut connection in connections {
         let mut answer = Vec::new();
-        let error_kind = stranger.read_to_end(&mut answer).err().map(|error| error.kind());
+        let error_kind = connection.read_to_end(&mut answer).err().map(|error| error.kind());
         assert!(matches!(error_kind, None | Some(std::io::ErrorKind::ConnectionReset)), "{error_kind:?}");
         assert!(answer.len() <= 7, "the answer is longer than a TLS alert");
     }

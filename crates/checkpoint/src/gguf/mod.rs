@@ -20,10 +20,10 @@ pub use writer::encode_header;
 use crate::binding::bind_tensors;
 use crate::checkpoint::ModelFiles;
 use crate::error::Result;
-use crate::file::{Content, SourceFile};
+use crate::file::{SourceFile, WeightContent};
 pub use crate::tensor::TensorEntry;
 
-pub(crate) fn open_model(path: &Path, content: Content) -> Result<ModelFiles> {
+pub(crate) fn open_model(path: &Path, content: WeightContent) -> Result<ModelFiles> {
     bind_model(split::open_parts(path, content)?).map_err(|error| error.add_path(path))
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::header::{Header, parse_part_header};
 use super::metadata::Metadata;
 use crate::error::{Result, ensure, refusal};
-use crate::file::{Content, SourceFile};
+use crate::file::{SourceFile, WeightContent};
 use crate::tensor::TensorTable;
 
 #[derive(Default)]
@@ -21,14 +21,18 @@ pub(super) struct Parts {
     pub is_realigned: bool,
 }
 
-fn open_part(path: &Path, content: Content, first_metadata: &Metadata) -> Result<(Arc<SourceFile>, Header, bool)> {
+fn open_part(
+    path: &Path,
+    content: WeightContent,
+    first_metadata: &Metadata,
+) -> Result<(Arc<SourceFile>, Header, bool)> {
     let file = SourceFile::open(path, content)?;
     let (header, is_realigned) = parse_part_header(file.create_reader(), file.declared_byte_count, first_metadata)
         .map_err(|error| error.add_path(path))?;
     Ok((file, header, is_realigned))
 }
 
-pub(super) fn open_parts(path: &Path, content: Content) -> Result<Parts> {
+pub(super) fn open_parts(path: &Path, content: WeightContent) -> Result<Parts> {
     let (file, header, _) = open_part(path, content, &Metadata::default())?;
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let part_count = header.metadata.get_count("split.count").map_err(|error| error.add_path(path))?.unwrap_or(1);

@@ -3,7 +3,7 @@
 use caldera_kernels::RopeLayout;
 use serde_json::{Map, Value};
 
-use super::config::Fields;
+use super::config::ConfigFields;
 use crate::architecture::{Architecture, AttentionFamily};
 use crate::attention::{
     AttentionKind, AttentionParameters, IndexerConfig, LatentConfig, WindowConfig, is_indexing_layer,
@@ -13,7 +13,7 @@ use crate::error::{Result, ensure, refusal};
 use crate::rope::{RopeParameters, RopeScaling, Yarn, compute_yarn_magnitude};
 
 pub(super) fn read_attention(
-    fields: &Fields,
+    fields: &ConfigFields,
     architecture: Architecture,
     [layer_count, hidden_size, head_count]: [usize; 3],
 ) -> Result<AttentionParameters> {
@@ -44,12 +44,12 @@ pub(super) fn read_attention(
         kv_head_count: fields.get("num_key_value_heads")?.unwrap_or(head_count),
         head_size,
         value_size: head_size,
-        rope: read_rope(fields, &Fields(&merge_rope_members(fields)?), architecture, head_size)?,
+        rope: read_rope(fields, &ConfigFields(&merge_rope_members(fields)?), architecture, head_size)?,
         scale: compute_default_attention_scale(head_size),
     })
 }
 
-fn read_windowed(fields: &Fields, layer_count: usize) -> Result<AttentionParameters> {
+fn read_windowed(fields: &ConfigFields, layer_count: usize) -> Result<AttentionParameters> {
     let type_names = ["full_attention", "sliding_attention"];
     fields
         .restrict("layer_types", |types: Vec<String>| types.iter().all(|name| type_names.contains(&name.as_str())))?;
@@ -61,10 +61,10 @@ fn read_windowed(fields: &Fields, layer_count: usize) -> Result<AttentionParamet
     let kv_head_count: usize = fields.require("num_key_value_heads")?;
     let nested_members: Map<String, Value> = fields.get("rope_parameters")?.unwrap_or_default();
     let read_type_rope = |type_name: &str, default_base: f64| {
-        let mut members: Map<String, Value> = Fields(&nested_members).get(type_name)?.unwrap_or_default();
+        let mut members: Map<String, Value> = ConfigFields(&nested_members).get(type_name)?.unwrap_or_default();
         members.entry("rope_theta").or_insert(default_base.into());
         members.entry("partial_rotary_factor").or_insert(0.334.into());
-        read_rope(fields, &Fields(&members), Architecture::Mimo2, head_size)
+        read_rope(fields, &ConfigFields(&members), Architecture::Mimo2, head_size)
     };
     let (rope, window_rope) = (read_type_rope(type_names[0], 5e6)?, read_type_rope(type_names[1], 1e4)?);
     // The publisher's own code reads these members, which Transformers ignores. They must describe the same model.
@@ -99,7 +99,7 @@ fn read_windowed(fields: &Fields, layer_count: usize) -> Result<AttentionParamet
 }
 
 fn read_latent(
-    fields: &Fields,
+    fields: &ConfigFields,
     architecture: Architecture,
     layer_count: usize,
     indexer_layout: Option<RopeLayout>,
@@ -107,16 +107,16 @@ fn read_latent(
     let rope_size: usize = fields.require("qk_rope_head_dim")?;
     let head_size = rope_size.saturating_add(fields.require("qk_nope_head_dim")?);
     let members = merge_rope_members(fields)?;
-    let mut rope = read_rope(fields, &Fields(&members), architecture, rope_size)?;
+    let mut rope = read_rope(fields, &ConfigFields(&members), architecture, rope_size)?;
     if architecture != Architecture::Deepseek2 || fields.get("rope_interleave")?.unwrap_or(true) {
         rope.layout = RopeLayout::Interleaved;
     }
     // This attention factor applies to all channels, and not only to the rotated ones.
-    let magnitude = match Fields(&members).get("mscale_all_dim")?.filter(|_| !matches!(rope.scaling, RopeScaling::None))
-    {
-        Some(multiplier) => compute_yarn_magnitude(Fields(&members).require("factor")?, multiplier),
-        None => 1.0,
-    };
+    let magnitude =
+        match ConfigFields(&members).get("mscale_all_dim")?.filter(|_| !matches!(rope.scaling, RopeScaling::None)) {
+            Some(multiplier) => compute_yarn_magnitude(ConfigFields(&members).require("factor")?, multiplier),
+            None => 1.0,
+        };
     let latent = LatentConfig {
         query_rank: fields.get("q_lora_rank")?,
         latent_size: fields.require("kv_lora_rank")?,
@@ -134,7 +134,7 @@ fn read_latent(
 }
 
 fn read_indexer(
-    fields: &Fields,
+    fields: &ConfigFields,
     architecture: Architecture,
     layer_count: usize,
     rope_layout: RopeLayout,
@@ -161,14 +161,19 @@ fn read_indexer(
 }
 
 /// Transformers 5 moved `rope_scaling`, `rope_theta` and `partial_rotary_factor` into `rope_parameters`.
-fn merge_rope_members(fields: &Fields) -> Result<Map<String, Value>> {
+fn merge_rope_members(fields: &ConfigFields) -> Result<Map<String, Value>> {
     let mut members: Map<String, Value> = fields.get("rope_parameters")?.unwrap_or_default();
     members.extend(fields.get::<Map<String, Value>>("rope_scaling")?.unwrap_or_default());
     Ok(members)
 }
 
 /// Some members that `rope` lacks are taken from `fields`.
-fn read_rope(fields: &Fields, rope: &Fields, architecture: Architecture, head_size: usize) -> Result<RopeParameters> {
+fn read_rope(
+    fields: &ConfigFields,
+    rope: &ConfigFields,
+    architecture: Architecture,
+    head_size: usize,
+) -> Result<RopeParameters> {
     let context_length: usize = fields.require("max_position_embeddings")?;
     let get_number = |key| -> Result<Option<f64>> { Ok(rope.get(key)?.or(fields.get(key)?)) };
     let get_nonzero = |key| rope.get::<f64>(key).map(|value| value.filter(|&value| value != 0.0));

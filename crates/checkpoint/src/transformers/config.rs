@@ -14,9 +14,9 @@ use crate::config::{ExpertConfig, ModelConfig, Scoring, validate_layer_count};
 use crate::error::{Result, ensure, refusal};
 
 /// A JSON object in which `null` equals an omitted member.
-pub(super) struct Fields<'a>(pub &'a Map<String, Value>);
+pub(super) struct ConfigFields<'a>(pub &'a Map<String, Value>);
 
-impl Fields<'_> {
+impl ConfigFields<'_> {
     pub fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
         let value = self.0.get(key).unwrap_or(&Value::Null);
         Option::deserialize(value).map_err(|error| refusal!("{key}: {error}"))
@@ -35,9 +35,9 @@ impl Fields<'_> {
 
 /// The third result is whether a member that Transformers does not use would change the configuration.
 pub(super) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, TensorSchema, bool)> {
-    let model_type: String = Fields(json).require("model_type")?;
+    let model_type: String = ConfigFields(json).require("model_type")?;
     if model_type == "kimi_k25" {
-        let mut text_json: Map<String, Value> = Fields(json).require("text_config")?;
+        let mut text_json: Map<String, Value> = ConfigFields(json).require("text_config")?;
         text_json.insert("model_type".to_owned(), "kimi_k2".into());
         text_json
             .extend(json.get("tie_word_embeddings").map(|value| ("tie_word_embeddings".to_owned(), value.clone())));
@@ -58,11 +58,11 @@ pub(super) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, Ten
 
 /// Returns the name of the weight file or index that replaces the default ones.
 pub(super) fn get_weight_file_name(json: &Map<String, Value>) -> Result<Option<String>> {
-    Fields(json).get("transformers_weights")
+    ConfigFields(json).get("transformers_weights")
 }
 
 fn read_members(json: &Map<String, Value>, architecture: Architecture) -> Result<(ModelConfig, TensorSchema)> {
-    let fields = Fields(json);
+    let fields = ConfigFields(json);
     fields.restrict("hidden_act", |name: String| name == "silu" || name == "swish")?;
     fields.restrict("is_causal", |is_causal: bool| is_causal)?;
     fields.restrict("per_layer_config", |layers: Map<String, Value>| layers.is_empty())?;
@@ -136,7 +136,7 @@ fn has_deepseek_routing(architecture: Architecture) -> bool {
 }
 
 fn read_experts(
-    fields: &Fields,
+    fields: &ConfigFields,
     architecture: Architecture,
     scoring: Scoring,
     dense_ffn_size: usize,

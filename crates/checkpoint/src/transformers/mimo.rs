@@ -2,7 +2,7 @@
 
 use serde_json::{Map, Value, json};
 
-use super::config::Fields;
+use super::config::ConfigFields;
 use crate::error::Result;
 
 /// The encoders of images and audio, and the multi-token-prediction layers.
@@ -10,7 +10,7 @@ pub(super) const IGNORED_PREFIXES: &[&str] = &["visual.", "audio_encoder.", "spe
 
 /// Returns the same model in the members of Transformers' `mimo_v2_flash`.
 pub(super) fn convert_config(json: &Map<String, Value>) -> Result<Map<String, Value>> {
-    let fields = Fields(json);
+    let fields = ConfigFields(json);
     let (base, window_base): (f64, f64) = (fields.require("rope_theta")?, fields.require("swa_rope_theta")?);
     let rotary_fraction: f64 = fields.require("partial_rotary_factor")?;
     let create_rope = |base| json!({"rope_theta": base, "partial_rotary_factor": rotary_fraction});

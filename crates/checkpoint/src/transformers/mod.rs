@@ -18,7 +18,7 @@ use self::quantization::read_quantization;
 use crate::binding::bind_tensors;
 use crate::checkpoint::ModelFiles;
 use crate::error::{CheckpointError, Result, ensure, refusal};
-use crate::file::{Content, SourceFile};
+use crate::file::{SourceFile, WeightContent};
 use crate::tensor::TensorTable;
 
 /// The limit that the safetensors format sets for its header. It also applies to the other JSON documents.
@@ -27,7 +27,7 @@ const MAX_JSON_BYTE_COUNT: u64 = 100_000_000;
 const MAX_JSON_VALUE_COUNT: usize = 1 << 20;
 
 pub(crate) fn validate_config(directory: &Path) -> Result<()> {
-    let file = SourceFile::open(&directory.join("config.json"), Content::Weights)?;
+    let file = SourceFile::open(&directory.join("config.json"), WeightContent::Weights)?;
     let json = read_json(&file, 0, file.identity.byte_count)?;
     read_quantization(&json)
         .and_then(|_| config::read_config(&json))
@@ -35,7 +35,7 @@ pub(crate) fn validate_config(directory: &Path) -> Result<()> {
         .map_err(|error| error.add_path(&file.path))
 }
 
-pub(crate) fn open_model(directory: &Path, content: Content) -> Result<ModelFiles> {
+pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<ModelFiles> {
     let config_file = SourceFile::open(&directory.join("config.json"), content)?;
     let json = read_json(&config_file, 0, config_file.identity.byte_count)?;
     let add_path = |error: CheckpointError| error.add_path(&config_file.path);
@@ -94,7 +94,7 @@ fn list_weight_files(directory: &Path, explicit_name: Option<&str>) -> Result<Ve
     if !name.ends_with(".safetensors.index.json") {
         return Ok(vec![index_path]);
     }
-    let index_file = SourceFile::open(&index_path, Content::Weights)?;
+    let index_file = SourceFile::open(&index_path, WeightContent::Weights)?;
     let index: Index = read_json(&index_file, 0, index_file.identity.byte_count)?;
     let names: BTreeSet<String> = index.weight_map.into_values().collect();
     if let Some(name) = names.iter().find(|name| name.contains('/')) {

@@ -2,20 +2,21 @@
 
 use serde_json::{Map, Value};
 
-use super::config::Fields;
+use super::config::ConfigFields;
 use crate::error::{Result, ensure, refusal};
 use crate::separate_scales::Quantization;
 
 const MAX_BLOCK_SIZE: usize = 1 << 20;
 
 pub(super) fn read_quantization(json: &Map<String, Value>) -> Result<Quantization> {
-    let text_json: Map<String, Value> = Fields(json).get("text_config")?.unwrap_or_default();
-    let members = Fields(json).get("quantization_config")?.or(Fields(&text_json).get("quantization_config")?);
+    let text_json: Map<String, Value> = ConfigFields(json).get("text_config")?.unwrap_or_default();
+    let members =
+        ConfigFields(json).get("quantization_config")?.or(ConfigFields(&text_json).get("quantization_config")?);
     let Some(members): Option<Map<String, Value>> = members else { return Ok(Quantization::None) };
-    read_scheme(&Fields(&members)).map_err(|error| refusal!("quantization_config: {error}"))
+    read_scheme(&ConfigFields(&members)).map_err(|error| refusal!("quantization_config: {error}"))
 }
 
-fn read_scheme(fields: &Fields) -> Result<Quantization> {
+fn read_scheme(fields: &ConfigFields) -> Result<Quantization> {
     match fields.require::<String>("quant_method")?.as_str() {
         "fp8" => {
             let is_valid = |shape: [usize; 2]| shape.iter().all(|size| (1..=MAX_BLOCK_SIZE).contains(size));
@@ -28,7 +29,7 @@ fn read_scheme(fields: &Fields) -> Result<Quantization> {
     }
 }
 
-fn read_int4_scheme(fields: &Fields) -> Result<Quantization> {
+fn read_int4_scheme(fields: &ConfigFields) -> Result<Quantization> {
     fields.restrict("format", |name: String| name == "pack-quantized")?;
     for key in ["transform_config", "sparsity_config", "kv_cache_scheme"] {
         fields.restrict(key, |members: Map<String, Value>| members.is_empty())?;
@@ -36,10 +37,10 @@ fn read_int4_scheme(fields: &Fields) -> Result<Quantization> {
     let groups: Map<String, Value> = fields.require("config_groups")?;
     let mut group_sizes = Vec::new();
     for name in groups.keys() {
-        let group = Fields(&groups).require(name)?;
-        Fields(&group).restrict("input_activations", |_: Value| false)?;
-        let members = Fields(&group).require("weights")?;
-        let weights = Fields(&members);
+        let group = ConfigFields(&groups).require(name)?;
+        ConfigFields(&group).restrict("input_activations", |_: Value| false)?;
+        let members = ConfigFields(&group).require("weights")?;
+        let weights = ConfigFields(&members);
         ensure!(weights.require::<usize>("num_bits")? == 4, "num_bits = {} is not supported", members["num_bits"]);
         weights.restrict("type", |name: String| name == "int")?;
         weights.restrict("symmetric", |is_symmetric: bool| is_symmetric)?;

@@ -1,4 +1,4 @@
-//! Tells a long computation from a hang, by the CPU time of the rank's thread. A thread that waits for the network or
+//! Distinguishes a long computation from a hang by the CPU time of the rank's thread. A thread that waits for the network or
 //! is stuck in the kernel uses almost none, and one that spins indefinitely uses more than its step can need.
 
 use std::fs::File;

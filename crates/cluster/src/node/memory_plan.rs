@@ -10,7 +10,7 @@ use caldera_system::NodeSet;
 
 use crate::resources::plan_kv_memory;
 
-/// Standby copies that nobody asked for leave KV memory for the peak, or this share of the tokens that fit without them.
+/// Default standby copies leave KV memory for `peak_sessions`, or this fraction of the tokens that fit without them.
 const MIN_KV_CAPACITY_PERCENT: usize = 75;
 
 /// A small machine plans at most this fraction for the disk's queues. The default KV memory leaves the remainder free.

@@ -108,7 +108,7 @@ fn collect_known_pages<'a>(
     page_count: usize,
 ) -> (Vec<KnownPage>, Vec<usize>) {
     let (mut known_pages, mut indexes_by_hash) = (Vec::<KnownPage>::new(), HashMap::new());
-    // The nodes nearly always agree on a page, so this spares all but the first a lookup by hash.
+    // The nodes nearly always agree on a page, so only the first needs a lookup by hash.
     let mut indexes_by_page = vec![None::<usize>; page_count];
     for (node, report) in reports {
         for &ReportedPage { page, identity, is_present, ref request_tags, idle_ns } in report {

@@ -71,7 +71,7 @@ struct State {
 }
 
 /// No thread holds `state` during I/O.
-struct Shared {
+struct SharedDiskState {
     options: KvDiskOptions,
     files: DiskFiles,
     state: Mutex<State>,
@@ -81,7 +81,7 @@ struct Shared {
     opened_at: (Instant, i64),
 }
 
-impl Shared {
+impl SharedDiskState {
     fn lock_state(&self) -> MutexGuard<'_, State> {
         // A panic in one of these threads ends the process.
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
@@ -94,7 +94,7 @@ impl Shared {
 
 /// Dropping it waits for the queued writes.
 pub struct KvDisk {
-    shared: Arc<Shared>,
+    shared: Arc<SharedDiskState>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -105,7 +105,7 @@ impl KvDisk {
             return files::erase_all_files(&options.data_directory).map(|()| None);
         }
         let (files, index) = DiskFiles::open(&options.data_directory, &options.fingerprint)?;
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(SharedDiskState {
             options,
             files,
             opened_at: (Instant::now(), index.find_latest_use_ns()),
@@ -119,7 +119,7 @@ impl KvDisk {
         Ok(Some(disk))
     }
 
-    fn spawn_thread(&mut self, name: &str, run: fn(&Shared)) -> io::Result<()> {
+    fn spawn_thread(&mut self, name: &str, run: fn(&SharedDiskState)) -> io::Result<()> {
         let shared = Arc::clone(&self.shared);
         self.threads.push(std::thread::Builder::new().name(name.into()).spawn(move || {
             let _guard = PanicGuard::new();

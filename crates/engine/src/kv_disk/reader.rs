@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use caldera_system::NodeSet;
 
-use super::Shared;
+use super::SharedDiskState;
 use super::files::TAG_BYTE_COUNT;
 use super::protocol::{LoadId, PageLocator, ReadId};
 use crate::plan::PageHash;
@@ -42,7 +42,7 @@ struct Queues {
     jobs: BTreeMap<(usize, LoadId), VecDeque<ReadJob>>,
     finished_reads: VecDeque<FinishedRead>,
     failed_reads: Vec<ReadId>,
-    /// Reusing them spares each read its page faults.
+    /// Reusing them avoids page faults in each read.
     spare_buffers: Vec<Vec<u8>>,
     /// Of the reads that are in progress, finished, or taken and not recycled.
     buffered_byte_count: usize,
@@ -136,7 +136,7 @@ impl ReadQueue {
     }
 }
 
-pub fn run_reads(shared: &Shared) {
+pub fn run_reads(shared: &SharedDiskState) {
     while let Some((ReadJob { id, hash, targets, byte_count }, mut buffer, epoch_index)) = shared.reads.wait_for_job() {
         buffer.resize(byte_count + TAG_BYTE_COUNT, 0);
         let is_valid = read_file(shared, id, &hash, &mut buffer);
@@ -154,7 +154,7 @@ pub fn run_reads(shared: &Shared) {
 }
 
 /// Removes a file that cannot be read, and returns whether `buffer` has the page.
-fn read_file(shared: &Shared, id: ReadId, hash: &PageHash, buffer: &mut [u8]) -> bool {
+fn read_file(shared: &SharedDiskState, id: ReadId, hash: &PageHash, buffer: &mut [u8]) -> bool {
     let locator = PageLocator::from_hash(hash);
     let Some(secret) = shared.lock_state().index.find_file(locator, id.kv_head) else { return false };
     let result = shared.files.read_page(&secret, hash, id.kv_head, buffer);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use super::files::get_file_byte_count;
 use super::index::{Entry, FileSecret};
 use super::protocol::{KvHead, PageLocator};
-use super::{SPARE_BUFFER_BYTE_COUNT, Shared, State};
+use super::{SPARE_BUFFER_BYTE_COUNT, SharedDiskState, State};
 use crate::plan::PageHash;
 
 /// Free space is checked at this interval, also without writes, since another program may fill the disk.
@@ -31,7 +31,7 @@ pub struct PageWrite {
 }
 
 pub struct Writer<'a> {
-    shared: &'a Shared,
+    shared: &'a SharedDiskState,
     /// The capacity, or less if the disk is short of space.
     max_byte_count: u64,
     next_space_check_at: Instant,
@@ -41,7 +41,7 @@ pub struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     /// Returns when the cache is closed and every queued write is done.
-    pub fn run_jobs(shared: &'a Shared) {
+    pub fn run_jobs(shared: &'a SharedDiskState) {
         let mut writer = Self {
             shared,
             max_byte_count: 0,

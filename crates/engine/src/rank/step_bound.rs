@@ -1,4 +1,4 @@
-//! A bound on the time between two all-reduces, from the previous step. It tells a long computation from an endless loop.
+//! Bounds the time between two all-reduces from the previous step, to distinguish long computations from endless loops.
 //!
 //! A step's time is a sum of terms that are each proportional to one of its sizes. So it exceeds the previous step's time
 //! by at most the largest ratio of their sizes, whatever the model and the hardware.

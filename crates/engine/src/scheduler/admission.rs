@@ -23,7 +23,7 @@ const MIN_RUN_NS: u64 = 1_000_000_000;
 
 /// What one account holds.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Holdings {
+pub(super) struct OwnerUsage {
     running_count: usize,
     slot_count: usize,
     page_count: usize,
@@ -33,21 +33,21 @@ pub(super) struct Holdings {
 
 #[derive(Default)]
 pub(super) struct Allocation {
-    accounts: BTreeMap<Account, Holdings>,
+    accounts: BTreeMap<Account, OwnerUsage>,
     /// The indexes of the sequences that have a slot.
     slot_holders: Vec<usize>,
     running_batch_count: usize,
 }
 
 impl Allocation {
-    pub fn get_holdings(&self, sequence: &Sequence) -> Holdings {
+    pub fn get_owner_usage(&self, sequence: &Sequence) -> OwnerUsage {
         self.accounts.get(&sequence.generation.get_account()).copied().unwrap_or_default()
     }
 
     /// Returns whether the owner's limit keeps a waiting sequence from starting.
     pub fn is_at_owner_limit(&self, sequence: &Sequence) -> bool {
-        let holdings = ServiceClass::ALL.map(|class| self.accounts.get(&(sequence.generation.owner, class)));
-        let running_count: usize = holdings.iter().flatten().map(|holdings| holdings.running_count).sum();
+        let owner_usage = ServiceClass::ALL.map(|class| self.accounts.get(&(sequence.generation.owner, class)));
+        let running_count: usize = owner_usage.iter().flatten().map(|owner_usage| owner_usage.running_count).sum();
         let limit = sequence.generation.policy.max_running_count;
         !sequence.is_running() && limit.is_some_and(|limit| running_count >= limit as usize)
     }
@@ -55,7 +55,7 @@ impl Allocation {
     /// Lower keys are served first. One batch sequence competes like an interactive one, which is the class's minimum.
     pub fn get_queue_key(&self, sequence: &Sequence) -> (bool, usize, u64) {
         let is_deferred = sequence.is_batch() && self.running_batch_count > usize::from(sequence.is_running());
-        (is_deferred, self.get_holdings(sequence).slot_count, sequence.queue_order)
+        (is_deferred, self.get_owner_usage(sequence).slot_count, sequence.queue_order)
     }
 }
 
@@ -70,11 +70,11 @@ impl Scheduler<'_> {
         let mut allocation = Allocation::default();
         let requests = self.sequences.iter().enumerate().filter(|(_, sequence)| !sequence.is_prefill_only);
         for (index, sequence) in requests.filter(|(_, sequence)| sequence.is_running()) {
-            let holdings = allocation.accounts.entry(sequence.generation.get_account()).or_default();
-            holdings.running_count += 1;
-            holdings.slot_count += usize::from(sequence.has_slot);
-            holdings.paused_count += usize::from(sequence.needs_slot());
-            holdings.page_count += self.blocks.get_reserved_page_count(sequence.generation.id);
+            let owner_usage = allocation.accounts.entry(sequence.generation.get_account()).or_default();
+            owner_usage.running_count += 1;
+            owner_usage.slot_count += usize::from(sequence.has_slot);
+            owner_usage.paused_count += usize::from(sequence.needs_slot());
+            owner_usage.page_count += self.blocks.get_reserved_page_count(sequence.generation.id);
             allocation.slot_holders.extend(sequence.has_slot.then_some(index));
             allocation.running_batch_count += usize::from(sequence.is_batch());
         }
@@ -101,7 +101,7 @@ impl Scheduler<'_> {
         // slot would only fill the memory with further prompts.
         let may_run = |sequence: &Sequence| {
             let may_start =
-                !allocation.is_at_owner_limit(sequence) && allocation.get_holdings(sequence).paused_count == 0;
+                !allocation.is_at_owner_limit(sequence) && allocation.get_owner_usage(sequence).paused_count == 0;
             !sequence.is_prefill_only && (sequence.is_running() || may_start)
         };
         let long_index = self.prefill_queue.find_next_prompt(&self.sequences, may_run);
@@ -159,7 +159,7 @@ impl Scheduler<'_> {
         if peer_count < MAX_SLOT_COUNT && (peer_count < guaranteed_count || has_step_time()) {
             return Some(Slot::Free);
         }
-        let count_slots = |sequence| allocation.get_holdings(sequence).slot_count;
+        let count_slots = |sequence| allocation.get_owner_usage(sequence).slot_count;
         let (victim_index, victim) = peers.max_by_key(|(_, peer)| (count_slots(peer), peer.get_start_order()))?;
         (count_slots(victim) > count_slots(sequence) + 1).then_some(Slot::TakenFrom(victim_index))
     }
@@ -209,9 +209,9 @@ impl Scheduler<'_> {
                 continue;
             }
             let (allocation, sequence) = (self.compute_allocation(), &self.sequences[index]);
-            let own_page_count = allocation.get_holdings(sequence).page_count + page_count;
+            let own_page_count = allocation.get_owner_usage(sequence).page_count + page_count;
             let may_preempt = |victim: &Sequence| {
-                let kept_page_count = allocation.get_holdings(victim).page_count
+                let kept_page_count = allocation.get_owner_usage(victim).page_count
                     - self.blocks.get_reserved_page_count(victim.generation.id);
                 let is_above_share = match (sequence.is_batch(), victim.is_batch()) {
                     (false, true) => allocation.running_batch_count > 1,
@@ -229,7 +229,12 @@ impl Scheduler<'_> {
     fn find_memory_victim(&self, allocation: &Allocation, may_preempt: impl Fn(&Sequence) -> bool) -> Option<usize> {
         let victims = self.sequences.iter().enumerate().filter(|(_, other)| other.is_running() && may_preempt(other));
         let get_key = |victim: &Sequence| {
-            (victim.is_batch(), !victim.has_slot, allocation.get_holdings(victim).page_count, victim.get_start_order())
+            (
+                victim.is_batch(),
+                !victim.has_slot,
+                allocation.get_owner_usage(victim).page_count,
+                victim.get_start_order(),
+            )
         };
         victims.max_by_key(|(_, victim)| get_key(victim)).map(|(index, _)| index)
     }

@@ -129,12 +129,12 @@ impl Leader {
                 self.entries.insert(id, entry);
                 self.execute_calls(id, calls);
             }
-            None => calls.into_iter().for_each(|call| self.answer_absent_request(call, false)),
+            None => calls.into_iter().for_each(|call| self.reply_not_found(call, false)),
         }
     }
 
     /// `is_just_deleted` says that the call waited for the tombstone's write, after its owner was checked.
-    pub(super) fn answer_absent_request(&mut self, call: RankCall, is_just_deleted: bool) {
+    pub(super) fn reply_not_found(&mut self, call: RankCall, is_just_deleted: bool) {
         match call.call.operation {
             Operation::Submit(_) => self.start_submission(call),
             Operation::Close { .. } | Operation::Expire(_) => {}
@@ -263,7 +263,7 @@ impl Leader {
         if !skips_admission {
             self.admit_generation(id).map_err(RequestError::Refused)?;
         }
-        let phase = self.get_entry(id).create_clear_phase(0);
+        let phase = self.get_entry(id).create_phase_without_crashes(0);
         self.write_phase(id, phase);
         self.update_generations();
         Ok(())

@@ -1,7 +1,7 @@
 //! Deletion and expiry, which must also hold when an absent node returns with writes that were never confirmed.
 
 use super::entry::Entry;
-use super::{BACKGROUND_TICKET, BACKUP_INTERVAL, Leader, Pending, RankCall};
+use super::{BACKGROUND_CORRELATION_ID, BACKUP_INTERVAL, Leader, Pending, RankCall};
 use crate::api::{RequestError, RequestId};
 use crate::marker::{Condition, Marker, get_key_condition};
 use crate::message::Operation;
@@ -14,7 +14,7 @@ pub(super) const EXPIRED: Phase = Phase::Failed(RequestError::Deleted);
 impl Leader {
     /// `markers` are saved together with the tombstone.
     pub(super) fn erase_request(&mut self, id: RequestId, markers: Vec<Update>) {
-        // The write cancels the generation first, since a purge spares the pages of a running one.
+        // The write cancels the generation first, since a purge skips the pages of a running one.
         self.write_phases_and_markers(vec![(id, Phase::Deleted)], markers);
         self.scheduler.purge_requests(vec![id.0]);
     }
@@ -49,7 +49,7 @@ impl Leader {
         self.next_expiry_at = self.now + BACKUP_INTERVAL;
         let tombstones = ids.into_iter().map(|id| Update::from_state(id, State::TOMBSTONE));
         let updates = tombstones.chain([self.create_unconfirmed_marker()]).collect();
-        self.broadcast_command(BACKGROUND_TICKET, StoreCommand::Write(updates));
+        self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::Write(updates));
     }
 
     /// A tombstone wins every merge. If it reached only one node, it would end a request that the others have resumed.
@@ -72,7 +72,7 @@ impl Leader {
         for call in entry.deferred_calls {
             match duplicate_query.take_if(|_| matches!(call.call.operation, Operation::Delete)) {
                 Some(command) => self.query_store(Pending::FindDuplicate(call), command),
-                None => self.answer_absent_request(call, true),
+                None => self.reply_not_found(call, true),
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Finds a request that crashes the group each time it runs, without failing one that only met unrelated faults.
 //!
-//! After an epoch without progress, a request runs only once its start is saved. It is a suspect after
+//! After an epoch without progress, a request runs only once its start is saved. It is quarantined after
 //! several such starts. It is then held back for a control period, and afterwards runs alone
 //! for a much shorter trial window. A trial fails if the epoch ends inside the window. Unrelated
 //! faults mostly fall into the control periods, which double with each failed trial, and each such fault resets the
@@ -34,8 +34,8 @@ impl Suspicion {
 }
 
 impl Entry {
-    /// Returns the saved suspicion, or none if a token was generated after it was saved.
-    fn get_current_suspicion(&self) -> Option<Suspicion> {
+    /// Returns the saved crash history, or none if a token was generated after it was saved.
+    fn get_crash_history(&self) -> Option<Suspicion> {
         match self.state.phase {
             Phase::Running(suspicion) if suspicion.token_count as usize == self.tokens.len() => Some(suspicion),
             _ => None,
@@ -46,7 +46,7 @@ impl Entry {
         !matches!(self.isolation, Isolation::None | Isolation::AwaitingStart | Isolation::Starting)
     }
 
-    pub(super) fn create_clear_phase(&self, prefill_token_count: u32) -> Phase {
+    pub(super) fn create_phase_without_crashes(&self, prefill_token_count: u32) -> Phase {
         Phase::Running(Suspicion { token_count: self.tokens.len() as u32, prefill_token_count, ..Suspicion::default() })
     }
 }
@@ -56,12 +56,12 @@ impl Leader {
     pub(super) fn assess_running_requests(&mut self) -> Vec<(RequestId, Phase)> {
         // A failed trial explains the end of the epoch, so it says nothing about the other suspects.
         let has_failed_trial =
-            self.entries.values().filter_map(Entry::get_current_suspicion).any(|suspicion| suspicion.is_on_trial);
+            self.entries.values().filter_map(Entry::get_crash_history).any(|suspicion| suspicion.is_on_trial);
         let assess_entry = |entry: &Entry| {
             if entry.is_ready_to_cancel() {
                 return Phase::Failed(RequestError::Cancelled);
             }
-            let Some(mut suspicion) = entry.get_current_suspicion() else { return entry.create_clear_phase(0) };
+            let Some(mut suspicion) = entry.get_crash_history() else { return entry.create_phase_without_crashes(0) };
             // Whether it ran is unknown for its first stalled epoch. `record_start` counts the later ones.
             suspicion.stalled_epoch_count = suspicion.stalled_epoch_count.max(1);
             if std::mem::take(&mut suspicion.is_on_trial) {
@@ -98,7 +98,7 @@ impl Leader {
     /// Counts this epoch against a request that has left the queue, until it makes progress.
     pub(super) fn record_start(&mut self, id: RequestId) {
         let entry = self.get_entry(id);
-        let mut suspicion = entry.get_current_suspicion().expect("a request that awaits its start has no new token");
+        let mut suspicion = entry.get_crash_history().expect("a request that awaits its start has no new token");
         suspicion.stalled_epoch_count += 1;
         entry.isolation = Isolation::Starting;
         self.write_phase(id, Phase::Running(suspicion));
@@ -124,7 +124,7 @@ impl Leader {
     pub(super) fn advance_trials(&mut self) {
         let mut elapsed_trials = Vec::new();
         for entry in self.entries.values() {
-            if let (Isolation::Started(started_at), Some(suspicion)) = (entry.isolation, entry.get_current_suspicion())
+            if let (Isolation::Started(started_at), Some(suspicion)) = (entry.isolation, entry.get_crash_history())
                 && self.now >= started_at + suspicion.get_trial_window()
                 && (suspicion.is_on_trial || suspicion.window_exponent < MAX_WINDOW_EXPONENT)
             {
@@ -138,14 +138,14 @@ impl Leader {
             self.write_phase(id, Phase::Running(suspicion));
             self.end_trial(id);
         }
-        self.select_suspect();
+        self.select_quarantined_request();
     }
 
-    fn select_suspect(&mut self) {
+    fn select_quarantined_request(&mut self) {
         let (Some(serving_since), None) = (self.serving_since, self.trial_id) else { return };
         let next = (self.entries.values())
             .filter(|entry| entry.isolation == Isolation::AwaitingTrial)
-            .filter_map(|entry| Some((entry, entry.get_current_suspicion()?)))
+            .filter_map(|entry| Some((entry, entry.get_crash_history()?)))
             .filter(|(_, suspicion)| self.now >= serving_since + suspicion.get_control_period())
             .min_by_key(|(entry, suspicion)| (suspicion.failed_trial_count, entry.body.order));
         if let Some((&Entry { id, .. }, suspicion)) = next {
@@ -164,15 +164,15 @@ impl Leader {
     pub(super) fn record_prefill(&mut self, id: RequestId, processed_token_count: u32) {
         let counter = self.epoch.counter;
         let entry = self.get_entry(id);
-        let suspicion = entry.get_current_suspicion().filter(|_| entry.tokens.is_empty());
+        let suspicion = entry.get_crash_history().filter(|_| entry.tokens.is_empty());
         if suspicion.is_some_and(|suspicion| processed_token_count > suspicion.prefill_token_count) {
-            let phase = entry.create_clear_phase(processed_token_count);
+            let phase = entry.create_phase_without_crashes(processed_token_count);
             if !entry.is_suspect() {
                 entry.state.phase = phase;
                 entry.state.increment_version(counter);
             } else {
                 self.write_phase(id, phase);
-                self.release_suspect(id);
+                self.end_quarantine(id);
                 self.get_entry(id).isolation = Isolation::Advancing;
             }
         }
@@ -180,12 +180,12 @@ impl Leader {
 
     /// Called when a suspect has produced a token.
     pub(super) fn clear_suspect(&mut self, id: RequestId) {
-        let phase = self.get_entry(id).create_clear_phase(0);
+        let phase = self.get_entry(id).create_phase_without_crashes(0);
         self.write_phase(id, phase);
-        self.release_suspect(id);
+        self.end_quarantine(id);
     }
 
-    pub(super) fn release_suspect(&mut self, id: RequestId) {
+    pub(super) fn end_quarantine(&mut self, id: RequestId) {
         self.get_entry(id).isolation = Isolation::None;
         self.end_trial(id);
     }
@@ -194,7 +194,7 @@ impl Leader {
         if self.trial_id == Some(id) {
             self.trial_id = None;
             self.update_generations();
-            self.select_suspect();
+            self.select_quarantined_request();
         }
     }
 }

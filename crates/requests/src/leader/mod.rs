@@ -37,10 +37,10 @@ const BACKUP_INTERVAL: Duration = Duration::from_millis(250);
 
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 
-const MERGE_TICKET: u64 = 0;
+const MERGE_CORRELATION_ID: u64 = 0;
 
-/// The reply to a command with this ticket is ignored.
-const BACKGROUND_TICKET: u64 = 1;
+/// The reply to a command with this correlation ID is ignored.
+const BACKGROUND_CORRELATION_ID: u64 = 1;
 
 struct RankCall {
     rank: usize,
@@ -97,7 +97,7 @@ pub(crate) struct Leader {
     pending: BTreeMap<u64, Pending>,
     /// `Some` from the first listing.
     directory: Option<Directory>,
-    /// The source of tickets, generation IDs and admission order.
+    /// The source of correlation IDs, generation IDs and admission order.
     last_sequence: u64,
     /// The suspect that runs alone, or will once its write is confirmed.
     trial_id: Option<RequestId>,
@@ -136,7 +136,7 @@ impl Leader {
             key_calls: BTreeMap::new(),
             pending: BTreeMap::new(),
             directory: None,
-            last_sequence: BACKGROUND_TICKET,
+            last_sequence: BACKGROUND_CORRELATION_ID,
             trial_id: None,
             full_rank: None,
             cached_ids: None,
@@ -150,7 +150,7 @@ impl Leader {
 
     /// Returns the tokens that this node's store lacks.
     pub fn end_epoch(mut self) -> Vec<Update> {
-        // This leader knows what it has released, which spares a later cancellation the headroom of the limit.
+        // Lower `release_limit` to the generated token count, so that a later cancellation regenerates no extra tokens.
         for entry in self.entries.values_mut().filter(|entry| entry.state.is_running()) {
             entry.state.release_limit = entry.get_final_limit();
             entry.state.increment_version(self.epoch.counter);
@@ -202,7 +202,7 @@ impl Leader {
         if now >= self.next_expiry_at {
             let retention = self.settings.options.retention;
             self.next_expiry_at = now + (retention / 4).clamp(BACKUP_INTERVAL, MAX_EXPIRY_INTERVAL);
-            self.broadcast_command(BACKGROUND_TICKET, StoreCommand::SaveClock);
+            self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::SaveClock);
             let retention_ms = u64::try_from(retention.as_millis()).unwrap_or(u64::MAX);
             self.query_store(Pending::ListExpired, StoreCommand::ListExpired { retention_ms });
             if self.epoch.is_full {
@@ -212,10 +212,10 @@ impl Leader {
     }
 
     pub fn handle_store_reply(&mut self, rank: usize, ticket: u64, reply: StoreReply) -> Result<(), ProtocolError> {
-        if ticket == BACKGROUND_TICKET {
+        if ticket == BACKGROUND_CORRELATION_ID {
             return Ok(());
         }
-        if ticket == MERGE_TICKET {
+        if ticket == MERGE_CORRELATION_ID {
             let action = self.merge.as_mut().ok_or(ProtocolError)?.handle_reply(rank, reply)?;
             self.apply_merge_action(action);
             return Ok(());
@@ -291,13 +291,15 @@ impl Leader {
     fn apply_merge_action(&mut self, action: MergeAction) {
         match action {
             MergeAction::Send(commands) => self.outbox.extend(
-                commands.into_iter().map(|(rank, command)| (rank, Message::Store { ticket: MERGE_TICKET, command })),
+                commands
+                    .into_iter()
+                    .map(|(rank, command)| (rank, Message::Store { ticket: MERGE_CORRELATION_ID, command })),
             ),
             MergeAction::Finish(running_records) => {
                 self.merge = None;
                 let entries = running_records.into_iter().filter_map(Entry::from_record);
                 self.entries = entries.map(|entry| (entry.id, entry)).collect();
-                self.broadcast_command(BACKGROUND_TICKET, StoreCommand::FinishMerge);
+                self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::FinishMerge);
                 self.query_store(Pending::InspectMarkers, StoreCommand::InspectMarkers);
             }
         }
@@ -391,7 +393,7 @@ impl Leader {
             updates.push(Update { deleted_usage, ..entry.take_unsaved_update() });
             if !entry.state.is_running() {
                 self.stop_generation(id);
-                self.release_suspect(id);
+                self.end_quarantine(id);
             }
         }
         self.start_write(updates, markers);

@@ -86,7 +86,8 @@ impl Leader {
         if !entry.may_lack_delivered_tokens() || self.check_fingerprint(entry).is_some() {
             return self.write_phase(id, Phase::Failed(RequestError::Cancelled));
         }
-        let phase = if entry.state.is_running() { entry.state.phase.clone() } else { entry.create_clear_phase(0) };
+        let phase =
+            if entry.state.is_running() { entry.state.phase.clone() } else { entry.create_phase_without_crashes(0) };
         self.get_entry(id).state.is_cancelling = true;
         self.write_phase(id, phase);
         self.update_generations();

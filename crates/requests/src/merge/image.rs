@@ -31,11 +31,11 @@ pub(super) struct Sample<'a> {
 
 impl Sample<'_> {
     /// Returns the number of listed records to which the copy of `source_rank` would add something on `target_rank`.
-    fn count_lacking(&self, source_rank: usize, target_rank: usize) -> u64 {
-        let is_lacking = |copies: &&Vec<Option<&Summary>>| {
+    fn count_missing_records(&self, source_rank: usize, target_rank: usize) -> u64 {
+        let is_missing = |copies: &&Vec<Option<&Summary>>| {
             copies[source_rank].is_some_and(|source| copies[target_rank].is_none_or(|target| !target.includes(source)))
         };
-        self.records.iter().filter(is_lacking).count() as u64
+        self.records.iter().filter(is_missing).count() as u64
     }
 
     fn scale_count(&self, listed_count: u64, bucket_count: usize) -> u64 {
@@ -55,16 +55,18 @@ impl ImageRound {
     pub fn plan(sample: &Sample, file_byte_counts: &[u64]) -> Option<Self> {
         let ranks = 0..file_byte_counts.len();
         // Ties go to the lowest rank, since all parts pass through the leader.
-        let find_best_source = |rank| ranks.clone().min_by_key(|&other| Reverse(sample.count_lacking(other, rank)));
+        let find_best_source =
+            |rank| ranks.clone().min_by_key(|&other| Reverse(sample.count_missing_records(other, rank)));
         let rank_pairs = ranks.clone().filter_map(|rank| Some([rank, find_best_source(rank)?]));
-        let source_ranks = rank_pairs.min_by_key(|&[rank, other]| sample.count_lacking(other, rank))?;
+        let source_ranks = rank_pairs.min_by_key(|&[rank, other]| sample.count_missing_records(other, rank))?;
         let record_count = sample.scale_count(sample.records.len() as u64, BUCKET_COUNT);
         let (mut unassigned_ranks, mut copies) = (Vec::from_iter(ranks), Vec::new());
         for source_rank in source_ranks {
             let file_byte_count = file_byte_counts[source_rank];
             let repair_byte_count = RECORD_COST_BYTE_COUNT.saturating_add(file_byte_count / record_count.max(1));
             let is_target = |&mut rank: &mut usize| {
-                let count = sample.scale_count(sample.count_lacking(source_rank, rank), sample.differing_bucket_count);
+                let count =
+                    sample.scale_count(sample.count_missing_records(source_rank, rank), sample.differing_bucket_count);
                 count >= MIN_LACKING_COUNT && count.saturating_mul(repair_byte_count) >= file_byte_count
             };
             let written_counts: BTreeMap<_, _> =

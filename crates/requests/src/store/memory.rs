@@ -24,7 +24,7 @@ pub(crate) struct MemoryDatabase {
     /// What survives a crash.
     pub synced: Disk,
     pub is_nearly_full: bool,
-    /// A planted fault: commits succeed without syncing.
+    /// An injected fault: commits succeed without syncing.
     pub skips_sync: bool,
 }
 

@@ -260,7 +260,7 @@ struct StoredSuspicion {
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Refusal", deny_unknown_fields)]
-enum StoredRefusal {
+enum StoredGenerationError {
     QueueFull { queue_limit: usize },
     ContextLengthExceeded { prompt_token_count: usize, context_length: usize },
     KvCapacityExceeded { token_count: usize, kv_token_capacity: usize },
@@ -276,7 +276,7 @@ enum StoredRefusal {
 enum StoredError {
     Unavailable,
     NotFound,
-    Refused(#[serde(with = "StoredRefusal")] Refusal),
+    Refused(#[serde(with = "StoredGenerationError")] Refusal),
     DiskFull { node_name: String },
     IdempotencyConflict,
     Cancelled,

@@ -88,7 +88,7 @@ pub struct ScriptedEngine {
     /// The requests that have cached pages. The first step reports them.
     pub cached_ids: BTreeSet<RequestId>,
     has_reported_cache: bool,
-    /// A planted fault: it is added to every token ID.
+    /// An injected fault: it is added to every token ID.
     pub token_offset: u32,
 }
 

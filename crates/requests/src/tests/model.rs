@@ -124,7 +124,7 @@ struct StoreModel {
     rank_count: usize,
     max_write_count: u32,
     max_fault_count: u32,
-    /// A planted fault: one reply confirms a write.
+    /// An injected fault: one reply confirms a write.
     confirms_early: bool,
 }
 

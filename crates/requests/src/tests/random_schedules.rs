@@ -1,6 +1,6 @@
 //! Seeded schedules of client calls, message and disk delays, crashes, old and empty disks, absent nodes and
 //! changes of group size.
-//! Each client checks the promises on what it receives. Then the faults stop, and every request must reach its end.
+//! Each client checks the guarantees on what it receives. Then the faults stop, and every request must reach its end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,7 +29,7 @@ macro_rules! check {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum PlantedFault {
+enum InjectedFault {
     None,
     DuplicateIndex,
     MissingIndex,
@@ -68,7 +68,7 @@ struct Client {
 struct Simulation {
     random: ChaCha8Rng,
     group: Group,
-    planted_fault: PlantedFault,
+    injected_fault: InjectedFault,
     /// By tag: the request, and whether a client has closed one of its streams.
     requests: Vec<(NewRequest, bool)>,
     histories: BTreeMap<RequestId, History>,
@@ -283,9 +283,9 @@ impl Simulation {
                 self.clients.insert(index, client);
                 return Ok(());
             };
-            match self.planted_fault {
-                PlantedFault::MissingIndex if self.random.random_ratio(1, 20) => continue,
-                PlantedFault::DuplicateIndex if self.random.random_ratio(1, 20) => {
+            match self.injected_fault {
+                InjectedFault::MissingIndex if self.random.random_ratio(1, 20) => continue,
+                InjectedFault::DuplicateIndex if self.random.random_ratio(1, 20) => {
                     self.check_event(&mut client, event.clone())?
                 }
                 _ => {}
@@ -304,7 +304,7 @@ impl Simulation {
     fn can_lose_disk(&self, rank: usize) -> bool {
         let has_survivor =
             self.are_disks_current.iter().enumerate().any(|(other, &is_current)| other != rank && is_current);
-        has_survivor || self.planted_fault == PlantedFault::NoSurvivingDisk
+        has_survivor || self.injected_fault == InjectedFault::NoSurvivingDisk
     }
 
     fn crash_node(&mut self, rank: usize) {
@@ -343,8 +343,8 @@ impl Simulation {
         let rank = self.random.random_range(0..=self.group.machines.len());
         let members = self.group.machines.iter_mut().enumerate().filter(|(other, _)| *other != rank);
         let states = members.map(|(_, machine)| machine.node.announce_store_state(0));
-        let is_permitted =
-            states.filter(|state| state.is_caught_up).count() > 1 || self.planted_fault == PlantedFault::NoCaughtUpRule;
+        let is_permitted = states.filter(|state| state.is_caught_up).count() > 1
+            || self.injected_fault == InjectedFault::NoCaughtUpRule;
         if self.has_absences && is_permitted && rank < self.group.machines.len() {
             for client in self.clients.extract_if(.., |client| client.call.rank == rank) {
                 self.group.close_call(client.call);
@@ -359,8 +359,8 @@ impl Simulation {
         self.change_members();
         self.earlier_submission_count = self.group.submission_count;
         self.group.start_epoch();
-        self.group.engine.as_mut().unwrap().token_offset = (self.planted_fault == PlantedFault::WrongToken).into();
-        self.group.machines[0].store.database.skips_sync = self.planted_fault == PlantedFault::UnsyncedDisk;
+        self.group.engine.as_mut().unwrap().token_offset = (self.injected_fault == InjectedFault::WrongToken).into();
+        self.group.machines[0].store.database.skips_sync = self.injected_fault == InjectedFault::UnsyncedDisk;
     }
 
     fn run_step(&mut self, fault_weight: u32) -> CheckResult {
@@ -456,7 +456,7 @@ impl Simulation {
 }
 
 /// Returns the number of checked tokens.
-fn run_schedule(seed: u64, planted_fault: PlantedFault) -> Result<usize, String> {
+fn run_schedule(seed: u64, injected_fault: InjectedFault) -> Result<usize, String> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let (rank_count, fault_weight) = (random.random_range(1..=4), [1, 3, 10, 30][random.random_range(0..4)]);
     let has_absences = rank_count >= 3 && !seed.is_multiple_of(4);
@@ -468,7 +468,7 @@ fn run_schedule(seed: u64, planted_fault: PlantedFault) -> Result<usize, String>
             RequestOptions { grace_period, ..RequestOptions::default() },
             [4, 16, 256][seed as usize % 3],
         ),
-        planted_fault,
+        injected_fault,
         requests: Vec::new(),
         histories: BTreeMap::new(),
         clients: Vec::new(),
@@ -492,7 +492,7 @@ fn random_schedules_keep_the_promises() {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
     let run_seeds = |first_seed: usize| -> usize {
         let run_seed =
-            |seed| run_schedule(seed, PlantedFault::None).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+            |seed| run_schedule(seed, InjectedFault::None).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
         (first_seed as u64..schedule_count).step_by(thread_count).map(run_seed).sum()
     };
     let checked_token_count: usize = std::thread::scope(|scope| {
@@ -504,16 +504,16 @@ fn random_schedules_keep_the_promises() {
 }
 
 #[test]
-fn checker_detects_planted_faults() {
-    for (planted_fault, promise) in [
-        (PlantedFault::DuplicateIndex, "promise 1"),
-        (PlantedFault::MissingIndex, "promise 1"),
-        (PlantedFault::WrongToken, "promise 2"),
-        (PlantedFault::UnsyncedDisk, "promise 3"),
-        (PlantedFault::NoSurvivingDisk, "promise 3"),
-        (PlantedFault::NoCaughtUpRule, "promise 3"),
+fn checker_detects_injected_faults() {
+    for (injected_fault, promise) in [
+        (InjectedFault::DuplicateIndex, "promise 1"),
+        (InjectedFault::MissingIndex, "promise 1"),
+        (InjectedFault::WrongToken, "promise 2"),
+        (InjectedFault::UnsyncedDisk, "promise 3"),
+        (InjectedFault::NoSurvivingDisk, "promise 3"),
+        (InjectedFault::NoCaughtUpRule, "promise 3"),
     ] {
-        let error = (0..1000).find_map(|seed| run_schedule(seed, planted_fault).err()).expect("the fault is detected");
+        let error = (0..1000).find_map(|seed| run_schedule(seed, injected_fault).err()).expect("the fault is detected");
         assert!(error.starts_with(promise), "expected a violation of {promise}, found: {error}");
     }
 }

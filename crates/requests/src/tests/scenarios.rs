@@ -382,7 +382,7 @@ fn run_crashing_requests(crashing_count: u32, crash_step_count: u32) -> u32 {
         group.submit_request(1, request).unwrap().0
     };
     let crashing_ids: Vec<_> = (0..crashing_count).map(|index| submit_request(100 + index, 10_000)).collect();
-    let innocent_ids = [1, 5, 400, 4000].map(|prefill_step_count| submit_request(1, prefill_step_count));
+    let unaffected_ids = [1, 5, 400, 4000].map(|prefill_step_count| submit_request(1, prefill_step_count));
     let mut crash_count = 0;
     while group.machines[0].node.get_leader().unwrap().get_running_count() > 0 {
         assert!(group.now < 2 * HOUR, "the requests do not end");
@@ -405,7 +405,7 @@ fn run_crashing_requests(crashing_count: u32, crash_step_count: u32) -> u32 {
             Ok(RequestStatus::Failed(RequestError::CrashedGroup { trial_count: 4 }))
         );
     }
-    assert!(innocent_ids.into_iter().all(|id| get_status(&mut group, id) == Ok(COMPLETED)));
+    assert!(unaffected_ids.into_iter().all(|id| get_status(&mut group, id) == Ok(COMPLETED)));
     println!("{crashing_count} crashing at step {crash_step_count}: {crash_count} crashes, {:?}", group.now);
     crash_count
 }

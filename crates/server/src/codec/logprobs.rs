@@ -22,9 +22,9 @@ pub struct Logprobs<'a> {
 }
 
 /// Serializes the items of an iterator as an array.
-struct Sequence<I>(I);
+struct SerializedIterator<I>(I);
 
-impl<I: Iterator<Item: Serialize> + Clone> Serialize for Sequence<I> {
+impl<I: Iterator<Item: Serialize> + Clone> Serialize for SerializedIterator<I> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.0.clone())
     }
@@ -85,7 +85,7 @@ impl Serialize for Logprobs<'_> {
                     top_logprobs.iter().map(|&(token_id, logprob)| create_entry(token_id, logprob, None));
                 create_entry(token_id, *logprob, Some(alternatives.collect()))
             });
-            members.serialize_entry("content", &Sequence(content))?;
+            members.serialize_entry("content", &SerializedIterator(content))?;
             if is_current {
                 members.serialize_entry("refusal", &())?;
             }
@@ -102,11 +102,17 @@ impl Serialize for Logprobs<'_> {
         let offsets = self.tokens.iter().map(|output| output.text_offset);
         members.serialize_entry(
             "tokens",
-            &Sequence(token_ids.map(|id| format_token_bytes(text_model.get_token_bytes(id)))),
+            &SerializedIterator(token_ids.map(|id| format_token_bytes(text_model.get_token_bytes(id)))),
         )?;
-        members.serialize_entry("token_logprobs", &Sequence(leading_ids.clone().map(|_| None).chain(logprobs)))?;
-        members.serialize_entry("top_logprobs", &Sequence(leading_ids.clone().map(|_| None).chain(top_logprobs)))?;
-        members.serialize_entry("text_offset", &Sequence(leading_ids.map(|_| 0).chain(offsets)))?;
+        members.serialize_entry(
+            "token_logprobs",
+            &SerializedIterator(leading_ids.clone().map(|_| None).chain(logprobs)),
+        )?;
+        members.serialize_entry(
+            "top_logprobs",
+            &SerializedIterator(leading_ids.clone().map(|_| None).chain(top_logprobs)),
+        )?;
+        members.serialize_entry("text_offset", &SerializedIterator(leading_ids.map(|_| 0).chain(offsets)))?;
         members.end()
     }
 }

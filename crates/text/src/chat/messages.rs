@@ -44,11 +44,11 @@ pub(super) struct Message<'a> {
     pub content: String,
     /// `name`, `tool_call_id` and `reasoning_content`.
     optional_fields: Vec<(&'static str, TemplateValue)>,
-    pub calls: Vec<Call>,
+    pub calls: Vec<ToolCallFields>,
 }
 
 #[derive(Clone)]
-pub(super) struct Call {
+pub(super) struct ToolCallFields {
     id: TemplateValue,
     pub name: String,
     arguments: TemplateValue,
@@ -177,7 +177,7 @@ pub(super) fn convert_messages(messages: &[Message], convention: CallConvention)
             fields.push((name, named_id.unwrap_or(value).clone()));
         }
         if !calls.is_empty() {
-            let convert_call = |call: &Call| {
+            let convert_call = |call: &ToolCallFields| {
                 let function = call.convert_function(convention.needs_encoded_arguments);
                 let mut id = call.id.clone();
                 if convention.needs_names_in_ids {
@@ -195,7 +195,7 @@ pub(super) fn convert_messages(messages: &[Message], convention: CallConvention)
     values.into()
 }
 
-impl Call {
+impl ToolCallFields {
     fn convert_function(&self, encodes_arguments: bool) -> TemplateValue {
         let arguments = if encodes_arguments { format_json(&self.arguments).into() } else { self.arguments.clone() };
         TemplateValue::from_pairs([("name", self.name.as_str().into()), ("arguments", arguments)])
@@ -220,7 +220,7 @@ fn join_content<'a>(message: &'a Value, is_optional: bool, path: &str) -> Result
 }
 
 /// Clients send `arguments` as a JSON string, whereas most templates expect the object.
-fn parse_tool_calls(calls: &Value, path: &str, converter: &ValueConverter) -> Result<Vec<Call>, TextError> {
+fn parse_tool_calls(calls: &Value, path: &str, converter: &ValueConverter) -> Result<Vec<ToolCallFields>, TextError> {
     let calls = match calls {
         Value::Null => return Ok(Vec::new()),
         Value::Array(calls) => calls,
@@ -239,7 +239,11 @@ fn parse_tool_calls(calls: &Value, path: &str, converter: &ValueConverter) -> Re
                        have 100000 values";
         let arguments =
             arguments.filter(|value| value.kind() == ValueKind::Map).ok_or_else(|| refuse("arguments", problem))?;
-        Ok(Call { id: converter.convert_value(&call["id"]), name: converter.escape_text(name, &[]), arguments })
+        Ok(ToolCallFields {
+            id: converter.convert_value(&call["id"]),
+            name: converter.escape_text(name, &[]),
+            arguments,
+        })
     };
     calls.iter().enumerate().map(parse_call).collect()
 }

@@ -72,7 +72,7 @@ struct Scenario {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Assignment {
+struct WorkerConfig {
     scenario: Scenario,
     ports: Vec<u16>,
     secret: [u8; 32],
@@ -134,7 +134,7 @@ fn run_scenario(scenario: Scenario, is_json: bool) -> Result<()> {
         workers.push(worker);
         outputs.push(output);
     }
-    let assignment = Assignment { scenario, ports, secret: generate_key() };
+    let assignment = WorkerConfig { scenario, ports, secret: generate_key() };
     for worker in &mut workers {
         write_json_line(worker.get_input(), &assignment)?;
     }
@@ -172,7 +172,7 @@ fn create_pool(scenario: &Scenario, rank: usize) -> ThreadPool {
 fn run_worker(arguments: &CollectivesArguments, rank: usize) -> Result<()> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     write_json_line(std::io::stdout(), &listener.local_addr()?.port())?;
-    let Assignment { scenario, ports, secret } =
+    let WorkerConfig { scenario, ports, secret } =
         read_json_line(std::io::stdin().lock())?.context("the parent process exited")?;
     let topology = scenario.topology.build_topology(scenario.rank_count)?;
     let links = connect_process_links(&topology, rank, &listener, &ports, scenario.is_encrypted.then_some(secret))?;

@@ -15,7 +15,7 @@ use crate::text_file::read_text_file;
 use crate::verification::verify_records;
 use crate::workload::presets::{PRESET_NAMES, create_preset};
 use crate::workload::record::{RequestRecord, write_records};
-use crate::workload::summary::{DraftSummary, Summary, compute_step_times};
+use crate::workload::summary::{DraftSummary, WorkloadSummary, compute_step_times};
 use crate::workload::{DEFAULT_TOKEN_ID_LIMIT, OWNER_HEADER, Workload, WorkloadRunner};
 
 /// Other nodes' step times reach the queried node with their heartbeats.
@@ -126,7 +126,7 @@ async fn measure_workload(
     workload: &Workload,
     client: &Client,
     token_id_limit: u32,
-) -> Result<(Summary, Vec<RequestRecord>)> {
+) -> Result<(WorkloadSummary, Vec<RequestRecord>)> {
     let runner = WorkloadRunner::connect(workload, client, token_id_limit).await?;
     let warmup_started_at = Instant::now();
     let warmup_token_count = runner.warm_cache().await?;
@@ -134,7 +134,7 @@ async fn measure_workload(
     let status_before = read_settled_status(client).await;
     let started_at = Instant::now();
     let records = runner.run_sessions(&|_| {}).await;
-    let mut summary = Summary::new(workload, &records, started_at.elapsed().as_secs_f64());
+    let mut summary = WorkloadSummary::new(workload, &records, started_at.elapsed().as_secs_f64());
     summary.record_warmup(warmup_token_count, warmup_s);
     if let Some((before, after)) = status_before.zip(read_settled_status(client).await) {
         summary.drafts = DraftSummary::new(&before, &after);
