@@ -111,6 +111,8 @@ pub(crate) enum Message {
     Events(Vec<(CallId, Event)>),
     /// Tokens to keep in memory, and to write only if the epoch ends before the leader saves them.
     Backup(Vec<Update>),
+    /// For `StoreCommand::LogTokens`. It has no reply.
+    LogTokens(Vec<crate::store::token_log::TokenRun>),
     /// A deletion is confirmed.
     Deleted(RequestId),
 }

@@ -192,6 +192,9 @@ impl Node {
             }
             Message::Barrier => self.send_message(LEADER_RANK, Message::BarrierReply),
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
+            Message::LogTokens(runs) => {
+                self.outputs.push(Output::Store(StoreJob { command: StoreCommand::LogTokens(runs), address: None }));
+            }
             Message::Serve => self.clients.start_serving(self.now),
             Message::Reply { call_id, reply } => self.clients.handle_reply(call_id, reply),
             Message::Usage { call_id, totals } => self.clients.handle_usage(call_id, totals),

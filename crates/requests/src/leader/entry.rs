@@ -44,6 +44,8 @@ pub(super) struct Entry {
     pub saved_count: usize,
     /// Tokens that were sent to the stores or as a backup.
     pub backup_count: usize,
+    /// Tokens that were sent to the token logs.
+    pub logged_count: usize,
     /// The state that was last sent to the stores or as a backup.
     pub backup_version: Version,
     pub saved_version: Version,
@@ -90,6 +92,7 @@ impl Entry {
             state: record.state,
             saved_count: record.tokens.len(),
             backup_count: record.tokens.len(),
+            logged_count: 0,
             tokens: record.tokens,
             is_first_prefill: false,
             last_progress: None,

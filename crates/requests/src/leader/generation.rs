@@ -148,6 +148,7 @@ impl Leader {
             }
         }
         self.raise_release_limits();
+        self.log_tokens();
     }
 
     /// A token itself needs no write before it leaves, since it can be recomputed from the confirmed body. Streams subscribe

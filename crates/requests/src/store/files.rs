@@ -13,6 +13,7 @@ const CORRUPT_PREFIX: &str = "requests.corrupt-";
 /// A store of an older format, or one that an image replaces.
 const REPLACED_PREFIX: &str = "requests.replaced-";
 const IMAGE_NAME: &str = "requests.image";
+const TOKEN_LOG_NAME: &str = "requests.tokens";
 const WAL_SUFFIX: &str = "-wal";
 
 /// Released when another program fills the disk, so that running requests can still finish.
@@ -35,7 +36,7 @@ pub(crate) struct StoreFiles {
     pub min_free_byte_count: u64,
 }
 
-fn open_private_file(path: &Path) -> io::Result<File> {
+pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
     let file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
     // A file restored from a backup may have wider permissions.
     file.set_permissions(Permissions::from_mode(0o600))?;
@@ -51,6 +52,10 @@ pub(super) fn get_wal_path(database_path: &Path) -> PathBuf {
 impl StoreFiles {
     pub fn get_database_path(&self) -> PathBuf {
         self.directory.join(DATABASE_NAME)
+    }
+
+    pub fn get_token_log_path(&self) -> PathBuf {
+        self.directory.join(TOKEN_LOG_NAME)
     }
 
     /// Creates the database file for its owner only. SQLite gives a new WAL the same permissions.

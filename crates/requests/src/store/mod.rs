@@ -13,6 +13,7 @@ pub(crate) mod sqlite;
 mod stored;
 #[cfg(test)]
 pub(crate) mod tests;
+pub(crate) mod token_log;
 mod verification;
 mod wal;
 pub(crate) mod worker;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_marker_keys};
 use self::markers::MarkerIndex;
+use self::token_log::TokenRun;
 use crate::api::{RequestId, Token};
 use crate::marker::{EpochId, Marker};
 use crate::record::{Body, Phase, State, Summary, Update, encode_value};
@@ -94,6 +96,8 @@ pub(crate) enum StoreCommand {
     /// Returns `Space`.
     CheckSpace,
     Write(Vec<Update>),
+    /// Keeps tokens without a sync, until a `Write` has them or the next epoch begins.
+    LogTokens(Vec<TokenRun>),
     /// Returns `Key` with the request that this idempotency key hash selects.
     FindKey([u8; 32]),
     /// `FindKey` among the requests whose `Body::get_binding_counter` is below `binding_limit`.
@@ -479,8 +483,8 @@ impl<D: Database> Store<D> {
                 return Ok(StoreReply::Space { is_nearly_full: self.database.is_nearly_full()? });
             }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
-            // The worker removes the files.
-            StoreCommand::FinishMerge => {}
+            // The worker has the files.
+            StoreCommand::FinishMerge | StoreCommand::LogTokens(_) => {}
             StoreCommand::SaveClock => self.is_dirty = true,
             StoreCommand::Image(_) => unreachable!("the worker executes image commands"),
             #[cfg(test)]

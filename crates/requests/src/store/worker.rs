@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use super::files::StoreFiles;
 use super::salvage::salvage_records;
 use super::sqlite::SqliteDatabase;
+use super::token_log::TokenLog;
 use super::verification::Verification;
 use super::{IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult};
 
@@ -38,6 +39,7 @@ pub(crate) struct StoreWorker {
     counters: Arc<StoreCounters>,
     /// `None` after an error, until the files can be opened again.
     store: Option<Store<SqliteDatabase>>,
+    token_log: TokenLog,
     clock_advanced_at: Instant,
     /// The bytes of the image that were written without an error or a gap.
     image_byte_count: u64,
@@ -65,6 +67,7 @@ impl Drop for StoreWorker {
 impl StoreWorker {
     pub fn open(files: StoreFiles, counters: Arc<StoreCounters>) -> StoreResult<Self> {
         let mut worker = Self {
+            token_log: TokenLog::open(files.get_token_log_path())?,
             files,
             counters,
             store: None,
@@ -146,6 +149,13 @@ impl StoreWorker {
                 StoreCommand::Image(ImageCommand::Write { offset, bytes, .. }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
                 StoreCommand::FinishMerge => self.erase_unused_files()?,
+                StoreCommand::LogTokens(runs) => self.token_log.append_runs(runs),
+                StoreCommand::BeginEpoch { .. } => {
+                    self.token_log.replay_runs(&mut store)?;
+                    store.commit_commands()?;
+                    self.token_log.erase_runs()?;
+                    reply = store.execute_command(command)?;
+                }
                 _ => reply = store.execute_command(command)?,
             }
             match (command, &mut self.has_merged_records) {
@@ -156,6 +166,11 @@ impl StoreWorker {
             replies.push(reply);
         }
         store.commit_commands()?;
+        for command in commands {
+            if let StoreCommand::Write(updates) = command {
+                self.token_log.erase_saved_runs(updates)?;
+            }
+        }
         self.store = Some(store);
         Ok(replies)
     }

@@ -4,6 +4,7 @@ pub(crate) mod damage;
 mod formats;
 mod frames;
 mod images;
+mod token_log;
 
 use std::collections::BTreeSet;
 use std::fs;
