@@ -100,6 +100,6 @@ impl Assigner {
         for balancer in &mut self.replica_balancers {
             balancer.record_durations(|node| loads[node].attention_ns);
         }
-        self.expert_balancers[usize::from(is_chunk)].record_loads(loads);
+        self.expert_balancers[usize::from(is_chunk)].record_loads(loads, is_chunk);
     }
 }
