@@ -15,8 +15,11 @@ use crate::plan::{PlannedSegment, SegmentOutcome, StepOutcome};
 
 /// The least prefill rows in a step whose decode alone misses the floor. They also show the cost model what rows cost.
 const MIN_SLOW_STEP_PREFILL_ROW_COUNT: f64 = 16.0;
-/// Predictions hold only near measured loads, so beside decode, prefill starts at this size and at most doubles per step.
+/// Predictions hold only near measured loads, so beside decode, prefill starts at this size and at most doubles.
 const FIRST_PREFILL_ROW_COUNT: usize = 64;
+/// Rows share the reads of experts if twice this many add at most the given multiple of their time to a step.
+const PROBE_ROW_COUNT: usize = 32;
+const MAX_SHARED_READ_RATIO: f64 = 1.8;
 /// The most rows of a step with short prompts. It bounds the buffers that a rank needs beside those of a chunk.
 const MAX_PROMPT_STEP_ROW_COUNT: usize = super::MAX_STEP_ROW_COUNT / 2;
 /// The oldest prompt gets this share of the time and of the rows, so that it never starves.
@@ -110,11 +113,19 @@ impl Scheduler<'_> {
         let oldest_index = indexes.iter().copied().min_by_key(|&index| self.sequences[index].get_start_order());
         let Some(oldest_index) = oldest_index else { return };
         let decode_ns = self.cost_models.step.predict_ns(&StepLoad { has_prefill: true, ..batch.load });
+        let predict_added_ns =
+            |row_count| self.cost_models.step.predict_ns(&batch.load.add_prefill(0, row_count)) - decode_ns;
+        let has_shared_reads =
+            predict_added_ns(2 * PROBE_ROW_COUNT) <= MAX_SHARED_READ_RATIO * predict_added_ns(PROBE_ROW_COUNT);
         let (prefill_ns, min_row_count, max_row_count) = match self.describe_decode(batch, decode_ns) {
             Some(decode) => (
-                self.time_credit.get_short_prompt_time_ns(&decode, self.get_granted_prefill_ns(&decode)),
+                self.time_credit.get_short_prompt_time_ns(
+                    &decode,
+                    self.get_granted_prefill_ns(&decode),
+                    has_shared_reads,
+                ),
                 MIN_SLOW_STEP_PREFILL_ROW_COUNT * self.options.get_floor_ratio(&decode).min(1.0),
-                FIRST_PREFILL_ROW_COUNT.max(2 * self.last_prefill_row_count),
+                FIRST_PREFILL_ROW_COUNT.max(2 * self.max_prefill_row_count),
             ),
             None => {
                 let step_ns = IDLE_STEP_NS.max(IDLE_STEP_FACTOR * decode_ns);
@@ -215,7 +226,7 @@ impl Scheduler<'_> {
         if let Some(duration_ns) = duration_ns.filter(|_| sliced_ns == 0.0) {
             let is_outlier = self.cost_models.step.is_outlier(&batch.load, duration_ns);
             let prefill_row_count = batch.load.row_count - batch.decode_load.row_count;
-            self.last_prefill_row_count = if is_outlier { 0 } else { prefill_row_count };
+            self.max_prefill_row_count = if is_outlier { 0 } else { self.max_prefill_row_count.max(prefill_row_count) };
             self.cost_models.step.record_step(&batch.load, duration_ns);
         }
         let mut ended_indexes = Vec::new();

@@ -148,7 +148,8 @@ pub struct Scheduler<'a> {
     was_chunk_step: bool,
     /// Of the last batch.
     last_decode: Option<DecodeLoad>,
-    last_prefill_row_count: usize,
+    /// The most rows of short prompts in a measured step, since the last outlier.
+    max_prefill_row_count: usize,
     last_step_id: u64,
     /// The source of the orders of arrivals and starts.
     last_order: u64,
@@ -190,7 +191,7 @@ impl<'a> Scheduler<'a> {
             step: None,
             was_chunk_step: false,
             last_decode: None,
-            last_prefill_row_count: 0,
+            max_prefill_row_count: 0,
             last_step_id: 0,
             last_order: 0,
             statistics: SchedulerStatistics { excluded_node: None, ..statistics },
@@ -297,7 +298,7 @@ impl<'a> Scheduler<'a> {
         self.last_step_id += 1;
         Some(StepPlan {
             step_id: self.last_step_id,
-            assignment: self.assigner.get_assignment(chunk_stages.is_some()),
+            assignment: self.assigner.get_assignment(chunk_stages.is_some() && !self.is_chunk_sliced()),
             released_draft_ids,
             page_operations,
             transfers,

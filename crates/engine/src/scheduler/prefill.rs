@@ -168,6 +168,12 @@ impl Scheduler<'_> {
         Some((chunk.segment.clone(), chunk.next_stage_index..end_index))
     }
 
+    /// Returns whether slices compute the chunk's stages. Each stage then has to be balanced by itself.
+    pub(super) fn is_chunk_sliced(&self) -> bool {
+        let has_streams = self.sequences.iter().any(|sequence| self.is_in_batch(sequence));
+        has_streams && self.chunk.as_ref().is_some_and(|chunk| self.can_slice_stages(chunk.id))
+    }
+
     /// Returns the duration of the slices of the chunk in a step that only decodes. A link's latency is nearly free.
     pub(super) fn plan_slice_ns(&self) -> Option<u64> {
         self.chunk.as_ref().filter(|chunk| chunk.has_slices && self.can_slice_stages(chunk.id))?;

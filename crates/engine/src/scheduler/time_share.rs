@@ -24,6 +24,8 @@ pub const IDLE_STEP_FACTOR: f64 = 4.0;
 const MAX_BURST_NS: f64 = 1500e6;
 /// A burst adds at most this fraction of the decode time to a step.
 const MAX_BURST_RATIO: f64 = 0.6;
+/// Rows that share reads may take this fraction of the longest pause. The rest absorbs prediction error.
+const LONG_BURST_FRACTION: f64 = 0.75;
 /// The part of the prefill time that long prompts keep however many short ones arrive.
 const MIN_CHUNK_FRACTION: f64 = 0.3;
 
@@ -79,9 +81,12 @@ impl Default for TimeCredit {
 }
 
 impl TimeCredit {
-    /// Returns the time by which short prompts may lengthen a step.
-    pub fn get_short_prompt_time_ns(&self, decode: &DecodeLoad, granted_ns: f64) -> f64 {
-        (granted_ns + self.burst_ns.min(decode.get_max_burst_ns())).min(decode.get_max_pause_ns())
+    /// Returns the time by which short prompts may lengthen a step. If their rows share reads, one long step costs the
+    /// streams less than several shorter ones.
+    pub fn get_short_prompt_time_ns(&self, decode: &DecodeLoad, granted_ns: f64, has_shared_reads: bool) -> f64 {
+        let long_burst_ns =
+            if has_shared_reads { LONG_BURST_FRACTION * decode.get_max_pause_ns() - granted_ns } else { 0.0 };
+        (granted_ns + self.burst_ns.min(decode.get_max_burst_ns().max(long_burst_ns))).min(decode.get_max_pause_ns())
     }
 
     /// Records a step that granted `granted_ns` to prefill, of which short prompts used `used_ns`.

@@ -19,7 +19,8 @@ use crate::layers::{LayerContext, StageInput, StageOutput};
 /// Each slice of attention reads the projections and the KV again, which fewer rows would not repay.
 const ATTENTION_ROW_COUNTS: Range<usize> = 8..256;
 const MIN_DENSE_ROW_COUNT: usize = 32;
-const MIN_DOWN_PANEL_COUNT: usize = 4;
+/// An expert's part has work for about this many threads.
+const THREADS_PER_EXPERT: usize = 4;
 /// The weight of the last slice in the duration of a unit.
 const SMOOTHING: f64 = 0.5;
 /// A slice that has used less than this fraction of its time continues with the next pass.
@@ -122,7 +123,11 @@ impl BatchState {
             }
             let (unit_count, lengths) = count_units(context, batch, pass);
             let length = slices.unit_ns[pass as usize].map_or(0.0, |unit_ns| (slice_ns - used_ns) / unit_ns);
-            let length = (length.round() as usize).clamp(lengths.start, lengths.end);
+            // Threads that share a panel would each pass over its sums.
+            let multiple = if pass == Pass::Down { lengths.start } else { 1 };
+            let length = ((length / multiple as f64).round() as usize)
+                .saturating_mul(multiple)
+                .clamp(lengths.start, lengths.end);
             let units = unit_index..unit_count.min(unit_index.saturating_add(length));
             if !units.is_empty() {
                 slices.run_units(context, (batch, kv_cache), layer_index, pass, units.clone());
@@ -149,11 +154,12 @@ impl BatchState {
 fn count_units(context: &LayerContext, batch: &MicroBatch, pass: Pass) -> (usize, Range<usize>) {
     let (row_count, expert_count) = (batch.input.rows.len(), batch.experts.get_job_count());
     let panel_count = if expert_count == 0 { 0 } else { context.shard.config.hidden_size / PANEL_WIDTH };
+    let thread_count = context.pool.get_thread_count();
     match pass {
         Pass::Attention => (row_count, ATTENTION_ROW_COUNTS),
         Pass::Dense => (row_count, MIN_DENSE_ROW_COUNT..usize::MAX),
-        Pass::Gated => (expert_count, 1..usize::MAX),
-        Pass::Down => (panel_count, MIN_DOWN_PANEL_COUNT..usize::MAX),
+        Pass::Gated => (expert_count, thread_count.div_ceil(THREADS_PER_EXPERT)..usize::MAX),
+        Pass::Down => (panel_count, thread_count..usize::MAX),
     }
 }
 
