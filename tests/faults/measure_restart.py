@@ -5,6 +5,9 @@ requests for each case. Every token must equal that of the first run. Other opti
 
 The case `external` uses a group that is already running, for example on separate machines. Run it on one of them, and
 cause the fault yourself while its streams run.
+
+The case `load` has no fault. It compares the rate at which a new group loads the documents with that of plain reads of
+the same files.
 """
 
 import argparse
@@ -17,7 +20,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -27,6 +30,8 @@ from typing import Any
 CONTEXT_LENGTHS = "62000,9500,18000,4100,41000,30500,26000,22000,17500,15000,13000,11000,7700,6400,3000,1500"
 CASES = ["all", "all-cold", "one", "wiped", "seven"]
 TIMEOUT_S = 1800
+# Of each node.
+READER_COUNT = 4
 DISK_THREAD_NAMES = ["kv-writer", "request-store"]
 
 
@@ -171,6 +176,33 @@ def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
     }
 
 
+def measure_load(group: Group, expected: list[Stream]) -> dict[str, Any]:
+    directory = group.arguments.output_directory / "data"
+    group.stop_nodes()
+    group.start_nodes(group.arguments.ranks)
+    group.wait_for_health(is_healthy=True)
+    paths = list(directory.glob("node-*/kv-pages/*"))
+    streams = [Stream(stream.body | {"max_tokens": 1}) for stream in expected]
+
+    def measure_duration_s(read_files: Callable[[], object]) -> float:
+        evict_page_files(directory)
+        time.sleep(group.arguments.settle_s)
+        started_at_s = time.monotonic()
+        read_files()
+        return time.monotonic() - started_at_s
+
+    load_s = measure_duration_s(lambda: group.run_streams(streams))
+    assert [stream.token_ids for stream in streams] == [stream.token_ids[:1] for stream in expected], "tokens differ"
+    with ThreadPoolExecutor(READER_COUNT * group.arguments.ranks) as executor:
+        disk_s = measure_duration_s(lambda: sum(executor.map(lambda path: len(path.read_bytes()), paths)))
+    file_gb = paths[0].stat().st_size / 1e9
+    return {
+        "case": "load",
+        "load_gb_per_s": round(group.sum_disk_statistic("read_page_total") * file_gb / load_s, 2),
+        "disk_gb_per_s": round(len(paths) * file_gb / disk_s, 2),
+    }
+
+
 def list_prompts(arguments: argparse.Namespace) -> list[list[int]]:
     if arguments.prompt_records:
         records = map(json.loads, arguments.prompt_records.read_text().splitlines())
@@ -210,7 +242,8 @@ def main() -> None:
     parser.add_argument("--contexts", default=CONTEXT_LENGTHS, help="the prompt lengths, separated by commas")
     parser.add_argument("--prompt-records", type=Path, help="take the first turns of `bench workload --records` instead")
     parser.add_argument("--tokens", type=int, default=160, help="of each reply; the fault comes after half of them")
-    parser.add_argument("--cases", nargs="*", choices=[*CASES, "external"], default=CASES)
+    parser.add_argument("--settle-s", type=float, default=0, help="a VM gives memory that is free for long to its host")
+    parser.add_argument("--cases", nargs="*", choices=[*CASES, "external", "load"], default=CASES)
     arguments, up_options = parser.parse_known_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     group, records_path = Group(arguments, up_options), arguments.output_directory / "records.jsonl"
@@ -222,7 +255,8 @@ def main() -> None:
             run_without_fault(group, records_path)
         expected = [Stream(**json.loads(line)) for line in records_path.read_text().splitlines()]
         for case in arguments.cases:
-            print(json.dumps(run_case(group, case, expected)), flush=True)
+            result = measure_load(group, expected) if case == "load" else run_case(group, case, expected)
+            print(json.dumps(result), flush=True)
     finally:
         group.stop_nodes()
 

@@ -18,6 +18,9 @@ pub struct GenerateModelArguments {
     /// The number of layers [default: that of the shape]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
     layers: Option<u16>,
+    /// The number of KV heads, which must divide that of the query heads [default: that of the shape]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    kv_heads: Option<u16>,
     /// The number of tokens [default: that of the shape]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(512..=1 << 20))]
     vocabulary_size: Option<u32>,
@@ -48,6 +51,13 @@ pub fn run(arguments: GenerateModelArguments) -> Result<()> {
         shape.weight_types = WeightTypeMix::Uniform(weight_type);
     }
     shape.layer_count = arguments.layers.map_or(shape.layer_count, usize::from);
+    shape.kv_head_count = arguments.kv_heads.map_or(shape.kv_head_count, usize::from);
+    ensure!(
+        shape.head_count.is_multiple_of(shape.kv_head_count),
+        "--kv-heads {} does not divide the {} query heads",
+        shape.kv_head_count,
+        shape.head_count
+    );
     shape.vocabulary_size = arguments.vocabulary_size.map_or(shape.vocabulary_size, |size| size as usize);
     shape.routing_skew = arguments.routing_skew.unwrap_or(shape.routing_skew);
     shape.successor_logit = arguments.successor_logit.unwrap_or(shape.successor_logit);
