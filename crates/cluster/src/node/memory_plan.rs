@@ -13,7 +13,8 @@ use crate::resources::plan_kv_memory;
 /// Default standby copies leave KV memory for `peak_sessions`, or this fraction of the tokens that fit without them.
 const MIN_KV_CAPACITY_PERCENT: usize = 75;
 
-/// A small machine plans at most this fraction for the disk's queues. The default KV memory leaves the remainder free.
+/// A small machine plans at most this fraction of its free memory for the disk's queues. The default KV memory leaves
+/// more than that unused.
 const MIN_MEMORY_PER_QUEUED_BYTE: u64 = 16;
 
 pub struct MemoryDemand<'a> {
@@ -78,18 +79,20 @@ impl MemoryDemand<'_> {
         let share = partition.get_share(self.rank);
         let weight_byte_count = RankWeights::predict_byte_count(checkpoint, share);
         let standby_byte_count = StandbyWeights::predict_byte_count(checkpoint, share);
-        let max_kv_byte_count = self.kv_memory.unwrap_or(ByteSize(available_memory.0 / MIN_MEMORY_PER_QUEUED_BYTE)).0;
-        let extra_buffer_byte_count = MAX_BUFFERED_ROW_COUNT
-            * predict_latent_row_byte_count(config, share.stored_heads.len())
-            + usize::from(self.has_kv_disk) * predict_queue_byte_count(max_kv_byte_count.try_into()?);
-        let other_byte_count = self.other_byte_count + extra_buffer_byte_count;
-        let fixed_memory = ByteSize((weight_byte_count + standby_byte_count + other_byte_count) as u64);
+        let latent_byte_count =
+            MAX_BUFFERED_ROW_COUNT * predict_latent_row_byte_count(config, share.stored_heads.len());
+        let used_byte_count =
+            (weight_byte_count + standby_byte_count + self.other_byte_count + latent_byte_count) as u64;
+        let default_limit = available_memory.0.saturating_sub(used_byte_count) / MIN_MEMORY_PER_QUEUED_BYTE;
+        let queue_limit = if self.has_kv_disk { self.kv_memory.map_or(default_limit, |size| size.0) } else { 0 };
+        let queue_byte_count = predict_queue_byte_count(queue_limit.try_into()?);
+        let fixed_memory = ByteSize(used_byte_count + queue_byte_count as u64);
         let page_byte_count = config.get_kv_shape(self.kv_type, share.kv_heads.len()).get_page_byte_count();
         Ok(MemoryPlan {
             has_standby_copies,
             weight_byte_count,
             standby_byte_count,
-            extra_buffer_byte_count,
+            extra_buffer_byte_count: latent_byte_count + queue_byte_count,
             kv_byte_count: plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0.try_into()?,
             kv_token_byte_count: page_byte_count / PAGE_TOKEN_COUNT,
         })
