@@ -6,7 +6,7 @@ requests for each case. Every token must equal that of the first run. Other opti
 The case `external` uses a group that is already running, for example on separate machines. Run it on one of them, and
 cause the fault yourself while its streams run.
 
-The case `load` has no fault. It compares the rate at which a new group loads the documents with that of plain reads of
+The case `load` has no fault. It compares the rate at which a new group loads the documents with that of direct reads of
 the same files.
 """
 
@@ -14,11 +14,13 @@ import argparse
 import contextlib
 import http.client
 import json
+import mmap
 import os
 import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -32,6 +34,8 @@ CASES = ["all", "all-cold", "one", "wiped", "seven"]
 TIMEOUT_S = 1800
 # Of each node.
 READER_COUNT = 4
+MAX_FILE_BYTE_COUNT = 64 << 20
+THREAD_STATE = threading.local()
 DISK_THREAD_NAMES = ["kv-writer", "request-store"]
 
 
@@ -176,6 +180,15 @@ def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
     }
 
 
+def read_file_directly(path: Path) -> int:
+    """Bypasses the operating system's cache, whose allocations would be slower than the disk. Returns the byte count."""
+    if not hasattr(THREAD_STATE, "buffer"):
+        THREAD_STATE.buffer = mmap.mmap(-1, MAX_FILE_BYTE_COUNT)
+    with open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file:
+        block_count = os.fstat(file.fileno()).st_size // mmap.PAGESIZE + 1
+        return file.readinto(memoryview(THREAD_STATE.buffer)[: block_count * mmap.PAGESIZE])
+
+
 def measure_load(group: Group, expected: list[Stream]) -> dict[str, Any]:
     directory = group.arguments.output_directory / "data"
     group.stop_nodes()
@@ -194,7 +207,7 @@ def measure_load(group: Group, expected: list[Stream]) -> dict[str, Any]:
     load_s = measure_duration_s(lambda: group.run_streams(streams))
     assert [stream.token_ids for stream in streams] == [stream.token_ids[:1] for stream in expected], "tokens differ"
     with ThreadPoolExecutor(READER_COUNT * group.arguments.ranks) as executor:
-        disk_s = measure_duration_s(lambda: sum(executor.map(lambda path: len(path.read_bytes()), paths)))
+        disk_s = measure_duration_s(lambda: sum(executor.map(read_file_directly, paths)))
     file_gb = paths[0].stat().st_size / 1e9
     return {
         "case": "load",
