@@ -223,7 +223,7 @@ impl<'a> Planner<'a> {
         Ok(RankMemory {
             weight_byte_count: plan.weight_byte_count as u64,
             standby_byte_count: plan.standby_byte_count as u64,
-            buffer_byte_count: (buffer_byte_count + plan.extra_buffer_byte_count) as u64,
+            buffer_byte_count: (buffer_byte_count + plan.latent_byte_count + plan.queue_byte_count) as u64,
             kv_token_byte_count: plan.kv_token_byte_count as u64,
             kv_byte_count: (token_count * plan.kv_token_byte_count) as u64,
             kv_capacity_byte_count: plan.kv_byte_count as u64,

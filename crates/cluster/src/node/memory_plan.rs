@@ -42,8 +42,10 @@ pub struct MemoryPlan {
     pub weight_byte_count: usize,
     /// The standby copies that load in the background.
     pub standby_byte_count: usize,
-    /// The buffers of latent attention, and the queues of the KV pages on disk.
-    pub extra_buffer_byte_count: usize,
+    /// The buffers of latent attention.
+    pub latent_byte_count: usize,
+    /// The queues of the KV pages on disk, which are empty unless pages are loaded or the disk falls behind.
+    pub queue_byte_count: usize,
     pub kv_byte_count: usize,
     /// The KV of one token, or 0 for a rank without heads.
     pub kv_token_byte_count: usize,
@@ -92,7 +94,8 @@ impl MemoryDemand<'_> {
             has_standby_copies,
             weight_byte_count,
             standby_byte_count,
-            extra_buffer_byte_count: latent_byte_count + queue_byte_count,
+            latent_byte_count,
+            queue_byte_count,
             kv_byte_count: plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0.try_into()?,
             kv_token_byte_count: page_byte_count / PAGE_TOKEN_COUNT,
         })
@@ -121,7 +124,8 @@ mod tests {
                 peak_token_count: 0,
                 standby_copies: Some(false),
             };
-            demand.plan_memory().unwrap().extra_buffer_byte_count >> 20
+            let plan = demand.plan_memory().unwrap();
+            (plan.latent_byte_count + plan.queue_byte_count) >> 20
         };
         assert_eq!((plan_buffer_mib("full-width", false), plan_buffer_mib("full-width", true)), (0, 200));
         assert!((150..250).contains(&plan_buffer_mib("kimi-k2", false)));

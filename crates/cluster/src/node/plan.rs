@@ -33,6 +33,8 @@ pub struct NodePlan {
     pub weight_byte_count: usize,
     pub standby_byte_count: usize,
     pub buffer_byte_count: usize,
+    /// For the KV pages on their way to and from the disk.
+    pub queue_byte_count: usize,
     /// The draft model or MTP layer, with its KV.
     pub draft_byte_count: usize,
 }
@@ -105,7 +107,8 @@ impl NodePlan {
             rank_options,
             weight_byte_count,
             standby_byte_count,
-            buffer_byte_count: buffer_byte_count + memory.extra_buffer_byte_count,
+            buffer_byte_count: buffer_byte_count + memory.latent_byte_count,
+            queue_byte_count: memory.queue_byte_count,
             draft_byte_count,
         })
     }
@@ -137,11 +140,12 @@ impl NodePlan {
             (false, _) => ", too little memory for standby copies".to_owned(),
         };
         format!(
-            "rank {rank} of {rank_count}: {} of weights, about {} of buffers, up to {} of KV, {} threads, {} kernels, \
-             {} precision, KV type {}{drafter}{standby}",
+            "rank {rank} of {rank_count}: {} of weights, about {} of buffers, up to {} of KV and {} of disk queues, \
+             {} threads, {} kernels, {} precision, KV type {}{drafter}{standby}",
             ByteSize(self.weight_byte_count as u64),
             ByteSize(self.buffer_byte_count as u64),
             ByteSize(*kv_memory_byte_count as u64),
+            ByteSize(self.queue_byte_count as u64),
             pool.thread_count,
             kernels.get_name(),
             numerics.precision,
