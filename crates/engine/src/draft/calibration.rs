@@ -28,6 +28,9 @@ fn get_class(temperature: f32) -> usize {
     CLASS_STARTS.partition_point(|&start| start <= temperature)
 }
 
+/// (frequency, acceptance rate) of each bin of confidence.
+pub type RateDistribution = [(f64, f64); BIN_COUNT];
+
 /// Of one sequence, by bin of confidence.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct AcceptanceRates([f32; BIN_COUNT]);
@@ -93,19 +96,11 @@ impl ModelChain {
         }))
     }
 
-    /// Returns the expected acceptance rate of a draft that is still to be proposed. Each bin is weighted by its
-    /// frequency and by its rate, because the likely drafts are the ones that are verified and continued.
-    pub fn predict_acceptance_rate(&self, calibration: &Calibration) -> f32 {
-        let (AcceptanceRates(rates), counts) =
-            (self.get_acceptance_rates(calibration), &calibration.counts[self.class]);
-        let sum_powers = |exponent| {
-            rates
-                .iter()
-                .zip(counts)
-                .map(|(rate, counts)| libm::powf(*rate, exponent) * (counts.scored_count + 1.0))
-                .sum::<f32>()
-        };
-        sum_powers(2.0) / sum_powers(1.0)
+    /// Returns the acceptance rates of a draft that is still to be proposed.
+    pub fn predict_rates(&self, calibration: &Calibration) -> RateDistribution {
+        let AcceptanceRates(rates) = self.get_acceptance_rates(calibration);
+        let counts = calibration.counts[self.class].map(|counts| counts.scored_count + 1.0);
+        std::array::from_fn(|bin| ((counts[bin] / counts.iter().sum::<f32>()).into(), rates[bin].into()))
     }
 
     /// Adds the scored drafts to `calibration`, and continues with `proposed`, which are (token ID, confidence).
@@ -157,7 +152,8 @@ mod tests {
         score_drafts(&mut chain, &mut calibration, 1.0, 6);
         let rates = ModelChain::new(0.0).get_acceptance_rates(&calibration);
         assert!((rates.get_rate(1.0) - 0.6).abs() < 0.02, "{}", rates.get_rate(1.0));
-        assert!((chain.predict_acceptance_rate(&calibration) - 0.6).abs() < 0.05);
+        let (frequency, rate) = chain.predict_rates(&calibration)[BIN_COUNT - 1];
+        assert!(frequency > 0.95 && (rate - 0.6).abs() < 0.05, "{frequency}, {rate}");
         assert_eq!(rates.get_rate(0.1), INITIAL_RATES[0]);
         assert_eq!(ModelChain::new(1.0).get_acceptance_rates(&calibration).get_rate(1.0), 0.8 * 0.95);
     }

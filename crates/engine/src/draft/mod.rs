@@ -5,6 +5,7 @@
 //! each sequence. That node also samples the sequence's rows, so it drafts without another round of messages.
 
 mod calibration;
+mod depth;
 mod job;
 mod lookup;
 mod model;
@@ -17,6 +18,7 @@ use caldera_system::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use self::calibration::{AcceptanceRates, Calibration, ModelChain};
+pub use self::depth::{DraftForecast, choose_draft_count};
 pub use self::job::list_draft_jobs;
 pub use self::lookup::PromptLookup;
 pub use self::model::{DraftModel, DraftModelOptions};

@@ -1,8 +1,7 @@
-//! Decides which drafts a step verifies, and how many the models propose for the next one.
-//!
-//! Both maximize the weighted sum of the sequences' expected tokens, divided by the predicted step time.
+//! Decides which drafts a step verifies: those that maximize the weighted sum of the sequences' expected tokens, divided
+//! by the predicted step time.
 
-use super::{Draft, MAX_MODEL_DRAFT_COUNT};
+use super::Draft;
 use crate::scheduler::{MAX_STEP_ROW_COUNT, StepLoad};
 
 /// Less likely drafts are never verified, which bounds the loss from an error of the cost model.
@@ -93,25 +92,6 @@ pub fn select_drafts(
         .collect()
 }
 
-impl DraftPrices {
-    /// Returns the most drafts that a model should propose. `sequences` has each one's prices and acceptance rate.
-    /// All nodes draft at once, so the sequences share the cost `pass_ns` of each further draft.
-    pub fn choose_draft_count(sequences: &[(Self, f64)], pass_ns: f64) -> usize {
-        let is_profitable = |&depth: &i32| {
-            let get_gain_ns = |(prices, rate): &(Self, f64)| {
-                (libm::pow(*rate, depth.into()) * prices.token_ns - prices.row_ns).max(0.0)
-            };
-            sequences.iter().map(get_gain_ns).sum::<f64>() > pass_ns
-        };
-        (1..).take(MAX_MODEL_DRAFT_COUNT).take_while(is_profitable).count()
-    }
-
-    /// Returns the least probability of a chain whose next draft pays for its row and for `pass_ns`.
-    pub fn get_min_probability(self, acceptance_rate: f64, pass_ns: f64) -> f64 {
-        (self.row_ns + pass_ns) / (acceptance_rate * self.token_ns)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -161,14 +141,5 @@ mod tests {
     #[test]
     fn certain_drafts_stop_at_the_gap_limit() {
         assert_eq!(count_selected(&[(1.0, 0, 1.0); 16], 40.0, 2.0).iter().sum::<usize>(), (180 - 72) / 2 - 1);
-    }
-
-    #[test]
-    fn a_model_drafts_only_as_deep_as_its_passes_pay() {
-        let sequences = [(DraftPrices { token_ns: 10.0, row_ns: 1.0 }, 0.5); 2];
-        assert_eq!(
-            [0.1, 1.0, 4.0, 9.0].map(|pass_ns| DraftPrices::choose_draft_count(&sequences, pass_ns)),
-            [3, 2, 1, 0]
-        );
     }
 }

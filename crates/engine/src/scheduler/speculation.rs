@@ -4,12 +4,12 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::NodeId;
 
 use super::Scheduler;
-use super::batch::{Batch, BatchEntry};
+use super::batch::Batch;
 use super::sequence::Sequence;
 use crate::api::GenerationId;
 use crate::draft::{
-    Calibration, DraftChain, DraftPrices, DraftProposal, DraftRequest, DraftTimes, Drafter, MAX_DRAFT_COUNT,
-    ModelChain, PromptLookup, RateHistory, compute_weights, merge_drafts, select_drafts,
+    Calibration, Draft, DraftChain, DraftForecast, DraftProposal, DraftRequest, DraftTimes, Drafter, MAX_DRAFT_COUNT,
+    ModelChain, PromptLookup, RateHistory, choose_draft_count, compute_weights, merge_drafts, select_drafts,
 };
 use crate::plan::PlannedSegment;
 
@@ -20,7 +20,7 @@ const PROBE_INTERVAL: u64 = 1024;
 const PROBE_STEP_COUNT: u64 = 16;
 /// The prefill of a draft context may take this share of the steps of its reply, divided among the decoding sequences,
 /// which all wait for it. A reply counts as `EXPECTED_REPLY_TOKEN_COUNT` steps unless its limit is lower.
-const WINDOW_TIME_SHARE: f64 = 0.01;
+const WINDOW_TIME_SHARE: f64 = 0.006;
 const EXPECTED_REPLY_TOKEN_COUNT: usize = 400;
 const MIN_WINDOW_TOKEN_COUNT: usize = 48;
 const MAX_WINDOW_TOKEN_COUNT: usize = 1024;
@@ -117,16 +117,19 @@ impl DraftNodes {
     }
 }
 
-impl Scheduler<'_> {
-    fn count_remaining_tokens(&self, sequence: &Sequence) -> usize {
-        sequence.generation.get_length_limit(self.limits.context_length) - sequence.token_ids.len()
+impl Sequence {
+    fn count_remaining_tokens(&self, context_length: usize) -> usize {
+        self.generation.get_length_limit(context_length) - self.token_ids.len()
     }
+}
 
+impl Scheduler<'_> {
     /// Adds the drafts that maximize the expected rate. `batch` has only its decode rows and forced tokens.
     pub(super) fn add_drafts(&self, batch: &mut Batch) {
         let sequences: Vec<_> = batch.entries.iter().map(|entry| &self.sequences[entry.sequence_index]).collect();
-        let histories =
-            sequences.iter().map(|sequence| (sequence.drafts.history, self.count_remaining_tokens(sequence)));
+        let histories = sequences
+            .iter()
+            .map(|sequence| (sequence.drafts.history, sequence.count_remaining_tokens(self.limits.context_length)));
         let (weights, mut chains) = (compute_weights(&histories.collect::<Vec<_>>()), Vec::new());
         for (sequence, weight) in sequences.into_iter().zip(weights) {
             let (generation, token_ids, state) = (&sequence.generation, &sequence.token_ids, &sequence.drafts);
@@ -152,8 +155,6 @@ impl Scheduler<'_> {
 
     /// Asks the draft models for the drafts of the step after `batch`, whose `segments` these are.
     pub(super) fn request_drafts(&mut self, batch: &Batch, segments: &mut [PlannedSegment]) {
-        let count_remaining = |entry: &BatchEntry| self.count_remaining_tokens(&self.sequences[entry.sequence_index]);
-        let remaining_counts: Vec<_> = batch.entries.iter().map(count_remaining).collect();
         let nodes = &mut self.draft_nodes;
         let participants = self.assigner.get_participants();
         let get_count = |(node, &count): (NodeId, &usize)| if participants.contains(node) { count } else { 0 };
@@ -170,21 +171,27 @@ impl Scheduler<'_> {
         if decode_count == 0 {
             return;
         }
-        let predict_rate =
-            |index: usize| self.sequences[index].drafts.model.predict_acceptance_rate(&nodes.calibration);
-        let rates = batch.entries.iter().map(|entry| f64::from(predict_rate(entry.sequence_index)));
-        let prices: Vec<_> = batch.draft_prices.iter().copied().zip(rates).collect();
-        let (pass_ns, is_probe) = (nodes.pass_ns.unwrap_or(0.0), nodes.step_count % PROBE_INTERVAL < PROBE_STEP_COUNT);
-        let max_draft_count = DraftPrices::choose_draft_count(&prices, pass_ns).max(is_probe.into());
+        let pass_ns = nodes.pass_ns.unwrap_or(0.0);
+        let (mut forecasts, mut lookup_token_ids) = (Vec::new(), Vec::new());
+        for (entry, &prices) in batch.entries.iter().zip(&batch.draft_prices) {
+            let Sequence { token_ids, drafts, .. } = &self.sequences[entry.sequence_index];
+            let continuation = find_lookup_continuation(&drafts.lookup, token_ids, &entry.drafts);
+            let frequency = 1.0 - continuation.map_or(0.0, |draft| draft.probability.into());
+            let rates = drafts.model.predict_rates(&nodes.calibration);
+            forecasts.push(DraftForecast::new(prices, rates, pass_ns / decode_count as f64, frequency));
+            lookup_token_ids.push(continuation.map(|draft| draft.token_id));
+        }
+        let is_probe = nodes.step_count % PROBE_INTERVAL < PROBE_STEP_COUNT;
+        let max_draft_count = choose_draft_count(&mut forecasts, pass_ns).max(is_probe.into());
         nodes.step_count += 1;
 
         let step_share_ns = self.cost_models.step.predict_ns(&batch.load) / decode_count as f64;
         // The step of a prompt may yield its first token, which must not wait for a draft model's prefill.
         let max_prefill_ns = if batch.load.has_prefill { 0 } else { MAX_PREFILL_NS };
-        let entries = batch.entries.iter().zip(segments).zip(remaining_counts);
-        for (((entry, segment), remaining_count), (prices, acceptance_rate)) in entries.zip(prices) {
-            let window_token_count = nodes.choose_window_token_count(step_share_ns, remaining_count);
+        for (index, (entry, segment)) in batch.entries.iter().zip(segments).enumerate().take(decode_count) {
             let sequence = &mut self.sequences[entry.sequence_index];
+            let remaining_count = sequence.count_remaining_tokens(self.limits.context_length);
+            let window_token_count = nodes.choose_window_token_count(step_share_ns, remaining_count);
             let (token_ids, drafts, mut context) = (&sequence.token_ids, &mut sequence.drafts, None);
             let is_generating =
                 sequence.last_token_ns.is_some() && sequence.generation.list_pending_forced_tokens().is_empty();
@@ -205,18 +212,20 @@ impl Scheduler<'_> {
                 window_token_count,
                 max_prefill_ns,
                 max_draft_count,
-                min_probability: prices.get_min_probability(acceptance_rate, pass_ns / decode_count as f64) as f32,
+                min_probability: forecasts[index].min_probability as f32,
                 acceptance_rates: drafts.model.get_acceptance_rates(&nodes.calibration),
-                lookup_token_id: find_lookup_continuation(&drafts.lookup, token_ids, &entry.drafts),
+                lookup_token_id: lookup_token_ids[index],
             });
         }
     }
 }
 
 /// Returns the token that `lookup` expects after `verified_drafts`, if its draft after that token is very likely.
-fn find_lookup_continuation(lookup: &PromptLookup, token_ids: &[u32], verified_drafts: &[u32]) -> Option<u32> {
+/// The probability is that of the whole chain.
+fn find_lookup_continuation(lookup: &PromptLookup, token_ids: &[u32], verified_drafts: &[u32]) -> Option<Draft> {
     let drafts = lookup.list_drafts(token_ids);
     let (leading, [next, following, ..]) = drafts.split_at_checked(verified_drafts.len())? else { return None };
     let is_verified = leading.iter().map(|draft| &draft.token_id).eq(verified_drafts);
-    (is_verified && following.probability >= MIN_LOOKUP_ONLY_PROBABILITY).then_some(next.token_id)
+    let probability = leading.iter().chain([next]).map(|draft| draft.probability).product();
+    (is_verified && following.probability >= MIN_LOOKUP_ONLY_PROBABILITY).then_some(Draft { probability, ..*next })
 }
