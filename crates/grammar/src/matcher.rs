@@ -13,7 +13,7 @@ const MAX_CLOSING_TOKEN_COUNT: usize = 32;
 
 pub struct GrammarConstraint {
     compiler: Arc<GrammarCompiler>,
-    /// Parsed on the constraint's own thread.
+    /// Parsed with the first mask, on the constraint's own thread.
     definition_json: String,
     definition: Option<Definition>,
     /// The matcher, and the tokens that it has consumed. `None` at first, and after an error, which is final for it.
@@ -71,8 +71,6 @@ fn compute_grammar_mask(matcher: &mut Matcher, consumed: &mut Vec<u32>, generate
     if consumed.len() < generated.len() {
         return None;
     }
-    // A cached mask is keyed by the parser's position, which a rollback may have reused for other text.
-    matcher.invalidate_bias_cache();
     Some(TokenSet::from_words(matcher.compute_mask_or_eos().ok()?.as_slice()))
 }
 

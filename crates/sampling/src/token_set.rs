@@ -9,7 +9,7 @@ pub struct TokenSet(#[serde(with = "serde_bytes")] Vec<u8>);
 impl TokenSet {
     /// Bit `i % 32` of word `i / 32` stands for token `i`.
     pub fn from_words(words: &[u32]) -> Self {
-        Self(words.iter().flat_map(|word| word.to_le_bytes()).collect())
+        Self(Vec::from_iter(words.iter().map(|word| word.to_le_bytes())).into_flattened())
     }
 
     pub fn contains_token(&self, token_id: u32) -> bool {
@@ -18,14 +18,20 @@ impl TokenSet {
 
     /// Calls `update` on the value of each token that is in the set if `is_member`, and otherwise of each that is not.
     pub(crate) fn update_values(&self, values: &mut [f32], is_member: bool, update: impl Fn(f32) -> f32) {
-        for (values, &byte) in values.chunks_mut(8).zip(self.0.iter().chain(std::iter::repeat(&0))) {
-            let selected_bits = if is_member { byte } else { !byte };
-            if selected_bits == u8::MAX {
+        let (words, last_bytes) = self.0.as_chunks::<8>();
+        let mut last_word = [0; 8];
+        last_word[..last_bytes.len()].copy_from_slice(last_bytes);
+        let words = words.iter().copied().chain([last_word]).map(u64::from_le_bytes).chain(std::iter::repeat(0));
+        for (values, word) in values.chunks_mut(64).zip(words) {
+            let mut selected_bits = if is_member { word } else { !word } & u64::MAX >> (64 - values.len());
+            if selected_bits == u64::MAX {
                 values.iter_mut().for_each(|value| *value = update(*value));
-            } else if selected_bits != 0 {
-                for (bit_index, value) in values.iter_mut().enumerate() {
-                    *value = if selected_bits >> bit_index & 1 == 1 { update(*value) } else { *value };
-                }
+                continue;
+            }
+            while selected_bits != 0 {
+                let value = &mut values[selected_bits.trailing_zeros() as usize];
+                *value = update(*value);
+                selected_bits &= selected_bits - 1;
             }
         }
     }
