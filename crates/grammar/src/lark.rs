@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use caldera_text::{ChatOutputOptions, REASONING_END, REASONING_START, TextModel};
+use caldera_text::{ChatOutputOptions, DSML_TOKEN, REASONING_END, REASONING_START, TextModel};
 use serde_json::Value;
 
 use crate::schema::format_json_expression;
@@ -57,22 +57,31 @@ impl GrammarWriter<'_> {
     }
 
     /// Returns a rule for the terminal `prefix` up to and including the first of `markers`. The decoder treats a special
-    /// token that spells a marker like that text, so the rule accepts both.
+    /// token that spells a marker, or the `DSML_TOKEN` in it, like that text, so the rule accepts both.
     pub fn add_marked_rule(&mut self, prefix: &str, markers: &[&'static str]) -> String {
         let mut expression =
             self.add_definition("rule", "[lazy]", &format!("{prefix} {}", quote_alternatives(markers)));
         for marker in markers {
-            let token_id = self.special_token_ids.entry(marker).or_insert_with(|| {
-                (0..self.text_model.get_token_count() as u32).rfind(|&token_id| {
-                    self.text_model.is_special_token(token_id)
-                        && self.text_model.get_token_bytes(token_id) == marker.as_bytes()
-                })
-            });
-            if let Some(token_id) = token_id {
+            if let Some(token_id) = self.find_special_token(marker) {
                 expression += &format!(" | {prefix} <[{token_id}]>");
+            }
+            if let Some((before, after)) = marker.split_once(DSML_TOKEN)
+                && let Some(token_id) = self.find_special_token(DSML_TOKEN)
+            {
+                let head = self.add_terminal(&format!("{prefix} {}", quote_literal(before)));
+                expression += &format!(" | {head} <[{token_id}]> {}", quote_literal(after));
             }
         }
         self.add_rule(&expression)
+    }
+
+    fn find_special_token(&mut self, spelling: &'static str) -> Option<u32> {
+        *self.special_token_ids.entry(spelling).or_insert_with(|| {
+            (0..self.text_model.get_token_count() as u32).rfind(|&token_id| {
+                self.text_model.is_special_token(token_id)
+                    && self.text_model.get_token_bytes(token_id) == spelling.as_bytes()
+            })
+        })
     }
 }
 

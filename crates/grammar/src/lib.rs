@@ -3,6 +3,7 @@
 //! A mask is a function of the definition, the token table and the generated tokens, so a constrained request resumes
 //! identically. Limits are counted in work and never in time.
 
+mod arguments;
 mod lark;
 mod matcher;
 mod schema;
@@ -53,10 +54,6 @@ pub enum GrammarError {
     ToolSchema(String),
     #[error("`tool_choice` must name one of the request's tools")]
     UnknownTool,
-    #[error(
-        "calls in the tool format of this model cannot be constrained; use `tool_choice: \"auto\"` without `strict`"
-    )]
-    UnsupportedToolFormat,
 }
 
 /// Saved with a request, as JSON.

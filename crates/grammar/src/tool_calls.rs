@@ -1,17 +1,12 @@
 //! The grammar of a reply to a request with tools, for each format in which models write calls.
 
-use caldera_text::{CallMarkers, DEEPSEEK_MARKERS, KIMI_MARKERS, ToolCallFormat};
-use serde_json::{Map, Value, json};
+use caldera_text::{CallMarkers, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, KIMI_MARKERS, ToolCallFormat};
+use serde_json::{Value, json};
 
+use crate::arguments::{GLM_TAGS, QWEN_CODER_TAGS, check_size, write_dsml_arguments, write_tagged_arguments};
 use crate::lark::{GrammarWriter, quote_alternatives, quote_literal};
 use crate::schema::format_json_expression;
 use crate::{GrammarError, OutputRules, ToolChoice};
-
-/// Keywords that do not restrict a value.
-const ANNOTATIONS: &[&str] =
-    &["title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$defs", "definitions"];
-/// Bounds the subschemas that are visited for one unquoted argument, through `anyOf` and `$ref`.
-const MAX_ALTERNATIVE_COUNT: usize = 64;
 
 pub struct CallRules<'a> {
     pub rules: &'a OutputRules,
@@ -25,25 +20,6 @@ struct Function<'a> {
     /// `None` allows any arguments.
     parameters: Option<&'a Value>,
 }
-
-/// How a format writes an argument whose value has no quotes.
-struct ArgumentTags {
-    key_start: &'static str,
-    /// Follows the key.
-    value_start: &'static [&'static str],
-    value_end: &'static str,
-    /// Surrounds the value.
-    padding: &'static str,
-}
-
-const GLM_TAGS: ArgumentTags = ArgumentTags {
-    key_start: "<arg_key>",
-    value_start: &["</arg_key>", "<arg_value>"],
-    value_end: "</arg_value>",
-    padding: "",
-};
-const QWEN_CODER_TAGS: ArgumentTags =
-    ArgumentTags { key_start: "<parameter=", value_start: &[">"], value_end: "</parameter>", padding: "\n" };
 
 /// Returns the rule of the reply after its reasoning, or `None` if every reply is allowed. `content` is the rule of a reply
 /// without calls, or `None` for any text.
@@ -74,7 +50,9 @@ pub fn write_tool_reply(
             let further_calls = if is_single { String::new() } else { format!(r#"("," {call})*"#) };
             writer.add_rule(&format!(r#"{call} | SPACE "[" {call} {further_calls} SPACE "]""#))
         }
-        ToolCallFormat::Kimi | ToolCallFormat::DeepSeek if !is_single => writer.add_rule(&format!("{call}+")),
+        ToolCallFormat::Kimi | ToolCallFormat::DeepSeek | ToolCallFormat::Dsml if !is_single => {
+            writer.add_rule(&format!("{call}+"))
+        }
         _ => call,
     };
     // The end of the turn may replace the last end marker.
@@ -109,12 +87,12 @@ fn write_call(writer: &mut GrammarWriter, call_rules: &CallRules) -> Result<Stri
             ToolCallFormat::Hermes | ToolCallFormat::Granite => write_json_call(writer, &function, "arguments"),
             ToolCallFormat::Llama3 => write_json_call(writer, &function, "parameters"),
             ToolCallFormat::Glm => {
-                format!("{} {}", quote_literal(name), write_tagged_arguments(writer, &function, &GLM_TAGS)?)
+                format!("{} {}", quote_literal(name), write_tagged_arguments(writer, function.parameters, &GLM_TAGS)?)
             }
             ToolCallFormat::QwenCoder => format!(
                 "{} {} {}",
                 writer.add_terminal(&format!("SPACE {}", quote_literal(&format!("<function={name}>")))),
-                write_tagged_arguments(writer, &function, &QWEN_CODER_TAGS)?,
+                write_tagged_arguments(writer, function.parameters, &QWEN_CODER_TAGS)?,
                 writer.add_marked_rule("SPACE", &["</function>"])
             ),
             ToolCallFormat::Kimi => {
@@ -133,7 +111,13 @@ fn write_call(writer: &mut GrammarWriter, call_rules: &CallRules) -> Result<Stri
                     (&format!("{name}\n```json\n"), "\n```")
                 )
             ),
-            ToolCallFormat::Dsml => return Err(GrammarError::UnsupportedToolFormat),
+            ToolCallFormat::Dsml => format!(
+                "{} {} {} {}",
+                writer.add_marked_rule("SPACE", &[DSML_INVOKE_START]),
+                quote_literal(&format!("{name}\">")),
+                write_dsml_arguments(writer, function.parameters)?,
+                writer.add_marked_rule("SPACE", &[DSML_INVOKE_END])
+            ),
         });
         check_size(writer)?;
     }
@@ -141,14 +125,6 @@ fn write_call(writer: &mut GrammarWriter, call_rules: &CallRules) -> Result<Stri
         Err(GrammarError::UnknownTool)
     } else {
         Ok(writer.add_rule(&alternatives.join(" | ")))
-    }
-}
-
-fn check_size(writer: &GrammarWriter) -> Result<(), GrammarError> {
-    if writer.is_too_large() {
-        Err(GrammarError::ToolSchema("is too large, with those of the other tools".into()))
-    } else {
-        Ok(())
     }
 }
 
@@ -186,102 +162,4 @@ fn write_json_call(writer: &mut GrammarWriter, function: &Function, arguments_ke
     let head = writer
         .add_terminal(&format!(r#"SPACE "{{" SPACE "\"name\":" SPACE {name} "," SPACE "\"{arguments_key}\":" SPACE"#));
     format!(r#"{head} {} SPACE "}}""#, write_json_arguments(writer, function))
-}
-
-/// Enforced arguments come in the order of the schema's `properties`.
-fn write_tagged_arguments(
-    writer: &mut GrammarWriter,
-    function: &Function,
-    tags: &ArgumentTags,
-) -> Result<String, GrammarError> {
-    let key_start = writer.add_marked_rule("SPACE", &[tags.key_start]);
-    let value_start: Vec<_> = tags
-        .value_start
-        .iter()
-        .enumerate()
-        .map(|(index, &marker)| writer.add_marked_rule(if index == 0 { "\"\"" } else { "SPACE" }, &[marker]))
-        .collect();
-    let (value_start, free_value) = (value_start.join(" "), writer.add_marked_rule("TEXT", &[tags.value_end]));
-    let Some(root) = function.parameters else {
-        return Ok(format!("({key_start} /[^<>]+/ {value_start} {free_value})*"));
-    };
-    let is_supported = |keyword: &str| ["type", "properties", "required", "additionalProperties"].contains(&keyword);
-    if !list_keywords(root).all(is_supported) {
-        return Err(GrammarError::ToolSchema("must consist of `properties` and `required` for this model".into()));
-    }
-    let (padding, mut arguments) = (quote_literal(tags.padding), String::new());
-    let value_end = writer.add_marked_rule(&padding, &[tags.value_end]);
-    for (key, schema) in root["properties"].as_object().unwrap_or(&Map::new()) {
-        let value = match write_unquoted_value(writer, root, schema)? {
-            Some(value) => format!("{padding} {value} {value_end}"),
-            None => free_value.clone(),
-        };
-        let is_required = root["required"].as_array().is_some_and(|keys| keys.iter().any(|required| required == key));
-        arguments += &format!(
-            "({key_start} {} {value_start} {value}){} ",
-            quote_literal(key),
-            if is_required { "" } else { "?" }
-        );
-        check_size(writer)?;
-    }
-    Ok(arguments)
-}
-
-fn list_keywords(schema: &Value) -> impl Iterator<Item = &str> {
-    schema
-        .as_object()
-        .into_iter()
-        .flat_map(Map::keys)
-        .map(String::as_str)
-        .filter(|keyword| !ANNOTATIONS.contains(keyword))
-}
-
-/// Returns the rule of a value, in which a string has no quotes, or `None` if any text is valid.
-fn write_unquoted_value(
-    writer: &mut GrammarWriter,
-    root: &Value,
-    schema: &Value,
-) -> Result<Option<String>, GrammarError> {
-    let refuse =
-        |cause: &str| Err(GrammarError::ToolSchema(format!("{cause}, which this model's tool format cannot enforce")));
-    let (mut pending_schemas, mut visited_count) = (vec![schema], 0);
-    let (mut expressions, mut allows_any_string, mut has_restricted_value) = (Vec::new(), false, false);
-    while let Some(schema) = pending_schemas.pop() {
-        visited_count += 1;
-        if visited_count > MAX_ALTERNATIVE_COUNT {
-            return refuse("has too many alternatives for one argument");
-        }
-        let keywords: Vec<_> = list_keywords(schema).collect();
-        let types = schema["type"].as_array().map_or(std::slice::from_ref(&schema["type"]), Vec::as_slice);
-        let constants = schema.get("const").map(std::slice::from_ref).or(schema["enum"].as_array().map(Vec::as_slice));
-        if let (["anyOf"], Some(alternatives)) = (&keywords[..], schema["anyOf"].as_array()) {
-            pending_schemas.extend(alternatives);
-        } else if let (["$ref"], Some(target)) = (&keywords[..], find_reference(root, schema)) {
-            pending_schemas.push(target);
-        } else if let Some(constants) = constants {
-            let format_constant = |value: &Value| value.as_str().map_or_else(|| value.to_string(), String::from);
-            expressions.extend(constants.iter().map(|value| quote_literal(&format_constant(value))));
-        } else if keywords.is_empty() || keywords == ["type"] && types.iter().any(|name| name == "string") {
-            allows_any_string = true;
-        } else if types.iter().any(|name| name == "string" || name.is_null()) {
-            return refuse("restricts a string by other keywords than `enum` and `const`");
-        } else {
-            has_restricted_value |= keywords != ["type"];
-            let mut standalone = schema.clone();
-            for name in ["$defs", "definitions"].into_iter().filter(|name| root[name].is_object()) {
-                standalone[name] = root[name].clone();
-            }
-            expressions.push(writer.add_rule(&format_json_expression(&standalone)));
-        }
-    }
-    match (allows_any_string, has_restricted_value) {
-        // The decoder would give text that spells the other type that type, whether or not it is valid.
-        (true, true) => refuse("allows an argument to be either any string or a restricted value"),
-        (true, false) => Ok(None),
-        (false, _) => Ok(Some(writer.add_rule(&expressions.join(" | ")))),
-    }
-}
-
-fn find_reference<'a>(root: &'a Value, schema: &Value) -> Option<&'a Value> {
-    root.pointer(schema["$ref"].as_str()?.strip_prefix('#')?)
 }

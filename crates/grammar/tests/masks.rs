@@ -25,6 +25,9 @@ const PIECES: &[&str] = &[
     "<|python_tag|>",
     "<|tool_calls_section_begin|>",
     "<｜tool▁calls▁begin｜>",
+    "<｜DSML｜function_calls>",
+    "</｜DSML｜parameter>",
+    "</",
     "</arg_value>",
     "</parameter>",
     "\n</parameter>\n",
@@ -38,13 +41,15 @@ const PIECES: &[&str] = &[
     "null",
     "1,",
 ];
-const FORMATS: [ToolCallFormat; 6] = [
+const SPECIAL_PIECES: &[&str] = &["｜DSML｜", "<|tool_call_begin|>"];
+const FORMATS: [ToolCallFormat; 7] = [
     ToolCallFormat::Hermes,
     ToolCallFormat::Llama3,
     ToolCallFormat::Glm,
     ToolCallFormat::QwenCoder,
     ToolCallFormat::Kimi,
     ToolCallFormat::DeepSeek,
+    ToolCallFormat::Dsml,
 ];
 
 struct Fixture {
@@ -75,8 +80,9 @@ fn compute_mask(constraint: &Constraint, generated: &[u32]) -> Result<Option<Tok
 
 impl Fixture {
     fn new() -> Self {
-        let pieces: Vec<_> = PIECES.iter().map(|piece| piece.as_bytes()).collect();
-        let text_model = Arc::new(TextModel::from_plain_vocabulary(&pieces, None));
+        let [pieces, special_pieces] =
+            [PIECES, SPECIAL_PIECES].map(|pieces| Vec::from_iter(pieces.iter().map(|piece| piece.as_bytes())));
+        let text_model = Arc::new(TextModel::from_special_vocabulary(&pieces, &special_pieces, None));
         Self { compiler: GrammarCompiler::new(Arc::clone(&text_model)), text_model }
     }
 
@@ -302,4 +308,29 @@ fn only_a_strict_tool_is_refused_for_its_schema() {
         let reply = fixture.sample_reply(&define(false).unwrap().unwrap(), &create_chat_options(Some(format), 0), 1);
         assert_eq!(reply.calls[0].0, "chart", "{}", fixture.spell_tokens(&reply.token_ids));
     }
+}
+
+#[test]
+fn dsml_call_has_special_tokens_and_a_restricted_string() {
+    let fixture = Fixture::new();
+    let properties = json!({"code": {"type": "string", "pattern": "^[A-Z]{2}$"}, "note": {"type": "string"}});
+    let parameters = json!({"properties": properties, "required": ["code", "note"]});
+    let tools = [json!({"function": {"name": "file", "strict": true, "parameters": parameters}})];
+    let (rules, chat) = (OutputRules::default(), create_chat_options(Some(ToolCallFormat::Dsml), 0));
+    let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat)).unwrap().unwrap();
+    let constraint = fixture.compiler.start_constraint(&definition);
+    let is_allowed = |code_argument: &str| {
+        let reply = format!(
+            "I file it.\n\n<@function_calls>\n<@invoke name=\"file\">\n<@parameter name=\"code\" {code_argument}</@parameter>\n\
+             <@parameter name=\"note\" string=\"true\">a </b> \"c\"</@parameter>\n</@invoke>\n</@function_calls>"
+        );
+        let dsml_token_id = PLAIN_FIRST_PIECE_ID + PIECES.len() as u32;
+        let token_ids = reply.bytes().map(|byte| if byte == b'@' { dsml_token_id } else { byte.into() });
+        let token_ids: Vec<_> = token_ids.chain([PLAIN_END_OF_TURN_ID]).collect();
+        (0..token_ids.len()).all(|index| {
+            compute_mask(&constraint, &token_ids[..index]).unwrap().unwrap().contains_token(token_ids[index])
+        })
+    };
+    assert!(is_allowed(r#"string="false">"US""#));
+    assert!(!is_allowed(r#"string="false">"USA""#) && !is_allowed(r#"string="true">USA"#));
 }

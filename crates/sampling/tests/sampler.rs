@@ -190,3 +190,25 @@ fn late_mask_is_computed_once_and_found_by_the_next_step() {
         processor.plan_row(context, &[]).wait_for_token_sets(None).unwrap().allowed == Some(TokenSet::from_iter([4]))
     );
 }
+
+#[test]
+fn quick_constraint_that_becomes_slow_delays_no_other() {
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    let slow = Constraint::start(Box::new(FunctionConstraint(move |generated: &[u32]| {
+        let _ = generated.last().is_some_and(|&token_id| token_id == 1).then(|| receiver.recv());
+        TokenSet::from_iter([4])
+    })));
+    let quick = Constraint::start(Box::new(FunctionConstraint(|_: &[u32]| TokenSet::from_iter([5]))));
+    let parameters = SamplingParameters::default();
+    let plan_row = |constraint, generated| {
+        let context = SamplingContext { generated, constraint: Some(constraint), ..create_context(&parameters) };
+        LogitsProcessor::default().plan_row(context, &[])
+    };
+    for constraint in [&slow, &quick] {
+        plan_row(constraint, &[]).wait_for_token_sets(None).unwrap();
+    }
+    let blocked_row = plan_row(&slow, &[1]);
+    assert!(plan_row(&quick, &[1]).wait_for_token_sets(None).unwrap().allowed == Some(TokenSet::from_iter([5])));
+    drop(sender);
+    assert!(blocked_row.wait_for_token_sets(None).unwrap().allowed == Some(TokenSet::from_iter([4])));
+}

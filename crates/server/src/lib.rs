@@ -7,8 +7,10 @@
 mod access;
 mod body;
 mod codec;
+mod compaction;
 mod error;
 mod idle;
+mod late_result;
 mod limits;
 mod listener;
 mod listing;

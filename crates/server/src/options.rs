@@ -15,6 +15,8 @@ const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Above a whole patent application with its reasoning.
 pub const DEFAULT_MAX_OUTPUT_TOKEN_COUNT: u32 = 32_768;
+/// Node.js waits 300 s for the response headers.
+const MAX_HEADER_DELAY: Duration = Duration::from_secs(270);
 
 #[derive(Clone, Debug)]
 pub struct ServerOptions {
@@ -29,6 +31,8 @@ pub struct ServerOptions {
     pub peers: Vec<NodeOrigin>,
     /// The longest silence in a stream. The chat page reconnects after 30 s of it.
     pub keep_alive_interval: Duration,
+    /// After this time, a call without `stream` gets its response headers before its result.
+    pub max_header_delay: Duration,
     /// At this count, a new connection replaces the one that has been idle longest, or waits for one.
     pub connection_limit: usize,
     /// It lowers the output limit of every request.
@@ -58,6 +62,7 @@ impl ServerOptions {
             allowed_hosts: Vec::new(),
             peers: Vec::new(),
             keep_alive_interval: DEFAULT_KEEP_ALIVE_INTERVAL,
+            max_header_delay: MAX_HEADER_DELAY,
             connection_limit: compute_connection_limit(),
             max_output_token_count: DEFAULT_MAX_OUTPUT_TOKEN_COUNT,
             model_name: None,

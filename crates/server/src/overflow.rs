@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use caldera_text::TextModel;
-use serde_json::Value;
 
+use crate::compaction::list_texts;
 use crate::error::ApiError;
 use crate::parse::{Chat, Prompt};
 
@@ -50,11 +50,11 @@ fn list_rendered_texts(prompt: &Prompt) -> Vec<&str> {
     match prompt {
         Prompt::TokenIds(_) => Vec::new(),
         Prompt::Text { text, .. } => vec![text],
-        Prompt::Chat(Chat { messages, .. }) => {
-            let contents =
-                messages.iter().filter(|message| message["role"] != "assistant").map(|message| &message["content"]);
-            let parts = contents.clone().filter_map(Value::as_array).flatten().map(|part| &part["text"]);
-            contents.chain(parts).filter_map(Value::as_str).map(str::trim).collect()
-        }
+        Prompt::Chat(Chat { messages, .. }) => messages
+            .iter()
+            .filter(|message| message["role"] != "assistant")
+            .flat_map(list_texts)
+            .map(str::trim)
+            .collect(),
     }
 }

@@ -9,6 +9,7 @@ use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
+use crate::compaction::{expand_summaries, is_retainable, limit_retained_messages, request_summary};
 use crate::error::ApiError;
 use crate::next_turn::Conversation;
 use crate::overflow::refuse_certain_overflow;
@@ -83,8 +84,23 @@ impl CompletionRequest {
         };
         chat.messages.splice(..0, history);
         let stored_history = self.is_stored.then(|| to_raw_value(&chat.messages).expect("messages are valid JSON"));
+        expand_summaries(&mut chat.messages);
         parameters.add_instructions(&mut chat.messages);
         stored_history
+    }
+
+    /// Completes the conversation of a compaction, and asks for its summary. Returns the messages that it may retain.
+    fn prepare_compaction(&mut self, history: Vec<Value>) -> Vec<Value> {
+        let mut retainable_messages = Vec::new();
+        if let [Prompt::Chat(chat)] = &self.prompts[..] {
+            retainable_messages
+                .extend(history.iter().chain(&chat.messages).filter(|message| is_retainable(message)).cloned());
+        }
+        self.prepend_history(history);
+        if let [Prompt::Chat(chat)] = &mut self.prompts[..] {
+            request_summary(&mut chat.messages);
+        }
+        retainable_messages
     }
 
     /// Encodes one of `prompts`, and compiles the rules for its reply.
@@ -110,7 +126,6 @@ impl CompletionRequest {
                     GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
                     GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
                     GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
-                    GrammarError::UnsupportedToolFormat => ("unsupported_parameter", "tool_choice"),
                 };
                 ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
             })?;
@@ -133,6 +148,10 @@ pub fn prepare_call(
     if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
         return Err(ApiError::invalid_parameter("logit_bias", &format!("keyed by token IDs below {vocabulary_size}")));
     }
+    let (history, mut retainable_messages) = match endpoint {
+        Endpoint::Compaction => (None, Some(parsed.prepare_compaction(history))),
+        _ => (parsed.prepend_history(history), None),
+    };
     let presentation = Presentation {
         endpoint,
         created_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
@@ -141,7 +160,8 @@ pub fn prepare_call(
         system_fingerprint: Some(services.system_fingerprint.clone()),
         choice: None,
         echo: None,
-        history: parsed.prepend_history(history),
+        history,
+        retained_messages: None,
         response_settings: parsed.responses_parameters.take().map(|parameters| parameters.settings).unwrap_or_default(),
     };
     let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
@@ -175,6 +195,8 @@ pub fn prepare_call(
             max_retention_s: (!parsed.is_stored).then_some(UNSTORED_RETENTION_S),
         };
         let mut choice = PreparedChoice { request, presentation: presentation.clone() };
+        choice.presentation.retained_messages =
+            retainable_messages.take().map(|messages| limit_retained_messages(services, messages)).transpose()?;
         if parsed.echoes_prompt {
             choice.echo_prompt();
         }
@@ -190,6 +212,7 @@ pub fn prepare_call(
     let has_next_turn = |prompt: &Prompt| {
         class == ServiceClass::Interactive
             && choice_count == 1
+            && endpoint != Endpoint::Compaction
             && matches!(prompt, Prompt::Chat(chat) if !chat.continues_final_message)
     };
     let create_conversation =

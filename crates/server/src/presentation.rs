@@ -30,6 +30,9 @@ pub struct Presentation {
     /// The chat messages before the reply, for `previous_response_id`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<Box<RawValue>>,
+    /// `Some` for a compaction: the chat messages that precede the summary in its result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retained_messages: Option<Vec<Value>>,
 }
 
 /// Each choice of a call with several is a saved request of its own.

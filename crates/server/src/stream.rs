@@ -24,6 +24,8 @@ use crate::source::{OutputEvent, OutputSource};
 
 /// The event ID after which an `EventSource` has nothing left to receive.
 pub const FINAL_EVENT_ID: &str = "end";
+/// Stops nginx from buffering a response.
+pub const UNBUFFERED_HEADER: (&str, &str) = ("x-accel-buffering", "no");
 
 #[derive(Clone, Copy, Default)]
 pub struct StreamOptions {
@@ -155,7 +157,6 @@ pub fn respond_with_events(state: Arc<ServerState>, sources: Vec<OutputSource>, 
     let body = stream::unfold(Box::new(writer), async |mut writer| {
         Some((Ok::<_, Infallible>(writer.write_next().await?), writer))
     });
-    // The second header stops nginx from buffering the response.
-    let headers = [(CONTENT_TYPE.as_str(), "text/event-stream"), ("x-accel-buffering", "no")];
+    let headers = [(CONTENT_TYPE.as_str(), "text/event-stream"), UNBUFFERED_HEADER];
     (headers, id_headers, Body::from_stream(body)).into_response()
 }

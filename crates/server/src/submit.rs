@@ -14,7 +14,9 @@ use crate::Services;
 use crate::access::{Caller, get_identifier};
 use crate::body::read_body;
 use crate::codec::{render_reply_message, render_request, render_result};
+use crate::compaction::{create_summary_message, extract_summary};
 use crate::error::ApiError;
+use crate::late_result::respond_with_result;
 use crate::next_turn::prefill_after_reply;
 use crate::output::Output;
 use crate::parse::{CompletionRequest, Endpoint, parse_request};
@@ -90,9 +92,17 @@ pub async fn create_request(
         return Ok(respond_with_events(state, sources, StreamOptions::default()));
     }
     if !responds_early {
-        let outputs = try_join_all(sources.into_iter().map(OutputSource::collect_output)).await?;
-        let token_count = outputs.iter().map(|output| output.tokens.len()).sum();
-        return state.render_output(first_info.id, token_count, move |_| Ok(render_result(&outputs))).await;
+        let (header_delay, keep_alive_interval) =
+            (state.max_header_delay.saturating_sub(start.get_elapsed_time()), state.keep_alive_interval);
+        let result = async move {
+            let outputs = try_join_all(sources.into_iter().map(OutputSource::collect_output)).await?;
+            if endpoint == Endpoint::Compaction {
+                extract_summary(&outputs[0])?;
+            }
+            let token_count = outputs.iter().map(|output| output.tokens.len()).sum();
+            state.render_output(first_info.id, token_count, move |_| Ok(render_result(&outputs))).await
+        };
+        return respond_with_result(first_info.id, header_delay, keep_alive_interval, result).await;
     }
     let snapshot = match is_new {
         true => RequestSnapshot {
@@ -152,11 +162,15 @@ pub async fn load_history(
         return Err(create_error("invalid_parameter", "the previous response is still in progress"));
     }
     let read_history = move |services: &Services| {
-        let Output { tokens, summary } = Output::from_snapshot(&services.text, snapshot)?;
+        let output = Output::from_snapshot(&services.text, snapshot)?;
+        let Output { tokens, summary } = &output;
+        if let Some(messages) = &summary.request.presentation.retained_messages {
+            return Ok([&messages[..], &[create_summary_message(&extract_summary(&output)?)]].concat());
+        }
         let history =
             summary.request.presentation.history.as_ref().and_then(|json| serde_json::from_str(json.get()).ok());
         let mut messages: Vec<Value> = history.ok_or(not_found)?;
-        messages.push(render_reply_message(&summary.request, &tokens));
+        messages.push(render_reply_message(&summary.request, tokens));
         Ok(messages)
     };
     state.run_job(false, read_history).await

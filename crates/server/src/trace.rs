@@ -43,6 +43,10 @@ impl CallStart {
     pub fn new(headers: &HeaderMap) -> Self {
         Self { time: Instant::now(), client_request_id: get_identifier(headers, REQUEST_ID_HEADER).ok().flatten() }
     }
+
+    pub fn get_elapsed_time(&self) -> Duration {
+        self.time.elapsed()
+    }
 }
 
 /// Writes the log line when it is dropped.

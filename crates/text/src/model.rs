@@ -63,15 +63,23 @@ impl TextModel {
     /// Builds a model for scripted tests. IDs below 256 are bytes, and text encodes to those. `pieces[i]` has the ID
     /// `PLAIN_FIRST_PIECE_ID + i`. `PLAIN_EOS_ID` and `PLAIN_END_OF_TURN_ID` are the stop tokens.
     pub fn from_plain_vocabulary(pieces: &[&[u8]], chat_template: Option<&str>) -> Self {
+        Self::from_special_vocabulary(pieces, &[], chat_template)
+    }
+
+    /// Like `from_plain_vocabulary`, with a special token for each of `special_pieces` after those of `pieces`.
+    pub fn from_special_vocabulary(pieces: &[&[u8]], special_pieces: &[&[u8]], chat_template: Option<&str>) -> Self {
+        let create_entry =
+            |(index, &piece): (usize, &&[u8])| TokenEntry { bytes: piece.into(), is_special: index >= pieces.len() };
+        let entries: Vec<_> = pieces.iter().chain(special_pieces).enumerate().map(create_entry).collect();
         define_plain_vocabulary(chat_template)
-            .and_then(|definition| Self::from_definition(definition, TextOptions::default(), pieces))
+            .and_then(|definition| Self::from_definition(definition, TextOptions::default(), &entries))
             .expect("the byte vocabulary is valid")
     }
 
     fn from_definition(
         mut definition: TextDefinition,
         options: TextOptions,
-        extra_pieces: &[&[u8]],
+        extra_entries: &[TokenEntry],
     ) -> Result<Self, LoadError> {
         if let Some(path) = &options.chat_template_override {
             definition.chat_template = Some(read_text_file(path)?);
@@ -83,8 +91,7 @@ impl TextModel {
         let added_tokens = definition.configured_tokens.unwrap_or_else(|| published_tokens.clone());
         let build_table = |tokens, stop_ids| -> Result<TokenTable, LoadError> {
             let mut table = TokenTable::new(&tokenizer_json, tokens, stop_ids, &all_sources)?;
-            let extra_entries = extra_pieces.iter().map(|&piece| TokenEntry { bytes: piece.into(), is_special: false });
-            table.entries.extend(extra_entries);
+            table.entries.extend_from_slice(extra_entries);
             Ok(TokenTable { adds_space_prefix: definition.adds_space_prefix, ..table })
         };
         let all_stop_ids = [&definition.stop_ids[..], &definition.configured_stop_ids].concat();

@@ -58,7 +58,9 @@ pub trait Codec: Send {
 pub fn create_codec(request: Arc<RequestView>, resume_point: ResumePoint) -> Box<dyn Codec> {
     match request.presentation.endpoint {
         Endpoint::Completions | Endpoint::ChatCompletions => Box::new(CompletionCodec::new(request, resume_point)),
-        Endpoint::Responses => Box::new(BlockCodec::<ResponsesFormat>::new(request, resume_point)),
+        Endpoint::Responses | Endpoint::Compaction => {
+            Box::new(BlockCodec::<ResponsesFormat>::new(request, resume_point))
+        }
         Endpoint::Messages => Box::new(BlockCodec::<MessagesFormat>::new(request, resume_point)),
     }
 }
@@ -70,7 +72,7 @@ pub fn encode_trailer(summaries: &[Summary]) -> Vec<Frame> {
         Endpoint::Completions | Endpoint::ChatCompletions => {
             completions::encode_usage(summaries).into_iter().chain([done]).collect()
         }
-        Endpoint::Responses => vec![done],
+        Endpoint::Responses | Endpoint::Compaction => vec![done],
         Endpoint::Messages => Vec::new(),
     }
 }
@@ -79,7 +81,7 @@ pub fn encode_trailer(summaries: &[Summary]) -> Vec<Frame> {
 pub fn render_result(outputs: &[Output]) -> Box<RawValue> {
     match outputs[0].summary.request.presentation.endpoint {
         Endpoint::Completions | Endpoint::ChatCompletions => completions::render_completion(outputs),
-        Endpoint::Responses => render_block_result::<ResponsesFormat>(&outputs[0]),
+        Endpoint::Responses | Endpoint::Compaction => render_block_result::<ResponsesFormat>(&outputs[0]),
         Endpoint::Messages => render_block_result::<MessagesFormat>(&outputs[0]),
     }
 }

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use super::blocks::{Block, BlockEvent, BlockFormat, BlockKind, merge_objects};
 use super::encode_json;
+use crate::compaction::{encode_summary, list_texts};
 use crate::error::ApiError;
 use crate::output::{StopCause, Summary};
 use crate::presentation::RequestView;
@@ -17,7 +18,7 @@ fn render_new_response(request: &RequestView) -> Value {
     let presentation = &request.presentation;
     let response = json!({
         "id": request.id.to_string(),
-        "object": "response",
+        "object": if presentation.retained_messages.is_some() { "response.compaction" } else { "response" },
         "created_at": presentation.created_unix_s,
         "completed_at": null,
         "status": "in_progress",
@@ -122,13 +123,34 @@ impl BlockFormat for ResponsesFormat {
     }
 }
 
+/// Returns the conversation that replaces the input of a compaction, or `None` if there is no summary.
+fn render_compacted_items(request: &RequestView, blocks: &[Block]) -> Option<Value> {
+    let messages = request.presentation.retained_messages.as_ref()?;
+    let text: String = blocks.iter().filter(|block| block.kind == BlockKind::Text).map(|block| &*block.text).collect();
+    let render_message = |(index, message): (u32, &Value)| {
+        let content = Value::from_iter(list_texts(message).map(|text| json!({"type": "input_text", "text": text})));
+        // The blocks have the lower indexes.
+        let id = request.derive_id("msg", u32::MAX - index);
+        json!({"type": "message", "id": id, "status": "completed", "role": message["role"], "content": content})
+    };
+    let item =
+        json!({"type": "compaction", "id": request.derive_id("cmp", 0), "encrypted_content": encode_summary(&text)});
+    (!text.trim().is_empty()).then(|| (0..).zip(messages).map(render_message).chain([item]).collect())
+}
+
 fn render_response(blocks: &[Block], summary: &Summary) -> Value {
     let Summary { request, output_token_count, .. } = summary;
     let mut response = render_new_response(request);
+    let compacted_items = render_compacted_items(request, blocks);
     let (status, incomplete_reason) = match (&summary.status, &summary.stop_cause) {
         (RequestStatus::Running | RequestStatus::Cancelling, _) => ("in_progress", None),
         (RequestStatus::Interrupted { .. }, _) => ("incomplete", Some("interrupted")),
         (RequestStatus::Completed(_), Some(StopCause::Length)) => ("incomplete", Some("max_output_tokens")),
+        (RequestStatus::Completed(_), _)
+            if request.presentation.retained_messages.is_some() && compacted_items.is_none() =>
+        {
+            ("incomplete", Some("empty_summary"))
+        }
         (RequestStatus::Completed(_), _) => ("completed", None),
         (RequestStatus::Failed(RequestError::Cancelled), _) => ("cancelled", None),
         (RequestStatus::Failed(error), _) => {
@@ -147,7 +169,8 @@ fn render_response(blocks: &[Block], summary: &Summary) -> Value {
     };
     response["status"] = status.into();
     response["incomplete_details"] = incomplete_reason.map(|reason| json!({"reason": reason})).into();
-    response["output"] = blocks.iter().map(render_block).collect();
+    response["output"] =
+        compacted_items.filter(|_| status == "completed").unwrap_or_else(|| blocks.iter().map(render_block).collect());
     response["usage"] = json!({
         "input_tokens": request.prompt_token_count,
         "input_tokens_details": {"cached_tokens": summary.cached_token_count, "cache_write_tokens": 0},

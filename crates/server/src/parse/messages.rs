@@ -21,8 +21,15 @@ pub fn normalize_messages(messages: &mut [Value]) -> Result<(), ApiError> {
                 "false, except in the last message",
             ));
         }
-        // The user has just written the last message, and can correct it.
-        if !is_last || message["role"] == "tool" {
+    }
+    // The user has just written this message, and can correct it. Instructions or the start of a reply may follow it.
+    let is_trailer = |index: usize| match messages[index]["role"].as_str() {
+        Some("assistant") => index + 1 == message_count,
+        role => matches!(role, Some("system" | "developer")),
+    };
+    let first_new_index = (0..message_count).rfind(|&index| !is_trailer(index)).unwrap_or(0);
+    for (index, message) in messages.iter_mut().enumerate().filter(|(_, message)| message.is_object()) {
+        if index < first_new_index || message["role"] == "tool" {
             repair_message(message);
         }
     }

@@ -34,10 +34,12 @@ pub enum Endpoint {
     ChatCompletions,
     Responses,
     Messages,
+    Compaction,
 }
 
 impl Endpoint {
-    pub const ALL: [Self; 4] = [Self::Completions, Self::ChatCompletions, Self::Responses, Self::Messages];
+    pub const ALL: [Self; 5] =
+        [Self::Completions, Self::ChatCompletions, Self::Responses, Self::Messages, Self::Compaction];
 
     pub fn get_path(self) -> &'static str {
         match self {
@@ -45,6 +47,7 @@ impl Endpoint {
             Self::ChatCompletions => "/v1/chat/completions",
             Self::Responses => "/v1/responses",
             Self::Messages => "/v1/messages",
+            Self::Compaction => "/v1/responses/compact",
         }
     }
 
@@ -52,14 +55,14 @@ impl Endpoint {
         match self {
             Self::Completions => "prompt",
             Self::ChatCompletions | Self::Messages => "messages",
-            Self::Responses => "input",
+            Self::Responses | Self::Compaction => "input",
         }
     }
 
     pub fn get_schema_parameter(self) -> &'static str {
         match self {
             Self::Completions | Self::ChatCompletions => "response_format",
-            Self::Responses => "text.format",
+            Self::Responses | Self::Compaction => "text.format",
             Self::Messages => "output_config.format",
         }
     }
@@ -152,6 +155,7 @@ pub fn parse_request(
         Endpoint::Completions => openai::parse_completion(&body, &mut request),
         Endpoint::ChatCompletions => openai::parse_chat_completion(&body, &mut request),
         Endpoint::Responses => responses::parse_response_request(&body, &mut request),
+        Endpoint::Compaction => responses::parse_compaction_request(&body, &mut request),
         Endpoint::Messages => anthropic::parse_message_request(&body, &mut request),
     }?;
     if let [Prompt::Chat(chat)] = &mut request.prompts[..] {

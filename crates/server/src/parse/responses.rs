@@ -10,6 +10,7 @@ use super::openai::{parse_output_format, parse_tool_rules};
 use super::sampling::parse_token_limit;
 use super::thinking::create_chat_with_variables;
 use super::{Chat, CompletionRequest, Prompt};
+use crate::compaction::decode_summary;
 use crate::error::ApiError;
 
 /// What the server needs besides the neutral request, whose conversation has only the messages of `input`.
@@ -68,6 +69,19 @@ pub fn parse_response_request(body: &Fields, request: &mut CompletionRequest) ->
         instructions: body.get_string("instructions")?,
         settings: list_settings(body, request, &tools)?,
     });
+    Ok(())
+}
+
+/// The reply is always a summary. Any tools stay in the prompt, so that the conversation's cached prefix stays valid.
+pub fn parse_compaction_request(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
+    // The specification requires it for this call alone.
+    body.get_string("model")?.ok_or_else(|| body.create_error("model", "a string"))?;
+    parse_response_request(body, request)?;
+    let has_messages = matches!(&request.prompts[..], [Prompt::Chat(chat)] if !chat.messages.is_empty());
+    if !has_messages && body.get_string("previous_response_id")?.is_none() {
+        return Err(body.create_error("input", "a conversation, unless `previous_response_id` names one"));
+    }
+    (request.rules.tool_choice, request.rules.json_schema) = (ToolChoice::None, None);
     Ok(())
 }
 
@@ -175,8 +189,16 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
                 let content = convert_content(item["output"].take());
                 messages.push(json!({"role": "tool", "tool_call_id": item["call_id"].take(), "content": content}));
             }
+            ("compaction", _) => {
+                let create_error = || {
+                    let expected = "unchanged from a result of this server's /v1/responses/compact";
+                    ApiError::invalid_parameter(&format!("input[{index}].encrypted_content"), expected)
+                };
+                messages.push(item["encrypted_content"].as_str().and_then(decode_summary).ok_or_else(create_error)?);
+            }
             _ => {
-                let remedy = "send `message`, `reasoning`, `function_call` and `function_call_output` items";
+                let remedy =
+                    "send `message`, `reasoning`, `function_call`, `function_call_output` and `compaction` items";
                 return Err(ApiError::unsupported_parameter(&format!("input[{index}].type"), remedy));
             }
         }

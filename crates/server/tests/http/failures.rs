@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -241,4 +241,31 @@ async fn client_that_does_not_read_stalls_only_itself() {
     let encoded_count = metrics.lines().find_map(|line| line.strip_prefix("caldera_token_gap_seconds_count ")).unwrap();
     assert!(encoded_count.parse::<usize>().unwrap() < TOKEN_COUNT / 2, "{encoded_count} events were buffered");
     assert_eq!(list_token_values(&unread_stream.read_to_end().await, "/token_id").len(), TOKEN_COUNT + 1);
+}
+
+#[tokio::test]
+async fn long_call_without_a_stream_gets_headers_and_spaces_before_its_result() {
+    let setup = Setup { configure: |options| options.max_header_delay = Duration::ZERO, ..Setup::new(&["a", "b"]) };
+    let mut server = start_stalled_server(setup, 1).await;
+    let mut responses = Vec::new();
+    for _ in 0..2 {
+        let mut response = server.post(COMPLETIONS, json!({})).send().await.unwrap();
+        assert_eq!(response.status(), 200);
+        assert!(response.chunk().await.unwrap().unwrap().starts_with(b" "));
+        responses.push(response);
+    }
+    let [mut cancelled, completed] = responses.try_into().unwrap();
+
+    let path = format!("/v1/requests/{}/cancel", cancelled.headers()["x-request-id"].to_str().unwrap());
+    fetch_json(server.build_request(Method::POST, &path), 200).await;
+    let mut body = Vec::new();
+    while let Ok(chunk) = cancelled.chunk().await {
+        body.extend(chunk.expect("the body of a failed call is aborted"));
+    }
+    assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["error"]["code"], "request_cancelled");
+
+    server.end_epoch().await;
+    server.lock_script().stall_index = None;
+    server.start_epoch().await;
+    assert_eq!(completed.json::<Value>().await.unwrap()["choices"][0]["text"], "ab");
 }

@@ -205,6 +205,10 @@ impl TestServer {
     pub fn post(&self, path: &str, members: Value) -> RequestBuilder {
         let mut body = json!({"prompt": "Hello", "messages": [{"role": "user", "content": "Hello"}]});
         body.as_object_mut().unwrap().extend(members.as_object().unwrap().clone());
+        self.post_exactly(path, body)
+    }
+
+    pub fn post_exactly(&self, path: &str, body: Value) -> RequestBuilder {
         self.build_request(Method::POST, path).json(&body)
     }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod choices;
+mod compaction;
 mod failures;
 mod harness;
 mod listing;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reqwest::{Method, RequestBuilder};
+use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -24,10 +24,6 @@ const PIECES: [&str; 6] = [
 
 async fn start_server() -> TestServer {
     TestServer::start(Setup { template: Some(TEMPLATE.into()), ..Setup::new(&PIECES) }).await
-}
-
-fn post_exactly(server: &TestServer, path: &str, body: Value) -> RequestBuilder {
-    server.build_request(Method::POST, path).json(&body)
 }
 
 fn create_body(path: &str) -> Value {
@@ -57,7 +53,7 @@ fn list_token_ids(events: &[Value], first_index: usize) -> Vec<Value> {
 #[tokio::test]
 async fn response_streams_its_items_and_resumes_after_any_sequence_number() {
     let server = start_server().await;
-    let stream = EventStream::open(post_exactly(&server, RESPONSES, create_body(RESPONSES))).await;
+    let stream = EventStream::open(server.post_exactly(RESPONSES, create_body(RESPONSES))).await;
     let (id, events) = (stream.id.clone(), stream.read_to_end().await);
     let expected_types = "created in_progress output_item.added content_part.added reasoning_text.delta reasoning_text.done \
         content_part.done output_item.done output_item.added content_part.added output_text.delta output_text.delta \
@@ -98,7 +94,7 @@ async fn error_names_the_last_index_and_a_resume_delivers_the_rest_once() {
             Setup { template: Some(TEMPLATE.into()), grace_period: Duration::from_millis(50), ..Setup::new(&PIECES) };
         let mut server = TestServer::start(setup).await;
         server.lock_script().stall_index = Some(5);
-        let mut stream = EventStream::open(post_exactly(&server, path, create_body(path))).await;
+        let mut stream = EventStream::open(server.post_exactly(path, create_body(path))).await;
         let (id, mut events) = (stream.id.clone(), Vec::new());
         while list_token_ids(&events, 0).len() < 4 {
             events.extend(stream.read_events(1).await);
@@ -122,7 +118,7 @@ async fn previous_response_equals_sending_its_items_back() {
     let server = start_server().await;
     let tools = json!([{"type": "function", "name": "f"}]);
     let first_body = json!({"instructions": "old", "input": [{"role": "developer", "content": "rule"}, {"role": "user", "content": "Hi"}], "tools": tools});
-    let first = fetch_json(post_exactly(&server, RESPONSES, first_body.clone()), 200).await;
+    let first = fetch_json(server.post_exactly(RESPONSES, first_body.clone()), 200).await;
     let result = json!({"type": "function_call_output", "call_id": first["output"][2]["call_id"], "output": "7"});
     let items = [
         first_body["input"].as_array().unwrap().as_slice(),
@@ -133,17 +129,17 @@ async fn previous_response_equals_sending_its_items_back() {
     let expected_prompt = "system:|new\nrule;user:|Hi;assistant:plan|I look.<tool_call>f={\"n\": 123456789012345678901234};tool:|7;<think>";
     for mut body in [json!({"input": items}), json!({"input": [result], "previous_response_id": first["id"]})] {
         (body["instructions"], body["tools"]) = ("new".into(), tools.clone());
-        let count = fetch_json(post_exactly(&server, "/v1/responses/input_tokens", body.clone()), 200).await;
-        fetch_json(post_exactly(&server, RESPONSES, body), 200).await;
+        let count = fetch_json(server.post_exactly("/v1/responses/input_tokens", body.clone()), 200).await;
+        fetch_json(server.post_exactly(RESPONSES, body), 200).await;
         assert_eq!(
             (server.get_prompt_text().as_str(), &count["input_tokens"]),
             (expected_prompt, &json!(expected_prompt.len()))
         );
     }
-    let unstored = fetch_json(post_exactly(&server, RESPONSES, json!({"input": "Hi", "store": false})), 200).await;
+    let unstored = fetch_json(server.post_exactly(RESPONSES, json!({"input": "Hi", "store": false})), 200).await;
     let key = server.create_key("other", None);
     for id in [&unstored["id"], &first["id"]] {
-        let request = post_exactly(&server, RESPONSES, json!({"input": "Hi", "previous_response_id": id}));
+        let request = server.post_exactly(RESPONSES, json!({"input": "Hi", "previous_response_id": id}));
         fetch_error(request.bearer_auth(&key), 400, "previous_response_not_found").await;
     }
 }
@@ -152,15 +148,15 @@ async fn previous_response_equals_sending_its_items_back() {
 async fn background_response_is_answered_at_once_and_can_be_cancelled() {
     let server = start_server().await;
     server.lock_script().stall_index = Some(3);
-    let response = fetch_json(post_exactly(&server, RESPONSES, json!({"input": "Hi", "background": true})), 200).await;
+    let response = fetch_json(server.post_exactly(RESPONSES, json!({"input": "Hi", "background": true})), 200).await;
     assert_eq!((&response["status"], &response["output"]), (&json!("in_progress"), &json!([])));
-    let follow_up = post_exactly(&server, RESPONSES, json!({"input": "Hi", "previous_response_id": response["id"]}));
+    let follow_up = server.post_exactly(RESPONSES, json!({"input": "Hi", "previous_response_id": response["id"]}));
     fetch_error(follow_up, 400, "invalid_parameter").await;
     let path = format!("{RESPONSES}/{}/cancel", response["id"].as_str().unwrap());
     let cancelled = fetch_json(server.build_request(Method::POST, &path), 200).await;
     assert_eq!([&cancelled["status"], &cancelled["output"][1]["status"]], ["cancelled", "incomplete"]);
     let body = json!({"input": "Hi", "max_output_tokens": 3});
-    let cut = fetch_json(post_exactly(&server, RESPONSES, body), 200).await;
+    let cut = fetch_json(server.post_exactly(RESPONSES, body), 200).await;
     assert_eq!([&cut["status"], &cut["incomplete_details"]["reason"]], ["incomplete", "max_output_tokens"]);
 }
 
@@ -207,7 +203,7 @@ async fn message_has_blocks_that_can_be_sent_back() {
 async fn errors_of_the_messages_api_have_its_shape() {
     let mut server = start_server().await;
     let long_body = json!({"messages": [{"role": "user", "content": "x".repeat(CONTEXT_LENGTH)}]});
-    let error = fetch_json(post_exactly(&server, MESSAGES, long_body), 400).await;
+    let error = fetch_json(server.post_exactly(MESSAGES, long_body), 400).await;
     assert_eq!([&error["type"], &error["error"]["type"]], ["error", "invalid_request_error"]);
     assert!(
         error["error"]["message"].as_str().unwrap().starts_with("prompt is too long: 100007 tokens > 99999 maximum")
@@ -220,4 +216,22 @@ async fn errors_of_the_messages_api_have_its_shape() {
     server.create_key("alice", None);
     let error = fetch_json(server.post(MESSAGES, json!({})).header("x-api-key", "wrong"), 401).await;
     assert_eq!([&error["type"], &error["error"]["type"]], ["error", "authentication_error"]);
+}
+
+#[tokio::test]
+async fn image_in_the_newest_user_message_is_refused() {
+    let server = start_server().await;
+    let create_message = |part_type| json!({"role": "user", "content": [{"type": part_type}]});
+    let (instruction, prefill) =
+        (json!({"role": "system", "content": "rule"}), json!({"role": "assistant", "content": "It"}));
+    for (path, body) in [
+        (RESPONSES, json!({"input": [create_message("input_image")]})),
+        (RESPONSES, json!({"input": [create_message("input_image"), instruction]})),
+        ("/v1/responses/compact", json!({"model": "any", "input": [create_message("input_file")]})),
+        (MESSAGES, json!({"messages": [create_message("image"), prefill]})),
+        (CHAT, json!({"messages": [create_message("image_url"), prefill], "continue_final_message": true})),
+    ] {
+        let error = fetch_error(server.post_exactly(path, body), 400, "invalid_parameter").await;
+        assert!(error["message"].as_str().unwrap().contains("images, audio and files are not supported"), "{error}");
+    }
 }

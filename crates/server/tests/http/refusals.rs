@@ -197,7 +197,7 @@ async fn health_fails_while_a_disk_is_nearly_full() {
 
 #[tokio::test]
 async fn every_documented_operation_exists() {
-    let server = TestServer::start(Setup::new(&[])).await;
+    let server = TestServer::start(Setup::new(&["a"])).await;
     let document = fetch_json(server.get("/openapi.json"), 200).await;
     for (path, operations) in document["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys().filter(|key| *key != "parameters") {
@@ -206,7 +206,7 @@ async fn every_documented_operation_exists() {
             let path = path.replace("{id}", id.as_str().unwrap()) + query;
             let request = match method.as_str() {
                 "post" if path.starts_with("/v1/responses") => {
-                    server.post(&path, json!({"input": "Hello", "prompt": null}))
+                    server.post(&path, json!({"model": "any", "input": "Hello", "prompt": null}))
                 }
                 "post" => server.post(&path, json!({"tokens": [7]})),
                 method => server.build_request(method.to_uppercase().parse().unwrap(), &path),

@@ -21,11 +21,11 @@ pub const DEEPSEEK_MARKERS: CallMarkers =
     };
 
 /// The one token that all DSML tags contain.
-pub(super) const DSML_TOKEN: &str = "｜DSML｜";
-const INVOKE_START: &str = "<｜DSML｜invoke name=\"";
-const INVOKE_END: &str = "</｜DSML｜invoke>";
-const PARAMETER_START: &str = "<｜DSML｜parameter name=\"";
-const PARAMETER_END: &str = "</｜DSML｜parameter>";
+pub const DSML_TOKEN: &str = "｜DSML｜";
+pub const DSML_INVOKE_START: &str = "<｜DSML｜invoke name=\"";
+pub const DSML_INVOKE_END: &str = "</｜DSML｜invoke>";
+pub const DSML_PARAMETER_START: &str = "<｜DSML｜parameter name=\"";
+pub const DSML_PARAMETER_END: &str = "</｜DSML｜parameter>";
 
 fn validate_name(name: &str) -> Option<String> {
     (!name.is_empty() && !name.contains(char::is_whitespace)).then(|| name.to_owned())
@@ -72,31 +72,31 @@ pub(super) fn parse_deepseek_calls(body: &str) -> Option<Vec<ParsedCall>> {
 }
 
 pub(super) fn ends_inside_dsml_value(body: &str) -> bool {
-    !body.trim_end().ends_with(INVOKE_END) && body.contains(PARAMETER_START)
+    !body.trim_end().ends_with(DSML_INVOKE_END) && body.contains(DSML_PARAMETER_START)
 }
 
 /// Each parameter says itself whether its value is a string or JSON.
 pub(super) fn parse_dsml_calls(body: &str) -> Option<Vec<ParsedCall>> {
     let (mut calls, mut remainder) = (Vec::new(), body.trim_start());
     while !remainder.is_empty() {
-        let (name, rest) = remainder.strip_prefix(INVOKE_START)?.split_once("\">")?;
+        let (name, rest) = remainder.strip_prefix(DSML_INVOKE_START)?.split_once("\">")?;
         let mut fields = IndexMap::new();
         remainder = rest.trim_start();
-        while let Some(parameter) = remainder.strip_prefix(PARAMETER_START) {
+        while let Some(parameter) = remainder.strip_prefix(DSML_PARAMETER_START) {
             let (key, rest) = parameter.split_once("\" string=\"")?;
             let (is_string, rest) = rest.split_once("\">")?;
             // A value may contain its end tag, so the tag counts only before the next parameter or the end of the call.
             let text;
-            (text, remainder) = (rest.match_indices(PARAMETER_END))
+            (text, remainder) = (rest.match_indices(DSML_PARAMETER_END))
                 .map(|(offset, tag)| (&rest[..offset], rest[offset + tag.len()..].trim_start()))
-                .find(|(_, rest)| rest.starts_with(PARAMETER_START) || rest.starts_with(INVOKE_END))?;
+                .find(|(_, rest)| rest.starts_with(DSML_PARAMETER_START) || rest.starts_with(DSML_INVOKE_END))?;
             let json = normalize_literal(text, true).filter(|_| is_string != "true");
             fields.insert(
                 key,
                 json.and_then(|json| RawValue::from_string(json).ok()).or_else(|| to_raw_value(text).ok())?,
             );
         }
-        remainder = remainder.strip_prefix(INVOKE_END)?.trim_start();
+        remainder = remainder.strip_prefix(DSML_INVOKE_END)?.trim_start();
         calls.push((validate_name(name)?, serde_json::to_string(&fields).ok()?));
     }
     (!calls.is_empty()).then_some(calls)

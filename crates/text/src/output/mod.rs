@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::TextModel;
 use crate::token_table::TokenTable;
-pub use call_sections::{CallMarkers, DEEPSEEK_MARKERS, KIMI_MARKERS};
+pub use call_sections::{
+    CallMarkers, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, DSML_PARAMETER_END, DSML_PARAMETER_START,
+    DSML_TOKEN, KIMI_MARKERS,
+};
 use reply::ReplyParser;
 use scanner::MarkerScanner;
 pub use schema::ToolTypes;
