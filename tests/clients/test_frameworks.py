@@ -63,6 +63,18 @@ def stream_and_continue_response(url: str) -> None:
     responses.delete(first.id)
 
 
+def compact_conversation(url: str) -> None:
+    responses = OpenAI(base_url=f"{url}/v1", api_key="none").responses
+    items: list[Any] = [
+        {"role": "user", "content": "When is the launch?"},
+        {"role": "assistant", "content": "The launch is on Tuesday."},
+    ]
+    compaction = responses.compact(model=MODEL, input=items, extra_body={"temperature": 0})
+    assert [item.type for item in compaction.output] == ["message", "compaction"]
+    items = [*compaction.output, {"role": "user", "content": "Name the day of the launch."}]
+    assert "Tuesday" in responses.create(model=MODEL, input=items, temperature=0).output_text
+
+
 def run_agents_sdk(url: str) -> None:
     # By default, the SDK uploads each run to its vendor.
     agents.set_tracing_disabled(True)
@@ -132,6 +144,7 @@ def run_anthropic_sdk(url: str) -> None:
     [
         parse_chat_completion,
         stream_and_continue_response,
+        compact_conversation,
         run_agents_sdk,
         run_pydantic_ai,
         run_langchain,

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use crate::token_set::TokenSet;
 
 /// After a slower mask, the next one of that request is computed on its own thread.
-const MAX_QUICK_DURATION: Duration = Duration::from_millis(1);
+const MAX_QUICK_DURATION: Duration = Duration::from_millis(2);
+/// A mask that the shared thread has not delivered after this time is computed on its own thread.
+const SHARED_THREAD_TIMEOUT: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MaskError {
@@ -39,15 +41,18 @@ pub(crate) struct PendingMask {
     result: Mutex<Option<MaskResult>>,
     completed: Condvar,
     constraint: Constraint,
+    request_time: Instant,
 }
 
 impl PendingMask {
-    /// The shared thread may be busy with another request, so this wakes the own thread of a mask that is missing.
     pub fn wait_for_result(&self, deadline: Option<Instant>) -> MaskResult {
         if let Some(result) = &*lock_mutex(&self.result) {
             return result.clone();
         }
-        self.constraint.wake_own_thread();
+        // The shared thread may be busy with an expensive mask of another request.
+        if deadline.is_none() || self.request_time.elapsed() > SHARED_THREAD_TIMEOUT {
+            self.constraint.wake_own_thread();
+        }
         let (result, is_pending) = (lock_mutex(&self.result), |result: &mut Option<_>| result.is_none());
         let result = match deadline.map(|deadline| deadline.saturating_duration_since(Instant::now())) {
             Some(timeout) => {
@@ -80,7 +85,7 @@ struct MaskQueue {
     jobs: Mutex<VecDeque<MaskJob>>,
     /// The thread that holds this lock runs the jobs, in order.
     constraint: Mutex<Box<dyn TokenConstraint>>,
-    /// The last mask took at most `MAX_QUICK_DURATION`. It is false before the first, which compiles the grammar.
+    /// The last mask took at most `MAX_QUICK_DURATION`, or there was none.
     is_quick: AtomicBool,
 }
 
@@ -125,7 +130,7 @@ impl Constraint {
     pub fn start(constraint: Box<dyn TokenConstraint>) -> Self {
         LazyLock::force(&SHARED_THREAD);
         let queue =
-            Arc::new(MaskQueue { jobs: Mutex::default(), constraint: Mutex::new(constraint), is_quick: false.into() });
+            Arc::new(MaskQueue { jobs: Mutex::default(), constraint: Mutex::new(constraint), is_quick: true.into() });
         let ((own_thread, wakeups), own_queue) = (mpsc::channel(), Arc::clone(&queue));
         let _ = std::thread::Builder::new().name("token-masks".into()).spawn(move || {
             for () in wakeups {
@@ -148,8 +153,12 @@ impl Constraint {
     }
 
     pub(crate) fn request_mask(&self, generated: Vec<u32>) -> Arc<PendingMask> {
-        let mask =
-            Arc::new(PendingMask { result: Mutex::default(), completed: Condvar::new(), constraint: self.clone() });
+        let mask = Arc::new(PendingMask {
+            result: Mutex::default(),
+            completed: Condvar::new(),
+            constraint: self.clone(),
+            request_time: Instant::now(),
+        });
         let job = MaskJob { generated, mask: Arc::downgrade(&mask), result: Err(MaskError::Failed) };
         lock_mutex(&self.queue.jobs).push_back(job);
         if SHARED_THREAD.send(self.clone()).is_err() {
