@@ -24,7 +24,7 @@ from openai.types.chat import ChatCompletionMessageParam
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("CALDERA_BINARY", str(REPOSITORY / "target/release/caldera"))
-MODEL = os.environ.get("CALDERA_TEST_MODEL", "hf:HuggingFaceTB/SmolLM2-135M-Instruct")
+MODEL = os.environ.get("CALDERA_TEST_MODEL", "hf:HuggingFaceTB/SmolLM2-360M-Instruct")
 TOOL_MODEL = os.environ.get("CALDERA_TEST_TOOL_MODEL", "hf:ibm-granite/granite-3.1-1b-a400m-instruct")
 RESERVED_SOCKETS: list[socket.socket] = []
 # Covers the download of the model.

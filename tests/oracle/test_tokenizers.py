@@ -15,7 +15,6 @@ from convert_to_gguf import create_encoder, write_gguf
 from implementations import CALDERA, run_program
 
 REPOSITORIES = (
-    "HuggingFaceTB/SmolLM2-135M-Instruct",
     "HuggingFaceTB/SmolLM2-360M-Instruct",
     "ibm-granite/granite-3.1-1b-a400m-instruct",
 )
