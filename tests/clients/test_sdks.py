@@ -121,7 +121,9 @@ def test_example_resumes_on_another_node(group: Group, expected_text: str) -> No
 @pytest.fixture(scope="module")
 def no_restart_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group]:
     """A killed rank of this group does not return."""
-    with start_group(2, tmp_path_factory.mktemp("no-restart"), arguments=["--no-restart", "--outage-grace-s=1"]) as group:
+    with start_group(
+        2, tmp_path_factory.mktemp("no-restart"), arguments=["--no-restart", "--outage-grace-s=1"]
+    ) as group:
         yield group
 
 

@@ -175,7 +175,9 @@ def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
         "streams": len(delays_s),
         "median_s": round(delays_s[len(delays_s) // 2], 2),
         "max_s": round(delays_s[-1], 2),
-        "regenerated_tokens": generated_count - sum(len(stream.token_ids) for stream in streams) + sum(delivered_counts),
+        "regenerated_tokens": generated_count
+        - sum(len(stream.token_ids) for stream in streams)
+        + sum(delivered_counts),
         "read_pages": group.sum_disk_statistic("read_page_total"),
     }
 
@@ -253,7 +255,9 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=8080)
     parser.add_argument("--ranks", type=int, default=8)
     parser.add_argument("--contexts", default=CONTEXT_LENGTHS, help="the prompt lengths, separated by commas")
-    parser.add_argument("--prompt-records", type=Path, help="take the first turns of `bench workload --records` instead")
+    parser.add_argument(
+        "--prompt-records", type=Path, help="take the first turns of `bench workload --records` instead"
+    )
     parser.add_argument("--tokens", type=int, default=160, help="of each reply; the fault comes after half of them")
     parser.add_argument("--settle-s", type=float, default=0, help="a VM gives memory that is free for long to its host")
     parser.add_argument("--cases", nargs="*", choices=[*CASES, "external", "load"], default=CASES)

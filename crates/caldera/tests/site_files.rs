@@ -3,6 +3,7 @@
 mod support;
 
 use std::collections::BTreeMap;
+#[cfg(target_os = "linux")]
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
