@@ -183,7 +183,7 @@ def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
 
 
 def read_file_directly(path: Path) -> int:
-    """Bypasses the operating system's cache, whose allocations would be slower than the disk. Returns the byte count."""
+    """Bypasses the page cache, whose allocations would be slower than the disk. Returns the byte count."""
     if not hasattr(THREAD_STATE, "buffer"):
         THREAD_STATE.buffer = mmap.mmap(-1, MAX_FILE_BYTE_COUNT)
     with open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file:

@@ -82,12 +82,12 @@ pub(crate) enum Message {
     Call(Call),
     /// To the leader, after the command's effect is synced.
     StoreReply {
-        ticket: u64,
+        correlation_id: u64,
         reply: StoreReply,
     },
     /// From the leader, or an `ImageCommand::Write` that another node forwards.
     Store {
-        ticket: u64,
+        correlation_id: u64,
         command: StoreCommand,
     },
     /// From the leader. A node that is still in the epoch answers at once.

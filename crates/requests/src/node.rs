@@ -11,7 +11,7 @@ use crate::clients::Clients;
 use crate::epoch::{EpochEnd, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::message::{LEADER_RANK, Message, ProtocolError};
-use crate::options::Settings;
+use crate::options::ServiceSettings;
 use crate::record::Update;
 use crate::store::worker::{ReplyAddress, StoreJob};
 use crate::store::{ImageCommand, StoreCommand, StoreError, StoreReply};
@@ -24,8 +24,8 @@ pub(crate) enum Output {
 }
 
 /// The caller sets the time, passes one input, and then calls `take_outputs`.
-pub(crate) struct Node {
-    settings: Arc<Settings>,
+pub(crate) struct RequestNode {
+    settings: Arc<ServiceSettings>,
     now: Duration,
     pub clients: Clients,
     /// `Some` during an epoch.
@@ -43,8 +43,8 @@ pub(crate) struct Node {
     pub failure: Option<EpochEnd>,
 }
 
-impl Node {
-    pub fn new(settings: Settings) -> Self {
+impl RequestNode {
+    pub fn new(settings: ServiceSettings) -> Self {
         Self {
             clients: Clients::new(settings.options.grace_period, settings.window_token_count),
             settings: Arc::new(settings),
@@ -138,7 +138,7 @@ impl Node {
 
     pub fn handle_store_reply(&mut self, address: ReplyAddress, reply: StoreReply) {
         if address.epoch_index == self.epoch_index {
-            self.send_message(LEADER_RANK, Message::StoreReply { ticket: address.ticket, reply });
+            self.send_message(LEADER_RANK, Message::StoreReply { correlation_id: address.correlation_id, reply });
         }
     }
 
@@ -170,25 +170,25 @@ impl Node {
     fn apply_message(&mut self, source_rank: usize, message: Message) -> Result<(), ProtocolError> {
         match message {
             Message::Call(call) => self.leader.as_mut().ok_or(ProtocolError)?.handle_call(source_rank, call)?,
-            Message::StoreReply { ticket, reply } => {
-                self.leader.as_mut().ok_or(ProtocolError)?.handle_store_reply(source_rank, ticket, reply)?;
+            Message::StoreReply { correlation_id, reply } => {
+                self.leader.as_mut().ok_or(ProtocolError)?.handle_store_reply(source_rank, correlation_id, reply)?;
             }
             Message::BarrierReply => self.leader.as_mut().ok_or(ProtocolError)?.handle_barrier_reply()?,
-            Message::Store { ticket, command: StoreCommand::Image(command @ ImageCommand::Write { .. }) } => {
+            Message::Store { correlation_id, command: StoreCommand::Image(command @ ImageCommand::Write { .. }) } => {
                 if let Some((next_rank, command)) = command.create_forwarded_write() {
-                    self.send_message(next_rank, Message::Store { ticket, command });
+                    self.send_message(next_rank, Message::Store { correlation_id, command });
                 }
-                self.queue_store_command(ticket, StoreCommand::Image(command));
+                self.queue_store_command(correlation_id, StoreCommand::Image(command));
             }
             _ if source_rank != LEADER_RANK => return Err(ProtocolError),
-            Message::Store { ticket, command } => {
+            Message::Store { correlation_id, command } => {
                 if let StoreCommand::Write(updates) = &command {
                     // A write includes every token that was sent as a backup.
                     updates.iter().for_each(|update| drop(self.backups.remove(&update.id)));
                 }
                 // The leader sends this once every store has synced the merge.
                 self.is_caught_up |= matches!(command, StoreCommand::FinishMerge);
-                self.queue_store_command(ticket, command);
+                self.queue_store_command(correlation_id, command);
             }
             Message::Barrier => self.send_message(LEADER_RANK, Message::BarrierReply),
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
@@ -207,8 +207,8 @@ impl Node {
         Ok(())
     }
 
-    fn queue_store_command(&mut self, ticket: u64, command: StoreCommand) {
-        let address = Some(ReplyAddress { epoch_index: self.epoch_index, ticket });
+    fn queue_store_command(&mut self, correlation_id: u64, command: StoreCommand) {
+        let address = Some(ReplyAddress { epoch_index: self.epoch_index, correlation_id });
         self.outputs.push(Output::Store(StoreJob { command, address }));
     }
 

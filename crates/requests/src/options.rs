@@ -36,7 +36,7 @@ pub(crate) type StopDetectorFactory = Box<dyn Fn(&str) -> Option<StopDetector> +
 pub(crate) const WINDOW_TOKEN_COUNT: u32 = 256;
 
 /// What stays the same for the life of a node process.
-pub(crate) struct Settings {
+pub(crate) struct ServiceSettings {
     pub options: RequestOptions,
     pub fingerprint: Fingerprint,
     /// What version 0.4.0 saved as `Fingerprint::tokenizer` for the same model files.
@@ -48,7 +48,7 @@ pub(crate) struct Settings {
     pub window_token_count: u32,
 }
 
-impl Settings {
+impl ServiceSettings {
     /// Returns whether tokens that were saved with `fingerprint` still decode to the same text.
     pub fn matches_tokenizer(&self, fingerprint: &Fingerprint) -> bool {
         [self.fingerprint.tokenizer, self.v1_tokenizer_fingerprint].contains(&fingerprint.tokenizer)

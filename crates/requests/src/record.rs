@@ -51,7 +51,7 @@ impl Body {
 
 /// Evidence that a running request crashes the group. It is saved, since the leader may be the node that crashes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Suspicion {
+pub(crate) struct CrashHistory {
     /// The request's token count when `stalled_epoch_count` was last 0.
     pub token_count: u32,
     /// The furthest that prefill got in any epoch.
@@ -67,7 +67,7 @@ pub(crate) struct Suspicion {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Phase {
-    Running(Suspicion),
+    Running(CrashHistory),
     Interrupted {
         last_delivered_index: i64,
     },

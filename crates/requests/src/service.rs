@@ -1,4 +1,4 @@
-//! Drives a `Node` with tokio and the store thread.
+//! Drives a `RequestNode` with tokio and the store thread.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -24,8 +24,8 @@ use crate::leader::{EpochIdentity, Leader};
 use crate::listing::{RequestFilter, RequestListing};
 use crate::marker::list_filter_conditions;
 use crate::message::{CallId, Message, Operation};
-use crate::node::{Node, Output};
-use crate::options::{RequestOptions, Settings, StopDetector, WINDOW_TOKEN_COUNT};
+use crate::node::{Output, RequestNode};
+use crate::options::{RequestOptions, ServiceSettings, StopDetector, WINDOW_TOKEN_COUNT};
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
@@ -44,7 +44,7 @@ struct Connections {
 }
 
 struct Locked {
-    node: Node,
+    node: RequestNode,
     connections: Option<Connections>,
 }
 
@@ -70,11 +70,11 @@ impl Shared {
         self.locked.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn update_node<T>(&self, update: impl FnOnce(&mut Node) -> T) -> T {
+    fn update_node<T>(&self, update: impl FnOnce(&mut RequestNode) -> T) -> T {
         let Locked { node, connections } = &mut *self.lock_node();
         // Declared after the lock, so that no other thread sees a partial update.
         let _guard = PanicGuard::new();
-        let get_deadline = |node: &Node| node.get_leader().and_then(Leader::get_deadline);
+        let get_deadline = |node: &RequestNode| node.get_leader().and_then(Leader::get_deadline);
         let previous_deadline = get_deadline(node);
         node.set_time(self.started_at.elapsed());
         let result = update(node);
@@ -108,7 +108,7 @@ impl Shared {
         });
         let result = result.map(|mut replies| {
             for (address, reply) in replies.extract_if(.., |(address, _)| address.epoch_index == NO_EPOCH_INDEX) {
-                let _ = senders.remove(&address.ticket).map(|sender| sender.send(Ok(reply)));
+                let _ = senders.remove(&address.correlation_id).map(|sender| sender.send(Ok(reply)));
             }
             replies
         });
@@ -145,7 +145,7 @@ struct EpochGuard<'a>(&'a Shared);
 
 impl Drop for EpochGuard<'_> {
     fn drop(&mut self) {
-        self.0.update_node(Node::end_epoch);
+        self.0.update_node(RequestNode::end_epoch);
         self.0.lock_node().connections = None;
     }
 }
@@ -178,7 +178,7 @@ impl RequestService {
         });
         Self::open_with_settings(
             data_directory,
-            Settings {
+            ServiceSettings {
                 options,
                 fingerprint,
                 v1_tokenizer_fingerprint,
@@ -189,14 +189,14 @@ impl RequestService {
         )
     }
 
-    pub(crate) fn open_with_settings(data_directory: &Path, settings: Settings) -> Result<Self, StoreError> {
+    pub(crate) fn open_with_settings(data_directory: &Path, settings: ServiceSettings) -> Result<Self, StoreError> {
         let min_free_byte_count = settings.options.min_free_byte_count;
         let store_counters = Arc::new(StoreCounters::default());
         let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count };
         let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
         let ((jobs, job_receiver), (space_checks, space_check_receiver)) = (mpsc::channel(), mpsc::channel());
         let shared = Arc::new(Shared {
-            locked: Mutex::new(Locked { node: Node::new(settings), connections: None }),
+            locked: Mutex::new(Locked { node: RequestNode::new(settings), connections: None }),
             started_at: Instant::now(),
             store_jobs: jobs.clone(),
             store_counters,
@@ -281,7 +281,7 @@ impl RequestService {
                 () = ended.cancelled() => return EpochEnd::Ended,
                 () = shared.epoch_changed.notified() => {}
                 () = sleep_until(deadline.unwrap_or(shared.started_at)), if deadline.is_some() => {
-                    shared.update_node(Node::handle_timeout);
+                    shared.update_node(RequestNode::handle_timeout);
                 }
                 Some(step_events) = async { events.as_mut()?.recv().await } => {
                     shared.update_node(|node| node.handle_generation_events(step_events));
@@ -303,9 +303,9 @@ impl RequestService {
         if let StoreCommand::BeginEpoch { counter } = command {
             self.shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
         }
-        let ((sender, receiver), ticket) = (oneshot::channel(), rand::random());
-        self.shared.direct_replies.lock().unwrap_or_else(PoisonError::into_inner).insert(ticket, sender);
-        let address = Some(ReplyAddress { epoch_index: NO_EPOCH_INDEX, ticket });
+        let ((sender, receiver), correlation_id) = (oneshot::channel(), rand::random());
+        self.shared.direct_replies.lock().unwrap_or_else(PoisonError::into_inner).insert(correlation_id, sender);
+        let address = Some(ReplyAddress { epoch_index: NO_EPOCH_INDEX, correlation_id });
         // The store thread outlives `self`.
         let _ = self.shared.store_jobs.send(Some(StoreJob { command, address }));
         receiver.await.map_err(|error| error.to_string()).flatten().map_err(StoreError::Io)

@@ -183,7 +183,7 @@ impl Rank {
         let load_draft_model =
             |draft| DraftModel::load(draft, options.kernels, shard.config.vocabulary_size, thread_count);
         let draft_model = match options.draft_model.as_ref().map(|draft| (draft, load_draft_model(draft))) {
-            // Nobody asked for the MTP layer, so the model runs without it.
+            // No setting requires the MTP layer, so the model runs without it.
             Some((draft, Err(error))) if draft.is_prediction_layer() => {
                 tracing::warn!("the MTP layer is not used: {error}");
                 None

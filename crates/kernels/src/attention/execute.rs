@@ -58,7 +58,7 @@ impl Kernels {
         assert!(output.get_width() >= output_width, "output has fewer than {output_width} columns");
 
         *plan.call_count += 1;
-        let call = Call {
+        let call = AttentionCall {
             step,
             input,
             row_width,
@@ -86,7 +86,7 @@ impl Kernels {
 
 /// The arguments of one `attend` call. The alignment keeps the calling thread's stack writes out of its cache lines.
 #[repr(align(64))]
-pub(super) struct Call<'a> {
+pub(super) struct AttentionCall<'a> {
     pub(super) step: &'a StepData,
     pub(super) input: AttentionInput<'a>,
     pub(super) row_width: usize,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use caldera_system::prefetch_into_l1;
 
 use super::Line;
-use super::execute::Call;
+use super::execute::AttentionCall;
 use super::partial::{get_partial_line_count, merge_partials};
 use super::rows::RowScratch;
 use super::schedule::Query;
@@ -50,7 +50,7 @@ struct Merge {
     first_line: usize,
 }
 
-impl Call<'_> {
+impl AttentionCall<'_> {
     /// Finishes those queries with deferred segments whose index modulo the thread count is `thread_index`.
     ///
     /// # Safety

@@ -12,7 +12,7 @@ use super::head::get_hadamard_order;
 use super::partial::get_partial_line_count;
 use super::queue::JobQueues;
 use super::rope::Rope;
-use super::schedule::{Batch, Schedule, Sequence, StoreJob};
+use super::schedule::{JobBatch, PlannedSequence, Schedule, StoreJob};
 use super::worker::ThreadScratch;
 use super::{Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, grow_lines};
 use crate::simd::LANE_COUNT;
@@ -81,7 +81,7 @@ pub struct AttentionPlan {
     pub(super) scratches: Vec<ThreadScratch>,
     pub(super) deferred_spans: Vec<CachePadded<DeferredSpans>>,
     head_groups: Vec<Range<usize>>,
-    sequences: Vec<Sequence>,
+    sequences: Vec<PlannedSequence>,
     written_pages: Vec<u32>,
 }
 
@@ -148,7 +148,7 @@ impl AttentionPlan {
             }
         }
 
-        let batch = Batch {
+        let batch = JobBatch {
             layout: &step.layout,
             sequences: &self.sequences,
             pages: &step.pages,
@@ -176,7 +176,7 @@ impl AttentionPlan {
             assert!(page_count <= pages.len(), "a sequence has {} pages, expected {page_count}", pages.len());
             assert!(query_heads.end <= head_count, "query_heads {query_heads:?} exceed the {head_count} local heads");
             let (page_offset, query_heads) = (self.step.pages.len(), query_heads.clone());
-            self.sequences.push(Sequence { page_offset, first_position, first_row, row_count, query_heads });
+            self.sequences.push(PlannedSequence { page_offset, first_position, first_row, row_count, query_heads });
             self.step.pages.extend_from_slice(&pages[..page_count]);
             self.written_pages.extend_from_slice(&pages[first_position / PAGE_TOKEN_COUNT..page_count]);
         }

@@ -4,7 +4,7 @@ use bytemuck::Zeroable;
 use caldera_system::prefetch_into_l1;
 
 use super::Line;
-use super::execute::Call;
+use super::execute::AttentionCall;
 use super::format::QuantizedHead;
 use super::head::{BATCH_HEAD_COUNT, HeadBatch, HeadScratch, get_hadamard_order, with_head_batch};
 use super::partial::normalize_partial;
@@ -20,7 +20,7 @@ pub(super) struct RowScratch {
     values: [QuantizedHead; BATCH_HEAD_COUNT],
 }
 
-impl Call<'_> {
+impl AttentionCall<'_> {
     /// Requests the heads that `stores` and `queries` read. Other threads have just written most of them, and the
     /// transfers would otherwise start only as each phase reaches them.
     #[inline(always)]

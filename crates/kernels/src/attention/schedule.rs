@@ -40,7 +40,7 @@ const MIN_LARGE_THREAD_COST: f64 = 400_000.0;
 
 /// An `AttentionSequence` whose page numbers are `pages[page_offset..]` of the plan.
 #[derive(Clone)]
-pub(super) struct Sequence {
+pub(super) struct PlannedSequence {
     pub(super) page_offset: usize,
     pub(super) first_position: usize,
     pub(super) first_row: usize,
@@ -70,7 +70,7 @@ struct Block {
 }
 
 /// Consecutive spans, and all queries that read them.
-pub(super) struct Node {
+pub(super) struct SpanNode {
     /// The node that has the preceding spans of these queries.
     pub(super) parent: Option<usize>,
     /// Whether `spans` contains the last span of the queries.
@@ -133,15 +133,15 @@ enum Readers {
 }
 
 /// What `Schedule::assign_jobs` assigns.
-pub(super) struct Batch<'a> {
+pub(super) struct JobBatch<'a> {
     pub(super) layout: &'a GroupLayout,
-    pub(super) sequences: &'a [Sequence],
+    pub(super) sequences: &'a [PlannedSequence],
     pub(super) pages: &'a [u32],
     /// The local query heads of each local KV head.
     pub(super) head_groups: &'a [Range<usize>],
 }
 
-impl Batch<'_> {
+impl JobBatch<'_> {
     /// Returns the pages of the complete spans before the first new token: those that other sequences may share.
     fn get_shareable_pages(&self, sequence_index: usize) -> &[u32] {
         let sequence = &self.sequences[sequence_index];
@@ -156,7 +156,7 @@ impl Batch<'_> {
 
     /// Returns into how many blocks the query heads of a KV head are split, so that a few spans occupy more threads.
     fn choose_head_part_count(&self, thread_count: usize) -> usize {
-        let count_spans = |sequence: &Sequence| {
+        let count_spans = |sequence: &PlannedSequence| {
             (sequence.first_position + sequence.row_count).div_ceil(SPAN_TOKEN_COUNT) * sequence.row_count.div_ceil(2)
         };
         let computed_sequences = self.sequences.iter().filter(|sequence| !sequence.query_heads.is_empty());
@@ -174,7 +174,7 @@ impl Batch<'_> {
 pub(super) struct Schedule {
     pub(super) queries: Vec<Query>,
     /// A parent precedes its children.
-    pub(super) nodes: Vec<Node>,
+    pub(super) nodes: Vec<SpanNode>,
     pub(super) span_jobs: Vec<SpanJob>,
     /// Element `i` is the cost of `span_jobs[..i]`.
     pub(super) cumulative_costs: Vec<f64>,
@@ -199,7 +199,7 @@ impl Schedule {
         &self.threads[..self.active_thread_count]
     }
 
-    pub(super) fn assign_jobs(&mut self, batch: &Batch, thread_count: usize) {
+    pub(super) fn assign_jobs(&mut self, batch: &JobBatch, thread_count: usize) {
         self.create_span_jobs(batch, batch.choose_head_part_count(thread_count));
         let span_cost = self.cumulative_costs[self.span_jobs.len()];
         let row_count: usize = batch.sequences.iter().map(|sequence| sequence.row_count).sum();
@@ -219,7 +219,7 @@ impl Schedule {
         self.assign_store_jobs(batch);
     }
 
-    fn create_span_jobs(&mut self, batch: &Batch, head_part_count: usize) {
+    fn create_span_jobs(&mut self, batch: &JobBatch, head_part_count: usize) {
         self.queries.clear();
         self.blocks.clear();
         self.nodes.clear();
@@ -245,7 +245,7 @@ impl Schedule {
     /// Pushes the blocks of the sequences that have either one block or several, and returns their indexes.
     fn push_blocks(
         &mut self,
-        batch: &Batch,
+        batch: &JobBatch,
         kv_head: usize,
         head_part_count: usize,
         is_single_block: bool,
@@ -278,15 +278,20 @@ impl Schedule {
     }
 
     /// Pushes the nodes of `blocks` below `parent`: first the spans that all share, then those of each subtree.
-    fn push_prefix_tree(&mut self, batch: &Batch, kv_head: usize, blocks: Range<usize>, mut parent: Option<usize>) {
+    fn push_prefix_tree(&mut self, batch: &JobBatch, kv_head: usize, blocks: Range<usize>, mut parent: Option<usize>) {
         let (first, last) = (&self.blocks[blocks.start], &self.blocks[blocks.end - 1]);
         let (queries, is_leaf) = (first.queries.start..last.queries.end, blocks.len() == 1);
         let first_span = parent.map_or(0, |index| self.nodes[index].spans.end);
         let end_span =
             if is_leaf { self.queries[queries.end - 1].count_spans() } else { batch.count_common_spans(first, last) };
         if first_span < end_span {
-            let node =
-                Node { parent, is_leaf, queries, spans: first_span..end_span, sequence_index: first.sequence_index };
+            let node = SpanNode {
+                parent,
+                is_leaf,
+                queries,
+                spans: first_span..end_span,
+                sequence_index: first.sequence_index,
+            };
             parent = Some(self.nodes.len());
             self.push_node(batch, kv_head, node);
         }
@@ -302,7 +307,7 @@ impl Schedule {
         }
     }
 
-    fn push_node(&mut self, batch: &Batch, kv_head: usize, node: Node) {
+    fn push_node(&mut self, batch: &JobBatch, kv_head: usize, node: SpanNode) {
         let sequence = &batch.sequences[node.sequence_index];
         let end_position = self.queries[node.queries.end - 1].position + 1;
         let query_count = node.queries.len() as f64;
@@ -366,7 +371,7 @@ impl Schedule {
         max_count
     }
 
-    fn record_readers(&mut self, batch: &Batch) {
+    fn record_readers(&mut self, batch: &JobBatch) {
         self.readers.clear();
         self.readers.resize(batch.sequences.len() * batch.head_groups.len(), Readers::None);
         for (thread_index, thread) in self.threads.iter().enumerate() {
@@ -382,7 +387,7 @@ impl Schedule {
 
     /// The only reader of a sequence's new tokens also stores them. Groups with several readers, who wait for them, go
     /// to the threads in turn. Groups without a reader go to the thread with the least work.
-    fn assign_store_jobs(&mut self, batch: &Batch) {
+    fn assign_store_jobs(&mut self, batch: &JobBatch) {
         let threads = &mut self.threads[..self.active_thread_count];
         let mut thread_index = 0;
         for is_read in [true, false] {
@@ -417,7 +422,7 @@ impl Schedule {
 }
 
 /// Returns the row count of a block of `sequence` with `head_count` query heads, such that all its tiles are full.
-fn get_block_row_count(sequence: &Sequence, head_count: usize) -> usize {
+fn get_block_row_count(sequence: &PlannedSequence, head_count: usize) -> usize {
     let is_large = sequence.first_position >= LARGE_BLOCK_MIN_POSITION;
     let query_count = if is_large { LARGE_BLOCK_QUERY_COUNT } else { SMALL_BLOCK_QUERY_COUNT };
     query_count.div_ceil(head_count).next_multiple_of((MAX_TILE_SIZE >> head_count.trailing_zeros()).max(1))

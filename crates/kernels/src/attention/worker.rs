@@ -11,14 +11,14 @@ use std::sync::atomic::Ordering;
 use bytemuck::Zeroable;
 use caldera_system::{Backoff, prefetch_into_l1};
 
-use super::execute::Call;
+use super::execute::AttentionCall;
 use super::format::QuantizedHead;
 use super::gather::{DeferredSpans, GatherScratch, SpanRange};
 use super::groups::SpanGroups;
 use super::head::BATCH_HEAD_COUNT;
 use super::partial::{get_partial_line_count, merge_partials};
 use super::rows::RowScratch;
-use super::schedule::{Node, Query, Schedule, SpanJob};
+use super::schedule::{Query, Schedule, SpanJob, SpanNode};
 use super::softmax::TileScratch;
 use super::span::{Tile, get_tile_size};
 use super::{Line, MAX_TILE_SIZE, SPAN_TOKEN_COUNT, grow_lines};
@@ -54,7 +54,7 @@ impl ThreadScratch {
 
 struct Worker<'a, S> {
     simd: S,
-    call: &'a Call<'a>,
+    call: &'a AttentionCall<'a>,
     schedule: &'a Schedule,
     scratch: &'a mut ThreadScratch,
     deferred: &'a mut DeferredSpans,
@@ -70,7 +70,7 @@ struct Worker<'a, S> {
 }
 
 #[inline(always)]
-pub(super) fn run_worker<S: Simd>(simd: S, call: &Call, thread_index: usize, scratch: &mut ThreadScratch) {
+pub(super) fn run_worker<S: Simd>(simd: S, call: &AttentionCall, thread_index: usize, scratch: &mut ThreadScratch) {
     let schedule = &call.step.schedule;
     let thread = &schedule.get_threads()[thread_index];
     let first_queries = &schedule.queries[select_queries(schedule, thread.spans.clone())];
@@ -166,7 +166,7 @@ impl<'a, S: Simd> Worker<'a, S> {
     }
 
     #[inline(always)]
-    fn prepare_queries(&mut self, node: &Node, jobs: Range<usize>) {
+    fn prepare_queries(&mut self, node: &SpanNode, jobs: Range<usize>) {
         if self.prepared_queries.start <= node.queries.start && node.queries.end <= self.prepared_queries.end {
             return;
         }
@@ -198,14 +198,20 @@ impl<'a, S: Simd> Worker<'a, S> {
 
     /// Returns how many queries of `node` have no token in the span `span_index`. They precede the others.
     #[inline(always)]
-    fn count_skipped_queries(&self, node: &Node, span_index: usize) -> usize {
+    fn count_skipped_queries(&self, node: &SpanNode, span_index: usize) -> usize {
         let queries = &self.schedule.queries[node.queries.clone()];
         queries.iter().take_while(|query| query.count_spans() <= span_index).count()
     }
 
     /// Writes the partial results of the queries of `node` after those of the deferred segments.
     #[inline(always)]
-    fn compute_span(&mut self, node: &Node, span_index: usize, groups: &SpanGroups, next_groups: Option<&SpanGroups>) {
+    fn compute_span(
+        &mut self,
+        node: &SpanNode,
+        span_index: usize,
+        groups: &SpanGroups,
+        next_groups: Option<&SpanGroups>,
+    ) {
         let queries = &self.schedule.queries[node.queries.clone()];
         let mut query_index = self.count_skipped_queries(node, span_index);
         let ThreadScratch { tile: tile_scratch, queries: heads, .. } = self.scratch;
@@ -242,9 +248,9 @@ impl<'a, S: Simd> Worker<'a, S> {
         }
     }
 
-    /// Returns the lines of `ThreadScratch::states` for the queries of `node`, and those of `Call::shared_states`.
+    /// Returns the lines for the queries of `node` in `ThreadScratch::states` and in `AttentionCall::shared_states`.
     #[inline(always)]
-    fn get_state_ranges(&self, node: &Node) -> (Range<usize>, Range<usize>) {
+    fn get_state_ranges(&self, node: &SpanNode) -> (Range<usize>, Range<usize>) {
         let (first_line, line_count) = (self.scratch.finished_queries.len() * self.line_count, self.line_count);
         (
             first_line..first_line + node.queries.len() * line_count,
@@ -276,7 +282,7 @@ impl<'a, S: Simd> Worker<'a, S> {
 
     /// Merges the partial results that start at `DeferredSpans::partials[first_line]` into the states of `node`.
     #[inline(always)]
-    fn merge_span(&mut self, node: &Node, span_index: usize, first_line: usize) {
+    fn merge_span(&mut self, node: &SpanNode, span_index: usize, first_line: usize) {
         let skipped_line_count = self.count_skipped_queries(node, span_index) * self.line_count;
         let (lines, _) = self.get_state_ranges(node);
         let states = &mut self.scratch.states[lines][skipped_line_count..];

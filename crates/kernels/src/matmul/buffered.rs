@@ -14,7 +14,7 @@ use crossbeam_utils::CachePadded;
 
 use super::prefetch::prefetch_line;
 use super::reduce_tile::{MAX_NARROW_SLICE_COUNT, NarrowSums, NarrowTarget, Output, ReducedJob, ReducedProduct};
-use super::schedule::Workload;
+use super::schedule::JobSizes;
 use crate::activations::Activations;
 use crate::kernel_set::{Kernels, dispatch};
 use crate::simd::{LANE_COUNT, Simd};
@@ -28,7 +28,7 @@ const STREAMED_UNIT_LINE_COUNT: usize = 3072;
 const MAX_BUFFER_BYTE_COUNT: usize = 2 << 20;
 /// With more rows, each thread starts in a stripe of its own, because the flushes of one stripe wait for each other.
 const MAX_SHARED_STRIPE_ROW_COUNT: usize = 256;
-/// See `Workload::is_streaming`. A row takes more arithmetic here than in a plain product.
+/// See `JobSizes::is_streaming`. A row takes more arithmetic here than in a plain product.
 const MAX_STREAMED_MEAN_ROW_COUNT: f32 = 1.75;
 /// How many rows ahead the 64-bit sums are prefetched when the buffer is added to them.
 const FLUSH_PREFETCH_ROW_COUNT: usize = 2;
@@ -88,7 +88,7 @@ impl<'a> BufferedReduction<'a> {
         (input, output): (&'a Activations, &'a Output<'a>),
         jobs: &'a [ReducedJob<'a>],
         panel_count: usize,
-        workload: &Workload,
+        workload: &JobSizes,
     ) {
         let thread_count = if workload.is_parallel() { pool.get_thread_count() } else { 1 };
         let mut max_panel_count = MAX_BUFFER_BYTE_COUNT / size_of::<NarrowSums>() / workload.row_count;

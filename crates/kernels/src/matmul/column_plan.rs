@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::schedule::{Piece, Workload, estimate_panel_cost, get_chunk_row_count};
+use super::schedule::{JobSizes, Piece, estimate_panel_cost, get_chunk_row_count};
 use crate::matrix::{Matrix, PANEL_WIDTH, Panels};
 
 /// The most rows of a task.
@@ -52,7 +52,7 @@ impl<'a, const N: usize> Task<'_, 'a, N> {
 #[derive(Default)]
 pub(super) struct ColumnPlan<'a, const N: usize> {
     pub(super) jobs: Vec<ColumnJob<'a, N>>,
-    pub(super) workload: Workload,
+    pub(super) workload: JobSizes,
     pub(super) unit_count: usize,
     /// Whether a unit is a few rows instead of a whole chunk.
     has_small_units: bool,

@@ -10,7 +10,7 @@ use caldera_system::{SharedSlice, ThreadPool};
 use super::assert_readable;
 use super::buffered::{BufferedReduction, should_buffer_sums};
 use super::reduce_tile::{Output, ReducedJob, ReducedProduct};
-use super::schedule::{Piece, Workload, estimate_panel_cost, get_chunk_row_count};
+use super::schedule::{JobSizes, Piece, estimate_panel_cost, get_chunk_row_count};
 use crate::activations::{Activations, BLOCK_WIDTH};
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matrix::{Matrix, PANEL_WIDTH};
@@ -43,7 +43,7 @@ struct ReducedPlan<'a> {
     first_panel: usize,
     panel_count: usize,
     row_length: usize,
-    workload: Workload,
+    workload: JobSizes,
 }
 
 impl<'a> ReducedPlan<'a> {

@@ -151,7 +151,7 @@ impl ReducedProduct<'_> {
         if self.narrow_target.is_some() { 2 } else { 4 }
     }
 
-    /// Meanwhile prefetches the first weights and inputs of `next_job`. `is_streaming` is that of the `Workload`.
+    /// Meanwhile prefetches the first weights and inputs of `next_job`. `is_streaming` is that of the `JobSizes`.
     #[inline(always)]
     pub(super) fn compute_tiles<S: Simd>(self, simd: S, next_job: Option<&ReducedJob>, is_streaming: bool) {
         let (job, input) = (self.job, self.input);

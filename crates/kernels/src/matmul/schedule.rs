@@ -26,7 +26,7 @@ const MAX_PIECES_PER_THREAD: usize = 128;
 /// The weights of this many jobs, as experts have, or of this many lines, are not expected in any cache at their next use.
 const MIN_STREAMED_JOB_COUNT: usize = 8;
 const MIN_STREAMED_LINE_COUNT: usize = 1 << 18;
-/// See `Workload::is_streaming`.
+/// See `JobSizes::is_streaming`.
 const MAX_STREAMED_MEAN_ROW_COUNT: f32 = 3.5;
 /// The cost of loading one line of weights.
 const LINE_COST: usize = 8;
@@ -53,7 +53,7 @@ pub(super) fn get_chunk_row_count(panels: Panels<'_>, row_count: usize, max_row_
 
 /// The size of a batch of jobs, which decides how it is split over threads.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Workload {
+pub(super) struct JobSizes {
     pub(super) cost: usize,
     /// The greatest row plus 1.
     pub(super) row_count: usize,
@@ -75,7 +75,7 @@ pub(super) struct Piece {
     pub(super) rows: Option<Range<usize>>,
     /// False for work so small that its weights are expected in the L2 cache, prefetched during a collective.
     pub(super) is_prefetching: bool,
-    /// See `Workload::is_streaming`.
+    /// See `JobSizes::is_streaming`.
     pub(super) is_streaming: bool,
 }
 
@@ -109,7 +109,7 @@ enum Split {
     Columns,
 }
 
-impl Workload {
+impl JobSizes {
     /// Adds a job in which each of `rows` produces `output_line_count` lines from the product with `matrices`.
     pub(super) fn add_job(&mut self, matrices: &[Panels<'_>], rows: &[u32], output_line_count: usize, cost: usize) {
         self.cost += cost;

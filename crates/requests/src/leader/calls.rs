@@ -8,7 +8,7 @@ use super::subscription::Subscriber;
 use super::{Leader, Pending, RankCall};
 use crate::api::{Admission, NewRequest, RequestError, RequestId};
 use crate::message::{Call, Message, Operation, ProtocolError, Reply, TokenWindow};
-use crate::record::{Body, Phase, State, Suspicion, Update, Version};
+use crate::record::{Body, CrashHistory, Phase, State, Update, Version};
 use crate::store::{ReadRange, StoreCommand};
 
 impl Leader {
@@ -52,9 +52,9 @@ impl Leader {
     /// The check precedes the write, so a refusal has nothing to undo. A tombstone for a refused request could return on
     /// an old disk after a retry with the same idempotency key was acknowledged.
     fn check_disk_space(&mut self, submission: RankCall) {
-        let (ticket, awaited_count) = (self.allocate_sequence(), self.node_names.len());
-        self.pending.insert(ticket, Pending::CheckSpace { submission, awaited_count, full_rank: None });
-        self.broadcast_command(ticket, StoreCommand::CheckSpace);
+        let (correlation_id, awaited_count) = (self.allocate_sequence(), self.node_names.len());
+        self.pending.insert(correlation_id, Pending::CheckSpace { submission, awaited_count, full_rank: None });
+        self.broadcast_command(correlation_id, StoreCommand::CheckSpace);
     }
 
     pub(super) fn start_submission(&mut self, call: RankCall) {
@@ -89,7 +89,7 @@ impl Leader {
         }
         let id = call.call.request_id;
         let order = Version { epoch_counter: self.epoch.counter, sequence: self.allocate_sequence() };
-        let state = State::new(order, Phase::Running(Suspicion::default()));
+        let state = State::new(order, Phase::Running(CrashHistory::default()));
         let body = Body { request, fingerprint: self.settings.fingerprint, order, epoch_id: self.epoch.id };
         let mut record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
         let mut entry = Entry::from_record(record.clone()).expect("the record has a body");

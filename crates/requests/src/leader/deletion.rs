@@ -82,8 +82,8 @@ impl Leader {
         let Operation::SaveDeletion(condition_lists) = &call.call.operation else { return };
         let create_marker = |conditions: &Vec<_>| self.create_deletion_marker(conditions.clone(), u64::MAX);
         let command = StoreCommand::Write(condition_lists.iter().map(create_marker).collect());
-        let (ticket, awaited_count) = (self.allocate_sequence(), self.node_names.len());
-        self.pending.insert(ticket, Pending::SaveDeletion { call, awaited_count });
-        self.broadcast_command(ticket, command);
+        let (correlation_id, awaited_count) = (self.allocate_sequence(), self.node_names.len());
+        self.pending.insert(correlation_id, Pending::SaveDeletion { call, awaited_count });
+        self.broadcast_command(correlation_id, command);
     }
 }

@@ -22,9 +22,9 @@ pub(super) enum Isolation {
     /// That write is not yet confirmed.
     Starting,
     AwaitingTrial,
-    /// A suspect that started at this time and has made no progress since.
+    /// A quarantined request that started at this time and has made no progress since.
     Started(Duration),
-    /// A suspect whose prefill has advanced. Each advance is written at once, in case it crashes every node later.
+    /// Quarantined, with a prefill that has advanced. Each advance is written at once, in case all nodes crash later.
     Advancing,
 }
 

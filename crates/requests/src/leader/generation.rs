@@ -165,14 +165,14 @@ impl Leader {
         {
             token.finish = Some(FinishReason::Stop);
         }
-        let (finish, is_suspect) = (token.finish, entry.is_suspect());
+        let (finish, is_quarantined) = (token.finish, entry.is_quarantined());
         entry.tokens.push(token);
         let is_cancelled = entry.is_ready_to_cancel() || entry.state.is_cancelling && finish.is_some();
         self.release_tokens(id);
         match finish {
             _ if is_cancelled => self.write_phase(id, Phase::Failed(RequestError::Cancelled)),
             Some(reason) => self.write_phase(id, Phase::Completed(reason)),
-            None if is_suspect => self.clear_suspect(id),
+            None if is_quarantined => self.reset_crash_history(id),
             None => {}
         }
     }

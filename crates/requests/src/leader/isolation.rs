@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::Leader;
 use super::entry::{Entry, Isolation};
 use crate::api::{RequestError, RequestId};
-use crate::record::{Phase, Suspicion};
+use crate::record::{CrashHistory, Phase};
 
 const SUSPECT_EPOCH_COUNT: u8 = 3;
 const MAX_FAILED_TRIAL_COUNT: u8 = 4;
@@ -23,7 +23,7 @@ const MAX_WINDOW_EXPONENT: u8 = 12;
 /// The first control period, in trial windows.
 const CONTROL_WINDOW_COUNT: u32 = 4;
 
-impl Suspicion {
+impl CrashHistory {
     fn get_trial_window(&self) -> Duration {
         MIN_TRIAL_WINDOW * (1 << self.window_exponent)
     }
@@ -35,45 +35,49 @@ impl Suspicion {
 
 impl Entry {
     /// Returns the saved crash history, or none if a token was generated after it was saved.
-    fn get_crash_history(&self) -> Option<Suspicion> {
+    fn get_crash_history(&self) -> Option<CrashHistory> {
         match self.state.phase {
-            Phase::Running(suspicion) if suspicion.token_count as usize == self.tokens.len() => Some(suspicion),
+            Phase::Running(history) if history.token_count as usize == self.tokens.len() => Some(history),
             _ => None,
         }
     }
 
-    pub(super) fn is_suspect(&self) -> bool {
+    pub(super) fn is_quarantined(&self) -> bool {
         !matches!(self.isolation, Isolation::None | Isolation::AwaitingStart | Isolation::Starting)
     }
 
     pub(super) fn create_phase_without_crashes(&self, prefill_token_count: u32) -> Phase {
-        Phase::Running(Suspicion { token_count: self.tokens.len() as u32, prefill_token_count, ..Suspicion::default() })
+        Phase::Running(CrashHistory {
+            token_count: self.tokens.len() as u32,
+            prefill_token_count,
+            ..CrashHistory::default()
+        })
     }
 }
 
 impl Leader {
     /// Returns the phase of each merged running request, given that the previous epoch has ended.
     pub(super) fn assess_running_requests(&mut self) -> Vec<(RequestId, Phase)> {
-        // A failed trial explains the end of the epoch, so it says nothing about the other suspects.
+        // A failed trial explains the end of the epoch, so it says nothing about the other quarantined requests.
         let has_failed_trial =
-            self.entries.values().filter_map(Entry::get_crash_history).any(|suspicion| suspicion.is_on_trial);
+            self.entries.values().filter_map(Entry::get_crash_history).any(|history| history.is_on_trial);
         let assess_entry = |entry: &Entry| {
             if entry.is_ready_to_cancel() {
                 return Phase::Failed(RequestError::Cancelled);
             }
-            let Some(mut suspicion) = entry.get_crash_history() else { return entry.create_phase_without_crashes(0) };
+            let Some(mut history) = entry.get_crash_history() else { return entry.create_phase_without_crashes(0) };
             // Whether it ran is unknown for its first stalled epoch. `record_start` counts the later ones.
-            suspicion.stalled_epoch_count = suspicion.stalled_epoch_count.max(1);
-            if std::mem::take(&mut suspicion.is_on_trial) {
-                suspicion.failed_trial_count += 1;
+            history.stalled_epoch_count = history.stalled_epoch_count.max(1);
+            if std::mem::take(&mut history.is_on_trial) {
+                history.failed_trial_count += 1;
             } else if !has_failed_trial {
-                suspicion.failed_trial_count = 0;
+                history.failed_trial_count = 0;
             }
-            if suspicion.failed_trial_count < MAX_FAILED_TRIAL_COUNT {
-                return Phase::Running(suspicion);
+            if history.failed_trial_count < MAX_FAILED_TRIAL_COUNT {
+                return Phase::Running(history);
             }
             tracing::error!(request_id = %entry.id, "failing a request that crashes the group when it runs alone");
-            Phase::Failed(RequestError::CrashedGroup { trial_count: suspicion.failed_trial_count })
+            Phase::Failed(RequestError::CrashedGroup { trial_count: history.failed_trial_count })
         };
         let phases: Vec<_> = (self.entries.values())
             .map(|entry| {
@@ -87,7 +91,7 @@ impl Leader {
             })
             .collect();
         for (id, phase) in &phases {
-            if let Phase::Running(Suspicion { stalled_epoch_count: count @ 1.., .. }) = *phase {
+            if let Phase::Running(CrashHistory { stalled_epoch_count: count @ 1.., .. }) = *phase {
                 self.get_entry(*id).isolation =
                     if count < SUSPECT_EPOCH_COUNT { Isolation::AwaitingStart } else { Isolation::AwaitingTrial };
             }
@@ -98,10 +102,10 @@ impl Leader {
     /// Counts this epoch against a request that has left the queue, until it makes progress.
     pub(super) fn record_start(&mut self, id: RequestId) {
         let entry = self.get_entry(id);
-        let mut suspicion = entry.get_crash_history().expect("a request that awaits its start has no new token");
-        suspicion.stalled_epoch_count += 1;
+        let mut history = entry.get_crash_history().expect("a request that awaits its start has no new token");
+        history.stalled_epoch_count += 1;
         entry.isolation = Isolation::Starting;
-        self.write_phase(id, Phase::Running(suspicion));
+        self.write_phase(id, Phase::Running(history));
     }
 
     /// Called when the writes of `id` are confirmed.
@@ -120,22 +124,22 @@ impl Leader {
         self.trial_id.filter(|id| self.entries[id].isolation != Isolation::AwaitingTrial)
     }
 
-    /// Ends the trials whose window has elapsed, and selects the next suspect.
+    /// Ends the trials whose window has elapsed, and selects the next quarantined request.
     pub(super) fn advance_trials(&mut self) {
         let mut elapsed_trials = Vec::new();
         for entry in self.entries.values() {
-            if let (Isolation::Started(started_at), Some(suspicion)) = (entry.isolation, entry.get_crash_history())
-                && self.now >= started_at + suspicion.get_trial_window()
-                && (suspicion.is_on_trial || suspicion.window_exponent < MAX_WINDOW_EXPONENT)
+            if let (Isolation::Started(started_at), Some(history)) = (entry.isolation, entry.get_crash_history())
+                && self.now >= started_at + history.get_trial_window()
+                && (history.is_on_trial || history.window_exponent < MAX_WINDOW_EXPONENT)
             {
                 // The request continues beside the others. If it crashes later, its next window covers that time.
-                let window_exponent = MAX_WINDOW_EXPONENT.min(suspicion.window_exponent + 1);
-                let suspicion = Suspicion { window_exponent, failed_trial_count: 0, is_on_trial: false, ..suspicion };
-                elapsed_trials.push((entry.id, suspicion));
+                let window_exponent = MAX_WINDOW_EXPONENT.min(history.window_exponent + 1);
+                let history = CrashHistory { window_exponent, failed_trial_count: 0, is_on_trial: false, ..history };
+                elapsed_trials.push((entry.id, history));
             }
         }
-        for (id, suspicion) in elapsed_trials {
-            self.write_phase(id, Phase::Running(suspicion));
+        for (id, history) in elapsed_trials {
+            self.write_phase(id, Phase::Running(history));
             self.end_trial(id);
         }
         self.select_quarantined_request();
@@ -146,11 +150,11 @@ impl Leader {
         let next = (self.entries.values())
             .filter(|entry| entry.isolation == Isolation::AwaitingTrial)
             .filter_map(|entry| Some((entry, entry.get_crash_history()?)))
-            .filter(|(_, suspicion)| self.now >= serving_since + suspicion.get_control_period())
-            .min_by_key(|(entry, suspicion)| (suspicion.failed_trial_count, entry.body.order));
-        if let Some((&Entry { id, .. }, suspicion)) = next {
+            .filter(|(_, history)| self.now >= serving_since + history.get_control_period())
+            .min_by_key(|(entry, history)| (history.failed_trial_count, entry.body.order));
+        if let Some((&Entry { id, .. }, history)) = next {
             self.trial_id = Some(id);
-            self.write_phase(id, Phase::Running(Suspicion { is_on_trial: true, ..suspicion }));
+            self.write_phase(id, Phase::Running(CrashHistory { is_on_trial: true, ..history }));
         }
     }
 
@@ -164,10 +168,10 @@ impl Leader {
     pub(super) fn record_prefill(&mut self, id: RequestId, processed_token_count: u32) {
         let counter = self.epoch.counter;
         let entry = self.get_entry(id);
-        let suspicion = entry.get_crash_history().filter(|_| entry.tokens.is_empty());
-        if suspicion.is_some_and(|suspicion| processed_token_count > suspicion.prefill_token_count) {
+        let history = entry.get_crash_history().filter(|_| entry.tokens.is_empty());
+        if history.is_some_and(|history| processed_token_count > history.prefill_token_count) {
             let phase = entry.create_phase_without_crashes(processed_token_count);
-            if !entry.is_suspect() {
+            if !entry.is_quarantined() {
                 entry.state.phase = phase;
                 entry.state.increment_version(counter);
             } else {
@@ -178,8 +182,8 @@ impl Leader {
         }
     }
 
-    /// Called when a suspect has produced a token.
-    pub(super) fn clear_suspect(&mut self, id: RequestId) {
+    /// Called when a quarantined request has produced a token.
+    pub(super) fn reset_crash_history(&mut self, id: RequestId) {
         let phase = self.get_entry(id).create_phase_without_crashes(0);
         self.write_phase(id, phase);
         self.end_quarantine(id);

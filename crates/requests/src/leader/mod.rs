@@ -28,7 +28,7 @@ use crate::api::{Admission, Owner, RequestId};
 use crate::marker::{EpochId, Marker};
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
-use crate::options::Settings;
+use crate::options::ServiceSettings;
 use crate::record::{Phase, State, Update};
 use crate::store::{StoreCommand, StoreReply};
 
@@ -73,7 +73,7 @@ pub(crate) struct EpochIdentity {
 }
 
 pub(crate) struct Leader {
-    settings: Arc<Settings>,
+    settings: Arc<ServiceSettings>,
     epoch: EpochIdentity,
     node_names: Vec<String>,
     scheduler: SchedulerHandle,
@@ -99,7 +99,7 @@ pub(crate) struct Leader {
     directory: Option<Directory>,
     /// The source of correlation IDs, generation IDs and admission order.
     last_sequence: u64,
-    /// The suspect that runs alone, or will once its write is confirmed.
+    /// The quarantined request that runs alone, or will once its write is confirmed.
     trial_id: Option<RequestId>,
     /// A node whose disk was nearly full in the latest check.
     full_rank: Option<usize>,
@@ -112,7 +112,7 @@ pub(crate) struct Leader {
 
 impl Leader {
     pub fn start(
-        settings: Arc<Settings>,
+        settings: Arc<ServiceSettings>,
         epoch: EpochIdentity,
         node_names: Vec<String>,
         scheduler: SchedulerHandle,
@@ -211,20 +211,25 @@ impl Leader {
         }
     }
 
-    pub fn handle_store_reply(&mut self, rank: usize, ticket: u64, reply: StoreReply) -> Result<(), ProtocolError> {
-        if ticket == BACKGROUND_CORRELATION_ID {
+    pub fn handle_store_reply(
+        &mut self,
+        rank: usize,
+        correlation_id: u64,
+        reply: StoreReply,
+    ) -> Result<(), ProtocolError> {
+        if correlation_id == BACKGROUND_CORRELATION_ID {
             return Ok(());
         }
-        if ticket == MERGE_CORRELATION_ID {
+        if correlation_id == MERGE_CORRELATION_ID {
             let action = self.merge.as_mut().ok_or(ProtocolError)?.handle_reply(rank, reply)?;
             self.apply_merge_action(action);
             return Ok(());
         }
-        match (self.pending.remove(&ticket).ok_or(ProtocolError)?, reply) {
+        match (self.pending.remove(&correlation_id).ok_or(ProtocolError)?, reply) {
             (Pending::CheckSpace { submission, awaited_count, full_rank }, StoreReply::Space { is_nearly_full }) => {
                 let (awaited_count, full_rank) = (awaited_count - 1, full_rank.or(is_nearly_full.then_some(rank)));
                 if awaited_count > 0 {
-                    self.pending.insert(ticket, Pending::CheckSpace { submission, awaited_count, full_rank });
+                    self.pending.insert(correlation_id, Pending::CheckSpace { submission, awaited_count, full_rank });
                 } else {
                     self.full_rank = full_rank;
                     self.start_call(submission);
@@ -232,7 +237,7 @@ impl Leader {
             }
             (Pending::Write { ids, awaited_count }, StoreReply::Done) => {
                 if awaited_count > 1 {
-                    self.pending.insert(ticket, Pending::Write { ids, awaited_count: awaited_count - 1 });
+                    self.pending.insert(correlation_id, Pending::Write { ids, awaited_count: awaited_count - 1 });
                 } else {
                     ids.into_iter().for_each(|id| self.confirm_write(id));
                     if self.serving_since.is_none() {
@@ -247,13 +252,14 @@ impl Leader {
             (Pending::FindDuplicate(call), StoreReply::Key(None))
             | (Pending::SaveDeletion { call, awaited_count: 1 }, StoreReply::Done) => self.send_reply(&call, Ok(None)),
             (Pending::SaveDeletion { call, awaited_count }, StoreReply::Done) => {
-                self.pending.insert(ticket, Pending::SaveDeletion { call, awaited_count: awaited_count - 1 });
+                self.pending.insert(correlation_id, Pending::SaveDeletion { call, awaited_count: awaited_count - 1 });
             }
             (Pending::SaveTokens { started_at, awaited_count: 1 }, StoreReply::Done) => {
                 self.schedule_next_save(started_at)
             }
             (Pending::SaveTokens { started_at, awaited_count }, StoreReply::Done) => {
-                self.pending.insert(ticket, Pending::SaveTokens { started_at, awaited_count: awaited_count - 1 });
+                self.pending
+                    .insert(correlation_id, Pending::SaveTokens { started_at, awaited_count: awaited_count - 1 });
             }
             (Pending::ListUsage(RankCall { rank, call }), StoreReply::Usage(totals)) => {
                 self.outbox.push((rank, Message::Usage { call_id: call.call_id, totals }));
@@ -293,7 +299,7 @@ impl Leader {
             MergeAction::Send(commands) => self.outbox.extend(
                 commands
                     .into_iter()
-                    .map(|(rank, command)| (rank, Message::Store { ticket: MERGE_CORRELATION_ID, command })),
+                    .map(|(rank, command)| (rank, Message::Store { correlation_id: MERGE_CORRELATION_ID, command })),
             ),
             MergeAction::Finish(running_records) => {
                 self.merge = None;
@@ -337,15 +343,15 @@ impl Leader {
         self.outbox.extend((0..self.node_names.len()).map(|rank| (rank, message.clone())));
     }
 
-    fn broadcast_command(&mut self, ticket: u64, command: StoreCommand) {
-        self.broadcast_message(&Message::Store { ticket, command });
+    fn broadcast_command(&mut self, correlation_id: u64, command: StoreCommand) {
+        self.broadcast_message(&Message::Store { correlation_id, command });
     }
 
     /// Reads from the leader's own store, which executes commands in order and so reflects every earlier write.
     fn query_store(&mut self, pending: Pending, command: StoreCommand) {
-        let ticket = self.allocate_sequence();
-        self.pending.insert(ticket, pending);
-        self.outbox.push((LEADER_RANK, Message::Store { ticket, command }));
+        let correlation_id = self.allocate_sequence();
+        self.pending.insert(correlation_id, pending);
+        self.outbox.push((LEADER_RANK, Message::Store { correlation_id, command }));
     }
 
     fn start_write(&mut self, mut updates: Vec<Update>, markers: Vec<Update>) {
@@ -354,9 +360,9 @@ impl Leader {
         for &id in &ids {
             self.get_entry(id).unconfirmed_write_count += 1;
         }
-        let ticket = self.allocate_sequence();
-        self.pending.insert(ticket, Pending::Write { ids, awaited_count: self.node_names.len() });
-        self.broadcast_command(ticket, StoreCommand::Write(updates));
+        let correlation_id = self.allocate_sequence();
+        self.pending.insert(correlation_id, Pending::Write { ids, awaited_count: self.node_names.len() });
+        self.broadcast_command(correlation_id, StoreCommand::Write(updates));
     }
 
     fn write_phase(&mut self, id: RequestId, phase: Phase) {

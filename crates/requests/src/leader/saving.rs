@@ -38,10 +38,12 @@ impl Leader {
         let updates = if self.now >= self.next_save_at { self.take_unsaved_updates() } else { Vec::new() };
         if !updates.is_empty() {
             self.next_save_at = self.now + MAX_SAVE_INTERVAL;
-            let ticket = self.allocate_sequence();
-            self.pending
-                .insert(ticket, Pending::SaveTokens { started_at: self.now, awaited_count: self.node_names.len() });
-            self.broadcast_command(ticket, StoreCommand::Write(updates));
+            let correlation_id = self.allocate_sequence();
+            self.pending.insert(
+                correlation_id,
+                Pending::SaveTokens { started_at: self.now, awaited_count: self.node_names.len() },
+            );
+            self.broadcast_command(correlation_id, StoreCommand::Write(updates));
         }
     }
 

@@ -96,7 +96,7 @@ enum FinishReason {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Suspicion {
+struct CrashHistory {
     token_count: u32,
     prefill_token_count: u32,
     stalled_epoch_count: u8,
@@ -107,7 +107,7 @@ struct Suspicion {
 
 #[derive(Serialize, Deserialize)]
 enum Phase {
-    Running(Suspicion),
+    Running(CrashHistory),
     Interrupted { last_delivered_index: i64 },
     Completed(FinishReason),
     Failed(RequestError),

@@ -22,7 +22,7 @@ use super::lookup::LookupKey;
 use super::{Metadata, Row, StoreError, StoreResult};
 use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata, Token};
 use crate::marker::{Condition, EpochId, Marker};
-use crate::record::{Body, Fingerprint, Phase, State, Summary, Suspicion, Version};
+use crate::record::{Body, CrashHistory, Fingerprint, Phase, State, Summary, Version};
 use crate::usage::{UnixDay, Usage, UsageAccount, UsageCounts};
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -248,8 +248,8 @@ struct TokenWriter<'a>(#[serde(with = "StoredToken")] &'a Token);
 struct TokenReader(#[serde(with = "StoredToken")] Token);
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Suspicion", deny_unknown_fields)]
-struct StoredSuspicion {
+#[serde(remote = "CrashHistory", deny_unknown_fields)]
+struct StoredCrashHistory {
     token_count: u32,
     prefill_token_count: u32,
     stalled_epoch_count: u8,
@@ -290,7 +290,7 @@ enum StoredError {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Phase", deny_unknown_fields)]
 enum StoredPhase {
-    Running(#[serde(with = "StoredSuspicion")] Suspicion),
+    Running(#[serde(with = "StoredCrashHistory")] CrashHistory),
     Interrupted { last_delivered_index: i64 },
     Completed(#[serde(with = "StoredFinishReason")] FinishReason),
     Failed(#[serde(with = "StoredError")] RequestError),

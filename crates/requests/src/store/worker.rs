@@ -19,7 +19,7 @@ use super::{IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError
 pub(crate) struct ReplyAddress {
     /// Counts the epochs of this process, so that a late reply cannot reach the next epoch.
     pub epoch_index: u64,
-    pub ticket: u64,
+    pub correlation_id: u64,
 }
 
 #[derive(Clone)]

@@ -8,7 +8,7 @@ use caldera_engine::{
 };
 
 use crate::api::{NewRequest, Owner, RequestId, RequestMetadata, Token};
-use crate::options::{RequestOptions, Settings, StopDetector, WINDOW_TOKEN_COUNT};
+use crate::options::{RequestOptions, ServiceSettings, StopDetector, WINDOW_TOKEN_COUNT};
 use crate::record::Fingerprint;
 
 pub const OWNER: Owner = Owner([1; 32]);
@@ -56,7 +56,7 @@ pub fn compute_reference(request: &NewRequest) -> Vec<Token> {
 
 pub const V1_TOKENIZER_FINGERPRINT: [u8; 32] = [0xA1; 32];
 
-pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> Settings {
+pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> ServiceSettings {
     let create_stop_detector = Box::new(|options: &str| {
         let mut run_length = 0;
         let detector: StopDetector = Box::new(move |token_id, _| {
@@ -65,7 +65,7 @@ pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> Set
         });
         (options == STOP_OPTIONS).then_some(detector)
     });
-    Settings {
+    ServiceSettings {
         options,
         fingerprint,
         v1_tokenizer_fingerprint: V1_TOKENIZER_FINGERPRINT,

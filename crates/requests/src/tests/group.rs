@@ -1,4 +1,4 @@
-//! A group of production `Node`s with simulated links, disks, clock and engine. The caller chooses every step.
+//! A group of production `RequestNode`s with simulated links, disks, clock and engine. The caller chooses every step.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -12,8 +12,8 @@ use super::engine::{LIMITS, OWNER, ScriptedEngine, create_settings};
 use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, StreamEvent};
 use crate::leader::EpochIdentity;
 use crate::message::{CallId, Message, Operation, Reply};
-use crate::node::{Node, Output};
-use crate::options::{RequestOptions, Settings, WINDOW_TOKEN_COUNT};
+use crate::node::{Output, RequestNode};
+use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT};
 use crate::record::{Fingerprint, encode_value};
 use crate::store::memory::{Disk, MemoryDatabase};
 use crate::store::worker::{ReplyAddress, StoreJob};
@@ -22,7 +22,7 @@ use crate::store::{Store, StoreReply};
 pub const STEP_DURATION: Duration = Duration::from_millis(25);
 
 pub struct Machine {
-    pub node: Node,
+    pub node: RequestNode,
     pub store: Store<MemoryDatabase>,
     jobs: VecDeque<StoreJob>,
     replies: VecDeque<(ReplyAddress, StoreReply)>,
@@ -76,7 +76,7 @@ impl Group {
 
     pub fn create_machine(&self, disk: Disk) -> Machine {
         Machine {
-            node: Node::new(Settings {
+            node: RequestNode::new(ServiceSettings {
                 window_token_count: self.window_token_count,
                 ..create_settings(self.options, self.fingerprint)
             }),
@@ -91,7 +91,7 @@ impl Group {
         &self.machines[rank].store.database.synced
     }
 
-    pub fn update_node<T>(&mut self, rank: usize, update: impl FnOnce(&mut Node) -> T) -> T {
+    pub fn update_node<T>(&mut self, rank: usize, update: impl FnOnce(&mut RequestNode) -> T) -> T {
         let machine = &mut self.machines[rank];
         machine.node.set_time(self.now);
         let result = update(&mut machine.node);
@@ -118,7 +118,7 @@ impl Group {
 
     pub fn end_epoch_on(&mut self, rank: usize) {
         self.machines[rank].is_in_epoch = false;
-        self.update_node(rank, Node::end_epoch);
+        self.update_node(rank, RequestNode::end_epoch);
     }
 
     pub fn end_epoch(&mut self) {
@@ -221,7 +221,7 @@ impl Group {
         self.machines.iter_mut().for_each(|machine| machine.store.advance_clock(duration.as_millis() as u64));
         let deadline = self.machines[0].node.get_leader().and_then(|leader| leader.get_deadline());
         if deadline.is_some_and(|deadline| deadline <= self.now) {
-            self.update_node(0, Node::handle_timeout);
+            self.update_node(0, RequestNode::handle_timeout);
         }
     }
 

@@ -11,7 +11,7 @@ use stateright::{Checker, Model, Property};
 use super::{create_id, create_record, create_request};
 use crate::api::RequestError;
 use crate::merge::{Merge, MergeAction};
-use crate::record::{Phase, State, Summary, Suspicion, Update, encode_value};
+use crate::record::{CrashHistory, Phase, State, Summary, Update, encode_value};
 use crate::store::memory::{Disk, MemoryDatabase};
 use crate::store::{Store, StoreCommand};
 
@@ -161,7 +161,7 @@ impl Model for StoreModel {
         if !state.is_idle() || state.write_count == self.max_write_count {
             return;
         }
-        let running = Phase::Running(Suspicion::default());
+        let running = Phase::Running(CrashHistory::default());
         match state.replicas[0].get_summary().map(|summary| (&summary.state.phase, summary.token_count)) {
             None if !state.is_created => actions.push(Action::Write(running, 0)),
             None | Some((Phase::Deleted, _)) => {}

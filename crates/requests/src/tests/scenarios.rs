@@ -414,7 +414,7 @@ fn run_crashing_requests(crashing_count: u32, crash_step_count: u32) -> u32 {
 fn crashing_requests_fail_and_the_others_complete() {
     assert_eq!(run_crashing_requests(1, 1), 7);
     assert_eq!(run_crashing_requests(3, 1), 15);
-    // A crash in mid-prefill takes 3 epochs to become a suspect, 1 to save its furthest position, and then 7 more.
+    // A crash in mid-prefill takes 3 epochs to be quarantined, 1 to save its furthest position, and then 7 more.
     assert!(run_crashing_requests(1, 200) <= 12);
     assert!(run_crashing_requests(2, 200) <= 24);
 }

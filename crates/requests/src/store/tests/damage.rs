@@ -14,7 +14,7 @@ const RECORD_COUNT: u32 = 150;
 fn create_written_record(index: u32) -> Update {
     let body = create_canary_record(index, if index % 10 == 1 { 800 } else { 3 }).body.unwrap();
     let idempotency = Some(Idempotency::new(body.request.owner, &index.to_le_bytes(), b""));
-    let phase = if index.is_multiple_of(7) { Phase::Running(Suspicion::default()) } else { COMPLETED };
+    let phase = if index.is_multiple_of(7) { Phase::Running(CrashHistory::default()) } else { COMPLETED };
     create_record(create_id(index), NewRequest { idempotency, ..NewRequest::clone(&body.request) }, phase, 3)
 }
 

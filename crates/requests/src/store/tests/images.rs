@@ -36,7 +36,9 @@ fn installing_an_image_equals_writing_its_records() {
         let prompt = create_canary_record(index, 3).body.unwrap().request.prompt.clone();
         let (id, request) = (create_id(index), NewRequest { prompt, ..create_request(0, 4) });
         match random.random_range(0..7) {
-            token_count @ 0..3 => Some(create_record(id, request, Phase::Running(Suspicion::default()), token_count)),
+            token_count @ 0..3 => {
+                Some(create_record(id, request, Phase::Running(CrashHistory::default()), token_count))
+            }
             3 => Some(create_record(id, request, COMPLETED, 4)),
             4 => Some(Update::from_state(id, State::TOMBSTONE)),
             _ => None,

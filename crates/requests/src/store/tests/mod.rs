@@ -22,7 +22,7 @@ use super::files::StoreFiles;
 use super::worker::StoreWorker;
 use super::*;
 use crate::api::{Idempotency, NewRequest, RequestError};
-use crate::record::{Phase, State, Suspicion};
+use crate::record::{CrashHistory, Phase, State};
 use crate::tests::{create_id, create_record, create_request};
 
 const COMPLETED: Phase = Phase::Completed(FinishReason::Length);
@@ -73,7 +73,7 @@ fn find_canaries(directory: &Path) -> BTreeSet<u32> {
 fn records_counter_and_digests_survive_reopening() {
     let directory = tempdir().unwrap();
     let mut worker = open_worker(directory.path());
-    let running = Phase::Running(Suspicion::default());
+    let running = Phase::Running(CrashHistory::default());
     let create_part = |phase, token_count| create_record(create_id(1), create_request(1, 9), phase, token_count);
     let whole = create_part(COMPLETED, 9);
     let suffix = Update { body: None, first_index: 2, tokens: whole.tokens[2..].to_vec(), ..whole.clone() };
@@ -147,7 +147,7 @@ fn deleted_content_is_in_no_file() {
         stored_indexes.shuffle(&mut random);
         execute_command(&mut worker, create_deletion(&stored_indexes.split_off(stored_indexes.len() * 2 / 3)));
         let (found, expected) = (find_canaries(directory.path()), BTreeSet::from_iter(stored_indexes.iter().copied()));
-        assert!(found == expected, "round {round}: {} remnants", found.difference(&expected).count());
+        assert!(found == expected, "round {round}: {} unerased values", found.difference(&expected).count());
     }
 }
 
@@ -194,7 +194,7 @@ fn nearly_full_disk_is_reported_and_accepts_writes() {
 
 /// One record for each phase, with an idempotency key and 2 tokens.
 fn create_format_records() -> Vec<Update> {
-    let suspicion = Suspicion {
+    let history = CrashHistory {
         token_count: 1,
         prefill_token_count: 2,
         stalled_epoch_count: 3,
@@ -203,7 +203,7 @@ fn create_format_records() -> Vec<Update> {
         is_on_trial: true,
     };
     let phases = [
-        Phase::Running(suspicion),
+        Phase::Running(history),
         Phase::Interrupted { last_delivered_index: 6 },
         Phase::Completed(FinishReason::Stop),
         Phase::Failed(RequestError::Cancelled),

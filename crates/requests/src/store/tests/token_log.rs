@@ -5,7 +5,7 @@ use crate::store::token_log::TokenRun;
 use crate::tests::compute_token;
 
 fn create_running_record(index: u32, token_count: u32) -> Update {
-    create_record(create_id(index), create_request(index, 100), Phase::Running(Suspicion::default()), token_count)
+    create_record(create_id(index), create_request(index, 100), Phase::Running(CrashHistory::default()), token_count)
 }
 
 fn log_tokens(worker: &mut StoreWorker, index: u32, indexes: std::ops::Range<u32>) {
