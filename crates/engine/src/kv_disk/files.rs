@@ -38,6 +38,33 @@ pub struct DiskFiles {
     context_key: [u8; 32],
 }
 
+/// Holds one file in whole blocks, as a direct read needs.
+#[derive(Default)]
+pub struct ReadBuffer {
+    bytes: Vec<u8>,
+    page_byte_count: usize,
+}
+
+impl ReadBuffer {
+    pub fn set_page_byte_count(&mut self, byte_count: usize) {
+        self.page_byte_count = byte_count;
+        self.bytes.resize((get_file_byte_count(byte_count) + BLOCK_BYTE_COUNT) as usize, 0);
+    }
+
+    fn get_block_offset(&self) -> usize {
+        self.bytes.as_ptr().addr().wrapping_neg() % BLOCK_BYTE_COUNT as usize
+    }
+
+    fn get_blocks_mut(&mut self) -> &mut [u8] {
+        let offset = self.get_block_offset();
+        &mut self.bytes[offset..][..get_file_byte_count(self.page_byte_count) as usize]
+    }
+
+    pub fn get_page(&self) -> &[u8] {
+        &self.bytes[self.get_block_offset()..][..self.page_byte_count]
+    }
+}
+
 fn get_file_name(secret: &FileSecret) -> OsString {
     blake3::keyed_hash(secret, b"name").to_hex()[..32].into()
 }
@@ -145,20 +172,28 @@ impl DiskFiles {
         release_cached_pages(&file).map(|()| file)
     }
 
-    /// Fills `buffer`, whose last `TAG_BYTE_COUNT` bytes are not part of the page.
+    /// Fills the page of `buffer`.
     pub fn read_page(
         &self,
         secret: &FileSecret,
         hash: &PageHash,
         kv_head: KvHead,
-        buffer: &mut [u8],
+        buffer: &mut ReadBuffer,
     ) -> io::Result<()> {
         let mut file = File::open(self.page_directory.join(get_file_name(secret)))?;
-        file.read_exact(buffer)?;
-        // The page goes into the KV cache, and the next read can reuse this memory.
-        release_cached_pages(&file)?;
+        // The page goes into the KV cache, so a copy in the kernel's only costs time. A file system may refuse this.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        let (byte_count, blocks) = (buffer.page_byte_count + TAG_BYTE_COUNT, buffer.get_blocks_mut());
+        let mut read_byte_count = 0;
+        while read_byte_count < byte_count {
+            match file.read(&mut blocks[read_byte_count..])? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                count => read_byte_count += count,
+            }
+        }
         let (key, nonce) = self.derive_key(secret, hash, kv_head);
-        let result = key.open_in_place(nonce, Aad::empty(), buffer);
+        let result = key.open_in_place(nonce, Aad::empty(), &mut blocks[..byte_count]);
         result.map(drop).map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "the file fails authentication"))
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use caldera_system::NodeSet;
 
 use super::SharedDiskState;
-use super::files::TAG_BYTE_COUNT;
+use super::files::ReadBuffer;
 use super::protocol::{LoadId, PageLocator, ReadId};
 use crate::plan::PageHash;
 
@@ -27,12 +27,12 @@ pub struct ReadJob {
 pub struct FinishedRead {
     pub id: ReadId,
     pub targets: NodeSet,
-    buffer: Vec<u8>,
+    buffer: ReadBuffer,
 }
 
 impl FinishedRead {
     pub fn get_bytes(&self) -> &[u8] {
-        &self.buffer[..self.buffer.len() - TAG_BYTE_COUNT]
+        self.buffer.get_page()
     }
 }
 
@@ -43,7 +43,7 @@ struct Queues {
     finished_reads: VecDeque<FinishedRead>,
     failed_reads: Vec<ReadId>,
     /// Reusing them avoids page faults in each read.
-    spare_buffers: Vec<Vec<u8>>,
+    spare_buffers: Vec<ReadBuffer>,
     /// Of the reads that are in progress, finished, or taken and not recycled.
     buffered_byte_count: usize,
     /// Load IDs repeat in the next epoch.
@@ -56,8 +56,8 @@ impl Queues {
         self.jobs.keys().any(|&(_, load_id)| load_id == id)
     }
 
-    fn recycle_buffer(&mut self, buffer: Vec<u8>) {
-        self.buffered_byte_count -= buffer.len();
+    fn recycle_buffer(&mut self, buffer: ReadBuffer) {
+        self.buffered_byte_count -= buffer.get_page().len();
         self.spare_buffers.extend((!self.jobs.is_empty()).then_some(buffer));
     }
 }
@@ -121,13 +121,13 @@ impl ReadQueue {
     }
 
     /// Returns the job with its buffer and the epoch index, or `None` after `stop_readers`.
-    fn wait_for_job(&self) -> Option<(ReadJob, Vec<u8>, u64)> {
+    fn wait_for_job(&self) -> Option<(ReadJob, ReadBuffer, u64)> {
         let mut queues = self.lock_queues();
         while !queues.is_closed {
             if queues.buffered_byte_count < READ_AHEAD_BYTE_COUNT
                 && let Some(job) = queues.jobs.values_mut().find_map(VecDeque::pop_front)
             {
-                queues.buffered_byte_count += job.byte_count + TAG_BYTE_COUNT;
+                queues.buffered_byte_count += job.byte_count;
                 return Some((job, queues.spare_buffers.pop().unwrap_or_default(), queues.epoch_index));
             }
             queues = self.reader_wakeup.wait(queues).unwrap_or_else(PoisonError::into_inner);
@@ -138,7 +138,7 @@ impl ReadQueue {
 
 pub fn run_reads(shared: &SharedDiskState) {
     while let Some((ReadJob { id, hash, targets, byte_count }, mut buffer, epoch_index)) = shared.reads.wait_for_job() {
-        buffer.resize(byte_count + TAG_BYTE_COUNT, 0);
+        buffer.set_page_byte_count(byte_count);
         let is_valid = read_file(shared, id, &hash, &mut buffer);
         let mut queues = shared.reads.lock_queues();
         let is_current = queues.epoch_index == epoch_index && queues.contains_load(id.load_id);
@@ -154,7 +154,7 @@ pub fn run_reads(shared: &SharedDiskState) {
 }
 
 /// Removes a file that cannot be read, and returns whether `buffer` has the page.
-fn read_file(shared: &SharedDiskState, id: ReadId, hash: &PageHash, buffer: &mut [u8]) -> bool {
+fn read_file(shared: &SharedDiskState, id: ReadId, hash: &PageHash, buffer: &mut ReadBuffer) -> bool {
     let locator = PageLocator::from_hash(hash);
     let Some(secret) = shared.lock_state().index.find_file(locator, id.kv_head) else { return false };
     let result = shared.files.read_page(&secret, hash, id.kv_head, buffer);

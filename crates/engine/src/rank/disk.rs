@@ -178,7 +178,7 @@ impl Rank {
         {
             for target in read.targets {
                 if target == self.options.rank {
-                    self.import_loaded_page(read.id, read.get_bytes(), !plan.segments.is_empty());
+                    self.import_loaded_page(read.id, read.get_bytes());
                     loaded_byte_count += read.get_bytes().len();
                 } else {
                     append_header(&mut self.outgoing[target], &PageHeader::Loaded(read.id));
@@ -192,15 +192,13 @@ impl Rank {
     }
 
     /// Ignores a page that no load in progress expects.
-    fn import_loaded_page(&mut self, id: ReadId, bytes: &[u8], is_decoding: bool) {
+    fn import_loaded_page(&mut self, id: ReadId, bytes: &[u8]) {
         let local_head = self.find_local_head(id.kv_head);
         let load = self.disk_state.loads.get_mut(&id.load_id);
         let page = load.and_then(|load| load.pages.get_mut(id.page_index));
         let (Some(local_head), Some((page, missing_count @ 1..))) = (local_head, page) else { return };
         self.monitor.record_progress();
-        if !is_decoding {
-            self.kv_prefaulter.extend_headroom(&self.kv_cache, &self.pool, *page as usize + 1, true);
-        }
+        self.kv_prefaulter.extend_headroom(&self.kv_cache, &self.pool, *page as usize + 1, true);
         self.page_table.begin_write(*page);
         self.kv_cache.import_head_page(*page, local_head, bytes).expect("reads and messages have whole head pages");
         *missing_count -= 1;
@@ -226,7 +224,7 @@ impl Rank {
                 (bytes, remainder) =
                     remainder.split_at_checked(byte_count).ok_or(EpochError::InvalidMessage { rank })?;
                 match (header, &self.disk_state.disk) {
-                    (PageHeader::Loaded(id), _) => self.import_loaded_page(id, bytes, !plan.segments.is_empty()),
+                    (PageHeader::Loaded(id), _) => self.import_loaded_page(id, bytes),
                     (PageHeader::Backup { hash, kv_head }, Some(disk)) => {
                         disk.save_page(hash, kv_head, |buffer| {
                             buffer.reserve_exact(byte_count + TAG_BYTE_COUNT);
