@@ -76,6 +76,7 @@ pub struct DiskCatalog {
     next_poll_ns: u64,
     is_writing: bool,
     is_congested: bool,
+    has_load_backlog: bool,
     operations: Vec<DiskOperation>,
 }
 
@@ -251,6 +252,7 @@ impl BlockManager {
         let (disks, now_ns) = (&mut self.disks, self.pool.now_ns as u64);
         disks.is_writing = reports.iter().any(|(_, report)| report.is_writing);
         disks.is_congested = reports.iter().any(|(_, report)| report.is_congested);
+        disks.has_load_backlog = reports.iter().any(|(_, report)| report.has_load_backlog);
         disks.last_progress.1 += 1;
         for (node, report) in reports {
             report.changes.iter().for_each(|&change| disks.apply_change(*node, change));
@@ -341,5 +343,10 @@ impl BlockManager {
 
     pub fn is_loading(&self, id: GenerationId) -> bool {
         self.disks.is_loading(id)
+    }
+
+    /// Returns whether the size of a step limits the loads, and not the disks.
+    pub fn has_load_backlog(&self) -> bool {
+        self.disks.has_load_backlog
     }
 }

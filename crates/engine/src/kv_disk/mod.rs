@@ -204,7 +204,7 @@ impl KvDisk {
         byte_count
     }
 
-    /// Returns a report without `loaded_counts`.
+    /// Returns a report without `loaded_counts` and `has_load_backlog`.
     pub(crate) fn take_report(&self) -> DiskReport {
         // A failed read has removed its file before it is listed, so the leader learns of both.
         let failed_reads = self.shared.reads.take_failed_reads();
@@ -212,6 +212,7 @@ impl KvDisk {
         DiskReport {
             changes: std::mem::take(&mut state.index.changes),
             loaded_counts: Vec::new(),
+            has_load_backlog: false,
             failed_reads,
             is_writing: state.is_writer_busy || !state.writes.is_empty() || !state.index.dirty_slots.is_empty(),
             is_congested: state.queued_byte_count >= WRITE_QUEUE_BYTE_COUNT,

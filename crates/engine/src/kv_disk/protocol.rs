@@ -106,6 +106,8 @@ pub struct DiskReport {
     pub loaded_counts: Vec<(LoadId, usize)>,
     /// Since the last report.
     pub failed_reads: Vec<ReadId>,
+    /// The step took as many finished reads as it may.
+    pub has_load_backlog: bool,
     /// Sealed pages remain to be written.
     pub is_writing: bool,
     /// The write queue has no room for backups.

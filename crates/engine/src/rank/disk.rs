@@ -38,6 +38,7 @@ struct LocalLoad {
 pub(super) struct DiskState {
     disk: Option<KvDisk>,
     loads: BTreeMap<LoadId, LocalLoad>,
+    has_load_backlog: bool,
     /// Sealed pages that may lack a file.
     unsaved_hashes: VecDeque<PageHash>,
 }
@@ -188,6 +189,8 @@ impl Rank {
             }
             disk.get_reads().recycle_read(read);
         }
+        self.disk_state.has_load_backlog =
+            loaded_byte_count >= STEP_LOAD_BYTE_COUNT || sent_byte_count >= STEP_SEND_BYTE_COUNT;
         self.disk_state.disk = Some(disk);
     }
 
@@ -264,8 +267,9 @@ impl Rank {
     }
 
     pub(super) fn take_disk_report(&mut self) -> DiskReport {
-        let DiskState { disk, loads, unsaved_hashes } = &mut self.disk_state;
+        let DiskState { disk, loads, has_load_backlog, unsaved_hashes } = &mut self.disk_state;
         let mut report = disk.as_ref().map(KvDisk::take_report).unwrap_or_default();
+        report.has_load_backlog = std::mem::take(has_load_backlog);
         report.is_writing |= !unsaved_hashes.is_empty();
         for (&id, load) in loads {
             load.loaded_count += load.pages[load.loaded_count..].iter().take_while(|page| page.1 == 0).count();

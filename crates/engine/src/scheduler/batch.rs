@@ -117,7 +117,9 @@ impl Scheduler<'_> {
             |row_count| self.cost_models.step.predict_ns(&batch.load.add_prefill(0, row_count)) - decode_ns;
         let has_shared_reads =
             predict_added_ns(2 * PROBE_ROW_COUNT) <= MAX_SHARED_READ_RATIO * predict_added_ns(PROBE_ROW_COUNT);
-        let (prefill_ns, min_row_count, max_row_count) = match self.describe_decode(batch, decode_ns) {
+        let has_resuming_prompt = indexes.iter().any(|&index| self.sequences[index].is_resuming);
+        let protected_decode = self.describe_decode(batch, decode_ns).filter(|_| !has_resuming_prompt);
+        let (prefill_ns, min_row_count, max_row_count) = match protected_decode {
             Some(decode) => (
                 self.time_credit.get_short_prompt_time_ns(
                     &decode,

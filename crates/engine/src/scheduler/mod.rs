@@ -11,6 +11,7 @@ mod forced_tokens;
 mod participants;
 mod prefill;
 mod prefill_queue;
+mod resumption;
 mod sequence;
 mod spare_prefill;
 mod speculation;
@@ -234,7 +235,8 @@ impl<'a> Scheduler<'a> {
             self.waiting_set.remove_generation(generation.id);
             return self.events.push(GenerationEvent::Failed { id: generation.id, cause });
         }
-        let sequence = Sequence::new(generation, self.allocate_order(), needs_permit);
+        let mut sequence = Sequence::new(generation, self.allocate_order(), needs_permit);
+        sequence.is_resuming = !sequence.generation.generated.is_empty() && self.last_decode.is_none();
         self.remove_spare_prefills(|spare| spare.is_superseded_by(&sequence));
         self.blocks.add_sequence(&sequence.generation, &sequence.token_ids);
         self.sequences.push(sequence);
@@ -270,6 +272,7 @@ impl<'a> Scheduler<'a> {
         let transfers = self.blocks.plan_transfers();
         let mut slice_ns = None;
         let (work, segments, chunk_stages) = match self.plan_chunk_step() {
+            _ if self.should_only_load(now_ns) => (StepWork::Batch(Batch::default()), Vec::new(), None),
             Some((segment, stages)) => (StepWork::Chunk(stages.clone()), vec![segment], Some(stages)),
             None => {
                 let batch = self.build_batch();

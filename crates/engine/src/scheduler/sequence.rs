@@ -32,6 +32,8 @@ pub struct Sequence {
     pub initial_service: Option<f64>,
     /// It stays a long prompt until only its last token is left.
     pub has_had_chunk: bool,
+    /// It arrived with generated tokens while nothing decoded, as after an outage, and has had no token since.
+    pub is_resuming: bool,
     /// Prompt tokens that the prefix cache supplied.
     cached_token_count: usize,
     has_started: bool,
@@ -67,6 +69,7 @@ impl Sequence {
             blocked_order: None,
             initial_service: None,
             has_had_chunk: false,
+            is_resuming: false,
             cached_token_count: 0,
             has_started: false,
             needs_permit,
@@ -127,6 +130,7 @@ impl Sequence {
     }
 
     pub fn push_token(&mut self, token_id: u32) {
+        self.is_resuming = false;
         self.token_ids.push(token_id);
         self.generation.generated.push(token_id);
     }

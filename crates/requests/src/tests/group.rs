@@ -17,7 +17,7 @@ use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT};
 use crate::record::{Fingerprint, encode_value};
 use crate::store::memory::{Disk, MemoryDatabase};
 use crate::store::worker::{ReplyAddress, StoreJob};
-use crate::store::{Store, StoreReply};
+use crate::store::{Store, StoreCommand, StoreReply};
 
 pub const STEP_DURATION: Duration = Duration::from_millis(25);
 
@@ -27,6 +27,8 @@ pub struct Machine {
     jobs: VecDeque<StoreJob>,
     replies: VecDeque<(ReplyAddress, StoreReply)>,
     pub is_in_epoch: bool,
+    /// The index of each token that it was told to log. The simulated disks do not keep them.
+    pub logged_indexes: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +86,7 @@ impl Group {
             jobs: VecDeque::new(),
             replies: VecDeque::new(),
             is_in_epoch: false,
+            logged_indexes: Vec::new(),
         }
     }
 
@@ -104,7 +107,14 @@ impl Group {
                     }
                     self.links.entry((rank, peer)).or_default().push_back(bytes);
                 }
-                Output::Store(job) => machine.jobs.push_back(job),
+                Output::Store(job) => {
+                    if let StoreCommand::LogTokens(runs) = &job.command {
+                        machine
+                            .logged_indexes
+                            .extend(runs.iter().flat_map(|run| (run.first_index..).take(run.tokens.len())));
+                    }
+                    machine.jobs.push_back(job);
+                }
             }
         }
         assert_eq!(machine.node.failure, None);

@@ -204,6 +204,15 @@ fn running_tokens_are_written_once_for_each_save_interval() {
 }
 
 #[test]
+fn two_nodes_log_each_token_but_the_last() {
+    let mut group = Group::start(3);
+    group.submit_request(2, create_request(1, 60)).unwrap();
+    group.run_steps(70);
+    let logged_indexes: Vec<_> = group.machines.iter().map(|machine| machine.logged_indexes.clone()).collect();
+    assert_eq!(logged_indexes, [Vec::from_iter(0..59), Vec::from_iter(0..59), Vec::new()]);
+}
+
+#[test]
 fn stop_string_is_found_across_an_epoch() {
     let request = NewRequest { output_options_json: STOP_OPTIONS.into(), ..create_request(1, 500) };
     let reference = compute_reference(&request);

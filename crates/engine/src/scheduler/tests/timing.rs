@@ -74,6 +74,19 @@ fn a_group_bound_by_latency_starts_short_prompts_within_a_few_steps() {
     assert!(simulation.records.values().all(|record| !record.token_ids.is_empty()));
 }
 
+/// Each stream recomputes its last page, while the steps of the first ones are already near the longest intended gap.
+#[test]
+fn streams_continue_within_a_few_steps_after_the_loss_of_all_kv() {
+    let mut simulation = Simulation::new(1000, disable_speculation());
+    (simulation.fixed_step_ns, simulation.row_ns) = (180_000_000, 2_000_000);
+    (0..16).for_each(|id| simulation.submit_request(id, 0, &create_prompt(id, 20), 200));
+    simulation.run_steps(40);
+    let token_counts: Vec<_> = simulation.records.values().map(|record| record.token_ids.len()).collect();
+    simulation.restart_epoch(&[0, 1, 2, 3], 1000);
+    simulation.run_steps(5);
+    assert!(simulation.records.values().zip(token_counts).all(|(record, count)| record.token_ids.len() > count));
+}
+
 #[test]
 fn a_permit_is_requested_once_and_only_when_the_request_can_start() {
     let mut simulation = Simulation::new(10, disable_speculation());
