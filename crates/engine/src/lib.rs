@@ -25,7 +25,10 @@ pub use queue::WaitingSet;
 pub use rank::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 pub use rank::{EpochError, LoadError, Rank, RankOptions, StandbyLoader};
 pub use reference::Reference;
-pub use scheduler::{DecodeLoad, MAX_BUFFERED_ROW_COUNT, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits};
+pub use scheduler::{
+    DecodeLoad, MAX_BUFFERED_ROW_COUNT, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits,
+    predict_free_prefill_ns,
+};
 
 /// Returns a hash of everything besides a request itself that its tokens depend on.
 pub fn compute_fingerprint(content_hash: &[u8; 32], Numerics { precision, kv_type }: Numerics) -> [u8; 32] {

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use caldera_checkpoint::Checkpoint;
 use caldera_cluster::{ByteSize, MemoryDemand, NodePlan};
 use caldera_collective::Topology;
-use caldera_engine::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions};
+use caldera_engine::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, predict_free_prefill_ns};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::Numerics;
 use serde::Serialize;
@@ -248,9 +248,17 @@ impl<'a> Planner<'a> {
         let DecodeStep { step_ms: decode_ms, tokens_per_step, .. } =
             self.predict_decode(session_count, self.target.context_length);
         let decode = DecodeLoad { sequence_count: session_count, step_ns: 1e6 * decode_ms, tokens_per_step };
-        let burst_ms = if end - start <= MAX_SHORT_PROMPT_TOKEN_COUNT { decode.get_max_burst_ns() / 1e6 } else { 0.0 };
-        let step_count = (prefill_ms / (burst_ms + options.get_prefill_time_ns(&decode, 1.0) / 1e6)).ceil();
-        (prefill_ms + step_count * decode_ms) / 1e3
+        let layer_count = self.steps.get_config().layer_count;
+        let (burst_ns, free_ns) = if end - start <= MAX_SHORT_PROMPT_TOKEN_COUNT {
+            (decode.get_max_burst_ns(), 0.0)
+        } else {
+            let row_ns = 1e6 * predict_chunk_ms(0) / (options.max_prefill_row_count.min(end) * layer_count) as f64;
+            let latency_ns =
+                if self.steps.partition.get_rank_count() > 1 { 1e3 * self.steps.hardware.link.latency_us } else { 0.0 };
+            (0.0, predict_free_prefill_ns(latency_ns, layer_count, row_ns))
+        };
+        let step_count = (1e6 * prefill_ms / (burst_ns + free_ns + options.get_prefill_time_ns(&decode, 1.0))).ceil();
+        (prefill_ms + step_count * (decode_ms - free_ns / 1e6)) / 1e3
     }
 
     fn predict_recovery(&self, memory: &[RankMemory], context_prefill_s: f64) -> RecoveryTimes {

@@ -30,6 +30,7 @@ use self::batch::Batch;
 use self::cost_model::CostModel;
 pub use self::cost_model::StepLoad;
 use self::participants::Exclusion;
+pub use self::prefill::predict_free_prefill_ns;
 use self::prefill::{Chunk, FIRST_CHUNK_ROW_COUNT};
 use self::prefill_queue::PrefillQueue;
 pub use self::sequence::MAX_SHORT_PROMPT_TOKEN_COUNT;

@@ -31,6 +31,8 @@ const MLP_FRACTION: f64 = 0.55;
 const COLLECTIVE_FRACTION: f64 = 0.25;
 /// Slices pay if the latency of a link is at least the time of this many rows in one layer.
 const MIN_SLICE_ROW_COUNT: f64 = 3.0;
+/// What remains of the waits after the costs of slicing, fitted to full-width.
+const FREE_WAIT_FRACTION: f64 = 0.35;
 /// The collectives after a sliced stage may overdraw the credit by this much, so that slices continue at once.
 const MAX_OVERDRAFT_NS: f64 = 50e6;
 /// The fraction of the credit that the slices of one step spend, if it waits twice in each layer.
@@ -66,6 +68,14 @@ pub fn find_greatest_count(mut low: usize, mut high: usize, fits: impl Fn(usize)
         if fits(middle) { low = middle } else { high = middle - 1 }
     }
     low
+}
+
+/// Returns about the prefill time that slices add to a decode step for free, if a row takes `row_ns` in one layer.
+pub fn predict_free_prefill_ns(link_latency_ns: f64, layer_count: usize, row_ns: f64) -> f64 {
+    let waits_ns =
+        if link_latency_ns >= MIN_SLICE_ROW_COUNT * row_ns { 2.0 * layer_count as f64 * link_latency_ns } else { 0.0 };
+    // The slices of a step end with their stage.
+    FREE_WAIT_FRACTION * waits_ns.min(super::MAX_CHUNK_ROW_COUNT as f64 * row_ns / 2.0)
 }
 
 /// Returns the work that yields the inputs of `stages`, as multiples of the entries of `StageTimes`.
@@ -113,7 +123,7 @@ impl Scheduler<'_> {
     fn can_slice_stages(&self, id: GenerationId) -> bool {
         let row_count = super::MAX_CHUNK_ROW_COUNT;
         let row_ns = self.predict_stage_times(0, row_count).iter().sum::<f64>() / row_count as f64;
-        self.link_latency_ns >= MIN_SLICE_ROW_COUNT * row_ns
+        predict_free_prefill_ns(self.link_latency_ns, self.layer_count, row_ns) > 0.0
             && (self.blocks.get_missing_nodes(id) & self.assigner.get_participants()).is_empty()
     }
 
