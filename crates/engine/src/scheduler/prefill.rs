@@ -22,7 +22,7 @@ const MIN_CHUNK_ROW_COUNT: usize = 16;
 /// The duration of a step while no request has a slot. A new request waits for its end.
 const IDLE_CHUNK_STEP_NS: Range<f64> = 50e6..1000e6;
 /// Within those limits such a step has this many layers, since nothing hides its last collectives.
-const IDLE_CHUNK_LAYER_COUNT: f64 = 4.0;
+const IDLE_CHUNK_LAYER_COUNT: f64 = 8.0;
 /// The embedding, and the last layer, which only stores KV, each cost about this fraction of an MLP stage.
 const OUTER_STAGE_COST: f64 = 0.12;
 /// The MLP's fraction of a layer without context.
