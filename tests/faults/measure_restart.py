@@ -183,12 +183,19 @@ def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
 
 
 def read_file_directly(path: Path) -> int:
-    """Bypasses the page cache, whose allocations would be slower than the disk. Returns the byte count."""
+    """Bypasses the kernel's cache, whose allocations would be slower than the disk. Returns the byte count."""
     if not hasattr(THREAD_STATE, "buffer"):
         THREAD_STATE.buffer = mmap.mmap(-1, MAX_FILE_BYTE_COUNT)
     with open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file:
         block_count = os.fstat(file.fileno()).st_size // mmap.PAGESIZE + 1
         return file.readinto(memoryview(THREAD_STATE.buffer)[: block_count * mmap.PAGESIZE])
+
+
+def touch_memory(byte_count: int) -> None:
+    with mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE) as memory:
+        memory.madvise(mmap.MADV_HUGEPAGE)
+        for offset in range(0, byte_count, mmap.PAGESIZE):
+            memory[offset] = 1
 
 
 def measure_load(group: Group, expected: list[Stream]) -> dict[str, Any]:
@@ -201,20 +208,23 @@ def measure_load(group: Group, expected: list[Stream]) -> dict[str, Any]:
 
     def measure_duration_s(read_files: Callable[[], object]) -> float:
         evict_page_files(directory)
-        time.sleep(group.arguments.settle_s)
         started_at_s = time.monotonic()
         read_files()
         return time.monotonic() - started_at_s
 
+    file_byte_count = paths[0].stat().st_size
+    # A virtual machine gives free memory to its host, and may get it back more slowly than its disk reads.
+    touch_s = measure_duration_s(lambda: touch_memory(len(paths) * file_byte_count * 3 // 2))
     load_s = measure_duration_s(lambda: group.run_streams(streams))
     assert [stream.token_ids for stream in streams] == [stream.token_ids[:1] for stream in expected], "tokens differ"
     with ThreadPoolExecutor(READER_COUNT * group.arguments.ranks) as executor:
         disk_s = measure_duration_s(lambda: sum(executor.map(read_file_directly, paths)))
-    file_gb = paths[0].stat().st_size / 1e9
+    file_gb = file_byte_count / 1e9
     return {
         "case": "load",
         "load_gb_per_s": round(group.sum_disk_statistic("read_page_total") * file_gb / load_s, 2),
         "disk_gb_per_s": round(len(paths) * file_gb / disk_s, 2),
+        "first_touch_gb_per_s": round(1.5 * len(paths) * file_gb / touch_s, 2),
     }
 
 
@@ -259,7 +269,6 @@ def main() -> None:
         "--prompt-records", type=Path, help="take the first turns of `bench workload --records` instead"
     )
     parser.add_argument("--tokens", type=int, default=160, help="of each reply; the fault comes after half of them")
-    parser.add_argument("--settle-s", type=float, default=0, help="a VM gives memory that is free for long to its host")
     parser.add_argument("--cases", nargs="*", choices=[*CASES, "external", "load"], default=CASES)
     arguments, up_options = parser.parse_known_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
