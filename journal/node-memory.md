@@ -28,3 +28,11 @@ The default KV memory is 75% of what remains.
 A chunk now has up to 2,048 rows beside a step of 512, so the 22 KiB for each 1,024 rows became 55 KiB. That is scaled, not measured.
 A dense model keeps chunks of 1,024 rows and plans 44 KiB. narrow-96 on 8 ranks with 32 MiB of KV then plans 180.1 MiB, and peaked at 177 to 181 after a
 prefill of 2,048 tokens. Before any step it peaked at 163 to 173, because the buffers are now allocated on demand, so the test of the plan runs a prompt first.
+
+## Latent attention and the disk's queues
+
+Latent attention has buffers for each pair of a row and a head, and an indexer a selection for each row. The plan computes them from the shape, for 2,560 rows: 150 to 250 MiB for
+the shape of Kimi K2 on 8 ranks. That was not measured.
+
+The queues of the KV pages on disk take up to 200 MiB, and at most the configured KV memory. They are empty unless pages load or the disk falls behind. Counted among the buffers, they put
+the plan more than 10% above the peak after a prompt, so the plan names them separately.

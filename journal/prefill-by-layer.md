@@ -69,6 +69,8 @@ a page is 1 MiB and has one holder, so each is also sent to the other disk, and 
 **Steps of 400 ms on an idle group.** Credit that such a step had not used was spent just after a new request's first token: the
 working day had gaps of 223 to 248 ms. Layers make short steps almost free, so they now take 50 ms, and the longest gap was 85 to 93 ms.
 
+**A pause as long as the decode step.** That was the limit wherever a step took over 100 ms, as 16 sessions with drafts do. It gave gaps of 364 ms.
+
 ## Not tried
 
 A chunk holds one prompt. Prompts of 321 to 1,000 tokens therefore get smaller chunks than several of them together could.
@@ -77,12 +79,13 @@ A chunk holds one prompt. Prompts of 321 to 1,000 tokens therefore get smaller c
 
 A **short prompt** has at most 320 uncached tokens. It takes a slot, and its rows join the decode steps. Beyond their
 share of the time, they may add 60% of the decode time to a step, for up to 1.5 s in all, so that a follow-up turn
-starts at once.
+starts at once. If their rows share the reads of experts, they may fill three quarters of the pause below instead.
 
 A **long prompt** needs no slot until its first token. It is computed in chunks of up to `max_prefill_tokens` (2,048)
-tokens, or 1,024 for a model without experts, and a chunk passes a few layers between two decode steps. So each weight
-is read once per chunk, while gaps stay near 200 ms or two decode steps, whichever is longer. While nothing decodes, a
-new request waits for about 50 ms of it, or one layer.
+tokens, or 1,024 for a model without experts, and a chunk passes a few stages between two decode steps, or
+[in their waits](background-prefill.md). So each weight is read once per chunk. A pause for prefill is at most the difference
+between the decode step and 200 ms, or a fifth of the step if that is more. While nothing decodes, a new request waits for 8
+layers of a chunk, within 50 ms and 1 s.
 
 | Rate of decode alone | Time for prefill |
 |---|---|

@@ -40,7 +40,7 @@ Three versions of the greedy step, on a unit test with one node 3 times and one 
 | **The slowest node that can still gain moves one part** | Under 1.03 |
 
 A node's cost is its time per byte of expert weights, relative to the median, with a weight of 0.25 for the last step. Batches and prefill chunks have
-separate costs, because memory bounds one and arithmetic the other.
+separate costs, because memory bounds one and arithmetic the other. Those of chunks also [make up for slower attention](background-prefill.md#prefill-alone).
 
 ## Attention
 
