@@ -1,14 +1,14 @@
 //! The tokens and log-probabilities of a group equal those of the reference.
 
 use caldera_collective::{Topology, TopologyKind};
-use caldera_engine::{Generation, Refusal, SamplingParameters};
+use caldera_engine::{Generation, Refusal};
 use caldera_model::Partition;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::group::{Group, assert_expected_tokens};
-use crate::model::{MODEL_NAMES, TestModel, create_generation, create_token_ids};
+use crate::model::{MODEL_NAMES, TestModel, create_generation, create_repetitive_generation, create_token_ids};
 
 /// Greedy and seeded requests with every sampling parameter, and prompts on both sides of a page boundary.
 fn create_mixed_generations() -> Vec<Generation> {
@@ -67,17 +67,7 @@ fn whole_and_partial_cached_pages_give_the_reference_output() {
 #[test]
 fn accepted_and_rejected_drafts_give_the_reference_output() {
     for model in MODEL_NAMES.map(TestModel::generate) {
-        // Token 700 is always the greedy choice, and has about 90% of the probability in the seeded requests.
-        let create_repetitive = |id: u64| {
-            let generation = create_generation(id, 0, 90);
-            let sampling = SamplingParameters {
-                temperature: 20.0 * generation.sampling.temperature,
-                logit_bias: vec![(700, 2000.0), (1400, 1935.0)],
-                ..generation.sampling
-            };
-            Generation { prompt: [create_token_ids(id, 30), vec![700; 25]].concat().into(), sampling, ..generation }
-        };
-        let generations = [1, 2, 3].map(create_repetitive);
+        let generations = [1, 2, 3].map(create_repetitive_generation);
         let mut group = Group::load_mesh(&model);
         assert_expected_tokens(&group.run_generations(&generations), &model.list_expected_tokens(&generations));
         let statistics = group.get_statistics();

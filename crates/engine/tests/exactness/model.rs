@@ -118,3 +118,14 @@ pub fn create_generation(id: u64, prompt_length: usize, max_token_count: u32) ->
         ..Generation::default()
     }
 }
+
+/// Token 700 is always the greedy choice, and has about 90% of the probability in the seeded requests.
+pub fn create_repetitive_generation(id: u64) -> Generation {
+    let generation = create_generation(id, 0, 90);
+    let sampling = SamplingParameters {
+        temperature: 20.0 * generation.sampling.temperature,
+        logit_bias: vec![(700, 2000.0), (1400, 1935.0)],
+        ..generation.sampling
+    };
+    Generation { prompt: [create_token_ids(id, 30), vec![700; 25]].concat().into(), sampling, ..generation }
+}
