@@ -18,7 +18,7 @@ pub const PRESET_NAMES: [&str; 12] = [
     "working-day",
 ];
 
-/// The document lengths of the `patents` presets, in tokens. `patents-4` has the first four.
+/// The document lengths of the `patents` presets, in tokens. `patents-N` has the first N.
 pub const PATENT_LENGTHS: [u32; 16] = [
     62_000, 9500, 18_000, 4100, 41_000, 30_500, 26_000, 22_000, 17_500, 15_000, 13_000, 11_000, 7700, 6400, 3000, 1500,
 ];
@@ -32,12 +32,14 @@ pub fn create_preset(name: &str, seed: u32) -> Option<Workload> {
         "cold-prompts" => (false, create_cold_sessions()),
         "prefill" => (false, vec![create_session(0, 0.0, (0, 2040), &[(8, 1)])]),
         "prefill-9000" => (false, vec![create_session(0, 0.0, (0, 0), &[(9000, 2)])]),
-        "patents-16" => (true, create_patent_sessions(16, 0.6)),
         "patents-4" => (true, create_patent_sessions(4, 0.35)),
         "new-document" => (true, create_new_document_sessions()),
         "patents-16-new-document" => (true, create_peak_document_sessions()),
         "working-day" => (false, create_working_day_sessions()),
-        _ => return None,
+        _ => {
+            let session_count = name.strip_prefix("patents-")?.parse().ok().filter(|count| (1..=16).contains(count))?;
+            (true, create_patent_sessions(session_count, 0.6))
+        }
     };
     let append_replies = Some(name.starts_with("patents") || name == "working-day");
     Some(Workload { name: name.to_owned(), seed, warm: Some(is_warm), append_replies, document_seed: None, sessions })

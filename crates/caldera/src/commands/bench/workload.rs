@@ -24,7 +24,7 @@ const STATISTICS_DELAY: Duration = Duration::from_millis(400);
 #[derive(Args)]
 pub struct WorkloadArguments {
     /// Workload files, or the presets drafting, short-16, single, long-documents, cold-prompts, prefill, prefill-9000,
-    /// patents-16, patents-4, new-document, patents-16-new-document and working-day
+    /// patents-1 to patents-16, new-document, patents-16-new-document and working-day
     #[arg(value_name = "WORKLOAD", default_value = "drafting")]
     workloads: Vec<String>,
     /// A running server [default: start a local group with the group options]
