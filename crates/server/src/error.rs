@@ -37,8 +37,8 @@ impl ApiError {
         Self::invalid_body("invalid_parameter", format!("`{name}` must be {expected}")).with_parameter(name)
     }
 
-    pub fn unsupported_parameter(name: &str, remedy: &str) -> Self {
-        let message = format!("this value of `{name}` is not supported; {remedy}");
+    pub fn unsupported_parameter(name: &str, hint: &str) -> Self {
+        let message = format!("this value of `{name}` is not supported; {hint}");
         Self::invalid_body("unsupported_parameter", message).with_parameter(name)
     }
 

@@ -22,7 +22,7 @@ use crate::routes::ServerState;
 const MIN_UNCACHED_TOKEN_COUNT: usize = 16;
 
 /// A chat request, until its reply is complete.
-pub struct Conversation {
+pub struct PendingConversation {
     pub owner: Owner,
     pub prompt: Prompt,
     pub prompt_token_ids: Vec<u32>,
@@ -31,7 +31,7 @@ pub struct Conversation {
 /// Returns `stream` with the same events. Its end starts the prefill.
 pub fn prefill_after_reply(
     state: &Arc<ServerState>,
-    conversation: Conversation,
+    conversation: PendingConversation,
     stream: RequestStream,
 ) -> RequestStream {
     let (mut job, mut tokens) = (Some((Arc::clone(state), conversation, stream.info.clone())), Vec::new());
@@ -48,7 +48,12 @@ pub fn prefill_after_reply(
 }
 
 /// A failure only costs the next turn some time, so it is ignored.
-async fn request_prefill(state: Arc<ServerState>, conversation: Conversation, info: RequestInfo, tokens: Vec<Token>) {
+async fn request_prefill(
+    state: Arc<ServerState>,
+    conversation: PendingConversation,
+    info: RequestInfo,
+    tokens: Vec<Token>,
+) {
     let Ok(services) = state.get_services() else { return };
     let (owner, id) = (conversation.owner, info.id);
     let encode = move |services: &Services| Ok(encode_next_turn(&services.text, conversation, &info, &tokens));
@@ -60,7 +65,7 @@ async fn request_prefill(state: Arc<ServerState>, conversation: Conversation, in
 /// Returns the tokens with which any next turn starts, or `None` if the cache has nearly all of them.
 fn encode_next_turn(
     text_model: &Arc<TextModel>,
-    conversation: Conversation,
+    conversation: PendingConversation,
     info: &RequestInfo,
     tokens: &[Token],
 ) -> Option<Vec<u32>> {

@@ -40,7 +40,7 @@ impl StopCause {
 }
 
 #[derive(Clone)]
-pub struct Summary {
+pub struct OutputSummary {
     pub request: Arc<RequestView>,
     pub status: RequestStatus,
     /// `Some` for a completed request.
@@ -56,7 +56,7 @@ pub struct Summary {
 /// All tokens of a request up to some time.
 pub struct Output {
     pub tokens: Vec<OutputToken>,
-    pub summary: Summary,
+    pub summary: OutputSummary,
 }
 
 impl Output {
@@ -109,7 +109,7 @@ impl TokenDecoder {
         OutputToken { index, token, delta, text_offset }
     }
 
-    pub fn create_summary(&self, status: RequestStatus, cached_token_count: u32) -> Summary {
+    pub fn create_summary(&self, status: RequestStatus, cached_token_count: u32) -> OutputSummary {
         let stop_cause = match status {
             RequestStatus::Completed(FinishReason::Length) => Some(StopCause::Length),
             RequestStatus::Completed(_) if self.decoder.get_tool_call_count() > 0 => Some(StopCause::ToolCalls),
@@ -120,7 +120,7 @@ impl TokenDecoder {
             ),
             _ => None,
         };
-        Summary {
+        OutputSummary {
             request: Arc::clone(&self.request),
             status,
             stop_cause,

@@ -11,10 +11,10 @@ use serde_json::value::{RawValue, to_raw_value};
 
 use crate::compaction::{expand_summaries, is_retainable, limit_retained_messages, request_summary};
 use crate::error::ApiError;
-use crate::next_turn::Conversation;
+use crate::next_turn::PendingConversation;
 use crate::overflow::refuse_certain_overflow;
 use crate::parse::{CompletionRequest, Endpoint, Prompt};
-use crate::presentation::{ChoicePosition, Echo, Presentation};
+use crate::presentation::{ChoicePosition, Presentation, PromptEcho};
 use crate::submit::FIRST_CHOICE_LABEL;
 use crate::{KeyLimits, Services};
 
@@ -36,7 +36,7 @@ pub struct Submission {
 pub struct PreparedCall {
     pub choices: Vec<PreparedChoice>,
     /// `Some` for an interactive chat.
-    pub conversation: Option<Conversation>,
+    pub conversation: Option<PendingConversation>,
 }
 
 #[derive(Clone)]
@@ -114,8 +114,8 @@ impl CompletionRequest {
         let (token_ids, mut output_options) = encode_prompt(text_model, prompt)?;
         let tools = match prompt {
             Prompt::Chat(chat) if chat.continues_final_message && self.rules.json_schema.is_some() => {
-                let remedy = "a schema applies to a whole reply, so omit it when a final message is continued";
-                return Err(ApiError::unsupported_parameter(endpoint.get_schema_parameter(), remedy));
+                let hint = "a schema applies to a whole reply, so omit it when a final message is continued";
+                return Err(ApiError::unsupported_parameter(endpoint.get_schema_parameter(), hint));
             }
             Prompt::Chat(chat) => &chat.tools[..],
             _ => &[],
@@ -216,7 +216,7 @@ pub fn prepare_call(
             && matches!(prompt, Prompt::Chat(chat) if !chat.continues_final_message)
     };
     let create_conversation =
-        |prompt| Conversation { owner, prompt, prompt_token_ids: choices[0].request.prompt.clone() };
+        |prompt| PendingConversation { owner, prompt, prompt_token_ids: choices[0].request.prompt.clone() };
     Ok(PreparedCall { conversation: parsed.prompts.pop().filter(has_next_turn).map(create_conversation), choices })
 }
 
@@ -250,7 +250,7 @@ impl PreparedChoice {
         }
         let forced_token_count = request.sampling.forced_token_ids.len() as u32;
         request.max_token_count = request.max_token_count.map(|count| count.saturating_add(forced_token_count));
-        self.presentation.echo = Some(Echo { leading_token_ids: request.prompt.clone(), forced_token_count });
+        self.presentation.echo = Some(PromptEcho { leading_token_ids: request.prompt.clone(), forced_token_count });
     }
 }
 

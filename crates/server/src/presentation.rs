@@ -23,7 +23,7 @@ pub struct Presentation {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub choice: Option<ChoicePosition>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub echo: Option<Echo>,
+    pub echo: Option<PromptEcho>,
     /// The parameters that a response object of the Responses API repeats.
     #[serde(default, skip_serializing_if = "Map::is_empty")]
     pub response_settings: Map<String, Value>,
@@ -47,7 +47,7 @@ pub struct ChoicePosition {
 
 /// The output starts with the prompt.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Echo {
+pub struct PromptEcho {
     /// The start of the prompt, which has no log-probabilities.
     pub leading_token_ids: Vec<u32>,
     /// The rest of the prompt is generated as this many forced tokens.

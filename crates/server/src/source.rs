@@ -12,7 +12,7 @@ use futures_util::{FutureExt, StreamExt};
 
 use crate::access::Caller;
 use crate::error::ApiError;
-use crate::output::{Output, OutputToken, StopCause, Summary, TokenDecoder};
+use crate::output::{Output, OutputSummary, OutputToken, StopCause, TokenDecoder};
 use crate::presentation::RequestView;
 use crate::routes::ServerState;
 use crate::trace::{CallStart, CallTrace};
@@ -28,7 +28,7 @@ pub enum OutputEvent {
         cached_token_count: u32,
         processed_token_count: u32,
     },
-    Finished(Summary),
+    Finished(OutputSummary),
     Failed(ApiError),
 }
 
@@ -67,7 +67,7 @@ impl Reader {
             StreamEvent::Finished { reason, cached_token_count, .. } => {
                 let summary = self.decoder.create_summary(RequestStatus::Completed(reason), cached_token_count);
                 self.trace.outcome = summary.stop_cause.as_ref().map_or("stop", StopCause::get_name);
-                OutputEvent::Finished(Summary { timings: self.trace.compute_timings(), ..summary })
+                OutputEvent::Finished(OutputSummary { timings: self.trace.compute_timings(), ..summary })
             }
             StreamEvent::Error { error, .. } => self.record_failure(error.into()),
         }

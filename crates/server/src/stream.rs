@@ -16,9 +16,9 @@ use futures_util::stream::{self, BoxStream, SelectAll};
 use serde_json::json;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::codec::{Codec, Frame, ResumePoint, create_codec, encode_trailer};
+use crate::codec::{Codec, ResumePoint, SseEvent, create_codec, encode_trailer};
 use crate::error::create_id_headers;
-use crate::output::Summary;
+use crate::output::OutputSummary;
 use crate::routes::ServerState;
 use crate::source::{OutputEvent, OutputSource};
 
@@ -35,22 +35,22 @@ pub struct StreamOptions {
 }
 
 /// What one event of one choice adds to the stream.
-enum Piece {
+enum StreamPiece {
     Comment(String),
-    Frames { frames: Vec<Frame>, token_index: Option<u32> },
-    Finished { frames: Vec<Frame>, summary: Summary },
-    Failed { frame: Frame, is_retryable: bool },
+    Frames { frames: Vec<SseEvent>, token_index: Option<u32> },
+    Finished { frames: Vec<SseEvent>, summary: OutputSummary },
+    Failed { frame: SseEvent, is_retryable: bool },
 }
 
 /// Skips the tokens that yield no frame.
-async fn encode_next_piece(source: &mut OutputSource, codec: &mut dyn Codec) -> Option<Piece> {
+async fn encode_next_piece(source: &mut OutputSource, codec: &mut dyn Codec) -> Option<StreamPiece> {
     loop {
         return Some(match source.receive_event().await? {
             OutputEvent::Token(token) => match codec.encode_token(&token) {
                 frames if frames.is_empty() => continue,
-                frames => Piece::Frames { frames, token_index: Some(token.index) },
+                frames => StreamPiece::Frames { frames, token_index: Some(token.index) },
             },
-            OutputEvent::Queued(QueuePosition { position, estimated_wait_ms }) => Piece::Comment(format!(
+            OutputEvent::Queued(QueuePosition { position, estimated_wait_ms }) => StreamPiece::Comment(format!(
                 "queued {}",
                 json!({"position": position, "estimated_wait_s": estimated_wait_ms.div_ceil(1000)})
             )),
@@ -60,32 +60,32 @@ async fn encode_next_piece(source: &mut OutputSource, codec: &mut dyn Codec) -> 
                     "cached_tokens": cached_token_count,
                     "prompt_tokens": source.request.prompt_token_count,
                 });
-                Piece::Comment(format!("progress {progress}"))
+                StreamPiece::Comment(format!("progress {progress}"))
             }
-            OutputEvent::Finished(summary) => Piece::Finished { frames: codec.encode_end(&summary), summary },
+            OutputEvent::Finished(summary) => StreamPiece::Finished { frames: codec.encode_end(&summary), summary },
             OutputEvent::Failed(error) => {
-                Piece::Failed { is_retryable: error.is_retryable(), frame: codec.encode_error(error) }
+                StreamPiece::Failed { is_retryable: error.is_retryable(), frame: codec.encode_error(error) }
             }
         });
     }
 }
 
-fn encode_choice(source: OutputSource, resume_point: ResumePoint) -> BoxStream<'static, Piece> {
+fn encode_choice(source: OutputSource, resume_point: ResumePoint) -> BoxStream<'static, StreamPiece> {
     let mut codec = create_codec(Arc::clone(&source.request), resume_point);
     let start = Some(codec.encode_start()).filter(|frames| !frames.is_empty());
     let rest = stream::unfold((source, codec), async |(mut source, mut codec)| {
         Some((encode_next_piece(&mut source, &mut *codec).await?, (source, codec)))
     });
-    stream::iter(start.map(|frames| Piece::Frames { frames, token_index: None })).chain(rest).boxed()
+    stream::iter(start.map(|frames| StreamPiece::Frames { frames, token_index: None })).chain(rest).boxed()
 }
 
 struct EventWriter {
     state: Arc<ServerState>,
     /// Empty after the last event.
-    choices: SelectAll<BoxStream<'static, Piece>>,
+    choices: SelectAll<BoxStream<'static, StreamPiece>>,
     choice_count: usize,
     /// Of the choices that have finished.
-    summaries: Vec<Summary>,
+    summaries: Vec<OutputSummary>,
     has_event_ids: bool,
     /// Reset only when it fires, so that a token costs no timer operation.
     keep_alive_timer: Pin<Box<Sleep>>,
@@ -104,7 +104,7 @@ impl EventWriter {
                     let is_due = self.last_write_time.elapsed() >= interval;
                     self.keep_alive_timer.as_mut().reset(if is_due { Instant::now() } else { self.last_write_time } + interval);
                     if is_due {
-                        break Piece::Comment(if self.state.group.is_serving() { "keep-alive" } else { "waiting for the group" }.into());
+                        break StreamPiece::Comment(if self.state.group.is_serving() { "keep-alive" } else { "waiting for the group" }.into());
                     }
                 }
             }
@@ -113,24 +113,24 @@ impl EventWriter {
         Some(self.write_piece(piece))
     }
 
-    fn write_piece(&mut self, piece: Piece) -> String {
+    fn write_piece(&mut self, piece: StreamPiece) -> String {
         let (frames, event_id) = match piece {
-            Piece::Comment(text) => return format!(": {text}\n\n"),
-            Piece::Frames { frames, token_index } => (frames, token_index.map(|index| index.to_string())),
-            Piece::Finished { mut frames, summary } => {
+            StreamPiece::Comment(text) => return format!(": {text}\n\n"),
+            StreamPiece::Frames { frames, token_index } => (frames, token_index.map(|index| index.to_string())),
+            StreamPiece::Finished { mut frames, summary } => {
                 self.summaries.push(summary);
                 if self.summaries.len() == self.choice_count {
                     frames.extend(encode_trailer(&self.summaries));
                 }
                 (frames, Some(FINAL_EVENT_ID.to_owned()))
             }
-            Piece::Failed { frame, is_retryable } => {
+            StreamPiece::Failed { frame, is_retryable } => {
                 self.choices.clear();
                 (vec![frame], (!is_retryable).then(|| FINAL_EVENT_ID.to_owned()))
             }
         };
         let mut text = String::new();
-        for (index, Frame { name, data }) in frames.iter().enumerate() {
+        for (index, SseEvent { name, data }) in frames.iter().enumerate() {
             let event_id = event_id.as_ref().filter(|_| self.has_event_ids && index + 1 == frames.len());
             let fields = [("id", event_id), ("event", name.as_ref()), ("data", Some(data))];
             for (field, value) in fields.into_iter().filter_map(|(field, value)| Some((field, value?))) {

@@ -25,7 +25,7 @@ pub struct Timings {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
+enum TracePhase {
     Queue,
     Prefill,
     Decode,
@@ -56,7 +56,7 @@ pub struct CallTrace {
     id: RequestId,
     /// Other calls replay tokens, so only this one enters the histograms.
     is_new: bool,
-    phase: Phase,
+    phase: TracePhase,
     /// When `phase` was last accounted, and `RequestBackend::get_outage_duration` then.
     accounted_at: (Instant, Duration),
     timings: Timings,
@@ -79,7 +79,7 @@ impl CallTrace {
             start,
             id: request.id,
             is_new,
-            phase: Phase::Queue,
+            phase: TracePhase::Queue,
             last_token_time: Instant::now(),
             prompt_token_count: request.prompt_token_count,
             forced_token_count: request.get_forced_token_count(),
@@ -93,8 +93,8 @@ impl CallTrace {
         match *event {
             StreamEvent::Progress { cached_token_count, .. } => {
                 self.cached_token_count = cached_token_count;
-                if self.phase == Phase::Queue {
-                    self.start_phase(Phase::Prefill);
+                if self.phase == TracePhase::Queue {
+                    self.start_phase(TracePhase::Prefill);
                 }
             }
             StreamEvent::Prefix { index, .. } | StreamEvent::Token { index, .. }
@@ -111,7 +111,7 @@ impl CallTrace {
         self.output_token_count = output_index + 1;
         if output_index == 0 {
             // A token replaces an unread progress event only after a short prefill.
-            self.start_phase(Phase::Decode);
+            self.start_phase(TracePhase::Decode);
         }
         if self.is_new {
             let metrics = &self.state.metrics;
@@ -120,15 +120,15 @@ impl CallTrace {
         }
     }
 
-    fn start_phase(&mut self, phase: Phase) {
+    fn start_phase(&mut self, phase: TracePhase) {
         let now = (Instant::now(), get_outage_duration(&self.state));
         let (previous_time, previous_outage) = std::mem::replace(&mut self.accounted_at, now);
         let outage = now.1.saturating_sub(previous_outage);
         self.timings.outage_ms += count_milliseconds(outage);
         *match std::mem::replace(&mut self.phase, phase) {
-            Phase::Queue => &mut self.timings.queue_ms,
-            Phase::Prefill => &mut self.timings.prefill_ms,
-            Phase::Decode => &mut self.timings.decode_ms,
+            TracePhase::Queue => &mut self.timings.queue_ms,
+            TracePhase::Prefill => &mut self.timings.prefill_ms,
+            TracePhase::Decode => &mut self.timings.decode_ms,
         } += count_milliseconds((now.0 - previous_time).saturating_sub(outage));
     }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 #[derive(Debug, thiserror::Error)]
-pub enum LoadError {
+pub enum TextLoadError {
     #[error(transparent)]
     Metadata(#[from] caldera_checkpoint::CheckpointError),
     #[error("cannot read {path}: {cause}")]

@@ -18,7 +18,7 @@ pub use chat::{ChatInput, ChatPrompt, TemplateClock};
 pub use definition::plain::{
     CHATML_TEMPLATE, PLAIN_BOS_ID, PLAIN_END_OF_TURN_ID, PLAIN_EOS_ID, PLAIN_FIRST_PIECE_ID, PLAIN_START_OF_TURN_ID,
 };
-pub use error::{LoadError, TextError};
+pub use error::{TextError, TextLoadError};
 pub use model::{TextModel, TextOptions};
 pub use output::{
     CallMarkers, ChatOutputOptions, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, DSML_PARAMETER_END,

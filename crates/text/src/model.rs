@@ -11,7 +11,7 @@ use crate::definition::directory::read_directory;
 use crate::definition::gguf::read_metadata;
 use crate::definition::plain::define_plain_vocabulary;
 use crate::definition::{TextDefinition, parse_added_tokens, read_text_file};
-use crate::error::{LoadError, TextError};
+use crate::error::{TextError, TextLoadError};
 use crate::output::{DecodingVersion, OutputOptions};
 use crate::sampling::SamplingDefaults;
 use crate::token_table::{TokenEntry, TokenTable};
@@ -44,19 +44,19 @@ pub struct TextModel {
 }
 
 impl TextModel {
-    pub fn load(checkpoint: &Checkpoint, options: TextOptions) -> Result<Self, LoadError> {
+    pub fn load(checkpoint: &Checkpoint, options: TextOptions) -> Result<Self, TextLoadError> {
         match checkpoint.get_tokenizer_source() {
             TokenizerSource::Gguf(metadata) => Self::from_metadata(metadata, options),
             TokenizerSource::Directory(directory) => Self::load_directory(directory, options),
         }
     }
 
-    pub fn from_metadata(metadata: &Metadata, options: TextOptions) -> Result<Self, LoadError> {
+    pub fn from_metadata(metadata: &Metadata, options: TextOptions) -> Result<Self, TextLoadError> {
         Self::from_definition(read_metadata(metadata)?, options, &[])
     }
 
     /// Loads `tokenizer.json` and the configuration files beside it.
-    pub fn load_directory(directory: &Path, options: TextOptions) -> Result<Self, LoadError> {
+    pub fn load_directory(directory: &Path, options: TextOptions) -> Result<Self, TextLoadError> {
         Self::from_definition(read_directory(directory)?, options, &[])
     }
 
@@ -80,7 +80,7 @@ impl TextModel {
         mut definition: TextDefinition,
         options: TextOptions,
         extra_entries: &[TokenEntry],
-    ) -> Result<Self, LoadError> {
+    ) -> Result<Self, TextLoadError> {
         if let Some(path) = &options.chat_template_override {
             definition.chat_template = Some(read_text_file(path)?);
             definition.tool_template = None;
@@ -89,7 +89,7 @@ impl TextModel {
         let all_sources: String = chat_template.iter().chain(&tool_template).map(String::as_str).collect();
         let published_tokens = parse_added_tokens(&tokenizer_json)?;
         let added_tokens = definition.configured_tokens.unwrap_or_else(|| published_tokens.clone());
-        let build_table = |tokens, stop_ids| -> Result<TokenTable, LoadError> {
+        let build_table = |tokens, stop_ids| -> Result<TokenTable, TextLoadError> {
             let mut table = TokenTable::new(&tokenizer_json, tokens, stop_ids, &all_sources)?;
             table.entries.extend_from_slice(extra_entries);
             Ok(TokenTable { adds_space_prefix: definition.adds_space_prefix, ..table })
@@ -101,7 +101,7 @@ impl TextModel {
         let token_count = table.entries.len();
         if let Some(id) = table.stop_token_ids.iter().chain(&prefix_ids).find(|&&id| id as usize >= token_count) {
             let cause = format!("the BOS or EOS ID {id} is not below the token count of {token_count}");
-            return Err(LoadError::InvalidTokenizer(cause));
+            return Err(TextLoadError::InvalidTokenizer(cause));
         }
 
         let mut token_spellings = definition.token_spellings;
@@ -126,7 +126,7 @@ impl TextModel {
         };
         let chat_template = chat_template.map(compile);
         if let (Some(path), Some(Err(cause))) = (options.chat_template_override, &chat_template) {
-            return Err(LoadError::InvalidTemplate { path, cause: cause.clone() });
+            return Err(TextLoadError::InvalidTemplate { path, cause: cause.clone() });
         }
         let refuse_chat = |cause| TextError::TemplateUnavailable(format!("the model's template is invalid ({cause})"));
         let chat_template = match chat_template {

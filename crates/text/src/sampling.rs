@@ -6,7 +6,7 @@ use caldera_checkpoint::Metadata;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::error::LoadError;
+use crate::error::TextLoadError;
 
 /// (name in `generation_config.json`, the value that has no effect).
 const UNSUPPORTED_CONFIG_SAMPLERS: [(&str, f64); 5] = [
@@ -76,10 +76,10 @@ pub(crate) struct DeclaredSampling {
 
 impl DeclaredSampling {
     /// `config` is the content of `generation_config.json`, or `null`.
-    pub(crate) fn from_generation_config(config: &Value) -> Result<Self, LoadError> {
+    pub(crate) fn from_generation_config(config: &Value) -> Result<Self, TextLoadError> {
         let read_number = |name: &str| match &config[name] {
             Value::Null => Ok(None),
-            value => value.as_f64().map(Some).ok_or_else(|| LoadError::UnreadableFile {
+            value => value.as_f64().map(Some).ok_or_else(|| TextLoadError::UnreadableFile {
                 path: "generation_config.json".into(),
                 cause: format!("{name} is not a number"),
             }),
@@ -97,7 +97,7 @@ impl DeclaredSampling {
         Ok(Self { defaults, unsupported_names })
     }
 
-    pub(crate) fn from_metadata(metadata: &Metadata) -> Result<Self, LoadError> {
+    pub(crate) fn from_metadata(metadata: &Metadata) -> Result<Self, TextLoadError> {
         let defaults = SamplingDefaults {
             // In llama.cpp, a negative temperature is greedy too.
             temperature: metadata.get_float("general.sampling.temp")?.map(|temperature| temperature.max(0.0)),
@@ -113,7 +113,7 @@ impl DeclaredSampling {
         Ok(Self { defaults, unsupported_names: list_enabled_samplers(&UNSUPPORTED_GGUF_SAMPLERS, read_number) })
     }
 
-    pub(crate) fn apply_overrides(&self, overrides: &SamplingDefaults) -> Result<SamplingDefaults, LoadError> {
+    pub(crate) fn apply_overrides(&self, overrides: &SamplingDefaults) -> Result<SamplingDefaults, TextLoadError> {
         let merged = SamplingDefaults {
             temperature: overrides.temperature.or(self.defaults.temperature),
             top_p: overrides.top_p.or(self.defaults.top_p),
@@ -123,7 +123,7 @@ impl DeclaredSampling {
             frequency_penalty: overrides.frequency_penalty.or(self.defaults.frequency_penalty),
             repetition_penalty: overrides.repetition_penalty.or(self.defaults.repetition_penalty),
         };
-        merged.validate_ranges().map(|()| merged).map_err(LoadError::InvalidSamplingDefault)
+        merged.validate_ranges().map(|()| merged).map_err(TextLoadError::InvalidSamplingDefault)
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use serde_json::Value;
 
 use crate::definition::get_byte_alphabet;
-use crate::error::LoadError;
+use crate::error::TextLoadError;
 use crate::tokenizer::{AddedToken, describe_failure};
 
 /// Bounds the token table that a malformed file can request.
@@ -40,7 +40,7 @@ impl TokenTable {
         added_tokens: &[AddedToken],
         mut stop_token_ids: Vec<u32>,
         template_source: &str,
-    ) -> Result<Self, LoadError> {
+    ) -> Result<Self, TextLoadError> {
         stop_token_ids.extend(END_OF_TURN_SPELLINGS.iter().filter_map(|&spelling| {
             let is_match = |token: &&AddedToken| token.content == spelling && token.is_control_token(template_source);
             added_tokens.iter().rfind(is_match).map(|token| token.id)
@@ -65,7 +65,7 @@ impl TokenTable {
     }
 }
 
-fn build_entries(json: &Value, added_tokens: &[AddedToken]) -> Result<Vec<TokenEntry>, LoadError> {
+fn build_entries(json: &Value, added_tokens: &[AddedToken]) -> Result<Vec<TokenEntry>, TextLoadError> {
     let vocabulary = json["model"]["vocab"].as_object().ok_or_else(|| describe_failure("it has no vocabulary"))?;
     let is_byte_level = json["decoder"].to_string().contains("\"ByteLevel\"");
     let byte_values: HashMap<char, u8> = get_byte_alphabet().into_iter().zip(0..=u8::MAX).collect();

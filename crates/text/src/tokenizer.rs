@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokenizers::pipeline::normalize_all;
 
-use crate::error::{LoadError, TextError};
+use crate::error::{TextError, TextLoadError};
 use crate::escape::{Escaper, unescape_text};
 use crate::pipeline::encode_text;
 
@@ -50,8 +50,8 @@ pub(crate) struct Tokenizer {
     escaper: Escaper,
 }
 
-pub(crate) fn describe_failure(cause: impl ToString) -> LoadError {
-    LoadError::InvalidTokenizer(cause.to_string())
+pub(crate) fn describe_failure(cause: impl ToString) -> TextLoadError {
+    TextLoadError::InvalidTokenizer(cause.to_string())
 }
 
 impl Tokenizer {
@@ -60,7 +60,7 @@ impl Tokenizer {
         mut json: Value,
         mut added_tokens: Vec<AddedToken>,
         template_source: &str,
-    ) -> Result<Self, LoadError> {
+    ) -> Result<Self, TextLoadError> {
         let nonce: u128 = rand::random();
         let (mut spellings, mut control_aliases) = (Vec::new(), Vec::new());
         for token in added_tokens.iter_mut().filter(|token| token.is_control_token(template_source)) {
@@ -78,7 +78,7 @@ impl Tokenizer {
         let added_token_ids = (encoder.get_added_vocabulary().get_added_tokens_decoder())
             .filter_map(|(library_id, token)| Some((library_id, *model_ids.get(&*token.content)?)))
             .collect();
-        let normalize_all_infixes = |texts: &[String]| -> Result<Vec<String>, LoadError> {
+        let normalize_all_infixes = |texts: &[String]| -> Result<Vec<String>, TextLoadError> {
             texts.iter().map(|text| normalize_infix(&encoder, text).map_err(describe_failure)).collect()
         };
         let build_matcher = |patterns: &[String]| {

@@ -12,7 +12,7 @@ fn create_tokenizer(merge: &str) -> Value {
     })
 }
 
-fn load_files(files: &[(&str, Value)], sampling_overrides: SamplingDefaults) -> Result<TextModel, LoadError> {
+fn load_files(files: &[(&str, Value)], sampling_overrides: SamplingDefaults) -> Result<TextModel, TextLoadError> {
     let directory = tempfile::tempdir().unwrap();
     for (name, content) in [("tokenizer.json", create_tokenizer("a b"))].iter().chain(files) {
         std::fs::write(directory.path().join(name), content.as_str().map_or(content.to_string(), String::from))

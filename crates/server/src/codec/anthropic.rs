@@ -5,10 +5,10 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::blocks::{Block, BlockEvent, BlockFormat, BlockKind, merge_objects};
+use super::blocks::{Block, BlockEvent, BlockKind, BlockProtocol, merge_objects};
 use super::encode_json;
 use crate::error::ApiError;
-use crate::output::{StopCause, Summary};
+use crate::output::{OutputSummary, StopCause};
 use crate::presentation::RequestView;
 
 pub struct MessagesFormat;
@@ -50,7 +50,7 @@ fn render_new_message(request: &RequestView) -> Value {
 }
 
 /// Returns `stop_reason` and `stop_sequence`.
-fn describe_stop(summary: &Summary) -> (Option<&'static str>, Option<&str>) {
+fn describe_stop(summary: &OutputSummary) -> (Option<&'static str>, Option<&str>) {
     match &summary.stop_cause {
         None => (None, None),
         Some(StopCause::EndOfTurn) => (Some("end_turn"), None),
@@ -69,7 +69,7 @@ fn render_block(block: &Block) -> Value {
     }
 }
 
-impl BlockFormat for MessagesFormat {
+impl BlockProtocol for MessagesFormat {
     const HAS_SEQUENCE_NUMBERS: bool = false;
 
     fn render_start(request: &RequestView) -> Vec<Value> {
@@ -95,7 +95,7 @@ impl BlockFormat for MessagesFormat {
         }]
     }
 
-    fn render_end(_: &[Block], summary: &Summary) -> Vec<Value> {
+    fn render_end(_: &[Block], summary: &OutputSummary) -> Vec<Value> {
         let (stop_reason, stop_sequence) = describe_stop(summary);
         let usage = render_usage(&summary.request, summary.cached_token_count, summary.output_token_count);
         vec![
@@ -108,7 +108,7 @@ impl BlockFormat for MessagesFormat {
         render_anthropic_error(error)
     }
 
-    fn render_result(blocks: &[Block], summary: &Summary, extra_members: Value) -> Box<RawValue> {
+    fn render_result(blocks: &[Block], summary: &OutputSummary, extra_members: Value) -> Box<RawValue> {
         /// A `Value` would round the numbers in the arguments of a tool call.
         #[derive(Serialize)]
         #[serde(untagged)]

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::{Codec, Frame, ResumePoint};
+use super::{Codec, ResumePoint, SseEvent};
 use crate::error::ApiError;
-use crate::output::{Output, OutputToken, Summary};
+use crate::output::{Output, OutputSummary, OutputToken};
 use crate::presentation::RequestView;
 
 #[derive(Clone, PartialEq)]
@@ -37,14 +37,14 @@ pub enum BlockEvent<'a> {
 }
 
 /// Renders the events of one API. Each has a `type`, which is also its name.
-pub trait BlockFormat: Send {
+pub trait BlockProtocol: Send {
     const HAS_SEQUENCE_NUMBERS: bool;
     fn render_start(request: &RequestView) -> Vec<Value>;
     fn render_block_event(request: &RequestView, block: &Block, event: BlockEvent) -> Vec<Value>;
-    fn render_end(blocks: &[Block], summary: &Summary) -> Vec<Value>;
+    fn render_end(blocks: &[Block], summary: &OutputSummary) -> Vec<Value>;
     fn render_error(error: &ApiError) -> Value;
     /// The result includes the members of the object `extra_members`.
-    fn render_result(blocks: &[Block], summary: &Summary, extra_members: Value) -> Box<RawValue>;
+    fn render_result(blocks: &[Block], summary: &OutputSummary, extra_members: Value) -> Box<RawValue>;
 }
 
 /// The last block is open, unless it is a tool call.
@@ -86,7 +86,7 @@ impl Blocks {
     }
 }
 
-pub fn render_block_result<F: BlockFormat>(Output { tokens, summary }: &Output) -> Box<RawValue> {
+pub fn render_block_result<F: BlockProtocol>(Output { tokens, summary }: &Output) -> Box<RawValue> {
     let mut blocks = Blocks::default();
     tokens.iter().for_each(|token| blocks.append_token(&summary.request, token, |_, _| {}));
     let mut extra_members = json!({"token_ids": Value::from_iter(tokens.iter().map(|output| output.token.id))});
@@ -101,7 +101,7 @@ pub fn merge_objects(mut object: Value, other: Value) -> Value {
     object
 }
 
-fn add_timings(object: &mut Value, summary: &Summary) {
+fn add_timings(object: &mut Value, summary: &OutputSummary) {
     if let Some(timings) = summary.timings {
         object["timings"] = json!(timings);
     }
@@ -118,7 +118,7 @@ pub struct BlockCodec<F> {
     format: PhantomData<F>,
 }
 
-impl<F: BlockFormat> BlockCodec<F> {
+impl<F: BlockProtocol> BlockCodec<F> {
     pub fn new(request: Arc<RequestView>, resume_point: ResumePoint) -> Self {
         Self {
             request,
@@ -132,7 +132,7 @@ impl<F: BlockFormat> BlockCodec<F> {
     }
 
     /// Numbers the events, and encodes those that the client lacks. `is_delivered` says that it has all of them.
-    fn encode_events(&mut self, mut events: Vec<Value>, is_delivered: bool) -> Vec<Frame> {
+    fn encode_events(&mut self, mut events: Vec<Value>, is_delivered: bool) -> Vec<SseEvent> {
         if let Some(last_event) = events.last_mut().filter(|_| !self.undelivered_token_ids.is_empty()) {
             let index =
                 self.last_delivered_index.map_or(0, |index| index + 1) + self.undelivered_token_ids.len() as u32 - 1;
@@ -149,20 +149,20 @@ impl<F: BlockFormat> BlockCodec<F> {
             .collect()
     }
 
-    fn encode_event(mut event: Value, sequence_number: i64) -> Frame {
+    fn encode_event(mut event: Value, sequence_number: i64) -> SseEvent {
         if F::HAS_SEQUENCE_NUMBERS {
             event["sequence_number"] = sequence_number.into();
         }
-        Frame { name: event["type"].as_str().map(String::from), data: event.to_string() }
+        SseEvent { name: event["type"].as_str().map(String::from), data: event.to_string() }
     }
 }
 
-impl<F: BlockFormat> Codec for BlockCodec<F> {
-    fn encode_start(&mut self) -> Vec<Frame> {
+impl<F: BlockProtocol> Codec for BlockCodec<F> {
+    fn encode_start(&mut self) -> Vec<SseEvent> {
         self.encode_events(F::render_start(&self.request), self.resume_point.token_index.is_some())
     }
 
-    fn encode_token(&mut self, token: &OutputToken) -> Vec<Frame> {
+    fn encode_token(&mut self, token: &OutputToken) -> Vec<SseEvent> {
         let (request, mut events) = (&self.request, Vec::new());
         self.blocks
             .append_token(request, token, |block, event| events.extend(F::render_block_event(request, block, event)));
@@ -173,7 +173,7 @@ impl<F: BlockFormat> Codec for BlockCodec<F> {
         self.encode_events(events, is_delivered)
     }
 
-    fn encode_end(&mut self, summary: &Summary) -> Vec<Frame> {
+    fn encode_end(&mut self, summary: &OutputSummary) -> Vec<SseEvent> {
         let open_block = self.blocks.get_open_block().into_iter();
         let mut events: Vec<_> =
             open_block.flat_map(|block| F::render_block_event(&self.request, block, BlockEvent::Stop)).collect();
@@ -183,7 +183,7 @@ impl<F: BlockFormat> Codec for BlockCodec<F> {
     }
 
     /// The event repeats the last sequence number, so that a resume after that number skips nothing.
-    fn encode_error(&mut self, error: ApiError) -> Frame {
+    fn encode_error(&mut self, error: ApiError) -> SseEvent {
         let error = error.with_position(self.request.id, self.last_delivered_index.map_or(-1, i64::from));
         let last_number = self.event_count.checked_sub(1).max(self.resume_point.sequence_number);
         Self::encode_event(F::render_error(&error), last_number.map_or(-1, |number| number as i64))

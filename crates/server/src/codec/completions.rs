@@ -7,9 +7,9 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::logprobs::Logprobs;
-use super::{Codec, Frame, ResumePoint, encode_json};
+use super::{Codec, ResumePoint, SseEvent, encode_json};
 use crate::error::ApiError;
-use crate::output::{Output, OutputToken, StopCause, Summary};
+use crate::output::{Output, OutputSummary, OutputToken, StopCause};
 use crate::parse::Endpoint;
 use crate::presentation::RequestView;
 use crate::trace::Timings;
@@ -132,7 +132,7 @@ pub fn render_reply_message(request: &RequestView, tokens: &[OutputToken]) -> Va
     json!(Message { refusal: None, ..Message::new(request, tokens).into_whole_message() })
 }
 
-fn render_usage<'a>(summaries: impl ExactSizeIterator<Item = &'a Summary>) -> Value {
+fn render_usage<'a>(summaries: impl ExactSizeIterator<Item = &'a OutputSummary>) -> Value {
     let (mut prompt_count, mut cached_count, mut output_count, mut reasoning_count) = (0, 0, 0, 0);
     // A resume has only one choice, which may be a later one.
     let is_alone = summaries.len() == 1;
@@ -156,11 +156,11 @@ fn render_usage<'a>(summaries: impl ExactSizeIterator<Item = &'a Summary>) -> Va
     usage
 }
 
-pub fn encode_usage(summaries: &[Summary]) -> Option<Frame> {
+pub fn encode_usage(summaries: &[OutputSummary]) -> Option<SseEvent> {
     let request = &summaries[0].request;
     let create_chunk =
         || Completion { usage: Some(render_usage(summaries.iter())), ..Completion::new(request, true, Vec::new()) };
-    request.presentation.includes_usage.then(|| Frame::from_data(&create_chunk()))
+    request.presentation.includes_usage.then(|| SseEvent::from_data(&create_chunk()))
 }
 
 pub fn render_completion(outputs: &[Output]) -> Box<RawValue> {
@@ -190,11 +190,11 @@ impl CompletionCodec {
 }
 
 impl Codec for CompletionCodec {
-    fn encode_start(&mut self) -> Vec<Frame> {
+    fn encode_start(&mut self) -> Vec<SseEvent> {
         Vec::new()
     }
 
-    fn encode_token(&mut self, token: &OutputToken) -> Vec<Frame> {
+    fn encode_token(&mut self, token: &OutputToken) -> Vec<SseEvent> {
         let token_index = Some(token.index);
         if token_index <= self.last_delivered_index {
             return Vec::new();
@@ -205,22 +205,22 @@ impl Codec for CompletionCodec {
             token_id: Some(token.token.id),
             ..Choice::new(&self.request, std::slice::from_ref(token))
         };
-        vec![Frame::from_data(&Completion::new(&self.request, true, vec![choice]))]
+        vec![SseEvent::from_data(&Completion::new(&self.request, true, vec![choice]))]
     }
 
-    fn encode_end(&mut self, summary: &Summary) -> Vec<Frame> {
+    fn encode_end(&mut self, summary: &OutputSummary) -> Vec<SseEvent> {
         let choice = Choice {
             finish_reason: summary.stop_cause.as_ref().map(StopCause::get_name),
             ..Choice::new(&self.request, &[])
         };
-        vec![Frame::from_data(&Completion {
+        vec![SseEvent::from_data(&Completion {
             timings: summary.timings,
             ..Completion::new(&self.request, true, vec![choice])
         })]
     }
 
-    fn encode_error(&mut self, error: ApiError) -> Frame {
+    fn encode_error(&mut self, error: ApiError) -> SseEvent {
         let error = error.with_position(self.request.id, self.last_delivered_index.map_or(-1, i64::from));
-        Frame::from_data(&json!({"error": error.to_json()}))
+        SseEvent::from_data(&json!({"error": error.to_json()}))
     }
 }

@@ -20,18 +20,18 @@ use self::completions::CompletionCodec;
 pub use self::completions::render_reply_message;
 use self::responses::ResponsesFormat;
 use crate::error::ApiError;
-use crate::output::{Output, OutputToken, Summary};
+use crate::output::{Output, OutputSummary, OutputToken};
 use crate::parse::Endpoint;
 use crate::presentation::RequestView;
 
 /// One server-sent event.
-pub struct Frame {
+pub struct SseEvent {
     pub name: Option<String>,
     /// Has no line break.
     pub data: String,
 }
 
-impl Frame {
+impl SseEvent {
     fn from_data(data: &impl Serialize) -> Self {
         Self { name: None, data: serde_json::to_string(data).expect("an event is valid JSON") }
     }
@@ -47,12 +47,12 @@ pub struct ResumePoint {
 
 /// Encodes the stream of one request. It gets every token from index 0, and omits the frames before its `ResumePoint`.
 pub trait Codec: Send {
-    fn encode_start(&mut self) -> Vec<Frame>;
+    fn encode_start(&mut self) -> Vec<SseEvent>;
     /// A token that yields no frame is delivered with a later one.
-    fn encode_token(&mut self, token: &OutputToken) -> Vec<Frame>;
-    fn encode_end(&mut self, summary: &Summary) -> Vec<Frame>;
+    fn encode_token(&mut self, token: &OutputToken) -> Vec<SseEvent>;
+    fn encode_end(&mut self, summary: &OutputSummary) -> Vec<SseEvent>;
     /// The frame names the request and its last delivered index.
-    fn encode_error(&mut self, error: ApiError) -> Frame;
+    fn encode_error(&mut self, error: ApiError) -> SseEvent;
 }
 
 pub fn create_codec(request: Arc<RequestView>, resume_point: ResumePoint) -> Box<dyn Codec> {
@@ -66,8 +66,8 @@ pub fn create_codec(request: Arc<RequestView>, resume_point: ResumePoint) -> Box
 }
 
 /// Returns the frames that follow the end of all choices.
-pub fn encode_trailer(summaries: &[Summary]) -> Vec<Frame> {
-    let done = Frame { name: None, data: "[DONE]".into() };
+pub fn encode_trailer(summaries: &[OutputSummary]) -> Vec<SseEvent> {
+    let done = SseEvent { name: None, data: "[DONE]".into() };
     match summaries[0].request.presentation.endpoint {
         Endpoint::Completions | Endpoint::ChatCompletions => {
             completions::encode_usage(summaries).into_iter().chain([done]).collect()
@@ -100,7 +100,7 @@ pub fn render_request(output: &Output) -> Box<RawValue> {
         error: Option<Value>,
         result: Box<RawValue>,
     }
-    let Summary { request, status, .. } = &output.summary;
+    let OutputSummary { request, status, .. } = &output.summary;
     encode_json(&Request {
         id: request.id.to_string(),
         object: "request",

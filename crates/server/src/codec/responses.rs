@@ -4,11 +4,11 @@ use caldera_requests::{RequestError, RequestStatus};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::blocks::{Block, BlockEvent, BlockFormat, BlockKind, merge_objects};
+use super::blocks::{Block, BlockEvent, BlockKind, BlockProtocol, merge_objects};
 use super::encode_json;
 use crate::compaction::{encode_summary, list_texts};
 use crate::error::ApiError;
-use crate::output::{StopCause, Summary};
+use crate::output::{OutputSummary, StopCause};
 use crate::presentation::RequestView;
 
 pub struct ResponsesFormat;
@@ -62,7 +62,7 @@ fn render_item(request: &RequestView, block: &Block, status: &str) -> Value {
     }
 }
 
-impl BlockFormat for ResponsesFormat {
+impl BlockProtocol for ResponsesFormat {
     const HAS_SEQUENCE_NUMBERS: bool = true;
 
     fn render_start(request: &RequestView) -> Vec<Value> {
@@ -107,7 +107,7 @@ impl BlockFormat for ResponsesFormat {
         events.into_iter().flatten().collect()
     }
 
-    fn render_end(blocks: &[Block], summary: &Summary) -> Vec<Value> {
+    fn render_end(blocks: &[Block], summary: &OutputSummary) -> Vec<Value> {
         let response = render_response(blocks, summary);
         let name = if response["status"] == "completed" { "response.completed" } else { "response.incomplete" };
         vec![json!({"type": name, "response": response})]
@@ -118,7 +118,7 @@ impl BlockFormat for ResponsesFormat {
         json!({"type": "error", "code": error.code, "message": error.message, "param": error.parameter, "error": error.to_json()})
     }
 
-    fn render_result(blocks: &[Block], summary: &Summary, extra_members: Value) -> Box<RawValue> {
+    fn render_result(blocks: &[Block], summary: &OutputSummary, extra_members: Value) -> Box<RawValue> {
         encode_json(&merge_objects(render_response(blocks, summary), extra_members))
     }
 }
@@ -138,8 +138,8 @@ fn render_compacted_items(request: &RequestView, blocks: &[Block]) -> Option<Val
     (!text.trim().is_empty()).then(|| (0..).zip(messages).map(render_message).chain([item]).collect())
 }
 
-fn render_response(blocks: &[Block], summary: &Summary) -> Value {
-    let Summary { request, output_token_count, .. } = summary;
+fn render_response(blocks: &[Block], summary: &OutputSummary) -> Value {
+    let OutputSummary { request, output_token_count, .. } = summary;
     let mut response = render_new_response(request);
     let compacted_items = render_compacted_items(request, blocks);
     let (status, incomplete_reason) = match (&summary.status, &summary.stop_cause) {

@@ -197,9 +197,9 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
                 messages.push(item["encrypted_content"].as_str().and_then(decode_summary).ok_or_else(create_error)?);
             }
             _ => {
-                let remedy =
+                let hint =
                     "send `message`, `reasoning`, `function_call`, `function_call_output` and `compaction` items";
-                return Err(ApiError::unsupported_parameter(&format!("input[{index}].type"), remedy));
+                return Err(ApiError::unsupported_parameter(&format!("input[{index}].type"), hint));
             }
         }
     }

@@ -111,9 +111,8 @@ pub fn refuse_unsupported_parameters(endpoint: Endpoint, body: &Fields) -> Resul
         let Some(value) = body.get_structured::<Value>(name, "omitted")? else { continue };
         let is_equal = |neutral: Value| neutral == value || neutral.as_f64().is_some_and(|n| Some(n) == value.as_f64());
         if !neutral_values.iter().filter_map(|neutral| neutral.parse().ok()).any(is_equal) {
-            let remedy =
-                neutral_values.first().map_or("omit it".into(), |neutral| format!("omit it or send {neutral}"));
-            return Err(ApiError::unsupported_parameter(name, &remedy));
+            let hint = neutral_values.first().map_or("omit it".into(), |neutral| format!("omit it or send {neutral}"));
+            return Err(ApiError::unsupported_parameter(name, &hint));
         }
     }
     Ok(())

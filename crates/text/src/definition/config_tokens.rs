@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use serde_json::Value;
 
 use super::directory::read_id;
-use crate::error::LoadError;
+use crate::error::TextLoadError;
 use crate::tokenizer::{AddedToken, describe_failure};
 
 /// The content of each file, or `null` if it does not exist.
@@ -51,7 +51,7 @@ impl TokenConfig {
     }
 
     /// Returns the tokens that the files declare with an ID.
-    fn list_declared_tokens(&self, special_spellings: &[String]) -> Result<Vec<AddedToken>, LoadError> {
+    fn list_declared_tokens(&self, special_spellings: &[String]) -> Result<Vec<AddedToken>, TextLoadError> {
         let Some(decoder) = self.tokenizer_config.get("added_tokens_decoder") else {
             let create_token = |(content, id): (&String, &Value)| {
                 let (id, special) = (read_id(id)?, special_spellings.contains(content));
@@ -75,7 +75,7 @@ impl TokenConfig {
         &self,
         mut tokens: Vec<AddedToken>,
         vocabulary: &Value,
-    ) -> Result<Vec<AddedToken>, LoadError> {
+    ) -> Result<Vec<AddedToken>, TextLoadError> {
         let special_spellings = self.list_special_spellings();
         let mut indexes: HashMap<String, usize> = tokens.iter().map(|token| token.content.clone()).zip(0..).collect();
         let mut used_ids: HashSet<u32> = list_members(vocabulary)

@@ -7,11 +7,11 @@ use serde_json::Value;
 use super::config_tokens::{TokenConfig, get_spelling};
 use super::tiktoken::read_tiktoken_model;
 use super::{TextDefinition, parse_added_tokens, read_text_file};
-use crate::error::LoadError;
+use crate::error::TextLoadError;
 use crate::sampling::DeclaredSampling;
 use crate::tokenizer::AddedToken;
 
-pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, LoadError> {
+pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, TextLoadError> {
     let read_optional_json = |name: &str| {
         let path = directory.join(name);
         if path.exists() { read_json(&path) } else { Ok(Value::Null) }
@@ -66,9 +66,9 @@ pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, LoadErr
     })
 }
 
-fn read_json(path: &Path) -> Result<Value, LoadError> {
+fn read_json(path: &Path) -> Result<Value, TextLoadError> {
     serde_json::from_str(&read_text_file(path)?)
-        .map_err(|error| LoadError::UnreadableFile { path: path.into(), cause: error.to_string() })
+        .map_err(|error| TextLoadError::UnreadableFile { path: path.into(), cause: error.to_string() })
 }
 
 pub(super) fn read_id(value: &Value) -> Option<u32> {
@@ -95,7 +95,7 @@ fn list_prefix_ids(post_processor: &Value) -> Vec<u32> {
 
 /// Returns the templates `default` and `tool_use`. As in Transformers, `chat_template.jinja` replaces all of
 /// `config_templates`.
-fn read_templates(directory: &Path, config_templates: &Value) -> Result<[Option<String>; 2], LoadError> {
+fn read_templates(directory: &Path, config_templates: &Value) -> Result<[Option<String>; 2], TextLoadError> {
     let read_optional_file = |name: &str| {
         let path = directory.join(name);
         path.exists().then(|| read_text_file(&path)).transpose()

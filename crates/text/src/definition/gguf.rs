@@ -6,7 +6,7 @@ use caldera_checkpoint::Metadata;
 
 use super::TextDefinition;
 use super::vocabulary::{LLAMA3_NAMES, TokenKind, Vocabulary};
-use crate::error::LoadError;
+use crate::error::TextLoadError;
 use crate::sampling::DeclaredSampling;
 
 /// (template variable, ROLE of the key `tokenizer.ggml.ROLE_token_id`). GGUF misspells "separator".
@@ -19,15 +19,15 @@ const TOKEN_ROLES: [(&str, &str); 6] = [
     ("mask_token", "mask"),
 ];
 
-pub(crate) fn read_metadata(metadata: &Metadata) -> Result<TextDefinition, LoadError> {
-    let report_missing = |key: &str| LoadError::InvalidTokenizer(format!("{key} is missing"));
+pub(crate) fn read_metadata(metadata: &Metadata) -> Result<TextDefinition, TextLoadError> {
+    let report_missing = |key: &str| TextLoadError::InvalidTokenizer(format!("{key} is missing"));
     let model = metadata.get_string("tokenizer.ggml.model")?.ok_or_else(|| report_missing("tokenizer.ggml.model"))?;
     let pieces =
         metadata.get_strings("tokenizer.ggml.tokens")?.ok_or_else(|| report_missing("tokenizer.ggml.tokens"))?;
     let types = metadata.get_integers("tokenizer.ggml.token_type")?.unwrap_or_else(|| vec![1; pieces.len()]);
     if types.len() != pieces.len() {
         let cause = format!("it has {} token types for {} tokens", types.len(), pieces.len());
-        return Err(LoadError::InvalidTokenizer(cause));
+        return Err(TextLoadError::InvalidTokenizer(cause));
     }
     let kinds = types.into_iter().map(|token_type| match token_type {
         1 => TokenKind::Normal,
@@ -53,7 +53,7 @@ pub(crate) fn read_metadata(metadata: &Metadata) -> Result<TextDefinition, LoadE
         adds_space_prefix,
         merges: metadata.get_strings("tokenizer.ggml.merges")?.unwrap_or_default(),
     };
-    let read_id = |role: &str| -> Result<Option<u32>, LoadError> {
+    let read_id = |role: &str| -> Result<Option<u32>, TextLoadError> {
         Ok(metadata.get_integer(&format!("tokenizer.ggml.{role}_token_id"))?.and_then(|id| id.try_into().ok()))
     };
     let adds_bos_by_default = is_sentencepiece || pre_tokenizer.is_some_and(|name| LLAMA3_NAMES.contains(&name));

@@ -12,7 +12,7 @@ use std::path::Path;
 
 use serde_json::Value;
 
-use crate::error::LoadError;
+use crate::error::TextLoadError;
 use crate::sampling::DeclaredSampling;
 use crate::tokenizer::{AddedToken, describe_failure};
 
@@ -42,12 +42,12 @@ pub(crate) struct TextDefinition {
 }
 
 /// Returns the `added_tokens` of a BPE tokenizer in the format of `tokenizer.json`.
-pub(crate) fn parse_added_tokens(json: &Value) -> Result<Vec<AddedToken>, LoadError> {
+pub(crate) fn parse_added_tokens(json: &Value) -> Result<Vec<AddedToken>, TextLoadError> {
     if !json["model"].is_object() {
         return Err(describe_failure("it has no model"));
     }
     if let Some(name) = json["model"]["type"].as_str().filter(|&name| name != "BPE") {
-        return Err(LoadError::Unsupported { key: "tokenizer model", name: name.into(), supported: "BPE".into() });
+        return Err(TextLoadError::Unsupported { key: "tokenizer model", name: name.into(), supported: "BPE".into() });
     }
     let tokens: Option<Vec<AddedToken>> =
         serde_json::from_value(json["added_tokens"].clone()).map_err(describe_failure)?;
@@ -64,8 +64,8 @@ pub(crate) fn get_byte_alphabet() -> [char; 256] {
 }
 
 /// Reads a UTF-8 file without its byte order mark.
-pub(crate) fn read_text_file(path: &Path) -> Result<String, LoadError> {
+pub(crate) fn read_text_file(path: &Path) -> Result<String, TextLoadError> {
     let text = std::fs::read_to_string(path)
-        .map_err(|error| LoadError::UnreadableFile { path: path.into(), cause: error.to_string() })?;
+        .map_err(|error| TextLoadError::UnreadableFile { path: path.into(), cause: error.to_string() })?;
     Ok(text.trim_start_matches('\u{FEFF}').to_owned())
 }

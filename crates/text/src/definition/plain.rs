@@ -2,7 +2,7 @@
 
 use super::vocabulary::{TokenKind, Vocabulary};
 use super::{TextDefinition, get_byte_alphabet};
-use crate::error::LoadError;
+use crate::error::TextLoadError;
 
 pub const PLAIN_BOS_ID: u32 = 256;
 pub const PLAIN_EOS_ID: u32 = 257;
@@ -15,7 +15,7 @@ pub const CHATML_TEMPLATE: &str = "{% for message in messages %}\
     {% if add_generation_prompt %}{{ '<|im_start|>assistant\n' }}{% endif %}";
 
 /// Defines the tokens below `PLAIN_FIRST_PIECE_ID`.
-pub(crate) fn define_plain_vocabulary(chat_template: Option<&str>) -> Result<TextDefinition, LoadError> {
+pub(crate) fn define_plain_vocabulary(chat_template: Option<&str>) -> Result<TextDefinition, TextLoadError> {
     let bytes = get_byte_alphabet().map(String::from);
     let controls = ["<s>", "</s>", "<|im_start|>", "<|im_end|>"].map(|spelling| (spelling, TokenKind::Control));
     let tokens = bytes.iter().map(|piece| (piece.as_str(), TokenKind::Normal)).chain(controls).collect();

@@ -8,20 +8,20 @@ use serde_json::Value;
 
 use super::vocabulary::{TokenKind, Vocabulary};
 use super::{get_byte_alphabet, read_text_file};
-use crate::error::LoadError;
+use crate::error::TextLoadError;
 
 /// Returns the equivalent `tokenizer.json`, without the added tokens.
-pub(super) fn read_tiktoken_model(path: &Path) -> Result<Value, LoadError> {
+pub(super) fn read_tiktoken_model(path: &Path) -> Result<Value, TextLoadError> {
     let characters = get_byte_alphabet();
     let parse_line = |(id, line): (usize, &str)| {
         let encoded = line.split_once(' ').filter(|(_, id_text)| id_text.parse() == Ok(id));
         let bytes = encoded.and_then(|(encoded, _)| BASE64_STANDARD.decode(encoded).ok());
         let cause = || format!("line {} is not a token in Base64 followed by ID {id}", id + 1);
-        let bytes = bytes.ok_or_else(|| LoadError::UnreadableFile { path: path.into(), cause: cause() })?;
+        let bytes = bytes.ok_or_else(|| TextLoadError::UnreadableFile { path: path.into(), cause: cause() })?;
         Ok(bytes.into_iter().map(|byte| characters[usize::from(byte)]).collect())
     };
     let pieces: Vec<String> =
-        read_text_file(path)?.trim_end().lines().enumerate().map(parse_line).collect::<Result<_, LoadError>>()?;
+        read_text_file(path)?.trim_end().lines().enumerate().map(parse_line).collect::<Result<_, TextLoadError>>()?;
 
     // tiktoken merges the adjacent pair whose concatenation has the lowest ID, so every split of a token is a merge.
     let ids: HashMap<&str, usize> = pieces.iter().map(String::as_str).zip(0..).collect();

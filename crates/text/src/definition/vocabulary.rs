@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use bitcannon::regexes::{CL100K, DEEPSEEK, KIMI_K2, O200K, QWEN35, TEKKEN};
 use serde_json::{Map, Value, json};
 
-use crate::error::LoadError;
+use crate::error::TextLoadError;
 use crate::tokenizer::AddedToken;
 
 const QWEN2: &str = concat!(
@@ -83,13 +83,13 @@ pub(crate) struct Vocabulary<'a> {
 }
 
 impl Vocabulary<'_> {
-    pub(crate) fn build_tokenizer_json(&self) -> Result<Value, LoadError> {
+    pub(crate) fn build_tokenizer_json(&self) -> Result<Value, TextLoadError> {
         let mut json = match self.model {
             "llama" => self.describe_sentencepiece()?,
             "gpt2" => self.describe_byte_level()?,
             name => {
                 let supported = "llama, gpt2".into();
-                return Err(LoadError::Unsupported { key: "tokenizer.ggml.model", name: name.into(), supported });
+                return Err(TextLoadError::Unsupported { key: "tokenizer.ggml.model", name: name.into(), supported });
             }
         };
         let (mut vocabulary, mut added_tokens) = (Map::new(), Vec::new());
@@ -107,12 +107,12 @@ impl Vocabulary<'_> {
         Ok(json)
     }
 
-    fn refuse_pre_tokenizer(&self, supported: String) -> LoadError {
+    fn refuse_pre_tokenizer(&self, supported: String) -> TextLoadError {
         let name = self.pre_tokenizer.unwrap_or("(missing)").into();
-        LoadError::Unsupported { key: "tokenizer.ggml.pre", name, supported }
+        TextLoadError::Unsupported { key: "tokenizer.ggml.pre", name, supported }
     }
 
-    fn describe_byte_level(&self) -> Result<Value, LoadError> {
+    fn describe_byte_level(&self) -> Result<Value, TextLoadError> {
         let rules = PRE_TOKENIZERS.iter().find(|rules| self.pre_tokenizer.is_some_and(|n| rules.names.contains(&n)));
         let rules = rules.ok_or_else(|| {
             let names: Vec<_> = PRE_TOKENIZERS.iter().flat_map(|rules| rules.names).copied().collect();
@@ -129,7 +129,7 @@ impl Vocabulary<'_> {
             }
         };
         let merges: Option<Vec<_>> = self.merges.iter().map(|merge| merge.split_once(' ')).collect();
-        let merges = merges.ok_or(LoadError::InvalidTokenizer("a merge is not a pair of pieces".into()))?;
+        let merges = merges.ok_or(TextLoadError::InvalidTokenizer("a merge is not a pair of pieces".into()))?;
         Ok(json!({
             "normalizer": rules.normalizes_to_nfc.then(|| json!({"type": "NFC"})),
             "pre_tokenizer": {"type": "Sequence", "pretokenizers": stages},
@@ -140,13 +140,15 @@ impl Vocabulary<'_> {
 
     /// SentencePiece merges the adjacent pair whose concatenation has the highest score. That equals BPE with every
     /// split of every piece as a merge, ranked by the piece's score.
-    fn describe_sentencepiece(&self) -> Result<Value, LoadError> {
+    fn describe_sentencepiece(&self) -> Result<Value, TextLoadError> {
         if self.pre_tokenizer.is_some_and(|name| name != "default") {
             return Err(self.refuse_pre_tokenizer("default (for a SentencePiece vocabulary)".into()));
         }
         if self.scores.len() != self.tokens.len() {
             let (score_count, token_count) = (self.scores.len(), self.tokens.len());
-            return Err(LoadError::InvalidTokenizer(format!("it has {score_count} scores for {token_count} tokens")));
+            return Err(TextLoadError::InvalidTokenizer(format!(
+                "it has {score_count} scores for {token_count} tokens"
+            )));
         }
         let mut pieces: Vec<(&str, f32)> = (self.tokens.iter().zip(&self.scores))
             .filter_map(|(&(piece, kind), &score)| (kind == TokenKind::Normal).then_some((piece, score)))
