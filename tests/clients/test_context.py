@@ -91,7 +91,7 @@ def test_several_choices_share_one_prefill(group: Group) -> None:
     wait_until(lambda: not group.fetch_status()["scheduler"]["sessions"], "the group is idle")
     initial_count = count_prefill_tokens()
     completion: Any = group.create_client().completions.create(
-        model="caldera", prompt=create_document(), n=4, max_tokens=8, temperature=1.5, seed=1
+        model="caldera", prompt=create_document(), n=4, max_tokens=8, temperature=2.0, seed=1
     )
     assert len({choice.text for choice in completion.choices}) == 4
     assert count_prefill_tokens() - initial_count <= completion.usage.prompt_tokens + 3 * PAGE_TOKEN_COUNT
