@@ -77,13 +77,22 @@ struct ReasoningBudget {
 
 pub struct GrammarCompiler {
     text_model: Arc<TextModel>,
-    /// Built by the first constrained request.
+    /// Built by `build_token_tries`, or by the first constrained request.
     factory: OnceLock<Result<ParserFactory, String>>,
 }
 
 impl GrammarCompiler {
     pub fn new(text_model: Arc<TextModel>) -> Arc<Self> {
         Arc::new(Self { text_model, factory: OnceLock::new() })
+    }
+
+    /// Does the work that the first constrained request would wait for. It blocks for about 5 µs per token ID.
+    pub fn build_token_tries(&self) {
+        self.get_factory();
+    }
+
+    fn get_factory(&self) -> &Result<ParserFactory, String> {
+        self.factory.get_or_init(|| create_factory(&self.text_model))
     }
 
     /// Returns the definition to save, or `None` if every output is allowed. It blocks while it compiles the grammar.
@@ -141,7 +150,7 @@ impl GrammarCompiler {
 
     /// The error may quote the grammar.
     fn create_matcher(&self, grammar: &str) -> Result<Matcher, String> {
-        let factory = self.factory.get_or_init(|| create_factory(&self.text_model)).as_ref().map_err(String::clone)?;
+        let factory = self.get_factory().as_ref().map_err(String::clone)?;
         let parser = factory.create_parser(TopLevelGrammar::from_lark(grammar.to_owned()));
         Ok(Matcher::new(Ok(parser.map_err(|error| format!("{error:#}"))?)))
     }

@@ -1,8 +1,9 @@
 //! Settings of the request service.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use caldera_sampling::Constraint;
+use caldera_grammar::GrammarCompiler;
 
 use crate::record::Fingerprint;
 
@@ -42,8 +43,7 @@ pub(crate) struct ServiceSettings {
     /// What version 0.4.0 saved as `Fingerprint::tokenizer` for the same model files.
     pub v1_tokenizer_fingerprint: [u8; 32],
     pub create_stop_detector: StopDetectorFactory,
-    /// Takes `NewRequest::constraint_json`.
-    pub start_constraint: Box<dyn Fn(&str) -> Constraint + Send + Sync>,
+    pub grammars: Arc<GrammarCompiler>,
     /// How far the leader may send ahead of a reader. At least 2.
     pub window_token_count: u32,
 }

@@ -154,6 +154,7 @@ impl Drop for EpochGuard<'_> {
 #[derive(Clone)]
 pub struct RequestService {
     shared: Arc<Shared>,
+    grammars: Arc<GrammarCompiler>,
     _store_thread: Arc<StoreThread>,
 }
 
@@ -183,14 +184,20 @@ impl RequestService {
                 fingerprint,
                 v1_tokenizer_fingerprint,
                 create_stop_detector,
-                start_constraint: Box::new(move |json| grammars.start_constraint(json)),
+                grammars,
                 window_token_count: WINDOW_TOKEN_COUNT,
             },
         )
     }
 
+    /// Returns the compiler with which this node, as the leader, computes masks.
+    pub fn get_grammars(&self) -> Arc<GrammarCompiler> {
+        Arc::clone(&self.grammars)
+    }
+
     pub(crate) fn open_with_settings(data_directory: &Path, settings: ServiceSettings) -> Result<Self, StoreError> {
         let min_free_byte_count = settings.options.min_free_byte_count;
+        let grammars = Arc::clone(&settings.grammars);
         let store_counters = Arc::new(StoreCounters::default());
         let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count };
         let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
@@ -222,7 +229,7 @@ impl RequestService {
             let _guard = PanicGuard::new();
             worker.run_jobs(&job_receiver, |result| thread_shared.handle_store_result(result));
         })?;
-        Ok(Self { shared, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
+        Ok(Self { shared, grammars, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
     }
 
     pub fn get_last_epoch_counter(&self) -> u64 {

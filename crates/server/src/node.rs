@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use caldera_cluster::network::{Membership, PeerApiKeys};
 use caldera_cluster::{ClusterStatus, Node};
-use caldera_grammar::GrammarCompiler;
+use caldera_system::lower_thread_priority;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
@@ -64,14 +64,19 @@ async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>,
     services.get_or_init(|| Services {
         backend: Arc::new(node.get_requests()),
         text: node.get_text_model(),
-        grammars: GrammarCompiler::new(node.get_text_model()),
+        grammars: node.get_requests().get_grammars(),
         model_name: model.name,
         system_fingerprint: status.system_fingerprint.unwrap_or_default(),
         weight_type: status.weight_type,
         context_length: model.context_length,
         vocabulary_size: model.vocabulary_size,
     });
-    view.node.get_or_init(|| node);
+    let grammars = view.node.get_or_init(|| node).get_requests().get_grammars();
+    // Otherwise the first constrained request would wait, as would the running ones when this node becomes the leader.
+    let _ = std::thread::Builder::new().name("token-tries".into()).spawn(move || {
+        lower_thread_priority();
+        grammars.build_token_tries();
+    });
 }
 
 async fn replicate_keys(membership: Arc<Membership>, ring: Arc<KeyRing>) {

@@ -33,7 +33,10 @@ impl Leader {
         entry.generation_id = Some(generation_id);
         let generation = entry.create_generation(generation_id);
         let constraint_json = self.entries[&id].body.request.constraint_json.as_deref();
-        Generation { constraint: constraint_json.map(&self.settings.start_constraint), ..generation }
+        Generation {
+            constraint: constraint_json.map(|json| self.settings.grammars.start_constraint(json)),
+            ..generation
+        }
     }
 
     pub(super) fn admit_generation(&mut self, id: RequestId) -> Result<(), Refusal> {

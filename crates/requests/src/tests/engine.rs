@@ -1,11 +1,14 @@
 //! A scripted engine behind the real scheduler interface. A token is a hash of the prompt's first token and its index.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, LazyLock};
 
 use caldera_engine::{
     FinishReason, Generation, GenerationEvent, GenerationId, GroupLimits, SamplingParameters, SchedulerCommand,
     SchedulerPort, TokenLogprobs,
 };
+use caldera_grammar::GrammarCompiler;
+use caldera_text::TextModel;
 
 use crate::api::{NewRequest, Owner, RequestId, RequestMetadata, Token};
 use crate::options::{RequestOptions, ServiceSettings, StopDetector, WINDOW_TOKEN_COUNT};
@@ -14,6 +17,10 @@ use crate::record::Fingerprint;
 pub const OWNER: Owner = Owner([1; 32]);
 pub const LIMITS: GroupLimits =
     GroupLimits { context_length: 1 << 20, vocabulary_size: 1 << 20, kv_token_capacity: 1 << 20, queue_limit: 16 };
+
+/// No scripted request has a constraint.
+static GRAMMARS: LazyLock<Arc<GrammarCompiler>> =
+    LazyLock::new(|| GrammarCompiler::new(Arc::new(TextModel::from_plain_vocabulary(&[], None))));
 
 /// As `output_options_json`, it stops a request at the second of two consecutive multiples of 3.
 pub const STOP_OPTIONS: &str = "stop";
@@ -70,7 +77,7 @@ pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> Ser
         fingerprint,
         v1_tokenizer_fingerprint: V1_TOKENIZER_FINGERPRINT,
         create_stop_detector,
-        start_constraint: Box::new(|_| unreachable!("no scripted request has a constraint")),
+        grammars: Arc::clone(&GRAMMARS),
         window_token_count: WINDOW_TOKEN_COUNT,
     }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use caldera_cluster::{ClusterStatus, GroupState};
 use caldera_engine::{Generation, GenerationEvent, GroupLimits, SchedulerCommand, SchedulerPort, TokenLogprobs};
-use caldera_grammar::GrammarCompiler;
 use caldera_requests::{Epoch, EpochEnd, LeaderScheduler, RequestOptions, RequestService};
 use caldera_server::{GroupView, KeyFile, Server, ServerOptions, Services};
 use caldera_text::{CHATML_TEMPLATE, PLAIN_END_OF_TURN_ID, PLAIN_FIRST_PIECE_ID, TextModel};
@@ -112,8 +111,8 @@ impl TestServer {
         let (address, vocabulary_size) = (server.get_address(), text.get_token_count());
         let group = Arc::new(Group { service: service.clone(), is_draining: false.into(), is_disk_full: false.into() });
         let services = Services {
+            grammars: service.get_grammars(),
             backend: Arc::new(service),
-            grammars: GrammarCompiler::new(Arc::clone(&text)),
             system_fingerprint: "fp_scripted".into(),
             weight_type: "q4_0".into(),
             text,
