@@ -7,8 +7,11 @@ use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 use crate::api::GenerationId;
 use crate::plan::NodeLoad;
 
-/// A node is excluded once it has delayed this many of the last 8 steps.
+/// A node is excluded once it has delayed this many of the last 8 steps. A delay that exceeds the median busy time
+/// counts twice, because such steps soon take many times as long.
 const MIN_DELAYED_STEP_COUNT: u32 = 3;
+/// Or once its whole excess of busy time has delayed this many of the last 16, in which less work has not cured it.
+const MIN_SLOW_STEP_COUNT: u32 = 12;
 /// A step without a node is assumed to take at least this share longer, for its cold caches and the pages that it misses.
 const MIN_EXCLUSION_COST: f64 = 0.2;
 /// The share of a node's excess of busy time that counts as a delay. A node that is only slow gains from less work instead.
@@ -48,6 +51,7 @@ pub struct ExcludedStatus {
 struct NodeHistory {
     /// A bit for each of the last steps, set if the node delayed it.
     delayed_steps: u8,
+    slow_steps: u16,
     readmission_delay_ns: u64,
     readmission_ns: Option<u64>,
 }
@@ -76,23 +80,34 @@ impl StallTracker {
         };
         // Busy time misses the stalls during a wait, and the run delay misses those that a hypervisor causes.
         let (busy_nodes, delayed_nodes) = (sort_nodes(|load| load.busy_ns), sort_nodes(|load| load.run_delay_ns));
-        let busy_excess = ((BUSY_EXCESS_WEIGHT * (busy_nodes[0].0 - busy_nodes[1].0) as f64) as u64, busy_nodes[0].1);
-        let (delay_ns, slowest_node) = busy_excess.max((delayed_nodes[0].0 - delayed_nodes[1].0, delayed_nodes[0].1));
-        let NodeLoad { attention_ns, expert_ns, .. } = loads[busy_nodes[loads.len() / 2].1];
-        let added_ns = expert_ns / (loads.len() as u64 - 1) + attention_ns / (count_replicas(slowest_node) as u64 - 1);
-        let cost_ns = (added_ns as f64).max(MIN_EXCLUSION_COST * duration_ns.saturating_sub(delay_ns) as f64);
-        let is_delayed = delay_ns >= limits.min_delay_ns && delay_ns as f64 >= limits.cost_ratio * cost_ns;
+        let NodeLoad { busy_ns, attention_ns, expert_ns, .. } = loads[busy_nodes[loads.len() / 2].1];
+        let select_costly_node = |(delay_ns, node): (u64, NodeId)| {
+            let added_ns = expert_ns / (loads.len() as u64 - 1) + attention_ns / (count_replicas(node) as u64 - 1);
+            let cost_ns = (added_ns as f64).max(MIN_EXCLUSION_COST * duration_ns.saturating_sub(delay_ns) as f64);
+            (delay_ns >= limits.min_delay_ns && delay_ns as f64 >= limits.cost_ratio * cost_ns).then_some(node)
+        };
+        let [busy_excess, run_delay] = [busy_nodes, delayed_nodes].map(|nodes| (nodes[0].0 - nodes[1].0, nodes[0].1));
+        let weighted_excess = ((BUSY_EXCESS_WEIGHT * busy_excess.0 as f64) as u64, busy_excess.1);
+        let delay = weighted_excess.max(run_delay);
+        let [delayed_node, slow_node] = [delay, busy_excess].map(select_costly_node);
+        let delay_bits = if delay.0 > busy_ns { 0b11 } else { 0b1 };
         for (node, history) in self.nodes.iter_mut().enumerate() {
-            history.delayed_steps = history.delayed_steps << 1 | u8::from(is_delayed && node == slowest_node);
+            history.delayed_steps = match delayed_node == Some(node) {
+                true => history.delayed_steps << u8::count_ones(delay_bits) | delay_bits,
+                false => history.delayed_steps << 1,
+            };
+            history.slow_steps = history.slow_steps << 1 | u16::from(slow_node == Some(node));
         }
     }
 
     /// Returns the one of `candidates` that keeps stalling, and the time for which it must then run undisturbed.
     pub fn take_stalling_node(&mut self, candidates: impl Fn() -> NodeSet, now_ns: u64) -> Option<(NodeId, u64)> {
-        let node =
-            self.nodes.iter().position(|history| history.delayed_steps.count_ones() >= MIN_DELAYED_STEP_COUNT)?;
+        let node = self.nodes.iter().position(|history| {
+            history.delayed_steps.count_ones() >= MIN_DELAYED_STEP_COUNT
+                || history.slow_steps.count_ones() >= MIN_SLOW_STEP_COUNT
+        })?;
         // A node that must stay is often slow only because it computes for another one.
-        self.nodes.iter_mut().for_each(|history| history.delayed_steps = 0);
+        self.nodes.iter_mut().for_each(|history| (history.delayed_steps, history.slow_steps) = (0, 0));
         candidates().contains(node).then(|| (node, self.extend_readmission_delay(node, now_ns)))
     }
 
@@ -139,20 +154,25 @@ mod tests {
     fn only_repeated_delays_above_the_cost_of_an_exclusion_count() {
         let tracker = &mut StallTracker::new(Some(StallLimits::default()));
         assert_eq!(find_stalling_node(tracker, &[19; 20], 0), None);
-        assert_eq!(find_stalling_node(tracker, &[200, 0, 0, 0].repeat(5), 0), None);
+        assert_eq!(find_stalling_node(tracker, &[200, 0, 0, 0, 0, 0, 0, 0].repeat(5), 0), None);
+        assert_eq!(find_stalling_node(tracker, &[21, 0, 21, 0, 0, 0, 0, 0, 0, 0], 0), None);
+        assert_eq!(find_stalling_node(tracker, &[60, 21], 0), Some((5, 250_000_000)));
         assert_eq!(find_stalling_node(tracker, &[21, 0, 21, 21], 0), Some((5, 250_000_000)));
         assert_eq!(find_stalling_node(&mut StallTracker::new(None), &[200; 20], 0), None);
     }
 
     #[test]
-    fn a_node_that_has_its_cores_is_excluded_only_if_it_is_much_slower() {
-        let is_excluded = |excess_ms: u64| {
-            let (mut tracker, mut loads) = (StallTracker::new(Some(StallLimits::default())), [NodeLoad::default(); 8]);
-            loads[5].busy_ns = excess_ms * 1_000_000;
-            (0..8).for_each(|_| tracker.record_step(&loads, (70 + excess_ms) * 1_000_000, |_| 2));
+    fn a_node_that_has_its_cores_is_excluded_only_if_it_is_much_slower_or_stays_slow() {
+        let is_excluded = |(excess_ms, step_count): (u64, usize)| {
+            let (mut tracker, mut loads) = (
+                StallTracker::new(Some(StallLimits::default())),
+                [NodeLoad { busy_ns: 50_000_000, ..NodeLoad::default() }; 8],
+            );
+            loads[5].busy_ns += excess_ms * 1_000_000;
+            (0..step_count).for_each(|_| tracker.record_step(&loads, (70 + excess_ms) * 1_000_000, |_| 2));
             tracker.take_stalling_node(|| NodeSet::from_count(8), 0).is_some()
         };
-        assert_eq!([35, 70].map(is_excluded), [false, true]);
+        assert_eq!([(35, 8), (70, 8), (35, 12), (15, 40)].map(is_excluded), [false, true, true, false]);
     }
 
     #[test]
