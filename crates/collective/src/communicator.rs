@@ -226,9 +226,9 @@ impl Communicator {
         self.routes.excluded_rank == Some(self.options.rank)
     }
 
-    /// An excluded rank may share its cores, and then the kernel wakes it sooner if it does not spin.
+    /// An excluded rank may share its cores, and then the kernel wakes it sooner if it neither spins nor yields.
     fn get_wait_policy(&self) -> WaitPolicy {
-        if self.is_excluded() { WaitPolicy::Park } else { self.options.wait_policy }
+        if self.is_excluded() { WaitPolicy::Sleep } else { self.options.wait_policy }
     }
 
     /// Writes what the sockets accept of the bytes that are still queued, such as those for an excluded rank.

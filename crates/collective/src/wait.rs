@@ -113,7 +113,7 @@ impl<'a> Waiter<'a> {
         }
         let is_spinning =
             self.context.policy == WaitPolicy::Spin && get_monotonic_ns() - wait.start_ns < SPIN_DURATION_NS;
-        if is_spinning || !block_until_ready(connections, is_receiving, timeout_ms) {
+        if is_spinning || !block_until_ready(connections, is_receiving, timeout_ms, self.context.policy) {
             wait.backoff.wait();
         }
         Ok(())
@@ -139,7 +139,12 @@ impl<'a> Waiter<'a> {
 
 /// Releases the core until the earliest buffered frame is due or, if there is none, until a socket is ready.
 /// Returns false if there is nothing to wait for.
-fn block_until_ready(connections: &[CachePadded<Connection>], is_receiving: &[bool], timeout_ms: i32) -> bool {
+fn block_until_ready(
+    connections: &[CachePadded<Connection>],
+    is_receiving: &[bool],
+    timeout_ms: i32,
+    policy: WaitPolicy,
+) -> bool {
     let mut poll_set = PollSet::default();
     let links = connections.iter().zip(is_receiving);
     let due_ns =
@@ -147,6 +152,7 @@ fn block_until_ready(connections: &[CachePadded<Connection>], is_receiving: &[bo
     // A buffered frame may precede further frames on its link. Blocking in `poll` would stop draining that link.
     match due_ns.map(|due_ns| due_ns.saturating_sub(get_monotonic_ns())) {
         Some(0) => {}
+        Some(1..=TIMER_SLACK_NS) if policy == WaitPolicy::Sleep => std::hint::spin_loop(),
         Some(1..=TIMER_SLACK_NS) => std::thread::yield_now(),
         Some(delay_ns) => std::thread::sleep(Duration::from_nanos((delay_ns - TIMER_SLACK_NS).min(MAX_SLEEP_NS))),
         None if poll_set.is_empty() => return false,

@@ -16,6 +16,9 @@ pub enum WaitPolicy {
     /// Cores are oversubscribed: a waiting thread releases its core at once.
     #[default]
     Park,
+    /// Another program keeps the core busy, and a yield would give it a whole time slice: a waiting thread only sleeps.
+    #[serde(skip)]
+    Sleep,
 }
 
 /// Spin iterations between two yields. A yield lets an API thread that woke up on this core run without delay.
@@ -54,8 +57,8 @@ impl Backoff {
         match self.policy {
             WaitPolicy::Spin if !self.wait_count.is_multiple_of(SPINS_PER_YIELD) => std::hint::spin_loop(),
             WaitPolicy::Spin => self.yield_core(),
-            WaitPolicy::Park if self.wait_count > YIELDS_BEFORE_SLEEP => std::thread::sleep(SLEEP_DURATION),
-            WaitPolicy::Park => std::thread::yield_now(),
+            WaitPolicy::Park if self.wait_count <= YIELDS_BEFORE_SLEEP => std::thread::yield_now(),
+            WaitPolicy::Park | WaitPolicy::Sleep => std::thread::sleep(SLEEP_DURATION),
         }
     }
 

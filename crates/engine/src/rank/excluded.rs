@@ -6,6 +6,8 @@ use super::Rank;
 use crate::scheduler::ExcludedStatus;
 
 const PROBE_INTERVAL_NS: u64 = 50_000_000;
+/// Applies after a disturbed probe. Linux wakes a leader later if its probes have used up its share of the core.
+const DISTURBED_PROBE_INTERVAL_NS: u64 = 250_000_000;
 /// Linux lets a thread that has slept run for a few milliseconds, before it shares the core again.
 const PROBE_DURATION_NS: u64 = 10_000_000;
 /// A fork-join that takes this long had a descheduled thread.
@@ -37,7 +39,7 @@ impl Rank {
             }
             let is_undisturbed = !is_disturbed && end_ns - start_ns < PROBE_DURATION_NS + MIN_STALL_NS;
             probe.undisturbed_start_ns = is_undisturbed.then(|| probe.undisturbed_start_ns.unwrap_or(start_ns));
-            probe.next_probe_ns = end_ns + PROBE_INTERVAL_NS;
+            probe.next_probe_ns = end_ns + if is_undisturbed { PROBE_INTERVAL_NS } else { DISTURBED_PROBE_INTERVAL_NS };
         }
         // The delays of the probes must not count against the first step after the return.
         self.run_delay_meter.take_delay_ns();
