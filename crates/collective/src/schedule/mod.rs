@@ -145,10 +145,19 @@ pub(crate) fn generate_schedules(topology: &Topology) -> Vec<Schedule> {
     let mut schedules = vec![Schedule::new("direct".into(), topology, &[topology.get_all_ranks()])];
     let mut groups: Vec<RankSet> = topology.iterate_members().map(|rank| 1 << rank).collect();
     while groups.len() > 1 {
-        let schedule = Schedule::new(format!("scatter-{}", groups.len()), topology, &groups);
-        // Larger groups send more bytes, so they must save a round.
-        if schedules[1..].iter().all(|finer| schedule.rounds.len() < finer.rounds.len()) {
-            schedules.push(schedule);
+        // The chunk of a smaller group can cost a round, as when `cliques` lacks a node.
+        let max_size = groups.iter().map(|group| group.count_ones()).max();
+        let largest_groups: Vec<_> =
+            groups.iter().copied().filter(|group| Some(group.count_ones()) == max_size).collect();
+        let has_choice = (2..groups.len()).contains(&largest_groups.len());
+        for (owner_groups, suffix) in
+            [(&groups, "")].into_iter().chain(has_choice.then_some((&largest_groups, "-largest")))
+        {
+            let schedule = Schedule::new(format!("scatter-{}{suffix}", owner_groups.len()), topology, owner_groups);
+            // Larger groups send more bytes, so they must save a round.
+            if schedules[1..].iter().all(|finer| schedule.rounds.len() < finer.rounds.len()) {
+                schedules.push(schedule);
+            }
         }
         let merged = merge_owner_groups(topology, &groups);
         // A star merges only one pair at a time, and those groups are too uneven to win.

@@ -116,6 +116,17 @@ fn schedules_of_eight_ranks_match_the_known_algorithms() {
 }
 
 #[test]
+fn cliques_without_any_one_rank_still_scatter_in_three_rounds() {
+    for rank in 0..8 {
+        let schedules = generate_schedules(&Topology::cliques(8).unwrap().remove_member(rank).unwrap());
+        assert!(
+            schedules.iter().any(|schedule| (schedule.chunk_count, schedule.rounds.len()) == (3, 3)),
+            "rank {rank}"
+        );
+    }
+}
+
+#[test]
 fn cost_model_trades_rounds_against_bytes_and_frames() {
     let select = |kind: TopologyKind, model: LinkModel, value_count| {
         let topology = kind.build_topology(8).unwrap();
