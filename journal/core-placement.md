@@ -110,5 +110,6 @@ A rank's threads exchange cache lines in every all-reduce, and a line takes four
 within one. A virtual machine does not report which cores share a cache, and its host moves them. So `caldera up`
 measures the latency between all cores every 0.2 to 2 s, and moves each rank's pinned threads together. It does so with
 up to 128 cores, and up to 4 MiB of model file per layer and thread. A larger model is limited by memory bandwidth and
-would be slower, so it keeps consecutive cores. `caldera node` by itself never moves a thread, so a group with one rank
+would be slower, so it keeps consecutive cores. No thread moves while any of them shares its core or sleeps
+([excluded-nodes](excluded-nodes.md)). `caldera node` by itself never moves a thread, so a group with one rank
 per machine gains nothing from this.

@@ -79,14 +79,51 @@ In every case the tokens equal those of the run without faults.
 whose preemptions fell into its waits. The final one adds the run delay from `schedstat`. It excluded the right rank in 6 of 6 cases and none without a fault.
 A rank that was stopped for 15% of the time with `SIGSTOP`, which imitates steal time, was not excluded (8.8 to 7.8 and 8.5 to 8.8 tokens/s).
 
-Not measured: 8 ranks on 32 cores, full-width, `cliques`, the cost of the retry without faults, and the gain of expert balancing without faults.
+## Eight ranks on 32 cores, and on eight machines
+
+The same tool ran on 32 Zen 5 vCPUs, with windows of 1.5 or 2 s and under 1% of steal time. Figures are tokens/s of the slowest stream before and
+during busy loops on one rank's cores, each from one run. [failover-runs.md](failover-runs.md) has the final figures.
+
+**Wrong guess: the detector had missed the rank.** narrow-96 fell from 24.7 to 3.3 with no rank excluded, and in a second run from 36.0 to 8.0
+with the right rank excluded. A trace of the loads showed run delays of 15 and 42 ms on two other ranks. `caldera up` had
+[moved threads](core-placement.md) to cores that share a cache, and so handed the shared cores to healthy ranks.
+
+| Option | Outcome |
+|---|---|
+| Return to the first assignment when a thread is delayed | The busy program is on the present cores, which may be those of several ranks in the first assignment |
+| Watch the run delay over each interval of the probe | An interval lasts up to 2 s, so a program that has just started is diluted. An excluded rank sleeps, and shows no delay |
+| **Move only if every pinned thread has run for 70% of the last 30 ms** | Chosen. It needs no state, and covers the sleeping rank. 44.7 to 40.0 |
+
+**An excluded leader kept only 72-75%** (wide-moe 59.5 to 43.0, narrow-96 44.7 to 33.3), where a worker left 90%. Its steps took 20 or 24 ms and nothing
+between, which are multiples of the kernel's tick. It yielded for the last 50 us before a frame was due, and the busy loop kept the core until the next
+tick. Its probes also used up its share of the core. It now never yields, and probes every 250 ms while it is disturbed. Both together gave 44.0 to 43.3 on
+wide-moe; they were not measured apart. A short time slice from `sched_setattr` changed the wake-up delay of a test program from 1.1-1.9 ms to 0.3-1.4 ms, which was
+within its noise, and was not built. Nor was a higher priority: it needs a privilege, and each of 60 threads would still lose its own time slices.
+
+**The slow steps before an exclusion grow.** On wide-moe they took 70, 74 and 540 ms, probably as the threads' time slices drifted apart. A delay above the
+median busy time now counts twice, so two such steps suffice.
+
+**Steal time.** A node that `SIGSTOP` halts for 15 ms in every 100 stays in the steps, and narrow-96 keeps 71% (36.7 to 26.0). Half of those pauses fall into its
+waits, where it cannot tell them from a peer's. The peers' waits for each link could show them, but on `cliques` a relay inherits the blame. That was not built.
+Real steal time stops each vCPU separately, and so shows in every fork-join. Two virtual machines supplied it on full-width:
+
+| Steal time of one machine | Its busy time, and the others' | Outcome |
+|---|---|---|
+| About 28% | 230-1,350 ms, 25-65 ms | Excluded after three steps: 11.5-15.5 tokens/s. While another node was absent it had to stay, and the rate was 0.8-3.6 |
+| About 10% | 115-146 ms, 23-55 ms | Not excluded, at 7.7-9.1 tokens/s, because only half of the excess counted |
+
+That half is for a node that less work can cure. So the whole excess now counts once it has lasted for 12 of 16 steps, by when the experts have moved. A rank with twice the
+heads of the others stays below that limit, since its partner would gain more than its excess. This rule has a unit test, but the host's load could not be repeated.
+
+**Cost without faults.** narrow-96 `short-16` on an AVX2 host gave 35.7, 41.0 and 41.3 tokens/s by default, 39.2, 40.9 and 41.5 with `--no-step-retry`, and 37.6, 41.3 and 41.2 with
+`--no-standby-copies`. The first round ran on a host that was still slow. The medians differ by under 1%, so the retry stays on.
 
 ## The resulting rules
 
 | A node | What the leader observes | What the leader does |
 |---|---|---|
 | Is slower | Its time per byte of expert weights, averaged over about 4 steps | Moves experts and requests to the others, and back afterwards |
-| Keeps stalling, for example beside a busy program | In 3 of the last 8 steps it waited for its cores, or was busy, for so much longer than every other node that the step would be faster without it | **Excludes it from the steps**, even if it is the leader. The node probes its threads every 50 ms, and returns once they have run undisturbed for 0.25 s. That time doubles, up to 30 s, if it stalls again within 10 s |
+| Keeps stalling, for example beside a busy program | In 3 of the last 8 steps it waited for its cores, or was busy, for so much longer than every other node that the step would be faster without it. A delay above the median busy time counts as two steps. Half of an excess of busy time counts, or all of it after 12 of 16 steps | **Excludes it from the steps**, even if it is the leader. The node probes its threads every 50 ms, or 250 ms after a disturbed probe, and returns once they have run undisturbed for 0.25 s. That time doubles, up to 30 s, if it stalls again within 10 s |
 | Is paused | A step of running streams has waited for some milliseconds, and the node alone does not answer a ping within 10 ms, or within twice the slowest recent answer if that is longer | Abandons the step, and plans it again without the node, which returns when it has applied the plans that it missed. If it is silent again within 1 s, it counts as stalling. After 1 s of silence the epoch ends |
 | Is absent | It is no member of the epoch | Plans every step without it |
 

@@ -51,9 +51,17 @@ Each rule was removed in turn from the production code, and the tests were run (
 So random schedules are poor at faults that need three particular epochs in a row. They did allow a stricter checker: its two exemptions for old
 disks, a cut cancellation and a second request for one key, are gone, and 20,000 seeds pass.
 
-Announcements now carry connectivity, and the model of every event order for three nodes, grew from 3.6 to 6.1 million states and 140 s of CPU time. It passes, and
-runs with `--ignored`; the default test bounds the reorderings. At six it found that a node declined a valid proposal because a third node's outdated announcement had changed its preference,
+Announcements now carry connectivity, and the model of every event order for three nodes, grew from 3.6 to 6.1 million states and 140 s of CPU time. For a while
+the default test bounded the reorderings. At six it found that a node declined a valid proposal because a third node's outdated announcement had changed its preference,
 so that one restart cost three attempts. A node now accepts any proposal that has its nonce, if it is connected to the members.
+
+The default test takes every order again:
+
+| Option | Outcome |
+|---|---|
+| Symmetry between the two followers | Not exact: the lower rank accepts the connection, and wins ties between member lists |
+| States share unchanged processes, connections and heartbeats, with cached hashes | 140 to 98 s of CPU time, on different hosts. The profile is then flat |
+| The hash of an epoch's end covers only what decides a transition | 6.1 to 4.3 million states. All formation tests together take 32 s on 4 cores |
 
 ## Deletion markers
 
@@ -111,7 +119,18 @@ heartbeats queued behind it. A 4 KiB trial now precedes it, and a slow link is m
 
 A first run with `narrow-96`, whose steps take 0.55 s on that network, kept every token but had gaps of 2.4 to 9.3 s: each stream recomputed its unsealed last page
 through the slow network. With that page recovered too, `full-width` gave the gaps in docs/performance.md. One return in three exceeded the target of 1 s, at 1.37 s. Formation, which includes TLS
-handshakes and link calibration, is 0.5 to 0.7 s of it. Keeping the calibration of links that survive an epoch is untried.
+handshakes and link calibration, is 0.5 to 0.7 s of it. 
+
+A later trace split a return of 1.29-1.36 s into 0.6 s of formation and 0.6 s for the first step.
+
+| Cause | Options | Gain |
+|---|---|---|
+| Calibration makes 26 swaps on each of 7 links in turn. That takes 30 ms at 50 us, and most of a formation at 1.3 ms | Keeping the measurements of surviving links does not help a return, whose 7 links are all new. Measuring all links at once would change the model. **When the members change, a model of over 300 us is kept**, and each link gets 10 swaps for the status | Formation 600-660 ms to 310-480 ms |
+| The restarted node committed the memory of all KV pages in use, 400 MB, in its first step. At the customer's scale that is 10 GB or more | While streams wait, it commits one headroom at a time | First step 607 ms to 210-300 ms |
+| A node that was excluded or frozen reported older, shorter last pages. Every other copy starts with them, so they had the most holders and won. Streams on narrow-96 recomputed 160 rows | A tail's score is its holders plus its tokens | A unit test; not measured by itself |
+| On `cliques` without one node, its partner owned a chunk alone, so the schedule of pairs needed 4 rounds and was dropped | A schedule in which only the three pairs own chunks takes 3 | See [failover-runs.md](failover-runs.md) |
+
+Ending the reduced epoch between two steps would save half a step more. It would couple formation to the step loop for 25 ms at the customer's step time, and was not built.
 
 ## The resulting rules
 

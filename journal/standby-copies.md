@@ -67,6 +67,8 @@ Copies take about 6 ms of each step, at the calibrated link rate.
 decode. Each plan now tells the nodes the tokens of every stream's last page, and a new leader recovers those too. The simulation then
 recomputes 2 rows per stream, and all streams get a token in the first step. If the lost leader's unsaved tokens crossed a page boundary, that page is still recomputed.
 
+[reduced-groups.md](reduced-groups.md#separate-machines) has two further causes of slow first steps.
+
 ## Faults that the tests found
 
 - A returning node kept a page with the right hash, but of another owner in the same cache scope. The leader counted it as present and the node as missing.
