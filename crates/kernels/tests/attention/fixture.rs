@@ -23,6 +23,11 @@ pub fn convert_to_bits(values: &[f32]) -> Vec<u32> {
     values.iter().map(|value| value.to_bits()).collect()
 }
 
+/// 64-bit FNV-1a over whole words.
+pub fn hash_words(words: impl Iterator<Item = u32>) -> u64 {
+    words.fold(0xcbf2_9ce4_8422_2325, |hash, word| (hash ^ u64::from(word)).wrapping_mul(0x100_0000_01b3))
+}
+
 #[derive(Clone)]
 pub struct Layer {
     pub shape: AttentionShape,

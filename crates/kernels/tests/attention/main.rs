@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use caldera_kernels::RopeLayout::{Halves, Interleaved};
 use caldera_kernels::{Kernels, KvLayer, KvShape, KvType, PAGE_TOKEN_COUNT};
-use fixture::{Chunk, Driver, LAYER_INDEX, Layer, compute_sequence, convert_to_bits, generate_values};
+use fixture::{Chunk, Driver, LAYER_INDEX, Layer, compute_sequence, convert_to_bits, generate_values, hash_words};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -127,8 +127,7 @@ fn every_kernel_set_gives_the_golden_values() {
             let compute_output = |layer: Layer| {
                 convert_to_bits(&compute_sequence(&layer, kernels, &generate_values(6, 270 * layer.get_row_width())))
             };
-            let words = list_layers(kv_type).into_iter().flat_map(compute_output);
-            words.fold(0xcbf2_9ce4_8422_2325, |hash: u64, word| (hash ^ u64::from(word)).wrapping_mul(0x100_0000_01b3))
+            hash_words(list_layers(kv_type).into_iter().flat_map(compute_output))
         });
         assert_eq!(hashes, EXPECTED_HASHES, "kernel set {}: {hashes:#x?}", kernels.get_name());
     }

@@ -9,7 +9,7 @@ use caldera_kernels::{
 };
 use caldera_system::{PoolOptions, ThreadPool};
 
-use super::fixture::{convert_to_bits, generate_values};
+use super::fixture::{convert_to_bits, generate_values, hash_words};
 
 const TOKEN_COUNT: usize = 4400;
 const QUERY_POSITIONS: Range<usize> = TOKEN_COUNT - 7..TOKEN_COUNT;
@@ -177,6 +177,20 @@ fn outputs_are_close_to_naive_attention() {
                 assert!(error < tolerance, "{kind:?}, {kv_type:?}, row {row}, head {head}: relative error {error}");
             }
         }
+    }
+}
+
+/// A change of any of these hashes needs a new numerics version.
+#[test]
+fn every_kernel_set_gives_the_golden_values() {
+    const EXPECTED_HASHES: [u64; 3] = [0xeebc_660f_2b2a_71f0, 0x9c4e_1f4a_5fd8_3ff4, 0x7bb6_0eaf_6915_22e8];
+    let inputs = generate_values(3, TOKEN_COUNT * ROW_WIDTH);
+    for kernels in Kernels::list_available() {
+        let hashes = KvType::ALL.map(|kv_type| {
+            let compute_outputs = |kind| Driver::new(kind, kv_type, kernels, 1).compute_outputs(&inputs, 4);
+            hash_words(KINDS.into_iter().flat_map(|kind| convert_to_bits(&compute_outputs(kind))))
+        });
+        assert_eq!(hashes, EXPECTED_HASHES, "kernel set {}: {hashes:#x?}", kernels.get_name());
     }
 }
 
