@@ -9,6 +9,9 @@
 use super::format::QuantizedHead;
 use crate::simd::{LANE_COUNT, Simd};
 
+/// With fewer tiles a span is bound by memory, and its self products cost more than the tiles save.
+pub(super) const MIN_TILE_COUNT: usize = 3;
+
 /// Returns whether the differences of `query` and any stored key of `key_bits` bits, which is unsigned, fit in `i16`.
 #[inline(always)]
 pub(super) fn has_headroom(query: &QuantizedHead, key_bits: usize) -> bool {
