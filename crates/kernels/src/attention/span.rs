@@ -316,7 +316,8 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                         for (column, line) in lines.iter_mut().enumerate() {
                             let mut sum = correction;
                             if IS_WINOGRAD && column == 0 {
-                                sum = simd.add_i32(sum, simd.to_bits(simd.splat_f32(statistics.self_products.get_value(index))));
+                                let self_product = simd.splat_f32(statistics.self_products.get_value(index));
+                                sum = simd.add_i32(sum, simd.to_bits(self_product));
                             }
                             for part_index in 0..sum_count / column_count {
                                 sum = simd.add_i32(sum, sums[part_index * column_count + column]);

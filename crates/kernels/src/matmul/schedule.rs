@@ -23,7 +23,7 @@ const MIN_PIECE_COST: usize = 12_000;
 /// The least row count of such a piece in a split by row.
 const PIECE_ROW_COUNT: usize = 16;
 const MAX_PIECES_PER_THREAD: usize = 128;
-/// The weights of this many jobs, as experts have, or of this many lines, are not expected in any cache at their next use.
+/// The weights of this many jobs, as experts have, or of this many lines, are in no cache at their next use.
 const MIN_STREAMED_JOB_COUNT: usize = 8;
 const MIN_STREAMED_LINE_COUNT: usize = 1 << 18;
 /// See `JobSizes::is_streaming`.

@@ -85,6 +85,9 @@ unsafe impl Simd for Avx2 {
         shift_right_u16(vector: Self::I32, bit_count: u32) -> Self::I32 {
             map_parts!(_mm256_srl_epi16; vector; _mm_cvtsi32_si128(bit_count as i32))
         }
+        broadcast_bytes(bytes: &[u8; 16]) -> Self::I32 {
+            [_mm256_broadcastsi128_si256(_mm_loadu_si128(bytes.as_ptr().cast())); 2]
+        }
         look_up_bytes(table: [u8; 16], indexes: Self::I32) -> Self::I32 {
             let tables = transmute::<[[u8; 16]; 4], Self::I32>([table; 4]);
             map_parts!(_mm256_shuffle_epi8; tables, indexes)
@@ -130,10 +133,6 @@ unsafe impl Simd for Avx2 {
         widen_i8_to_i16(bytes: &[u8; 2 * LANE_COUNT]) -> Self::I32 {
             let halves = [_mm_loadu_si128(bytes.as_ptr().cast()), _mm_loadu_si128(bytes[16..].as_ptr().cast())];
             map_parts!(_mm256_cvtepi8_epi16; halves)
-        }
-        add_adjacent_i32(left: Self::I32, right: Self::I32) -> Self::I32 {
-            let sums = [_mm256_hadd_epi32(left[0], left[1]), _mm256_hadd_epi32(right[0], right[1])];
-            map_parts!(_mm256_permute4x64_epi64::<0b11_01_10_00>; sums)
         }
         dot_u7_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             map_parts!(add_byte_products; sums, unsigned, signed)

@@ -87,6 +87,7 @@ unsafe impl Simd for Avx512 {
         }
         // LLVM would merge two plain loads of `line` into an instruction of its own, which takes a vector dispatch slot.
         load_operand(line: &Line) -> __m512i { std::ptr::from_ref(line).cast::<__m512i>().read_volatile() }
+        broadcast_bytes(bytes: &[u8; 16]) -> __m512i { _mm512_broadcast_i32x4(_mm_loadu_si128(bytes.as_ptr().cast())) }
         look_up_bytes(table: [u8; 16], indexes: __m512i) -> __m512i {
             _mm512_shuffle_epi8(transmute::<[[u8; 16]; 4], __m512i>([table; 4]), indexes)
         }
@@ -109,11 +110,6 @@ unsafe impl Simd for Avx512 {
         }
         widen_i8_to_i16(bytes: &[u8; 2 * LANE_COUNT]) -> __m512i {
             _mm512_cvtepi8_epi16(_mm256_loadu_si256(bytes.as_ptr().cast()))
-        }
-        add_adjacent_i32(left: __m512i, right: __m512i) -> __m512i {
-            let even = _mm512_setr_epi32(0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30);
-            let odd = _mm512_add_epi32(even, _mm512_set1_epi32(1));
-            _mm512_add_epi32(_mm512_permutex2var_epi32(left, even, right), _mm512_permutex2var_epi32(left, odd, right))
         }
         dot_offset_i8(sums: __m512i, biased: __m512i, signed: __m512i) -> __m512i {
             _mm512_dpbusd_epi32(sums, biased, signed)

@@ -115,8 +115,6 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     fn zip_i16(self, first: Self::I32, second: Self::I32) -> [Self::I32; 2];
     /// Sign-extends 32 `i8` to 32 `i16`.
     fn widen_i8_to_i16(self, bytes: &[u8; 2 * LANE_COUNT]) -> Self::I32;
-    /// Returns the sums of lanes `2i` and `2i + 1` of `left`, followed by those of `right`.
-    fn add_adjacent_i32(self, left: Self::I32, right: Self::I32) -> Self::I32;
 
     /// Adds to each lane the dot product of its 4 unsigned bytes, which are at most 127, and its 4 signed bytes.
     /// The default is correct only for a `DOT_OFFSET` of 128.
@@ -194,6 +192,11 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     fn load_bytes(self, bytes: &[u8]) -> Self::I32 {
         // SAFETY: as in `load_f32`.
         unsafe { bytes[..VECTOR_BYTE_COUNT].as_ptr().cast::<Self::I32>().read_unaligned() }
+    }
+    /// Repeats `bytes` four times.
+    #[inline(always)]
+    fn broadcast_bytes(self, bytes: &[u8; 16]) -> Self::I32 {
+        self.load_bytes([*bytes; 4].as_flattened())
     }
     /// Loads the bits of `line` for one operation. A backend may repeat the load for each call, as a memory operand.
     #[inline(always)]

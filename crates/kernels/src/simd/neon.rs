@@ -122,10 +122,6 @@ unsafe impl Simd for Neon {
             let quarters = transmute::<[u8; 2 * LANE_COUNT], [int8x8_t; 4]>(*bytes);
             transmute::<[int16x8_t; 4], Self::I32>(map_parts!(vmovl_s8; quarters))
         }
-        add_adjacent_i32(left: Self::I32, right: Self::I32) -> Self::I32 {
-            let (even, odd) = ([left[0], left[2], right[0], right[2]], [left[1], left[3], right[1], right[3]]);
-            map_parts!(vpaddq_s32; even, odd)
-        }
         dot_u7_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             map_parts!(emit_sdot; sums, unsigned, signed)
         }

@@ -100,11 +100,6 @@ unsafe impl Simd for Portable {
     }
 
     #[inline]
-    fn add_adjacent_i32(self, left: Self::I32, right: Self::I32) -> Self::I32 {
-        bytemuck::cast::<_, [[i32; 2]; LANE_COUNT]>([left, right]).map(|[even, odd]| even.wrapping_add(odd))
-    }
-
-    #[inline]
     fn convert_to_f32(self, vector: Self::I32) -> Self::F32 {
         vector.map(|lane| lane as f32)
     }

@@ -17,11 +17,12 @@ use super::batch::{TokenBatch, TokenSequence};
 use super::format::{PageLayout, VectorFormat};
 use super::heads::{HeadLayout, HeadSource, Integers};
 use super::run_jobs;
+use super::scores::interleave_queries;
 use super::select::TokenSelections;
 use super::span::{
-    BlockQueries, MAX_QUERY_COUNT, SPAN_LENGTH, Span, SpanKernel, SpanScratch, TILE_SIZE, clear_state,
-    compute_output_factor, merge_state,
+    BlockQueries, MAX_QUERY_COUNT, SpanKernel, SpanScratch, clear_state, compute_output_factor, merge_state,
 };
+use super::tokens::{SPAN_LENGTH, Span, TILE_SIZE};
 use crate::activations::{ActivationWriter, Activations, BLOCK_WIDTH};
 use crate::kernel_set::{Kernels, dispatch};
 use crate::simd::Simd;
@@ -97,6 +98,7 @@ impl Block {
 struct AttendScratch {
     queries: BlockQueries,
     lines: Vec<Line>,
+    integers: Vec<Integers>,
     span: Box<SpanScratch>,
     /// The leaf of the merge tree and the index of each span of a job, in the order of their computation.
     span_order: Vec<(usize, usize)>,
@@ -110,6 +112,7 @@ impl Default for AttendScratch {
         Self {
             queries: BlockQueries::default(),
             lines: Vec::new(),
+            integers: Vec::new(),
             span: Box::new(SpanScratch::zeroed()),
             span_order: Vec::new(),
             stack: Vec::new(),
@@ -274,13 +277,13 @@ impl Call<'_> {
         &self,
         simd: S,
         block: &Block,
-        AttendScratch { queries, lines, .. }: &mut AttendScratch,
+        AttendScratch { queries, lines, integers, .. }: &mut AttendScratch,
     ) {
         let padded_count = block.count_queries().next_multiple_of(TILE_SIZE);
         queries.scales.clear();
         queries.scales.resize(padded_count, [0.0; 2]);
         let parts = [(Some(self.input.key_queries), self.layout.key), (self.input.value_queries, self.layout.value)];
-        for (part, (source, VectorFormat { block_count, .. })) in parts.into_iter().enumerate() {
+        for (part, (source, VectorFormat { block_count, is_wide })) in parts.into_iter().enumerate() {
             let Some(source) = source else { continue };
             let format = VectorFormat { block_count, is_wide: true };
             let factor = self.input.score_scale / get_hadamard_order(block_count * BLOCK_WIDTH) as f32;
@@ -291,32 +294,33 @@ impl Call<'_> {
                 queries.scales[query][part] =
                     source.quantize_head(simd, block.get_query(query), format, lines, target) * factor;
             }
+            if is_wide {
+                std::mem::swap(&mut queries.integers[part], integers);
+                interleave_queries(integers, block_count, &mut queries.integers[part]);
+            }
         }
     }
 
     #[inline(always)]
-    fn locate_span(&self, block: &Block, span_index: usize) -> Span {
+    fn locate_span(&self, block: &Block, span_index: usize, span: &mut Span) {
         let sequence = &self.sequences[block.sequence_index];
         let (stored_head, head_count) = (self.input.stored_heads[block.heads.start], self.layout.shape.head_count);
         let (kv_head, head) = (stored_head / head_count, stored_head % head_count);
         let (selection, first_entry) = (self.get_selection(sequence, block.rows.start), span_index * SPAN_LENGTH);
-        let Range { start, end } = clip_to_span(block.entries.clone(), span_index);
-        let mut span = Span {
-            offsets: [[0; 2]; SPAN_LENGTH],
-            tokens: start / TILE_SIZE * TILE_SIZE..end.next_multiple_of(TILE_SIZE),
-        };
-        let mut page_start = (usize::MAX, 0);
-        for token in span.tokens.clone() {
-            let entry = first_entry + token.min(end - 1);
-            let position = selection.map_or(entry, |positions| positions[entry] as usize);
-            let page_index = position / PAGE_TOKEN_COUNT;
-            if selection.is_some() || page_start.0 != page_index {
-                page_start = (page_index, self.page_map.get_range(kv_head, sequence.pages[page_index]).start);
+        let get_page_start = |page_index: usize| self.page_map.get_range(kv_head, sequence.pages[page_index]).start;
+        let locate_token =
+            |page_start: usize, token: usize| self.layout.locate_token(head, token).map(|offset| page_start + offset);
+        match (selection, clip_to_span(block.entries.clone(), span_index)) {
+            (Some(positions), tokens) => span.set_tokens(tokens, |token| {
+                let position = positions[first_entry + token] as usize;
+                locate_token(get_page_start(position / PAGE_TOKEN_COUNT), position % PAGE_TOKEN_COUNT)
+            }),
+            (None, tokens) if tokens.len() == SPAN_LENGTH => span.set_page(locate_token(get_page_start(span_index), 0)),
+            (None, tokens) => {
+                let page_start = get_page_start(span_index);
+                span.set_tokens(tokens, |token| locate_token(page_start, token));
             }
-            let [scales, record] = self.layout.locate_token(head, position % PAGE_TOKEN_COUNT);
-            span.offsets[token] = [page_start.1 + scales, page_start.1 + record];
         }
-        span
     }
 
     /// Returns the states of the block's queries for the stripes that equal `part` modulo `block.part_count`.
@@ -335,7 +339,9 @@ impl Call<'_> {
         let (sequence, state_line_count) =
             (&self.sequences[block.sequence_index], queries.scales.len() * self.line_count);
         let mut token_ranges = [const { 0..0 }; MAX_QUERY_COUNT];
-        let mut next_span = span_order.first().map(|&(_, span_index)| self.locate_span(block, span_index));
+        let [span, next_span] = &mut [(); 2].map(|()| Span::new(self.cache, &self.layout));
+        let (mut span, mut next_span) = (span, next_span);
+        self.locate_span(block, span_order[0].1, next_span);
         for (order_index, &(leaf, span_index)) in span_order.iter().enumerate() {
             if stack.last().is_none_or(|&(last_leaf, _)| last_leaf != leaf) {
                 let mut states = unused_states.pop().unwrap_or_default();
@@ -349,11 +355,18 @@ impl Call<'_> {
                 ranges.fill(clip_to_span(self.get_entries(sequence, row), span_index));
             }
             let next = span_order.get(order_index + 1);
-            let span =
-                std::mem::replace(&mut next_span, next.map(|&(_, span_index)| self.locate_span(block, span_index)));
-            let (span, (_, states)) = span.zip(stack.last_mut()).expect("the span and its stripe exist");
-            let kernel = SpanKernel { simd, layout: &self.layout, cache: self.cache, span: &span, queries };
-            kernel.add_to_states(&token_ranges, next_span.as_ref(), span_scratch, states);
+            std::mem::swap(&mut span, &mut next_span);
+            match next {
+                Some(&(_, span_index)) => self.locate_span(block, span_index, next_span),
+                None => next_span.clear_tokens(),
+            }
+            let (_, states) = stack.last_mut().expect("the stripe exists");
+            SpanKernel { simd, layout: &self.layout, span, queries }.add_to_states(
+                &token_ranges,
+                next_span,
+                span_scratch,
+                states,
+            );
 
             // Two subtrees merge once no later leaf is closer to the second than the first is. Absent leaves would be
             // identities.

@@ -34,11 +34,14 @@ mod attend;
 mod batch;
 mod format;
 mod heads;
+mod scores;
 #[allow(unsafe_code)]
 mod select;
 mod span;
 #[allow(unsafe_code)]
 mod store;
+#[allow(unsafe_code)]
+mod tokens;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 

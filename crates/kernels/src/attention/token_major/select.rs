@@ -264,7 +264,7 @@ fn score_lines<S: Simd, const IS_WIDE: bool, const COUNT: usize>(
     let mut next_parts = next_keys.chunks(next_keys.len().div_ceil(tile_heads.len()).max(1));
     let mut totals = [simd.splat_f32(0.0); COUNT];
     for (tile_index, heads) in tile_heads.iter().enumerate() {
-        caldera_system::prefetch_bytes(next_parts.next().unwrap_or_default());
+        caldera_system::prefetch_into_l1(next_parts.next().unwrap_or_default());
         let mut dots = [[simd.splat_i32(0); COUNT]; TILE_HEAD_COUNT];
         for (dots, &(correction, _)) in dots.iter_mut().zip(heads) {
             *dots = [simd.splat_i32(correction); COUNT];
