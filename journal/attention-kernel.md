@@ -312,3 +312,71 @@ The kernel now reaches 72-76% with several rows and in prefill, and up to 72% wi
 reach 78%: the dot products take 1.09 times the roofline and the softmax 0.19. With one row it also needs 10 GB/s per thread, which is about what a
 thread of a busy machine gets, so both limits bind at once. Interleaving the exponential with the next tile's keys is the one untried idea. The
 exponential is 6% of the time and 5 of its 13 instructions need the multiply ports, so it can gain 3% at most. The same idea gained at most 2% in the matrix kernels ([matmul-streaming](matmul-streaming.md)).
+
+## Fifth round: Winograd's inner product, and the merge of long contexts
+
+### Method
+
+As in the fourth round, on three virtual machines with 8 Zen 5 vCPUs, so a cell has three ratios. *Even* is four contexts of 18,000, one for each
+thread. *Uneven* has contexts of 62,000, 6,400, 4,100 and 1,500, as one replica gets in a micro-batch. All have 16 query heads of size 128.
+
+### Winograd's inner product
+
+The fourth round tried it for 6 of 8 queries and saw no mean gain. Using it for one of a tile's two *columns* halves the keys' correction term, and
+the first tile of a span saves that term for the others. Nanoseconds per product, in assembly with everything in the L1 cache:
+
+| Loop | Vector instructions per 64 products | Busy machine | Less busy | 28 busy vCPUs of one machine |
+|---|---|---|---|---|
+| Multiply-adds alone | 64 | 0.202 | 0.172 | 0.227 |
+| 12-bit keys, plain | 112 | 0.221 | 0.182 | |
+| 12-bit keys, one of two columns in Winograd's form | 128 | 0.213 | 0.166 | |
+| 8-bit values, plain | 104 | 0.217 | 0.180 | 0.241 |
+| 8-bit values, one of two columns | 120 | 0.196 | 0.157 | |
+| 4 by 4 without unpacking, two of four columns | 112 | 0.183 | 0.147 | 0.204 |
+
+The form needs ports that add but do not multiply, so only AMD cores use it. A query with an integer above 28,672 could overflow a 16-bit difference
+with a 12-bit key, and its tile takes the plain form. 16-bit keys and values leave no headroom at all.
+
+| Change | Case | Ratio |
+|---|---|---|
+| Winograd's form | Even, 1 row | 0.99, 1.00, 0.97 |
+| | Even, 2 rows | 0.95, 1.01, 0.92 |
+| | Even, 3 rows | 0.94, 1.01, 0.90 |
+| | 256 rows at 8,000 | 0.94, 0.99, 0.89 |
+| | Head size 32, 64 rows at 2,000 | 1.03, 1.04, 0.97 |
+| A gather instead of a chain of 3 or 4 threads, without prefetch (**failed**) | Uneven, 1 row; 2 rows | 1.05, 1.05, 1.07; 0.99, 1.00, 1.00 |
+| The gather with a prefetch of 72 lines | The same | 1.00, 1.00, 1.02; 0.97, 0.97 |
+| Also a prefetch of the lines that a deferred span writes | The same | 0.99, 1.00; 0.95, 0.96 |
+
+The gain of Winograd's form follows the load of the host: it is 10% where the plain kernel is fastest, and nothing where another hardware thread
+takes half of the core's dispatch slots. A machine with one thread on each core should get the full gain.
+
+On 28 busy vCPUs of one machine, whose plain kernel took 0.40 ns per product, all changes together gave these ratios to 0.4.0:
+
+| Case | Contexts of 3,000 to 41,000 | Uneven |
+|---|---|---|
+| 1 row (**worse**) | 1.06 | |
+| 2 rows | 0.99 | 0.97 |
+| 3 rows | | 0.93 |
+| 256 rows at 8,000 | 0.97 | |
+
+One row of 16 heads is bound by memory, so a span now needs at least three tiles to use Winograd's form. The target of 80% of the roofline is not
+met in general. With 2 or more rows, the best runs took 0.215 to 0.238 ns per product, which is 72-80% of the 0.172 of the multiply-adds alone in other
+runs on that machine. The 28 busy vCPUs reached about 58%.
+
+**Wrong guess: the merge is negligible.** It was, in the benchmarks of the earlier rounds, which gave each thread whole contexts. An uneven call was 15%
+slower per product than an even one. Three quarters of the partial results of its long context were deferred, and then merged by one thread after
+another from cold memory. Merging and waiting still take 11% of such a call.
+
+### What failed
+
+| Experiment | Result |
+|---|---|
+| Four orders of the subtractions and multiply-adds, or 6, 10 or 12 of 16 sums in Winograd's form (assembly) | 0.99 to 1.05 |
+| `vpshldw` for the fourth vector of a quad, in 3 instructions instead of 5 (assembly) | 1.00 to 1.02 |
+| Winograd's form for half of the queries, and memory operands for the others (assembly) | 1.11 to 1.18, with 16 fewer instructions |
+| The first tile saves the fourth vector of each quad for the others | 0.98 to 1.01 |
+
+Two designs were only estimated. One level of Strassen's algorithm is exact here too, and saves an eighth of the products. But its sums of weights
+leave no headroom for Winograd's form, and its extra additions leave about 5% for 32 queries or more. Giving threads blocks of 8 spans in position
+order would keep the deferred results in the L2 cache, for about 4%, but only on ranks with few threads. 8-bit queries and probabilities were not built.

@@ -42,8 +42,36 @@ one core as one of 8 ranks, in three runs:
 | `mimo-pro`, one full and one windowed | 27-33 | 96-109 | 5.7-8.4 | 17 |
 | `glm-5`, two sparse, one indexer | 14-15 | 48-51 | 1.2-1.5 | 7 |
 
-The rooflines take 90 GMAC/s of 16-bit products for a core, which is half of its measured Q4_0 rate. The kernel has not been tuned.
-It needs about 1.4 vector instructions for each multiply-add instruction, mostly to widen 8-bit values and to sum lanes.
+The rooflines take 90 GMAC/s of 16-bit products for a core, which is half of its measured Q4_0 rate. These figures precede the tuning below.
+
+## Tuning
+
+The old and the new crate were linked into one program, which alternated them call by call on 2 ranks of 4 threads, on two or three virtual machines
+with 8 Zen 5 vCPUs. The outputs were equal. Each rank had the heads of one of 8 ranks, and contexts of 18,000. A cell is the range of the machines'
+median ratios, new over old. Each row includes those above it.
+
+| Change | Kimi, 1 row | Kimi, 3 rows | MiMo, 1 row | MiMo, 3 rows | GLM-5, 2 rows |
+|---|---|---|---|---|---|
+| The first rewrite, described below | 0.84-0.88 | 0.94-0.95 | 0.87 | 0.85-0.88 | 0.93-0.96 |
+| Lane sums with shuffles inside 128 bits, and an unrolled softmax | 0.85-0.89 | 0.90 | 0.81-0.87 | 0.85-0.87 | 0.93-0.96 |
+| Prefetch into L1 instead of L2 | 0.82-0.88 | 0.86-0.90 | 0.81-0.87 | 0.80-0.85 | 0.75-0.87 |
+| The second row with AVX2 | 0.82-0.86 | 0.83-0.91 | 0.70-0.77 | 0.71-0.73 | 0.84-0.86 |
+
+The first rewrite made four changes, which I did not measure apart:
+
+- For 16-bit keys, a vector holds 8 channels of each of 4 queries, and the key is broadcast. That needs 9 instructions for 16 lane sums instead of 45.
+- Four queries share the softmax's horizontal reductions, and a complete span has no masks.
+- A span checks its offsets once, and computes those of a whole page with vector instructions.
+- The next span is prefetched during both products. Before, the scores had to fetch it at twice the mean rate.
+
+| Experiment that was not kept | Result |
+|---|---|
+| 16 jobs per thread instead of 6, although threads idle for 8% of a call | 0.95-1.05, because each job prepares its queries and starts cold |
+| A second prefetch of the next four tokens | 0.93-1.02 |
+| The softmax in three passes over all queries, with interleaved exponentials | No gain in unpaired runs |
+
+A product still takes 0.35 to 0.6 ns, against 0.2 for the multiply-adds alone. The softmax is a fifth of MiMo's time, and a span with its queries and
+states exceeds the L1 cache. The indexer gained 0-4% from the L1 hint.
 
 ## Not tried
 

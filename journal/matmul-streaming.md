@@ -97,3 +97,69 @@ Trained routers offer something better. They are usually BF16, and GGUF only wid
 | Time against 0.4.0, Zen 5, including the sections above | 0.37-0.40 | 0.39-0.46 | 0.53-0.58 | 0.70-0.73 | 0.75-0.87 |
 
 The generated models have true F32 routers, so no figure of theirs includes this gain.
+
+## Second round: the last 10% of the memory bandwidth
+
+### Roofline
+
+28 threads that only read huge pages, in GB/s. The ranges cover five runs on one machine with 32 Zen 5 vCPUs:
+
+| Reads | GB/s |
+|---|---|
+| Plain loads | 302-353 |
+| 4 or 8 interleaved streams | 268-288 |
+| Prefetch into L1, 2 to 32 KiB ahead | 307-372 |
+| Non-temporal prefetch, 8 KiB ahead | 353-385 |
+
+In the same minute, the experts of whole steps read 313, 303 and 277 GB/s with 16, 32 and 48 rows. One thread got between 2 and 32 GB/s. Paired with a
+plain read of the same experts on 8 vCPUs, gate and up were 4-10% slower at 32 rows, and down 19-26%. Without the flush of the 32-bit sums, down
+took 6-12% less time, and with equal row counts for all experts 6-7% less.
+
+In assembly, the Q4_0 tile takes 1.35 to 1.40 times as long as its multiply-adds alone, and the two float products of each block explain 1.25. In
+prefill, Q, K and V take about 1.15 times as long as that loop. With 900 rows, gate and up take 1.13 times as long per product as Q, K and V, and
+0.97 times with equal experts in the cache. The loops are therefore near their limit, and the rest is memory.
+
+### Changes
+
+The method is that of the first round, on three machines.
+
+| Change | Case | Ratio |
+|---|---|---|
+| Jobs of up to 5 rows prefetch 8 KiB ahead instead of 32 | Gate and up, 32 rows; on 28 threads | 0.98-1.02; 0.99 |
+| The same with the non-temporal hint | The same | 0.95-0.98; 0.97 |
+| The same for down, in units of 192 KiB instead of 64 | 8 rows; 16; 32; 64 | 0.90-0.94; 0.94-0.97; 0.95-1.04; 1.02-1.09 |
+| Up to 128 stolen pieces per thread instead of 16 | Gate and up, 512 rows | 0.96-0.98 |
+| Tiles of 5 rows | Down, 512 rows | 0.96-1.00 |
+| A tile locates its sums once, and its first FMA is a multiplication | Down and attention output, 512 rows | 0.97-0.98 |
+| Groups of 128 KiB instead of 64 | Attention output, 32 rows | 0.96-0.97 |
+
+The short distance loses when jobs with more rows are mixed in, because a whole unit of lookahead hides a small job's memory time behind a large job's
+arithmetic. Down therefore streams up to a mean of 1.75 rows per expert, and gate and up to 3.5.
+
+On 7 ranks of 4 threads, gate and up took 0.96, 0.95 and 0.96 times as long as before with 16, 32 and 48 rows, where a plain read of the same experts
+took 0.94, 0.92 and 0.93. Down took 0.98 times as long with 16 rows, and the plain read 0.87, 0.82 and 0.77. Down with 32 or 48 rows is unchanged.
+
+Small matrices had become slower than in 0.4.0, mostly in planning. A matrix now stores its line counts, and small calls skip several divisions. The
+four products of a narrow-96 layer take 1.05 times as long as in 0.4.0 with 1 row (0.3 us more), 0.96 times with 16, and 1.02-1.04 times with 48. Q, K
+and V are still 10-20% slower with 48 rows, and I did not find the cause.
+
+**The first long prefill of a process took 1.5 s longer than the next.** 58% of that time was in the operating system's TLB shootdowns. The sums came
+from `calloc`, and a kernel reads them before it writes them. Each page was thus mapped to the shared zero page first, and replacing that interrupts
+every thread of the process. `AlignedBuffer` now writes its memory when it is allocated, in huge pages.
+
+### What failed
+
+| Experiment | Result |
+|---|---|
+| A prefetch distance of 3 to 4 KiB | 0.98-1.13 |
+| Units of 384 KiB with the long distance | 1.09-1.22 |
+| Prefetch of the next expert's input rows during the last panels of the current one | 0.99-1.03 in prefill |
+| A row's sums are flushed after its last expert, whose tiles prefetch them | 0.96-1.04. The flush costs bandwidth, not latency |
+| Down with the experts sorted by row count, in opposite orders on adjacent stripes, and only the smallest streamed | 0.96-1.01 |
+| Sections of 8 or 16 KiB in prefill, which fit the L1 cache | 1.01-1.07 |
+| Pieces of one panel in the attention output projection | 1.06-1.10 at 512 rows, because each piece reads all inputs |
+| A 32-bit buffer of 512 KiB or 4 MiB instead of 2 MiB | 1.00-1.08 |
+| A subtraction instead of the conversion to float; GFNI or no shift for the high nibbles (assembly) | 0.98-1.02 |
+
+The F32 router takes 2.0-2.3 ms of a step. Each of two micro-batches reads it at the speed of memory, and its 10 panels divide unevenly among 3 or 4
+threads, which costs a sixth. Panels of 16 outputs would remove that, but need a second packed layout for 0.4% of a step, so I left it.
