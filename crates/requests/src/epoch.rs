@@ -5,7 +5,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 /// Messages reach 64 MiB. Only the parts of a store image pass between two ranks other than 0.
-pub struct Epoch {
+pub struct RequestEpoch {
     /// Equal on all nodes, and greater than every node's `RequestService::get_last_epoch_counter`.
     pub counter: u64,
     /// This node's index among the members, of which the first leads.
@@ -41,7 +41,7 @@ impl LeaderScheduler {
 
 /// Why `RequestService::run_epoch` returned.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum EpochEnd {
+pub enum RequestEpochEnd {
     #[error("the epoch ended")]
     Ended,
     #[error("the request store failed: {0}")]

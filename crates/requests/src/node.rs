@@ -8,7 +8,7 @@ use caldera_engine::{GenerationEvent, SchedulerHandle};
 
 use crate::api::RequestId;
 use crate::clients::Clients;
-use crate::epoch::{EpochEnd, StoreState};
+use crate::epoch::{RequestEpochEnd, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::message::{LEADER_RANK, Message, ProtocolError};
 use crate::options::ServiceSettings;
@@ -40,7 +40,7 @@ pub(crate) struct RequestNode {
     /// The `loss_count` on which formation relies for the next epoch.
     announced_loss_count: Option<u64>,
     /// Why this node ended the latest epoch.
-    pub failure: Option<EpochEnd>,
+    pub failure: Option<RequestEpochEnd>,
 }
 
 impl RequestNode {
@@ -86,7 +86,7 @@ impl RequestNode {
         let settings = Arc::clone(&self.settings);
         self.leader = scheduler.map(|scheduler| Leader::start(settings, epoch, node_names, scheduler, self.now));
         if self.announced_loss_count.take().is_some_and(|loss_count| loss_count != self.loss_count) {
-            self.fail_epoch(EpochEnd::Store("it was found damaged while the epoch formed".into()));
+            self.fail_epoch(RequestEpochEnd::Store("it was found damaged while the epoch formed".into()));
         }
     }
 
@@ -100,7 +100,7 @@ impl RequestNode {
         if matches!(error, StoreError::Corrupt(_)) {
             (self.is_caught_up, self.loss_count) = (false, self.loss_count + 1);
         }
-        self.fail_epoch(EpochEnd::Store(error.to_string()));
+        self.fail_epoch(RequestEpochEnd::Store(error.to_string()));
     }
 
     /// Saves the tokens that are only in memory, so that the next merge includes them.
@@ -119,7 +119,7 @@ impl RequestNode {
         }
     }
 
-    pub fn fail_epoch(&mut self, failure: EpochEnd) {
+    pub fn fail_epoch(&mut self, failure: RequestEpochEnd) {
         self.failure.get_or_insert(failure);
         self.end_epoch();
     }
@@ -144,7 +144,7 @@ impl RequestNode {
 
     pub fn handle_message(&mut self, source_rank: usize, message: Message) {
         if self.rank.is_some() && self.apply_message(source_rank, message).is_err() {
-            self.fail_epoch(EpochEnd::Protocol { rank: source_rank });
+            self.fail_epoch(RequestEpochEnd::Protocol { rank: source_rank });
         }
     }
 

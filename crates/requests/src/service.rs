@@ -19,7 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::api::*;
-use crate::epoch::{Epoch, EpochEnd, LeaderScheduler, StoreProgress, StoreState};
+use crate::epoch::{LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::listing::{RequestFilter, RequestListing};
 use crate::marker::list_filter_conditions;
@@ -90,7 +90,7 @@ impl Shared {
                         _ => self.store_jobs.send(Some(job)).is_ok(),
                     };
                     if !is_queued {
-                        node.fail_epoch(EpochEnd::Store("the request store's I/O thread has exited".into()));
+                        node.fail_epoch(RequestEpochEnd::Store("the request store's I/O thread has exited".into()));
                     }
                 }
             }
@@ -267,8 +267,8 @@ impl RequestService {
 
     /// Merges the stores, then serves. The epoch must end when this returns. `scheduler` is `Some` on rank 0.
     /// Dropping the future also stops serving. Calls must not overlap.
-    pub async fn run_epoch(&self, epoch: Epoch, scheduler: Option<LeaderScheduler>) -> EpochEnd {
-        let Epoch { counter, rank, node_names, is_full, send, mut receiver, lease, ended } = epoch;
+    pub async fn run_epoch(&self, epoch: RequestEpoch, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
+        let RequestEpoch { counter, rank, node_names, is_full, send, mut receiver, lease, ended } = epoch;
         let (handle, mut events) = scheduler.map(|scheduler| (scheduler.handle, scheduler.events)).unzip();
         let (shared, rank_count) = (&*self.shared, node_names.len());
         shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
@@ -285,7 +285,7 @@ impl RequestService {
                 node.get_leader().and_then(Leader::get_deadline).map(|deadline| shared.started_at + deadline)
             };
             tokio::select! {
-                () = ended.cancelled() => return EpochEnd::Ended,
+                () = ended.cancelled() => return RequestEpochEnd::Ended,
                 () = shared.epoch_changed.notified() => {}
                 () = sleep_until(deadline.unwrap_or(shared.started_at)), if deadline.is_some() => {
                     shared.update_node(RequestNode::handle_timeout);
@@ -298,7 +298,7 @@ impl RequestService {
                         Ok((message_counter, message)) if message_counter == counter && source_rank < rank_count => {
                             shared.update_node(|node| node.handle_message(source_rank, message));
                         }
-                        _ => return EpochEnd::Protocol { rank: source_rank },
+                        _ => return RequestEpochEnd::Protocol { rank: source_rank },
                     }
                 }
             }

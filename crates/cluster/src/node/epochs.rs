@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, LinkKeys, Topology};
 use caldera_engine::EpochError;
-use caldera_requests::{Epoch, EpochEnd, LeaderScheduler, RequestService};
+use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService};
 use caldera_system::NodeSet;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -99,7 +99,7 @@ impl EpochRunner {
             }
             let end = self.run_requests(session, scheduler).await;
             end_epoch(EndCause::Failed(end.to_string()));
-            matches!(end, EpochEnd::Store(_))
+            matches!(end, RequestEpochEnd::Store(_))
         };
         let supervise_rank = async {
             let mut rank_ended = std::pin::pin!(rank_ended);
@@ -145,12 +145,12 @@ impl EpochRunner {
     }
 
     /// Returns why the request service left the epoch.
-    async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> EpochEnd {
+    async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
         let EpochSession { id, counter, members, receiver, ended } = session;
         let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
         // The request service numbers the members from 0.
         let nodes: Vec<_> = members.iter().collect();
-        let epoch = Epoch {
+        let epoch = RequestEpoch {
             counter,
             rank: members.find_position(self.plan.rank_options.rank).expect("a node is a member of its epoch"),
             node_names: nodes.iter().map(|&node| self.config.nodes[node].name.clone()).collect(),

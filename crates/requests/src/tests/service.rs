@@ -39,7 +39,7 @@ pub(super) fn create_directories(count: usize) -> Vec<TempDir> {
 
 pub(super) struct RunningEpoch {
     ended: CancellationToken,
-    tasks: JoinSet<EpochEnd>,
+    tasks: JoinSet<RequestEpochEnd>,
     has_lease: Arc<AtomicBool>,
     /// By rank.
     sent_byte_counts: Vec<Arc<AtomicUsize>>,
@@ -80,13 +80,13 @@ impl RunningEpoch {
                 (engine.port.on_events)(events);
                 std::thread::sleep(Duration::from_millis(2));
             }
-            EpochEnd::Ended
+            RequestEpochEnd::Ended
         });
         for (rank, (service, receiver)) in services.iter().cloned().zip(receivers).enumerate() {
             let (senders, has_lease, byte_count) =
                 (senders.clone(), Arc::clone(&has_lease), Arc::clone(&sent_byte_counts[rank]));
             let sender_ended = ended.clone();
-            let epoch = Epoch {
+            let epoch = RequestEpoch {
                 counter,
                 rank,
                 node_names: (0..services.len()).map(|rank| format!("node-{rank}")).collect(),
@@ -110,7 +110,7 @@ impl RunningEpoch {
         Self { ended, tasks, has_lease, sent_byte_counts }
     }
 
-    pub async fn end_epoch(self) -> Vec<EpochEnd> {
+    pub async fn end_epoch(self) -> Vec<RequestEpochEnd> {
         self.ended.cancel();
         self.tasks.join_all().await
     }
@@ -366,7 +366,7 @@ async fn unrelated_stores_are_joined_after_epochs_that_ended_during_their_copies
     for max_byte_count in [30_000, 60_000, 90_000, 120_000] {
         let tasks = RunningEpoch::spawn_tasks(&services, max_byte_count).tasks;
         let ends = tokio::time::timeout(TIMEOUT, tasks.join_all()).await.unwrap();
-        assert!(ends.iter().all(|end| *end == EpochEnd::Ended), "{ends:?}");
+        assert!(ends.iter().all(|end| *end == RequestEpochEnd::Ended), "{ends:?}");
     }
     RunningEpoch::start(&services).await.end_epoch().await;
     drop(services);

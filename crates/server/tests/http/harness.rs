@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use caldera_cluster::{ClusterStatus, GroupState};
 use caldera_engine::{Generation, GenerationEvent, GroupLimits, SchedulerCommand, SchedulerPort, TokenLogprobs};
-use caldera_requests::{Epoch, EpochEnd, LeaderScheduler, RequestOptions, RequestService};
+use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestOptions, RequestService};
 use caldera_server::{GroupView, KeyFile, Server, ServerOptions, Services};
 use caldera_text::{CHATML_TEMPLATE, PLAIN_END_OF_TURN_ID, PLAIN_FIRST_PIECE_ID, TextModel};
 use reqwest::{Client, Method, RequestBuilder, Response};
@@ -94,7 +94,7 @@ pub struct TestServer {
     client: Client,
     limits: GroupLimits,
     script: Arc<Mutex<Script>>,
-    epoch: Option<(DropGuard, JoinHandle<EpochEnd>)>,
+    epoch: Option<(DropGuard, JoinHandle<RequestEpochEnd>)>,
     shutdown: Option<DropGuard>,
 }
 
@@ -148,7 +148,7 @@ impl TestServer {
         std::thread::spawn(move || run_script(&script, port));
         let (service, ended) = (self.group.service.clone(), CancellationToken::new());
         let (sender, receiver) = tokio::sync::mpsc::unbounded_channel();
-        let epoch = Epoch {
+        let epoch = RequestEpoch {
             counter: service.get_last_epoch_counter() + 1,
             rank: 0,
             node_names: vec!["node-0".into()],
