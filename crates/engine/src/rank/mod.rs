@@ -1,6 +1,7 @@
 //! One rank: its slices of the model, its KV cache and its compute threads. It outlives epochs.
 
 mod benchmark;
+mod buffers;
 mod disk;
 mod drafting;
 mod epoch;
@@ -192,7 +193,7 @@ impl Rank {
         };
         let pool = ThreadPool::new(&options.pool);
         pool.pin_driver_thread();
-        Ok(Self {
+        let mut rank = Self {
             run_delay_meter: RunDelayMeter::new(&pool),
             kv_prefaulter: KvPrefaulter::new(&kv_cache, &pool),
             pool,
@@ -220,7 +221,9 @@ impl Rank {
             options,
             partition,
             shard,
-        })
+        };
+        rank.allocate_buffers();
+        Ok(rank)
     }
 
     pub fn get_monitor(&self) -> Arc<RankMonitor> {
