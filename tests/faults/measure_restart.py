@@ -77,6 +77,10 @@ class Group:
             nodes: list[dict[str, Any]] = json.load(response)["nodes"]
             return nodes
 
+    def count_generated_tokens(self) -> int:
+        with self.open_response("/v1/cluster") as response:
+            return int((json.load(response)["scheduler"] or {}).get("generated_token_total", 0))
+
     def wait_for_health(self, is_healthy: bool) -> float:
         """Returns the time at which the state was seen."""
         while not self.supervisor or self.supervisor.poll() is None:
@@ -151,7 +155,7 @@ def inject_fault(group: Group, case: str, streams: list[Stream]) -> None:
 
 
 def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
-    streams = [Stream(stream.body) for stream in expected]
+    streams, initial_count = [Stream(stream.body) for stream in expected], group.count_generated_tokens()
     with ThreadPoolExecutor(1) as executor:
         reader = executor.submit(group.run_streams, streams)
         if case != "external":
@@ -168,16 +172,15 @@ def run_case(group: Group, case: str, expected: list[Stream]) -> dict[str, Any]:
         if count < len(stream.token_ids)
     )
     group.wait_until_saved()
-    with group.open_response("/v1/cluster") as response:
-        generated_count = json.load(response)["scheduler"]["generated_token_total"]
+    token_count = sum(len(stream.token_ids) for stream in streams)
+    # A leader that survives also counts the tokens before the fault.
+    generated_count = group.count_generated_tokens() + (-initial_count if case == "one" else sum(delivered_counts))
     return {
         "case": case,
         "streams": len(delays_s),
         "median_s": round(delays_s[len(delays_s) // 2], 2),
         "max_s": round(delays_s[-1], 2),
-        "regenerated_tokens": generated_count
-        - sum(len(stream.token_ids) for stream in streams)
-        + sum(delivered_counts),
+        "regenerated_tokens": None if case == "external" else generated_count - token_count,
         "read_pages": group.sum_disk_statistic("read_page_total"),
     }
 
