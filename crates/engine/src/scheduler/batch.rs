@@ -17,9 +17,9 @@ use crate::plan::{PlannedSegment, SegmentOutcome, StepOutcome};
 const MIN_SLOW_STEP_PREFILL_ROW_COUNT: f64 = 16.0;
 /// Predictions hold only near measured loads, so beside decode, prefill starts at this size and at most doubles.
 const FIRST_PREFILL_ROW_COUNT: usize = 64;
-/// Rows share the reads of experts if twice this many add at most the given multiple of their time to a step.
-const PROBE_ROW_COUNT: usize = 32;
-const MAX_SHARED_READ_RATIO: f64 = 1.8;
+/// Rows share the reads of experts if each of the greater count costs at most this ratio of each of the smaller one.
+const PROBE_ROW_COUNTS: [usize; 2] = [16, 128];
+const MAX_SHARED_READ_RATIO: f64 = 0.9;
 /// The most rows of a step with short prompts. It bounds the buffers that a rank needs beside those of a chunk.
 const MAX_PROMPT_STEP_ROW_COUNT: usize = super::MAX_STEP_ROW_COUNT / 2;
 /// The oldest prompt gets this share of the time and of the rows, so that it never starves.
@@ -113,10 +113,10 @@ impl Scheduler<'_> {
         let oldest_index = indexes.iter().copied().min_by_key(|&index| self.sequences[index].get_start_order());
         let Some(oldest_index) = oldest_index else { return };
         let decode_ns = self.cost_models.step.predict_ns(&StepLoad { has_prefill: true, ..batch.load });
-        let predict_added_ns =
-            |row_count| self.cost_models.step.predict_ns(&batch.load.add_prefill(0, row_count)) - decode_ns;
-        let has_shared_reads =
-            predict_added_ns(2 * PROBE_ROW_COUNT) <= MAX_SHARED_READ_RATIO * predict_added_ns(PROBE_ROW_COUNT);
+        let [small_row_ns, large_row_ns] = PROBE_ROW_COUNTS.map(|row_count| {
+            (self.cost_models.step.predict_ns(&batch.load.add_prefill(0, row_count)) - decode_ns) / row_count as f64
+        });
+        let has_shared_reads = large_row_ns <= MAX_SHARED_READ_RATIO * small_row_ns;
         let has_resuming_prompt = indexes.iter().any(|&index| self.sequences[index].is_resuming);
         let protected_decode = self.describe_decode(batch, decode_ns).filter(|_| !has_resuming_prompt);
         let (prefill_ns, min_row_count, max_row_count) = match protected_decode {

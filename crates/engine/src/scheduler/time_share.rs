@@ -114,6 +114,16 @@ mod tests {
     }
 
     #[test]
+    fn only_rows_that_share_reads_get_a_long_burst_and_none_exceeds_the_gap_limit() {
+        let get_step_ms = |decode_ms: f64, has_shared_reads| {
+            let decode = DecodeLoad { sequence_count: 16, step_ns: 1e6 * decode_ms, tokens_per_step: 1.0 };
+            decode_ms + TimeCredit::default().get_short_prompt_time_ns(&decode, 10e6, has_shared_reads) / 1e6
+        };
+        assert_eq!((get_step_ms(50.0, false), get_step_ms(50.0, true)), (90.0, 162.5));
+        assert!((10..=200).all(|decode_ms| get_step_ms(decode_ms.into(), true) <= 240.0));
+    }
+
+    #[test]
     fn prefill_share_is_continuous_in_the_step_time_and_in_the_floor() {
         for step_ms in std::iter::successors(Some(2.0), |step_ms| Some(1.01 * step_ms)).take(600) {
             for min_tokens_per_s in [0.0, 0.1, 5.0, 25.0, 100.0] {
