@@ -40,6 +40,13 @@ step at a time. A log of tokens without a sync would remove that for SIGKILL, bu
 client text. Unsynced commits in the store would make each power loss look like a damaged log. So the synced save became frequent, and backs off on a slow disk.
 The first factor was 20 times the last save's duration; on a busy machine one slow sync then cost over a second of tokens, so it is 5.
 
+**Two nodes also log each step's tokens, without a sync.** That was first rejected, as above, but every crash still cost up to half a second of steps. The log
+holds no state, and a node joins it into its store when the next epoch begins, as it does with the backups in its memory. So a stale, damaged or missing log
+changes nothing but the time. Each save overwrites what it supersedes, and a deletion also syncs that. After a power loss the tokens are still generated again.
+
+**Interrupted streams come first.** A trace of a restart showed the first stream continue after a few steps, and the others then recompute their last pages at 16 rows a
+step, to protect its gaps. Such a stream now gets its rows at once. While the disks deliver more than a step takes, steps that only load may also fill 120 ms of each gap.
+
 ## Measurements
 
 The times until streams continue are in the docs. With a wiped disk or 7 ranks they miss 5 s on virtual machines whose links carry about 0.5 Gbit/s.
@@ -59,6 +66,37 @@ read halves that. So loading reaches over 80% of the disk's rate on memory that 
 **Writing.** `short-16` on two ranks of `narrow-96` on 8 vCPUs, with and without `--kv-disk 0`, 8 runs each in the order ABBA on each of two machines: means of 38.3 against 37.4
 and 43.0 against 40.6 tokens/s, so **4%, which misses the target of 2%**. Single runs varied by more than that. This case writes about 20 MB/s on 8 cores, and the 1T model would write 12 MB/s on
 each machine. During `patents-16` on `full-width` the leader's writer and store threads together used 0.3% of one core; no comparison of rates was made there. Not tried: reusing the write buffers, and direct I/O.
+
+**Writing, second round.** The allocator maps each buffer above 256 KiB, so every write cost the rank's thread its page faults, and every release interrupted all compute threads.
+Buffers are now reused, and a decode step copies one page or a sixteenth of the unsaved ones. The same comparison as above, with 16 runs each on one machine, gave means of 46.3 against 46.9
+tokens/s. That is **1.3%**, with a standard error of about 2%. The mean p99 gap was 28.1 against 26.5 ms. On 8 ranks and 32 cores of an AVX2 host, the two later of three rounds differed by under 0.3%.
+In `cold-prompts` on the 2 ranks, the p99 gap fell from 65-75 ms to 57-60, against 51-70 without the disk.
+
+**Loading, second round.** Reads now bypass the kernel's cache. `measure_restart.py --cases load` ran on the same model and kind of machine, in alternation, just after the memory
+was touched. "Disk" is now four threads with direct reads.
+
+| | Load, GB/s | Disk, GB/s |
+|---|---|---|
+| Through the kernel's cache | 1.9, 1.7, 1.35 | 2.3, 1.85, 1.3 |
+| Direct | 2.6, 1.8, 1.9 | 2.8, 2.1, 2.1 |
+
+The disk's own rate varied more than the two differ. Without the touch, both loaded 0.6 to 1.0 GB/s in most runs. One thread touches new memory at 0.3 to 0.5 GB/s on
+these virtual machines, so that limit is the host's, and the wrong guess was that the kernel's cache caused it.
+
+**Restarts, second round.** `measure_restart.py` with the documents of `patents-16`, and links of 1,200 us and 3.333 Gbit/s. Seconds from formation until the last stream
+continued, for every run. All tokens equalled those of a run without the fault.
+
+| Model and machine | Case | Before interrupted streams came first | After |
+|---|---|---|---|
+| full-width, 32 vCPUs | SIGKILL of all | 1.9 | 2.8 |
+| | And the leader's disk wiped | 3.2 | 2.6 |
+| | And a return with 7 ranks | | 2.8 |
+| wide-moe, 8 vCPUs | The leader's disk wiped | 7.3, 5.0, 6.6, 6.8 | 6.4, 4.3, 5.2 |
+| wide-moe with 8 KV heads and no standby copies, 8 vCPUs | One node killed | | 3.2, 3.4, 2.7 |
+| | SIGKILL of all, and the leader's disk wiped | | 9.8 |
+
+With the token log, no run in which all nodes died generated a delivered token again. The second run of the first row also had cold files and no weight cache. On 8 vCPUs
+the ranks have a quarter of the cores, which they share with the readers. When a KV head loses its only holder, every node reads its pages again, since a page is cached whole or not at all.
 
 ## What went wrong
 
