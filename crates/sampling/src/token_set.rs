@@ -1,15 +1,33 @@
 //! A set of token IDs with one bit per ID.
 
-use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize, Serializer};
+use serde_bytes::ByteBuf;
 
 /// Bit `i % 8` of byte `i / 8` stands for token `i`. Missing bytes are zero.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TokenSet(#[serde(with = "serde_bytes")] Vec<u8>);
+///
+/// Clones share the bytes. Copies for all rows of a step would make the leader's heap grow and shrink in every step.
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "ByteBuf")]
+pub struct TokenSet(Arc<Vec<u8>>);
+
+impl From<ByteBuf> for TokenSet {
+    fn from(bytes: ByteBuf) -> Self {
+        Self(Arc::new(bytes.into_vec()))
+    }
+}
+
+impl Serialize for TokenSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
 
 impl TokenSet {
     /// Bit `i % 32` of word `i / 32` stands for token `i`.
     pub fn from_words(words: &[u32]) -> Self {
-        Self(Vec::from_iter(words.iter().map(|word| word.to_le_bytes())).into_flattened())
+        Self(Vec::from_iter(words.iter().map(|word| word.to_le_bytes())).into_flattened().into())
     }
 
     pub fn contains_token(&self, token_id: u32) -> bool {
@@ -40,9 +58,9 @@ impl TokenSet {
 impl Extend<u32> for TokenSet {
     fn extend<I: IntoIterator<Item = u32>>(&mut self, token_ids: I) {
         for token_id in token_ids {
-            let byte_index = token_id as usize / 8;
-            self.0.resize(self.0.len().max(byte_index + 1), 0);
-            self.0[byte_index] |= 1 << (token_id % 8);
+            let (bytes, byte_index) = (Arc::make_mut(&mut self.0), token_id as usize / 8);
+            bytes.resize(bytes.len().max(byte_index + 1), 0);
+            bytes[byte_index] |= 1 << (token_id % 8);
         }
     }
 }
