@@ -61,7 +61,8 @@ Node.js waits 300 s for response headers, which is 7,500 tokens at 25 tokens/s, 
 | Status 200 after 270 s, then spaces | Chosen |
 
 A failure after that time is written as the body, and the connection is then aborted. A complete body with status 200 would be parsed
-by the SDKs as a completion without choices.
+by the SDKs as a completion without choices. With its defaults, the SDK 6.49.0 on Node.js 20 completed a call of 499 s. Before, it closed
+the connection at 301 s.
 
 ## Time in the server
 
@@ -80,7 +81,7 @@ with a cached prompt, as the median of 7.
 
 The outlier was a process's first constrained request, at 483 ms against 15 ms. The client's node and then the leader each built
 llguidance's token tries. Now each node builds one set at its start, at low priority. With 152,576 tokens, the first such request
-takes 26 to 36 ms instead of about 600 ms, and a node has 30 to 75 MB more resident memory before that request.
+takes 26 to 36 ms instead of about 600 ms, and a node has 25 to 75 MB more resident memory before that request.
 
 ## Tools tried
 

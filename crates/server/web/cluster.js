@@ -8,6 +8,7 @@ const REQUEST_TIMEOUT_MS = 3000;
 const GRAPH_RADIUS = 165;
 // With more cables the labels overlap, and only the tooltips show the latency.
 const MAX_LABELLED_LINK_COUNT = 28;
+const MAX_SHOWN_DRAFT_DEPTH = 6;
 const SEVERITIES = { serving: "good", missing: "bad", refused: "bad", forming: "bad", "disk full": "bad" };
 
 const getSeverity = (state) => SEVERITIES[state] ?? "warning";
@@ -96,6 +97,7 @@ function describeDrafts(scheduler) {
   if (!scheduler?.drafted_token_total) return "";
   const tokensPerStep = 1 + scheduler.accepted_draft_token_total / scheduler.session_step_total;
   const acceptanceRates = scheduler.drafted_totals_by_depth
+    .slice(0, MAX_SHOWN_DRAFT_DEPTH)
     .filter((draftedCount) => draftedCount > 0)
     .map((draftedCount, depth) => `${formatNumber((100 * scheduler.accepted_totals_by_depth[depth]) / draftedCount)}%`);
   return `${formatNumber(tokensPerStep, 2)} tokens per step; drafts accepted by depth: ${acceptanceRates.join(", ")}`;
