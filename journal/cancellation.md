@@ -28,8 +28,11 @@ Three rules keep that waste rare:
 
 - A leader that outlives its epoch knows the exact count, and writes it as the limit. So only the leader's death leaves doubt.
 - An interruption writes the exact count too.
-- A prompt of over 1,024 tokens gets no limit until its first token, which then waits for one sync. Otherwise cancelling a
-  queued 64,000-token prompt after a restart would run its whole prefill.
+- A prompt of over 1,024 tokens gets no limit until most of it is prefilled. Otherwise cancelling a queued 64,000-token
+  prompt after a restart would run its whole prefill. At first the limit came with the first token, which then waited for a
+  sync behind the KV writes: in one run of `prefill-9000` it arrived together with the second. The limit is now written when
+  a progress event shows at most 4,096 tokens and half of the prompt left, which includes every follow-up to a cached
+  document. A prompt that passes from less than half to its end between two events, a second apart, still waits for one sync.
 
 A request that reaches its natural end while `cancelling` ends as `cancelled`, since the client was already told so.
 

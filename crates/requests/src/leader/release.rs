@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Leader;
 use super::entry::Entry;
 use crate::api::{RequestError, RequestId};
-use crate::message::{CallId, Message};
+use crate::message::{CallId, Event, Message};
 use crate::record::Phase;
 
 /// How far a new limit is ahead of the tokens, and so the most that a cancellation generates beyond the saved ones.
@@ -18,8 +18,11 @@ const HEADROOM_TOKEN_COUNT: u32 = 256;
 /// The limit is raised when fewer tokens remain, so a stream waits only for a write that takes longer than these.
 const MIN_HEADROOM_TOKEN_COUNT: u32 = 64;
 
-/// A longer prompt gets its first limit with its first token, so that no cancellation has to finish a long prefill.
+/// A longer prompt gets its first limit near the end of its prefill, so that no cancellation has to finish a long one.
 const MAX_SHORT_PROMPT_TOKEN_COUNT: usize = 1024;
+
+/// The end is near if at most this many tokens and half of the prompt remain. It spans the interval of `Progress` events.
+const MAX_FINAL_PREFILL_TOKEN_COUNT: usize = 4096;
 
 /// How long a cancellation waits for lost tokens before it is answered with `RequestStatus::Cancelling`.
 const CANCEL_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,10 +41,17 @@ impl Entry {
         self.get_token_count().max(self.inherited_limit)
     }
 
+    fn is_near_first_token(&self) -> bool {
+        let Some(Event::Progress { processed_token_count, .. }) = self.last_progress else { return false };
+        let (prompt_length, processed_count) = (self.body.request.prompt.len(), processed_token_count as usize);
+        prompt_length.saturating_sub(processed_count) <= MAX_FINAL_PREFILL_TOKEN_COUNT.min(processed_count)
+    }
+
     /// Returns the limit to write with the current state.
     pub(super) fn compute_release_limit(&self) -> u32 {
-        let is_in_long_prefill =
-            self.tokens.is_empty() && self.body.request.prompt.len() > MAX_SHORT_PROMPT_TOKEN_COUNT;
+        let is_in_long_prefill = self.tokens.is_empty()
+            && self.body.request.prompt.len() > MAX_SHORT_PROMPT_TOKEN_COUNT
+            && !self.is_near_first_token();
         if !self.state.is_running() || self.state.is_cancelling || is_in_long_prefill {
             return self.get_final_limit();
         }
@@ -53,7 +63,8 @@ impl Entry {
     }
 
     fn is_near_limit(&self) -> bool {
-        !self.tokens.is_empty() && self.get_token_count() + MIN_HEADROOM_TOKEN_COUNT > self.state.release_limit
+        (!self.tokens.is_empty() || self.is_near_first_token())
+            && self.get_token_count() + MIN_HEADROOM_TOKEN_COUNT > self.state.release_limit
     }
 
     /// Returns whether a request that is being cancelled has every token that a client may have received.

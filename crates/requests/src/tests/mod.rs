@@ -7,6 +7,7 @@ mod group;
 mod load;
 mod model;
 mod random_schedules;
+mod release;
 mod scenarios;
 mod service;
 
