@@ -42,7 +42,7 @@ impl Rank {
             probe.next_probe_ns = end_ns + if is_undisturbed { PROBE_INTERVAL_NS } else { DISTURBED_PROBE_INTERVAL_NS };
         }
         // The delays of the probes must not count against the first step after the return.
-        self.run_delay_meter.take_delay_ns();
+        self.run_delay_meter.take_delay_ns(&self.pool);
         let undisturbed_ns =
             probe.undisturbed_start_ns.map_or(0, |undisturbed_start_ns| start_ns - undisturbed_start_ns);
         self.control.iter().for_each(|control| control.report_status(ExcludedStatus { step_id, undisturbed_ns }));

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use caldera_system::ThreadPool;
 
@@ -27,13 +28,15 @@ impl RunDelayMeter {
         )
     }
 
-    /// Returns the longest delay of a thread since the last call.
-    pub fn take_delay_ns(&mut self) -> u64 {
-        let take_increase = |(file, total_ns): &mut (File, u64)| {
-            let previous_ns = std::mem::replace(total_ns, read_run_delay_ns(file)?);
-            total_ns.checked_sub(previous_ns)
-        };
-        self.0.iter_mut().filter_map(take_increase).max().unwrap_or(0)
+    /// Returns the longest delay of a thread since the last call. A file takes 2 us, so the threads read them in parallel.
+    pub fn take_delay_ns(&mut self, pool: &ThreadPool) -> u64 {
+        let max_delay_ns = AtomicU64::new(0);
+        pool.run_with(&mut self.0, |_, (file, total_ns)| {
+            let previous_ns = *total_ns;
+            *total_ns = read_run_delay_ns(file).unwrap_or(previous_ns);
+            max_delay_ns.fetch_max(total_ns.saturating_sub(previous_ns), Ordering::Relaxed);
+        });
+        max_delay_ns.into_inner()
     }
 }
 
@@ -52,6 +55,6 @@ mod tests {
         let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Park, cores: Vec::new() });
         let (mut meter, end) = (RunDelayMeter::new(&pool), Instant::now() + Duration::from_millis(60));
         pool.run(|_| while Instant::now() < end {});
-        assert!(meter.take_delay_ns() > 10_000_000);
+        assert!(meter.take_delay_ns(&pool) > 10_000_000);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use caldera_collective::Communicator;
+use caldera_collective::{Communicator, LinkModel, Topology};
 use caldera_sampling::{MaskError, SampledToken, Sampler, TokenSets};
 use caldera_system::split_evenly;
 
@@ -16,6 +16,8 @@ use crate::plan::{NodeLoad, SegmentOutcome, StepOutcome, StepPlan, StepReport};
 const MASK_TIMEOUT: Duration = Duration::from_millis(1);
 /// An excluded leader starts to wait when the forward pass of the other ranks starts.
 const EXCLUDED_MASK_TIMEOUT: Duration = Duration::from_millis(15);
+/// The time that one thread needs to assemble and sample a row, for each token of the vocabulary.
+const SAMPLING_NS_PER_LOGIT: f64 = 2.0;
 
 /// One thread's sampler and its buffer for a whole row of logits.
 pub(super) struct SamplingWorker {
@@ -23,7 +25,31 @@ pub(super) struct SamplingWorker {
     pub logits: Vec<f32>,
 }
 
+/// Returns whether the leader samples `row_count` rows sooner than all ranks together. It then has the tokens without the
+/// hops of the reports, but its links and its threads take all logits. The result is equal on all ranks.
+fn is_leader_sampling_faster(topology: &Topology, links: LinkModel, row_count: usize, vocabulary_size: usize) -> bool {
+    let link_count = topology.get_neighbors(topology.get_leader()).len();
+    let byte_count = (row_count * vocabulary_size * size_of::<f32>()) as f64;
+    let transmission_ns = byte_count * 8.0 / links.gbps / (link_count + 1) as f64;
+    let receive_ns = byte_count * links.byte_cpu_ns / link_count.clamp(1, links.thread_count) as f64;
+    let sampling_ns = (row_count.div_ceil(links.thread_count) * vocabulary_size) as f64 * SAMPLING_NS_PER_LOGIT;
+    transmission_ns + receive_ns + sampling_ns < topology.compute_diameter() as f64 * links.latency_us * 1e3
+}
+
 impl Rank {
+    /// Returns the rank that samples each output row.
+    pub(super) fn list_sampling_ranks(&self, communicator: &Communicator, plan: &StepPlan) -> Vec<usize> {
+        let (mut ranks, leader_rank) = (plan.list_sampling_ranks(self.partition.get_rank_count()), self.get_leader());
+        let (topology, links) = (communicator.get_topology(), communicator.get_link_model());
+        if self.get_participants(plan).contains(leader_rank)
+            && plan.segments.iter().all(|segment| segment.draft_request.is_none())
+            && is_leader_sampling_faster(topology, links, ranks.len(), self.shard.config.vocabulary_size)
+        {
+            ranks.fill(leader_rank);
+        }
+        ranks
+    }
+
     /// Output row `i` is sampled by `sampling_ranks[i]`, which receives every rank's share of its logits, and the
     /// row's token sets from the leader.
     pub(super) fn sample_own_rows(
@@ -57,9 +83,14 @@ impl Rank {
             }
         }
         self.timer.record_part(|times| &mut times.sampling_ns);
-        communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?;
+        // Unlike an exchange, a gather lets the other ranks continue at once.
+        let is_gathered = sampling_ranks.iter().all(|&rank| rank == leader_rank);
+        match is_gathered {
+            true => communicator.gather(&self.pool, &self.outgoing[leader_rank], &mut self.incoming)?,
+            false => communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?,
+        }
         self.timer.record_part(|times| &mut times.wait_ns);
-        if !is_participant {
+        if !is_participant || is_gathered && own_rank != leader_rank {
             return Ok(Vec::new());
         }
 

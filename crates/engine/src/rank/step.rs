@@ -68,7 +68,7 @@ impl Rank {
             attention_ns: get_increase(StepTimes::get_attention_stage_ns),
             expert_ns: get_increase(|times| times.mlp_ns - times.router_ns),
             expert_byte_count: get_increase(|times| times.expert_byte_count),
-            run_delay_ns: self.run_delay_meter.take_delay_ns(),
+            run_delay_ns: self.run_delay_meter.take_delay_ns(&self.pool),
             is_standby_loaded: self.is_standby_loaded(),
             background_ns: get_increase(|times| times.background_ns),
             has_slices: self.chunk.has_slices(&self.shard),
@@ -76,7 +76,7 @@ impl Rank {
     }
 
     fn run_segments(&mut self, communicator: &mut Communicator, plan: &StepPlan) -> Result<StepOutcome, EpochError> {
-        let sampling_ranks = plan.list_sampling_ranks(self.partition.get_rank_count());
+        let sampling_ranks = self.list_sampling_ranks(communicator, plan);
         let mut report = Vec::new();
         self.timer.start_step();
         if self.is_participant(plan) {
