@@ -79,7 +79,7 @@ of 11% at 16x1 where 32 vCPUs gave none, and preferred row owners at 16x2 on 8 v
   all sizes, this factor turned off the second micro-batch of prefill, which a test caught.
 - In prefill, a second micro-batch absorbs skew: it fell from 777 to 353 ms, beside 3.1 s of products. The model credits 4% of the products.
 
-The corrected model was not measured again; `tests/layout.rs` in the model crate holds its choices. It ignores the KV cache and skew in decode, and its
+The corrected model was timed [later](decode-wait.md); `tests/layout.rs` in the model crate holds its choices. It ignores the KV cache and skew in decode, and its
 compute rates are constants. Measuring them at load, or letting the leader compare layouts on live steps, is the next step.
 
 ## Smaller changes
@@ -94,7 +94,7 @@ compute rates are constants. Measuring them at load, or letting the leader compa
 
 | Idea | Why not |
 |---|---|
-| Two hops per step instead of three, by sampling on the leader | It saves 1.2 ms on full-width, but 50 us on real links, where the leader would receive eight times the logits |
+| Two hops per step instead of three, by sampling on the leader | It saves 1.2 ms on full-width, but 50 us on real links, where the leader would receive eight times the logits. [Built later](decode-wait.md), for slow links |
 | An 8-bit router pass with an error bound | At 16 rows, about a third of the experts are candidates, so by estimate it saves 1 ms of 70. Published routers are narrowed to BF16 at load instead |
 | Encryption split over more threads than links | It needs several frames for each message. Encryption and decryption were 0.7-1% of the CPU time in profiles |
 | 32-bit sums | In prefill, the 64-bit sums cause about 32 bytes of memory traffic for each value and stage, by estimate 12% of the time. This is the largest untried gain outside the kernels |

@@ -29,6 +29,8 @@ fn slow_links_are_hidden_and_large_batches_have_row_owners() {
     );
     assert_eq!(choose_layout(&config, 8, model, &[4]), (None, false, false));
     assert_eq!(choose_layout(&config, 8, model, &[1; 16]), (Some(8), false, true));
+    assert_eq!(choose_layout(&config, 8, model, &[1; 4]), (Some(2), false, true));
+    assert_eq!(choose_layout(&config, 8, model, &[2; 16]), (Some(16), false, true));
     assert_eq!(choose_layout(&config, 8, model, &[5; 15]), (Some(35), true, true));
     assert_eq!(choose_layout(&config, 8, model, &[2048]), (Some(1024), true, false));
     assert_eq!(choose_layout(&config, 1, model, &[2048]), (None, false, false));

@@ -16,8 +16,11 @@ use crate::model::{TestModel, create_token_ids};
 const RANK_COUNT: usize = 3;
 const SEGMENT_ROW_COUNT: usize = 7;
 const ROW_OWNERS: BatchLayout = BatchLayout { split_row: None, has_row_owners: true, has_joint_experts: false };
-const LAYOUTS: [BatchLayout; 3] = [
+/// With it, the executor chooses the segments of each micro-batch, and so changes their order.
+const BALANCED: BatchLayout = BatchLayout { split_row: Some(0), has_row_owners: false, has_joint_experts: true };
+const LAYOUTS: [BatchLayout; 4] = [
     ROW_OWNERS,
+    BALANCED,
     BatchLayout { split_row: Some(10), has_row_owners: false, has_joint_experts: true },
     BatchLayout { split_row: Some(14), has_row_owners: true, has_joint_experts: true },
 ];
@@ -27,8 +30,9 @@ struct TestRank {
     batch: BatchState,
 }
 
-/// The bits of the hidden states of the output rows that have not failed, and the failed rows.
-type BatchResult = (Vec<u32>, Vec<bool>);
+/// The bits of the hidden states of the output rows that have not failed, the failed rows, and the bits of one logit of
+/// each sequence that has not failed.
+type BatchResult = (Vec<u32>, Vec<bool>, Vec<u32>);
 
 fn load_ranks(models: [&TestModel; RANK_COUNT]) -> [TestRank; RANK_COUNT] {
     std::array::from_fn(|rank| {
@@ -68,9 +72,15 @@ fn run_batch(ranks: &mut [TestRank], token_ids: &[u32], layout: BatchLayout, abo
                 let kv_cache = &mut KvCache::new(shard.get_kv_shape(), segments.len()).unwrap();
                 let executor = Executor::with_single_rank(shard, &pool, kv_cache, timer);
                 let mut executor = Executor { communicator: Some(communicator), on_progress, ..executor };
-                executor.begin_batch(batch, segments, layout);
+                match layout {
+                    BALANCED => executor.begin_balanced_batch(batch, segments, layout),
+                    _ => executor.begin_batch(batch, segments, layout),
+                }
                 let result = executor.run_batches(&mut [(batch, 0..count_stages(shard.config.layer_count))]);
                 assert_eq!(result.is_err(), abort_index.is_some());
+                if result.is_ok() {
+                    executor.compute_logits(batch);
+                }
             });
         }
     });
@@ -88,7 +98,11 @@ fn compute_result(ranks: &mut [TestRank], token_ids: &[u32], layout: BatchLayout
     for rank in &ranks[1..] {
         assert!(list_bits(rank) == list_bits(&ranks[0]) && rank.batch.get_checksum() == ranks[0].batch.get_checksum());
     }
-    (list_bits(&ranks[0]), failures)
+    let output_failures = failures.chunks(SEGMENT_ROW_COUNT).map(|rows| rows[SEGMENT_ROW_COUNT - 1]);
+    let last_logits = ranks[0].batch.list_logits().skip(1).step_by(2).zip(output_failures);
+    let logit_bits =
+        last_logits.filter(|&(_, has_failed)| !has_failed).map(|(logits, _)| logits[0].to_bits()).collect();
+    (list_bits(&ranks[0]), failures, logit_bits)
 }
 
 /// The model has F32 matrices, so row owners send floats. The embedding of token 0 overflows.
@@ -110,7 +124,7 @@ fn an_interrupted_pass_leaves_nothing_in_the_next_batch() {
     let model = TestModel::generate("tiny-moe");
     let (mut ranks, token_ids) = (load_ranks([&model; RANK_COUNT]), create_token_ids(1, 3 * SEGMENT_ROW_COUNT));
     let expected = compute_result(&mut ranks, &token_ids, BatchLayout::default());
-    for (layout, collective_count) in LAYOUTS.into_iter().zip([5, 5, 10]) {
+    for (layout, collective_count) in LAYOUTS.into_iter().zip([5, 5, 5, 10]) {
         for abort_index in 0..collective_count {
             run_batch(&mut ranks, &create_token_ids(2, token_ids.len()), layout, Some(abort_index));
             assert!(ranks.iter().all(|rank| rank.batch.get_next_stage_index().is_none()));

@@ -1,7 +1,7 @@
 //! The state of a batch, from its embeddings to its logits. It may stop between two stages and continue in a later step.
 
 use super::output_head::OutputHead;
-use super::{BatchLayout, Segment};
+use super::{BatchLayout, Segment, SegmentDivision};
 use std::cell::RefCell;
 
 use caldera_system::NodeSet;
@@ -22,6 +22,9 @@ pub struct BatchState {
     pub(super) has_joint_experts: bool,
     pub(super) slices: SliceState,
     output_head: OutputHead,
+    /// For each row and each output row of the caller, its index in the micro-batches. Empty if the orders are equal.
+    row_indexes: Vec<usize>,
+    output_row_indexes: Vec<usize>,
     /// They hold the rows and have planned the attention, so they cannot change within a batch.
     pub(super) participants: NodeSet,
     /// `None` before the first batch, and after a failed collective.
@@ -32,13 +35,44 @@ fn get_row_capacity(row_count: usize) -> usize {
     row_count.next_power_of_two().max(MIN_ROW_CAPACITY)
 }
 
+/// Returns the index of each row of `segments` when they are arranged in `order`.
+fn list_row_indexes(segments: &[Segment], order: &[usize], count_rows: fn(&Segment) -> usize) -> Vec<usize> {
+    let (mut ranges, mut end) = (vec![0..0; segments.len()], 0);
+    for &index in order {
+        ranges[index] = end..end + count_rows(&segments[index]);
+        end = ranges[index].end;
+    }
+    ranges.into_iter().flatten().collect()
+}
+
+fn restore_order<T: Copy>(rows: impl Iterator<Item = T>, indexes: &[usize]) -> impl Iterator<Item = T> {
+    let rows: Vec<_> = rows.collect();
+    (0..rows.len()).map(move |row| rows[indexes.get(row).copied().unwrap_or(row)])
+}
+
 impl BatchState {
+    /// Like `begin_rows`, with the micro-batches of `division`. The results keep the order of `segments`.
+    pub(super) fn begin_divided_rows(
+        &mut self,
+        context: &LayerContext,
+        segments: &[Segment],
+        &SegmentDivision { ref order, split_row }: &SegmentDivision,
+        layout: BatchLayout,
+    ) {
+        let ordered_segments: Vec<_> = order.iter().map(|&index| segments[index]).collect();
+        self.begin_rows(context, &ordered_segments, BatchLayout { split_row: Some(split_row), ..layout });
+        self.row_indexes = list_row_indexes(segments, order, |segment| segment.token_ids.len());
+        self.output_row_indexes = list_row_indexes(segments, order, |segment| segment.output_row_count);
+    }
+
     pub(super) fn begin_rows(&mut self, context: &LayerContext, segments: &[Segment], layout: BatchLayout) {
         let row_count = segments.iter().map(|segment| segment.token_ids.len()).sum();
         let split_row = layout.split_row.unwrap_or(row_count).min(row_count);
         let has_row_owners = layout.has_row_owners && context.get_participants().len() > 1;
         self.output_head.row_count = 0;
         self.slices.discard_progress();
+        self.row_indexes.clear();
+        self.output_row_indexes.clear();
         self.participants = context.get_participants();
         (self.micro_batch_count, self.next_stage_index) = (0, Some(0));
         for rows in [0..split_row, split_row..row_count].into_iter().filter(|rows| !rows.is_empty()) {
@@ -86,18 +120,19 @@ impl BatchState {
 
     /// Returns the residual of each output row of a complete batch, before the output norm.
     pub fn list_hidden_states(&self) -> impl Iterator<Item = &[f32]> {
-        self.get_micro_batches().iter().flat_map(|micro_batch| micro_batch.residual.list_rows())
+        let rows = self.get_micro_batches().iter().flat_map(|micro_batch| micro_batch.residual.list_rows());
+        restore_order(rows, &self.output_row_indexes)
     }
 
     /// Returns this rank's share of the logits for each output row, after `Executor::compute_logits`.
     pub fn list_logits(&self) -> impl Iterator<Item = &[f32]> {
-        self.output_head.list_logits()
+        restore_order(self.output_head.list_logits(), &self.output_row_indexes)
     }
 
     /// Returns, for each row of a complete batch, whether this rank saw a non-finite or out-of-range value in it. A row
     /// has failed if any rank saw one.
     pub fn list_row_failures(&self) -> impl Iterator<Item = bool> {
-        self.get_micro_batches().iter().flat_map(MicroBatch::get_failures).copied()
+        restore_order(self.get_micro_batches().iter().flat_map(MicroBatch::get_failures).copied(), &self.row_indexes)
     }
 
     /// Returns a checksum of the hidden states of a complete batch, which is equal on all ranks.

@@ -10,9 +10,13 @@ use caldera_collective::{CollectiveError, Communicator, Wait};
 use caldera_kernels::KvCache;
 use caldera_system::ThreadPool;
 
+use super::layout::MIN_SPLIT_SEGMENT_ROW_COUNT;
 use super::micro_batch::MicroBatch;
 use super::task::{SharedState, TaskContext};
-use super::{BackgroundWork, BatchLayout, BatchState, LayoutEstimate, Segment, StepTimer, count_stages, run_stages};
+use super::{
+    BackgroundWork, BatchLayout, BatchState, LayoutEstimate, Segment, SegmentDivision, StepTimer, count_stages,
+    run_stages,
+};
 use crate::layers::{LayerContext, project_prediction_input};
 use crate::{Assignment, ModelShard};
 
@@ -61,9 +65,10 @@ impl<'a> Executor<'a> {
         }
     }
 
-    /// Takes `segments` through all layers and the output head, and stores their KV.
+    /// Takes `segments` through all layers and the output head, and stores their KV. No segment may read a KV page
+    /// that another one writes.
     pub fn run_step(&mut self, batch: &mut BatchState, segments: &[Segment]) -> Result<(), CollectiveError> {
-        self.begin_batch(batch, segments, self.choose_layout(segments));
+        self.begin_balanced_batch(batch, segments, self.choose_layout(segments));
         self.run_batches(&mut [(batch, 0..count_stages(self.shard.config.layer_count))])?;
         self.compute_logits(batch);
         Ok(())
@@ -92,6 +97,27 @@ impl<'a> Executor<'a> {
         let Some(communicator) = &self.communicator else { return BatchLayout::default() };
         let segment_lengths: Vec<_> = segments.iter().map(|segment| segment.token_ids.len()).collect();
         LayoutEstimate::choose_fastest(&self.shard.config, communicator.get_estimator(), &segment_lengths).layout
+    }
+
+    /// Like `begin_batch`, but micro-batches with joint experts get the segments that balance them, unless a long one
+    /// has to span both.
+    pub fn begin_balanced_batch(&mut self, batch: &mut BatchState, segments: &[Segment], layout: BatchLayout) {
+        let are_short = segments.iter().all(|segment| segment.token_ids.len() < MIN_SPLIT_SEGMENT_ROW_COUNT);
+        let (config, participants) =
+            (&self.shard.config, self.assignment.get_participants(self.shard.share.rank_count));
+        let division = self.communicator.as_ref().filter(|_| layout.has_joint_experts && are_short).and_then(|links| {
+            SegmentDivision::choose_fastest(
+                config,
+                links.get_estimator(),
+                participants,
+                segments,
+                layout.has_row_owners,
+            )
+        });
+        match division {
+            Some(division) => batch.begin_divided_rows(&self.get_layer_context(), segments, &division, layout),
+            None => self.begin_batch(batch, segments, layout),
+        }
     }
 
     /// Replaces the rows of `batch` with the embeddings of `segments`, which it copies.

@@ -9,20 +9,24 @@ const THREAD_BYTES_PER_US: f64 = 8e3;
 const THREAD_MULTIPLICATIONS_PER_US: f64 = 1e5;
 const THREAD_ROUTER_MULTIPLICATIONS_PER_US: f64 = 5e4;
 const THREAD_NORMALIZED_VALUES_PER_US: f64 = 480.0;
-/// The size of a 4-bit weight, and of an 8-bit value in the message of a row owner.
+/// The size of a 4-bit weight, of a value in the default KV type, and of an 8-bit value in the message of a row owner.
 const BYTES_PER_WEIGHT: f64 = 0.5625;
+const BYTES_PER_KV_VALUE: f64 = 1.25;
 const BYTES_PER_GATHERED_VALUE: f64 = 1.25;
 /// The fork-joins and polls that row owners, or a second micro-batch, add to a layer.
 const ROW_OWNER_OVERHEAD_US: f64 = 30.0;
 const MICRO_BATCH_OVERHEAD_US: f64 = 100.0;
 /// Between kernels, small frames cost more CPU time than in a blocking collective, whose caches are warm.
 const OVERLAPPED_CPU_RATIO: f64 = 1.5;
+/// In decode, a further round starts only between two kernels, and the longer wait makes joint experts repeat more reads.
+/// This is the cost in a layer, relative to the idle time that row owners add to an all-reduce.
+const LATE_ROUND_RATIO: f64 = 1.8;
 /// The skew between ranks that a second micro-batch of a large batch absorbs, as a fraction of the products' time.
 const ABSORBED_SKEW_FRACTION: f64 = 0.04;
 /// With more rows, the first micro-batch reads nearly all experts, and leaves none to hide its reduction.
 const MAX_JOINT_ROW_COUNT: usize = 256;
 /// A segment with fewer rows stays in one micro-batch, because two would each read its KV.
-const MIN_SPLIT_SEGMENT_ROW_COUNT: usize = 128;
+pub(super) const MIN_SPLIT_SEGMENT_ROW_COUNT: usize = 128;
 
 /// How the rows of a batch are divided. It never changes a result, but all ranks must use the same one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,14 +72,29 @@ fn overlap_times(read_us: f64, multiply_us: f64) -> f64 {
 }
 
 /// The times of one rank in one layer that depend on the layout, in microseconds.
-struct LayerModel<'a> {
+pub(super) struct LayerModel<'a> {
     config: &'a ModelConfig,
     estimator: &'a AllReduceEstimator,
     member_count: f64,
     thread_count: f64,
 }
 
-impl LayerModel<'_> {
+impl<'a> LayerModel<'a> {
+    pub fn new(config: &'a ModelConfig, estimator: &'a AllReduceEstimator) -> Self {
+        let (member_count, thread_count) = (estimator.get_member_count(), estimator.get_link_model().thread_count);
+        Self { config, estimator, member_count: member_count as f64, thread_count: thread_count as f64 }
+    }
+
+    /// Returns the time of each of the `node_count` ranks that attend to a context for `row_count` rows.
+    pub fn estimate_attention_us(&self, context_length: usize, row_count: usize, node_count: usize) -> f64 {
+        let ModelConfig { head_count, kv_head_count, head_size, value_size, .. } = *self.config;
+        let head_value_count = (context_length * (head_size + value_size)) as f64;
+        let read_count = head_value_count * kv_head_count.div_ceil(node_count.max(1)) as f64;
+        let multiplication_count = head_value_count * (row_count * head_count.div_ceil(node_count.max(1))) as f64;
+        let read_us = read_count * BYTES_PER_KV_VALUE / THREAD_BYTES_PER_US;
+        read_us.max(multiplication_count / THREAD_MULTIPLICATIONS_PER_US) / self.thread_count
+    }
+
     /// Returns the time to multiply `row_count` rows by `weight_count` weights, of which `read_count` come from memory.
     fn estimate_product_us(&self, read_count: f64, weight_count: f64, row_count: usize) -> f64 {
         let read_us = read_count * BYTES_PER_WEIGHT / THREAD_BYTES_PER_US;
@@ -84,7 +103,7 @@ impl LayerModel<'_> {
     }
 
     /// A rank may read the query heads of its replicas too.
-    fn estimate_projection_us(&self, row_count: usize) -> f64 {
+    pub fn estimate_projection_us(&self, row_count: usize) -> f64 {
         let ModelConfig { hidden_size, head_count, kv_head_count, head_size, value_size, ref attention, .. } =
             *self.config;
         let weight_count = (hidden_size * head_count * (head_size + value_size)) as f64;
@@ -95,24 +114,28 @@ impl LayerModel<'_> {
         self.estimate_product_us(weight_count / group_count, weight_count / self.member_count, row_count)
     }
 
-    fn estimate_dense_us(&self, row_count: usize) -> f64 {
+    pub fn estimate_dense_us(&self, row_count: usize) -> f64 {
         let ffn_size = self.config.get_dense_ffn_size(self.config.layer_count - 1);
         let weight_count = (3 * self.config.hidden_size * ffn_size) as f64 / self.member_count;
         self.estimate_product_us(weight_count, weight_count, row_count)
     }
 
-    fn estimate_expert_us(&self, row_count: usize) -> f64 {
+    /// Approximates the fraction of the experts that `row_count` rows select under skewed routing.
+    pub fn estimate_selected_fraction(&self, row_count: usize) -> f64 {
+        let Some(experts) = &self.config.experts else { return 0.0 };
+        let pair_count = (row_count * experts.active_count) as f64;
+        pair_count / (pair_count + (experts.expert_count - experts.active_count) as f64).max(1.0)
+    }
+
+    pub fn estimate_expert_us(&self, row_count: usize) -> f64 {
         let Some(experts) = &self.config.experts else { return 0.0 };
         let weight_count = (3 * self.config.hidden_size * experts.ffn_size) as f64 / self.member_count;
-        let (expert_count, active_count) = (experts.expert_count as f64, experts.active_count as f64);
-        // Approximates the number of distinct experts under skewed routing.
-        let pair_count = row_count as f64 * active_count;
-        let read_count = pair_count * expert_count / (pair_count + expert_count - active_count);
-        self.estimate_product_us(read_count * weight_count, active_count * weight_count, row_count)
+        let read_count = self.estimate_selected_fraction(row_count) * experts.expert_count as f64;
+        self.estimate_product_us(read_count * weight_count, experts.active_count as f64 * weight_count, row_count)
     }
 
     /// Returns the time of both norms and the router.
-    fn estimate_input_us(&self, row_count: usize, has_row_owners: bool) -> f64 {
+    pub fn estimate_input_us(&self, row_count: usize, has_row_owners: bool) -> f64 {
         let own_row_count =
             if has_row_owners { (row_count as f64 / self.member_count).ceil() } else { row_count as f64 };
         let hidden_size = self.config.hidden_size as f64;
@@ -126,7 +149,7 @@ impl LayerModel<'_> {
     }
 
     /// Returns the cost of the collectives between two stages.
-    fn estimate_collectives(&self, row_count: usize, has_row_owners: bool) -> CostEstimate {
+    pub fn estimate_collectives(&self, row_count: usize, has_row_owners: bool) -> CostEstimate {
         let value_count = row_count * self.config.hidden_size;
         if !has_row_owners {
             return self.estimator.estimate_all_reduce(value_count);
@@ -160,8 +183,12 @@ impl LayerModel<'_> {
         let is_large = row_count > MAX_JOINT_ROW_COUNT && self.member_count > 1.0;
         let (cpu_ratio, absorbed_us) =
             if is_large { (1.0, ABSORBED_SKEW_FRACTION * product_us) } else { (OVERLAPPED_CPU_RATIO, 0.0) };
-        let wait_us =
-            MICRO_BATCH_OVERHEAD_US + (4.0 * cpu_ratio * collectives.cpu_us + exposed_us - absorbed_us).max(0.0);
+        let get_idle_us = |cost: CostEstimate| cost.duration_us - cost.cpu_us;
+        let added_us = get_idle_us(collectives) - get_idle_us(self.estimate_collectives(part_row_count, false));
+        let late_us = if is_large { 0.0 } else { LATE_ROUND_RATIO * added_us.max(0.0) };
+        let wait_us = MICRO_BATCH_OVERHEAD_US
+            + late_us
+            + (4.0 * cpu_ratio * collectives.cpu_us + exposed_us - absorbed_us).max(0.0);
         LayoutEstimate { layout, input_us: 2.0 * input_us, product_us, wait_us }
     }
 }
@@ -169,10 +196,7 @@ impl LayerModel<'_> {
 impl LayoutEstimate {
     /// Returns the fastest layout for segments of `segment_lengths` rows on the group of `estimator`.
     pub fn choose_fastest(config: &ModelConfig, estimator: &AllReduceEstimator, segment_lengths: &[usize]) -> Self {
-        let (member_count, thread_count) =
-            (estimator.get_member_count() as f64, estimator.get_link_model().thread_count as f64);
-        let (model, row_count): (_, usize) =
-            (LayerModel { config, estimator, member_count, thread_count }, segment_lengths.iter().sum());
+        let (model, row_count): (_, usize) = (LayerModel::new(config, estimator), segment_lengths.iter().sum());
         let split_row = find_split_row(segment_lengths, row_count);
         let has_joint_experts = split_row.is_some() && config.experts.is_some() && row_count <= MAX_JOINT_ROW_COUNT;
         let layouts =

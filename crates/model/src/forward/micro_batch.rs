@@ -17,6 +17,10 @@ use crate::layers::{Attention, ExpertPair, Experts, LayerContext, MlpStage, Stag
 
 /// Another micro-batch advances by one round after each run of experts. With row owners on `cliques` it has four rounds.
 const OVERLAPPED_RUN_COUNT: usize = 4;
+/// A kernel call with fewer experts loses more time at its end than the earlier round gains.
+const MIN_PART_EXPERT_COUNT: usize = 8;
+/// Up to this size, every rank embeds and normalizes all rows sooner than their owners could send them.
+const MAX_REPLICATED_EMBEDDING_ROW_COUNT: usize = 64;
 
 pub struct MicroBatch {
     pub residual: Residual,
@@ -81,7 +85,9 @@ impl MicroBatch {
         self.failures.clear();
         self.checksum = Checksum::default();
         self.prefetcher.begin_batch(context.pool.get_thread_count());
-        self.residual.embed_tokens(context, &self.segments.token_ids, self.get_own_rows());
+        let first_rows =
+            self.get_row_owners(Stage::Attention(0)).map_or(0..self.input.rows.len(), RowOwners::get_own_rows);
+        self.residual.embed_tokens(context, &self.segments.token_ids, first_rows);
         if has_row_owners {
             self.checksum.add_embeddings(context, &self.segments.token_ids);
         }
@@ -89,13 +95,16 @@ impl MicroBatch {
         self.attention.plan_rows(context, &self.segments.list_segments(), false);
     }
 
-    fn get_own_rows(&self) -> Range<usize> {
-        self.row_owners.as_ref().map_or(0..self.input.rows.len(), RowOwners::get_own_rows)
+    /// Returns `None` if every rank computes the whole input of `stage`.
+    fn get_row_owners(&self, stage: Stage) -> Option<&RowOwners> {
+        let is_replicated = stage == Stage::Attention(0) && self.input.rows.len() <= MAX_REPLICATED_EMBEDDING_ROW_COUNT;
+        self.row_owners.as_ref().filter(|_| !is_replicated)
     }
 
     /// Adds the reduced sums to the residual, normalizes it for `stage`, and selects the experts of an MLP stage.
     pub async fn prepare_input(&mut self, task: TaskContext<'_, '_>, stage: Stage) -> Result<(), CollectiveError> {
-        let (context, own_rows) = (task.get_layer_context(), self.get_own_rows());
+        let (context, owned_rows) = (task.get_layer_context(), self.get_row_owners(stage).map(RowOwners::get_own_rows));
+        let (is_gathered, own_rows) = (owned_rows.is_some(), owned_rows.unwrap_or(0..self.input.rows.len()));
         self.residual.add_and_normalize(context, stage, own_rows.clone(), &mut self.input);
         let probe_row =
             self.row_owners.is_some().then(|| self.checksum.add_norm(context.shard, stage, &mut self.input));
@@ -104,7 +113,7 @@ impl MicroBatch {
             self.checksum.add_values(self.mlp.route_rows(context, layer_index, &self.input, own_rows, probe_row));
             routes = &mut self.mlp.routes;
         }
-        if let Some(row_owners) = &self.row_owners {
+        if let Some(row_owners) = self.row_owners.as_ref().filter(|_| is_gathered) {
             row_owners
                 .gather_rows(task, stage, (&mut self.residual, &mut self.input, routes), &mut self.message)
                 .await?;
@@ -146,8 +155,14 @@ impl MicroBatch {
         while has_pending_pairs {
             // The other micro-batch may add its rows here.
             task.yield_to_links().await;
-            has_pending_pairs = experts.borrow_mut().project_gated(context, layer_index, index);
-            task.yield_to_links().await;
+            has_pending_pairs = experts.borrow_mut().begin_run(context, layer_index, index);
+            // The collective of the first micro-batch may have further rounds, which start only between kernels.
+            let max_part_count = if index == 1 && !task.shared.is_alone.get() { OVERLAPPED_RUN_COUNT } else { 1 };
+            let part_count = (experts.borrow().count_run_experts() / MIN_PART_EXPERT_COUNT).clamp(1, max_part_count);
+            for part_index in 0..part_count {
+                experts.borrow_mut().project_gated(context, layer_index, part_index, part_count);
+                task.yield_to_links().await;
+            }
             experts.borrow_mut().project_down(context, layer_index);
         }
         experts.borrow_mut().take_sums(context, index, self.residual.get_output());

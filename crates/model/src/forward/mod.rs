@@ -6,6 +6,7 @@
 
 mod batch;
 mod checksum;
+mod division;
 mod executor;
 mod layout;
 mod micro_batch;
@@ -23,6 +24,7 @@ use std::ops::Range;
 use caldera_collective::CollectiveError;
 
 pub use self::batch::BatchState;
+use self::division::SegmentDivision;
 pub use self::executor::Executor;
 pub use self::layout::{BatchLayout, LayoutEstimate};
 use self::micro_batch::MicroBatch;

@@ -13,9 +13,9 @@ use crate::layers::{Attention, MlpStage, PoolThread};
 
 /// What one call of the idle task requests: about a microsecond of one core's memory bandwidth.
 const CHUNK_BYTE_COUNT: usize = 16 << 10;
-/// The weights of one stage stay within the 1 MiB L2 cache of current cores. KV beyond that still gains from the L3.
-/// Larger amounts of weights gain nothing (journal/micro-batches.md).
-const MAX_WEIGHT_BYTE_COUNT: usize = 256 << 10;
+/// A thread's panel of a wide router, and the size of the L2 cache of current cores. KV beyond that still gains from the
+/// L3. Larger amounts of weights gain nothing (journal/decode-wait.md).
+const MAX_WEIGHT_BYTE_COUNT: usize = 1 << 20;
 const MAX_KV_BYTE_COUNT: usize = 2 << 20;
 
 /// What determines the reads that follow a reduction.

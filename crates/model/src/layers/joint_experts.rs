@@ -80,7 +80,7 @@ impl JointExperts {
     }
 
     /// Starts a run of experts that micro-batch `index` needs, for all routed rows. Returns whether it needs another.
-    pub fn project_gated(&mut self, context: &LayerContext, layer_index: usize, index: usize) -> bool {
+    pub fn begin_run(&mut self, context: &LayerContext, layer_index: usize, index: usize) -> bool {
         let is_own = |pair: &&ExpertPair| self.rows[index].contains(&(pair.row as usize));
         let mut needed_experts: Vec<_> =
             self.pending_pairs.iter().filter(is_own).map(ExpertPair::get_expert_index).collect();
@@ -99,8 +99,16 @@ impl JointExperts {
             counts.iter_mut().for_each(|count| *count /= 2);
         }
         self.experts.group_pairs(&self.run_pairs);
-        self.experts.project_gated(context, layer_index, &self.input, 0, 1);
         self.pending_pairs.iter().any(|pair| is_own(&pair))
+    }
+
+    pub fn count_run_experts(&self) -> usize {
+        self.is_in_run.iter().filter(|&&is_in_run| is_in_run).count()
+    }
+
+    /// Computes the channels of part `part_index` of `part_count`, which together cover the run.
+    pub fn project_gated(&mut self, context: &LayerContext, layer_index: usize, part_index: usize, part_count: usize) {
+        self.experts.project_gated(context, layer_index, &self.input, part_index, part_count);
     }
 
     /// Completes the run.
