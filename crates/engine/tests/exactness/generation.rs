@@ -94,18 +94,26 @@ fn a_preempted_request_continues_with_the_reference_output() {
     }
 }
 
-/// With a floor that is out of reach, a chunk gets one stage at a time, which slices compute in the waits of decode.
+/// A chunk of the batch class gets a sixteenth of a decode step, which is less than the latency of one of its stages. Slices
+/// then compute it in the waits of decode, unless a busy machine makes its rows seem too slow for that.
 #[test]
 fn chunks_that_pause_between_stages_give_the_reference_output() {
+    let mut background_ns = 0;
     for model in MODEL_NAMES.map(TestModel::generate) {
-        let generations = [create_generation(1, 10, 400), create_generation(2, 700, 9), create_generation(3, 385, 9)];
+        let mut generations =
+            [create_generation(1, 10, 200), create_generation(2, 700, 9), create_generation(3, 385, 9)];
+        generations[1..]
+            .iter_mut()
+            .for_each(|generation| generation.policy.class = caldera_engine::ServiceClass::Batch);
         let mut group = Group::load_edited(&model, Topology::mesh(8).unwrap(), 64, |group| {
             (group.scheduler_options.min_tokens_per_s, group.scheduler_options.max_prefill_row_count) = (1e6, 200);
-            group.link_latency_us = 500.0;
+            group.link_latency_us = 1000.0;
         });
         assert_expected_tokens(&group.run_generations(&generations), &model.list_expected_tokens(&generations));
-        assert!(group.get_statistics().chunk_pause_total > 0 && group.get_statistics().background_ns_total > 0);
+        assert!(group.get_statistics().chunk_pause_total > 0);
+        background_ns += group.get_statistics().background_ns_total;
     }
+    assert!(background_ns > 0);
 }
 
 #[test]
