@@ -69,6 +69,9 @@ pub struct SchedulerOptions {
     pub stall_limits: Option<StallLimits>,
     /// Whether a step that waits for a silent member is planned again without it.
     pub is_step_retry_enabled: bool,
+    /// Computes chunks in the waits of decode even where that is predicted to lose time, so that tests do not depend on
+    /// the machine's speed. See journal/background-prefill.md.
+    pub should_force_slices: bool,
 }
 
 impl Default for SchedulerOptions {
@@ -81,6 +84,7 @@ impl Default for SchedulerOptions {
             is_speculation_enabled: true,
             stall_limits: Some(StallLimits::default()),
             is_step_retry_enabled: true,
+            should_force_slices: false,
         }
     }
 }

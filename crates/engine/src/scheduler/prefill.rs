@@ -123,7 +123,8 @@ impl Scheduler<'_> {
     fn can_slice_stages(&self, id: GenerationId) -> bool {
         let row_count = super::MAX_CHUNK_ROW_COUNT;
         let row_ns = self.predict_stage_times(0, row_count).iter().sum::<f64>() / row_count as f64;
-        predict_free_prefill_ns(self.link_latency_ns, self.layer_count, row_ns) > 0.0
+        (self.options.should_force_slices
+            || predict_free_prefill_ns(self.link_latency_ns, self.layer_count, row_ns) > 0.0)
             && (self.blocks.get_missing_nodes(id) & self.assigner.get_participants()).is_empty()
     }
 

@@ -235,8 +235,7 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
         group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
         group.scheduler_options.stall_limits = rng.random_bool(0.5).then_some(STRICT_STALL_LIMITS);
         group.draft_model = rng.random_bool(0.5).then(|| model.create_draft_model(rng.random_range(1..3)));
-        // With slow links, the ranks compute chunks in the waits of decode.
-        group.link_latency_us = *[0.0, 0.0, 200.0].choose(rng).unwrap();
+        group.scheduler_options.should_force_slices = rng.random_bool(0.7);
         if is_slow {
             (group.scheduler_options.min_tokens_per_s, group.scheduler_options.peak_session_count) = (1e6, 3);
         }
@@ -330,6 +329,7 @@ fn random_traffic_and_faults_give_the_reference_output() {
     assert!(has_occurred(|statistics| statistics.cached_token_total));
     assert!(has_occurred(|statistics| statistics.copied_page_total));
     assert!(has_occurred(|statistics| statistics.exclusion_total));
+    println!("{} epochs had slices", statistics.iter().filter(|(epoch, _)| epoch.background_ns_total > 0).count());
     assert!(has_occurred(|statistics| statistics.background_ns_total));
     assert!(has_occurred(|statistics| statistics.accepted_draft_token_total));
 }
