@@ -77,8 +77,18 @@ impl Traffic {
         prompt
     }
 
-    fn submit_request(&mut self, client: &Client, mut prompt: Vec<u32>, should_cancel_at_admission: bool) {
+    fn submit_request(&mut self, client: &Client, prompt: Vec<u32>, should_cancel_at_admission: bool) {
         let max_token_count = *[1, 1, 2, 8, MAX_OUTPUT_TOKEN_COUNT].choose(&mut self.rng).unwrap();
+        self.submit_generation(client, prompt, max_token_count, should_cancel_at_admission);
+    }
+
+    fn submit_generation(
+        &mut self,
+        client: &Client,
+        mut prompt: Vec<u32>,
+        max_token_count: u32,
+        should_cancel_at_admission: bool,
+    ) {
         let mut generation = create_generation(self.requests.len() as u64, 0, max_token_count);
         if self.rng.random_bool(0.25) {
             generation.sampling.temperature *= 20.0;
@@ -200,6 +210,19 @@ impl Traffic {
         }
     }
 
+    /// Prefills a new document in chunks while a request decodes, and reads it. Few other prompts are long enough for chunks.
+    fn prefill_beside_stream(&mut self, client: &mut Client) {
+        self.finish_requests(client);
+        self.submit_generation(client, vec![1, 2], MAX_OUTPUT_TOKEN_COUNT, false);
+        let Generation { id, request_tag, owner, .. } = self.requests[self.requests.len() - 1].generation;
+        let document = create_token_ids(self.rng.random(), self.rng.random_range(20..100));
+        let (id, prompt) = (!id - u64::from(u32::MAX), document.as_slice().into());
+        client.scheduler.prefill_prompt(Generation { id, request_tag, owner, prompt, ..Generation::default() });
+        (0..self.rng.random_range(0..20)).for_each(|_| self.run_random_action(client));
+        self.finish_requests(client);
+        self.submit_request(client, [document, vec![1, 2]].concat(), false);
+    }
+
     /// Fills the cache with the documents, cancels prompts that diverge inside a document's page before their first
     /// row, and deletes a request. Independent actions rarely reach this state.
     fn delete_after_starved_prefill(&mut self, client: &mut Client) {
@@ -278,6 +301,9 @@ fn run_seed(model: &TestModel, seed: u64) -> Vec<(SchedulerStatistics, u64)> {
             (0..rng.random_range(0..100)).for_each(|_| traffic.run_random_action(client));
             if rng.random_bool(0.4) {
                 traffic.delete_after_starved_prefill(client);
+            }
+            if rng.random_bool(0.25) {
+                traffic.prefill_beside_stream(client);
             }
             if epoch_index == EPOCH_COUNT - 1 {
                 traffic.finish_requests(client);
