@@ -48,6 +48,12 @@ The last layer, the attention of a model with an indexer, and joint experts are 
 | That, with slices of at least 0.6 times the latency | 16.1 | 26.0 | 73 |
 | One stripe of the down projection for each thread, with standby copies | 13.2 | 25.3 | 137 |
 | The same while the standby copies were still loading | 20.3 | 23.2 | 258 |
+| With faster kernels, and buffers allocated at load | 11.8 | 25.9 | 126 |
+| With drafts, before the buffers were allocated at load | 10.6 | 26.5 | 170 |
+
+During `patents-16` with drafts, the first token took 27 s before, with a gap of 364 ms. With slices it took 25.1 s with a gap of 858, and 17.7 s with a gap of 221 once the buffers
+were allocated at load. Only the last run had standby copies on all ranks. The other requests ran at 13.7 tokens/s or more meanwhile, with a median of 17.4. Decode alone is just below the floor
+there, so the prompt gets little more than its least share.
 
 A stage of 1,800 rows takes about 12 decode steps of 36 ms, in which a rank is busy with decode for 15 and with slices for 17. Its collectives then take 26 to 31 ms.
 
@@ -67,6 +73,11 @@ buffer to the same 64-bit sums under the stripe's lock: about 1 ms of a slice of
 
 **"The latency is free."** A slice of exactly the latency still lengthens the step by about 5 ms. The frames are read only after it, its duration varies, and
 it probably evicts what decode had prefetched. Yet shorter slices were slower, as the table shows.
+
+**Buffers that grow on demand.** The first chunk and the first larger one each allocated about 100 MB on every rank, in a step for which 16 streams waited 271 and 858 ms.
+A model with experts now allocates them when it loads. A dense one does not: its layout depends on the links, and the wrong one's buffers broke the test of the memory plan.
+
+**Tests that relied on the cost model.** On a busy machine rows seem slow, so 25 seeds of the differential test once had no slice at all. Tests now force slices.
 
 ## Not measured
 

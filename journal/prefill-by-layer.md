@@ -71,6 +71,9 @@ working day had gaps of 223 to 248 ms. Layers make short steps almost free, so t
 
 **A pause as long as the decode step.** That was the limit wherever a step took over 100 ms, as 16 sessions with drafts do. It gave gaps of 364 ms.
 
+**Short prompts in steps of 60% more.** During `patents-16` without drafts, a follow-up took 3.4 to 4.5 steps and cost the other streams 98 to 124 ms, which is a tenth of their time. Each
+step read most of its experts again. By a fit of step times to rows, one step costs about 80 ms, so rows that share reads now get one long step.
+
 ## Not tried
 
 A chunk holds one prompt. Prompts of 321 to 1,000 tokens therefore get smaller chunks than several of them together could.
