@@ -360,7 +360,11 @@ On 28 busy vCPUs of one machine, whose plain kernel took 0.40 ns per product, al
 | 3 rows | | 0.93 |
 | 256 rows at 8,000 | 0.97 | |
 
-One row of 16 heads is bound by memory, so a span now needs at least three tiles to use Winograd's form. The target of 80% of the roofline is not
+One row of 16 heads is bound by memory, so a span now needs at least three tiles to use Winograd's form. Heads of 32 lost 1-6%, so it also needs a head
+size of 128; sizes between those were not measured. On two machines with 8 vCPUs, uneven calls with 1, 2 and 3 rows then took 1.01, 0.91-0.92 and
+0.83-0.86 times as long as in 0.4.0.
+
+The target of 80% of the roofline is not
 met in general. With 2 or more rows, the best runs took 0.215 to 0.238 ns per product, which is 72-80% of the 0.172 of the multiply-adds alone in other
 runs on that machine. The 28 busy vCPUs reached about 58%.
 

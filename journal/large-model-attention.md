@@ -57,6 +57,8 @@ median ratios, new over old. Each row includes those above it.
 | Prefetch into L1 instead of L2 | 0.82-0.88 | 0.86-0.90 | 0.81-0.87 | 0.80-0.85 | 0.75-0.87 |
 | The second row with AVX2 | 0.82-0.86 | 0.83-0.91 | 0.70-0.77 | 0.71-0.73 | 0.84-0.86 |
 
+A last run of the final code on two machines gave 0.69-0.78 and 0.80-0.90 for Kimi, 0.77-0.82 for MiMo with 2 rows, and 0.69-0.88 for GLM-5.
+
 The first rewrite made four changes, which I did not measure apart:
 
 - For 16-bit keys, a vector holds 8 channels of each of 4 queries, and the key is broadcast. That needs 9 instructions for 16 lane sums instead of 45.

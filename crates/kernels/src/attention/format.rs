@@ -147,7 +147,7 @@ pub(super) struct QuantizedHead {
     pub(super) scale: f32,
     /// For Q: the initial value of a dot product, which cancels the storage bias of K.
     pub(super) bias_correction: i32,
-    /// For Q, where a tile may use `winograd`: its self product.
+    /// For Q, if `is_winograd_enabled`: its self product.
     pub(super) self_product: i32,
     /// Likewise, the greatest absolute value of `integers`.
     pub(super) max_magnitude: i32,

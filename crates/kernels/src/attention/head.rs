@@ -8,7 +8,7 @@ use bytemuck::Zeroable;
 use super::execute::AttentionInput;
 use super::format::{QuantizedHead, get_storage_bias};
 use super::rope::{Rope, RopeLayout};
-use super::winograd::add_self_products;
+use super::winograd::{add_self_products, is_winograd_enabled};
 use super::{Line, MAX_HEAD_SIZE};
 use crate::activations::BLOCK_WIDTH;
 use crate::simd::{LANE_COUNT, Simd};
@@ -197,7 +197,7 @@ impl<'a> HeadBatch<'a> {
                 sums = simd.dot_i16(sums, pairs, simd.splat_i32(0x1_0001));
                 products = add_self_products(simd, products, pairs);
             }
-            if simd.has_spare_add_ports() {
+            if is_winograd_enabled(simd, integers.len()) {
                 target.self_product = simd.reduce_sum_i32(products);
                 target.max_magnitude = integers.iter().fold(0, |max, integer| integer.unsigned_abs().max(max)).into();
             }

@@ -9,7 +9,7 @@ use super::format::{KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, SCALE_BYTE_CO
 use super::groups::{Group, SpanGroups};
 use super::partial::{EXPONENT_LANE, SUM_LANE, get_partial_line_count};
 use super::softmax::{GroupWeights, TileScratch, TileStatistics, compute_weights};
-use super::winograd::{MIN_TILE_COUNT, add_crossed_product, has_headroom};
+use super::winograd::{MIN_TILE_COUNT, add_crossed_product, has_headroom, is_winograd_enabled};
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT};
 use crate::activations::BLOCK_WIDTH;
 use crate::simd::{Simd, VECTOR_BYTE_COUNT};
@@ -130,7 +130,7 @@ impl Tile<'_> {
             scratch.product_group_count = 0;
         }
         if const { S::REGISTER_COUNT >= 32 }
-            && simd.has_spare_add_ports()
+            && is_winograd_enabled(simd, self.groups.get_layout().padded_size)
             && self.queries.len() == MAX_TILE_SIZE
             && self.tile_count >= MIN_TILE_COUNT
             && self.queries.iter().all(|query| has_headroom(query, kv_type.get_key_bits()))

@@ -12,6 +12,15 @@ use crate::simd::{LANE_COUNT, Simd};
 /// With fewer tiles a span is bound by memory, and its self products cost more than the tiles save.
 pub(super) const MIN_TILE_COUNT: usize = 3;
 
+/// With smaller heads, the softmax dominates and the self products of its weights cost more than the tiles save.
+const MIN_HEAD_SIZE: usize = 128;
+
+/// Returns whether tiles may use the form. Only then do queries have the fields that it needs.
+#[inline(always)]
+pub(super) fn is_winograd_enabled<S: Simd>(simd: S, padded_size: usize) -> bool {
+    padded_size >= MIN_HEAD_SIZE && simd.has_spare_add_ports()
+}
+
 /// Returns whether the differences of `query` and any stored key of `key_bits` bits, which is unsigned, fit in `i16`.
 #[inline(always)]
 pub(super) fn has_headroom(query: &QuantizedHead, key_bits: usize) -> bool {

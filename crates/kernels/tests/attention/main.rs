@@ -102,14 +102,14 @@ fn extreme_integer_sums_do_not_overflow() {
 #[test]
 fn queries_with_one_dominant_integer_give_equal_bits_in_full_tiles() {
     for kv_type in KvType::ALL {
-        let mut layer = Layer::new(kv_type, 64, &[16], Halves);
+        let mut layer = Layer::new(kv_type, 128, &[16], Halves);
         layer.shape.rope.frequencies.clear();
         let mut qkv = generate_values(21, 300 * layer.get_row_width());
         for (position, row) in qkv.chunks_mut(layer.get_row_width()).enumerate() {
             let (noise, offset) = ((position % 50) as f32 / 60.0, if position % 2 == 0 { 1.0 } else { -1.0 });
-            row[..16 * 64].iter_mut().for_each(|value| *value = offset + noise * *value);
+            row[..16 * 128].iter_mut().for_each(|value| *value = offset + noise * *value);
             // The keys that are subtracted from the dominant integer belong to the next pair of channels.
-            let key = &mut row[16 * 64..17 * 64];
+            let key = &mut row[16 * 128..17 * 128];
             (0..).zip(key).for_each(|(channel, value)| *value += if channel & 2 == 0 { 3.0 } else { -3.0 });
         }
         let outputs = Kernels::list_available().into_iter().map(|kernels| compute_sequence(&layer, kernels, &qkv));
