@@ -145,7 +145,7 @@ and V are still 10-20% slower with 48 rows, and I did not find the cause.
 
 **The first long prefill of a process took 1.5 s longer than the next.** 58% of that time was in the operating system's TLB shootdowns. The sums came
 from `calloc`, and a kernel reads them before it writes them. Each page was thus mapped to the shared zero page first, and replacing that interrupts
-every thread of the process. `AlignedBuffer` now writes its memory when it is allocated, in huge pages. The first of three such
+every thread of the process. An `AlignedBuffer` of 8 MiB or more now writes its memory when it is allocated, in huge pages. The first of three such
 prefills then took at most 4.8 s, and the others 3.9 and 4.1. What remains is the first touch of new memory, which is slow on this virtual machine.
 
 In whole steps with all of these changes, the experts read 323, 330 and 327 GB/s with 16, 32 and 48 rows. That run was an hour after the first, without
