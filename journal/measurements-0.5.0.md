@@ -292,6 +292,19 @@ attention and f16 KV. It had `-np 16 -c 16384` for the first two rows and `-np 4
 options were tried. One process has no network, so this compares kernels and scheduling, and not a way to serve a model
 that exceeds one machine. distributed-llama was last compared with 0.3.0.
 
+On one machine with 32 Zen 5 vCPUs, the peer ran with `-t 28` and otherwise the same options, and `prefill-9000` with
+`-np 1 -c 10240`. Steal was at most 0.2%. Caldera ef115a1 ran half an hour later as 8 ranks, over emulated links of
+1,200 us and 3.333 Gbps, without a draft model. Decode figures are those of the slowest request.
+
+| Workload | ik_llama.cpp, one process | Caldera, 8 ranks |
+|---|---|---|
+| `short-16`, two runs | 22.7, 22.5 | Not run in this comparison |
+| `prefill-9000`, two runs | 1,439, 1,491 | Not run in this comparison |
+| The four sessions above, one run | 20.4 | 40.7 |
+| Prefill of their documents | 829 | 1,986 |
+
+The peer was not run on `patents-4`, whose prefill would take it several minutes.
+
 ## Layers of large models
 
 One or two layers of the real sizes, with random weights, ran on virtual machines of 8 EPYC vCPUs. Times are
