@@ -72,7 +72,9 @@ working day had gaps of 223 to 248 ms. Layers make short steps almost free, so t
 **A pause as long as the decode step.** That was the limit wherever a step took over 100 ms, as 16 sessions with drafts do. It gave gaps of 364 ms.
 
 **Short prompts in steps of 60% more.** During `patents-16` without drafts, a follow-up took 3.4 to 4.5 steps and cost the other streams 98 to 124 ms, which is a tenth of their time. Each
-step read most of its experts again. By a fit of step times to rows, one step costs about 80 ms, so rows that share reads now get one long step.
+step read most of its experts again. By a fit of step times to rows, one step costs about 80 ms, so rows that share reads now get one long step. That was measured only on wide-moe with 8 KV heads,
+2 ranks and 8 vCPUs, for 16 sessions with short contexts. A follow-up cost the others 96, 83 and 84 ms in 2.4 to 2.8 steps before, and 63 and 61 ms in 1.2 to 1.4 steps after. The second binary also had
+faster kernels. The first threshold for shared reads, a ratio of 1.8 between 64 and 32 rows, was about the true ratio, so it often did not apply.
 
 ## Not tried
 
