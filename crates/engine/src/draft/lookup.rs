@@ -29,6 +29,13 @@ impl Default for PromptLookup {
     }
 }
 
+impl PromptLookup {
+    /// Returns the probability of the first draft, or 0 if there is none.
+    pub fn get_next_probability(&self) -> f32 {
+        self.suffix_match.map_or(0.0, |suffix_match| self.hit_rates[get_rate_index(suffix_match.length)])
+    }
+}
+
 fn get_rate_index(match_length: usize) -> usize {
     [3, 4, 6, MAX_MATCH_LENGTH].iter().filter(|&&bound| match_length >= bound).count()
 }

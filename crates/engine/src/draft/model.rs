@@ -12,7 +12,7 @@ use caldera_model::{
 use caldera_system::{ThreadPool, get_monotonic_ns};
 
 use super::job::DraftJob;
-use super::{DraftProposal, DraftTimes, MAX_DRAFT_COUNT, MAX_MODEL_DRAFT_COUNT};
+use super::{DraftProposal, DraftRequest, DraftTimes, MAX_DRAFT_COUNT, MAX_MODEL_DRAFT_COUNT};
 use crate::api::GenerationId;
 use crate::rank::{LoadError, load_shard};
 
@@ -56,7 +56,7 @@ struct Context {
     pages: Vec<u32>,
     token_ids: Vec<u32>,
     hidden_states: Vec<f32>,
-    /// Leading tokens that the model does not see, because no step has had time for their prefill yet.
+    /// Leading tokens that the model does not see, because a step had no time for their prefill.
     skipped_count: usize,
     /// The tokens after them that have KV.
     computed_count: usize,
@@ -70,17 +70,22 @@ impl Context {
         self.token_ids.len() - self.skipped_count - self.computed_count
     }
 
-    /// Starts again from all tokens, unless the model sees most of them already.
-    fn restore_skipped_tokens(&mut self) {
-        if self.skipped_count > self.computed_count {
-            (self.skipped_count, self.computed_count) = (0, 0);
-        }
+    /// Returns the tokens that it keeps when it starts again.
+    fn get_window_count(&self, request: &DraftRequest) -> usize {
+        request.window_token_count.min(self.pages.len() * PAGE_TOKEN_COUNT / 2)
     }
 
-    /// Lets a context whose prefill has not begun draft from its last tokens.
+    fn restart_window(&mut self, window_count: usize, state_size: usize) {
+        let dropped_count = self.token_ids.len().saturating_sub(window_count);
+        self.token_ids.drain(..dropped_count);
+        self.hidden_states.drain(..dropped_count * state_size);
+        (self.skipped_count, self.computed_count) = (0, 0);
+    }
+
+    /// Starts again from the last tokens if one pass cannot compute all pending ones.
     fn skip_prefill(&mut self) {
-        if self.computed_count == 0 {
-            self.skipped_count = self.token_ids.len().saturating_sub(MAX_PASS_ROW_COUNT);
+        if self.get_pending_count() > MAX_PASS_ROW_COUNT {
+            (self.skipped_count, self.computed_count) = (self.token_ids.len() - MAX_PASS_ROW_COUNT, 0);
         }
     }
 
@@ -90,13 +95,9 @@ impl Context {
         self.token_ids.extend(token_ids.map(|&token_id| if token_id < vocabulary_size { token_id } else { 0 }));
         self.hidden_states.extend(&job.hidden_states);
         self.appended_count += job.token_ids.len();
-        let capacity = self.pages.len() * PAGE_TOKEN_COUNT;
-        let window_count = job.request.window_token_count.min(capacity / 2);
+        let (capacity, window_count) = (self.pages.len() * PAGE_TOKEN_COUNT, self.get_window_count(job.request));
         if self.token_ids.len() + MAX_MODEL_DRAFT_COUNT > capacity || self.get_pending_count() > 2 * window_count {
-            let dropped_count = self.token_ids.len() - window_count;
-            self.token_ids.drain(..dropped_count);
-            self.hidden_states.drain(..dropped_count * state_size);
-            (self.skipped_count, self.computed_count) = (0, 0);
+            self.restart_window(window_count, state_size);
         }
     }
 }
@@ -192,7 +193,7 @@ impl DraftModel {
                 continue;
             }
             times.prefill_row_count +=
-                self.prefill_context(pool, request.id, start_ns + request.max_prefill_ns, on_progress);
+                self.prefill_context(pool, request, start_ns + request.max_prefill_ns, on_progress);
             let pending_count = self.contexts[&request.id].get_pending_count();
             if (1..=MAX_PASS_ROW_COUNT).contains(&pending_count) {
                 chains.push((job_index, 1.0));
@@ -247,16 +248,20 @@ impl DraftModel {
     fn prefill_context(
         &mut self,
         pool: &ThreadPool,
-        id: GenerationId,
+        request: &DraftRequest,
         deadline_ns: u64,
         on_progress: &dyn Fn(),
     ) -> usize {
+        let (id, state_size) = (request.id, self.get_state_size());
         let (context, mut total_row_count) = (self.contexts.get_mut(&id).expect("the job has a context"), 0);
         if get_monotonic_ns() >= deadline_ns {
             context.skip_prefill();
             return 0;
         }
-        context.restore_skipped_tokens();
+        let window_count = context.get_window_count(request);
+        if context.skipped_count > 0 && 2 * context.computed_count < window_count {
+            context.restart_window(window_count, state_size);
+        }
         while self.contexts[&id].get_pending_count() > MAX_PASS_ROW_COUNT && get_monotonic_ns() < deadline_ns {
             let row_count = PREFILL_CHUNK_ROW_COUNT.min(self.contexts[&id].get_pending_count() - 1);
             let rows = self.take_pending_rows(id, row_count);

@@ -137,11 +137,14 @@ fn a_context_drafts_from_its_last_tokens_until_a_step_has_time_for_its_prefill()
     let (pool, checkpoint) = (ThreadPool::new(&PoolOptions::with_parked_threads(1)), generate_checkpoint("tiny"));
     let options = DraftModelOptions { checkpoint: Arc::clone(&checkpoint), context_count: 1 };
     let mut model = DraftModel::load(&options, Kernels::detect(), VOCABULARY_SIZE as usize, 1).unwrap();
-    for (token_id, max_prefill_ns, first_token_id) in [(60, 0, 44), (61, 0, 44), (62, u64::MAX / 2, 0), (63, 0, 0)] {
+    // Each step is (its tokens, the time for prefill, the first token that the model sees).
+    let steps = [(60..61, 0, 44), (61..62, 0, 44), (62..63, u64::MAX / 2, 0), (63..64, 0, 0), (64..90, 0, 73)];
+    for (token_ids, max_prefill_ns, first_token_id) in steps.into_iter().chain([(90..91, u64::MAX / 2, 27)]) {
+        let token_id = token_ids.end - 1;
         let context = (token_id == 60).then(|| (0..60).collect());
         let request = &DraftRequest { context, max_prefill_ns, ..create_request(0, 0) };
         let job =
-            DraftJob { request, token_ids: vec![token_id], hidden_states: Vec::new(), is_lookup_continued: false };
+            DraftJob { request, token_ids: token_ids.collect(), hidden_states: Vec::new(), is_lookup_continued: false };
         let drafts = model.propose_drafts(&pool, &[job], &|| {}).0.remove(0).unwrap().drafts;
         let expected = compute_expected_drafts(&checkpoint, (first_token_id..=token_id).collect(), Vec::new());
         assert_eq!(drafts.iter().map(|&(token_id, _)| token_id).collect::<Vec<_>>(), expected, "token {token_id}");

@@ -27,6 +27,12 @@ const MAX_WINDOW_TOKEN_COUNT: usize = 1024;
 const MAX_PREFILL_NS: u64 = 50_000_000;
 /// The model proposes nothing while prompt lookup's next draft is at least this likely.
 const MIN_LOOKUP_ONLY_PROBABILITY: f32 = 0.8;
+/// A context is prefilled only once lookup has had no draft this likely for this many tokens. A sequence that copies
+/// text would soon leave it unused.
+const MIN_COPYING_PROBABILITY: f32 = 0.6;
+const MIN_NEW_TOKEN_COUNT: usize = 7;
+/// A shorter sequence has little to copy.
+const MIN_COPYING_LENGTH: usize = 128;
 const TIME_SMOOTHING: f64 = 0.1;
 
 struct DraftContext {
@@ -39,19 +45,23 @@ pub struct SequenceDrafts {
     lookup: PromptLookup,
     model: ModelChain,
     context: Option<DraftContext>,
+    /// The tokens since the sequence started or last copied text.
+    new_token_count: usize,
     pub history: RateHistory,
 }
 
 impl SequenceDrafts {
     pub fn new(temperature: f32) -> Self {
         let (lookup, model) = (PromptLookup::default(), ModelChain::new(temperature));
-        Self { lookup, model, context: None, history: RateHistory::default() }
+        Self { lookup, model, context: None, new_token_count: 0, history: RateHistory::default() }
     }
 
     pub fn observe_token(&mut self, token_ids: &[u32]) {
         let drafters: [&mut dyn Drafter; 2] = [&mut self.lookup, &mut self.model];
         drafters.into_iter().for_each(|drafter| drafter.observe_token(token_ids));
         self.context.iter_mut().for_each(|context| context.appended_count += 1);
+        let is_copying = self.lookup.get_next_probability() >= MIN_COPYING_PROBABILITY;
+        self.new_token_count = if is_copying { 0 } else { self.new_token_count + 1 };
     }
 }
 
@@ -186,8 +196,6 @@ impl Scheduler<'_> {
         nodes.step_count += 1;
 
         let step_share_ns = self.cost_models.step.predict_ns(&batch.load) / decode_count as f64;
-        // The step of a prompt may yield its first token, which must not wait for a draft model's prefill.
-        let max_prefill_ns = if batch.load.has_prefill { 0 } else { MAX_PREFILL_NS };
         for (index, (entry, segment)) in batch.entries.iter().zip(segments).enumerate().take(decode_count) {
             let sequence = &mut self.sequences[entry.sequence_index];
             let remaining_count = sequence.count_remaining_tokens(self.limits.context_length);
@@ -205,12 +213,15 @@ impl Scheduler<'_> {
                 context = Some(token_ids[token_ids.len().saturating_sub(window_token_count)..].to_vec());
             }
             let Some(DraftContext { node, .. }) = drafts.context else { continue };
+            let may_copy = token_ids.len() >= MIN_COPYING_LENGTH && drafts.new_token_count < MIN_NEW_TOKEN_COUNT;
+            // The step of a prompt may yield its first token, which must not wait for a draft model's prefill.
+            let can_prefill = !batch.load.has_prefill && !may_copy;
             segment.draft_request = Some(DraftRequest {
                 node,
                 id: sequence.generation.id,
                 context,
                 window_token_count,
-                max_prefill_ns,
+                max_prefill_ns: if can_prefill { MAX_PREFILL_NS } else { 0 },
                 max_draft_count,
                 min_probability: forecasts[index].min_probability as f32,
                 acceptance_rates: drafts.model.get_acceptance_rates(&nodes.calibration),
