@@ -22,7 +22,7 @@ pub use self::depth::{DraftForecast, choose_draft_count};
 pub use self::job::list_draft_jobs;
 pub use self::lookup::PromptLookup;
 pub use self::model::{DraftModel, DraftModelOptions};
-pub use self::selection::{DraftChain, DraftPrices, merge_drafts, select_drafts};
+pub use self::selection::{DraftChain, DraftPrices, merge_drafts, predict_row_ns, select_drafts};
 pub use self::weights::{RateHistory, compute_weights};
 use crate::api::GenerationId;
 

@@ -44,6 +44,11 @@ pub struct DraftPrices {
     pub row_ns: f64,
 }
 
+/// Returns the time that one more row after `context_length` tokens adds to a step with `load`.
+pub fn predict_row_ns(predict_ns: impl Fn(&StepLoad) -> f64, load: StepLoad, context_length: usize) -> f64 {
+    (predict_ns(&load.add_sampled_row(context_length)) - predict_ns(&load)).max(1.0)
+}
+
 /// Shortens `chains` to the drafts that a step with the decode rows of `load` verifies, and returns each one's prices.
 /// With `should_explore` it keeps more, which shows the cost model what further rows cost.
 pub fn select_drafts(
@@ -52,9 +57,7 @@ pub fn select_drafts(
     predict_ns: impl Fn(&StepLoad) -> f64,
     should_explore: bool,
 ) -> Vec<DraftPrices> {
-    let get_row_ns = |load: StepLoad, chain: &DraftChain| {
-        (predict_ns(&load.add_sampled_row(chain.context_length)) - predict_ns(&load)).max(1.0)
-    };
+    let get_row_ns = |load, chain: &DraftChain| predict_row_ns(&predict_ns, load, chain.context_length);
     let mut candidates = Vec::new();
     for (chain_index, chain) in chains.iter().enumerate() {
         let (row_ns, mut probability) = (get_row_ns(load, chain), 1.0);

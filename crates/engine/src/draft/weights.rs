@@ -2,7 +2,7 @@
 //! See journal/drafts.md.
 
 /// A weight is the projected time per token to this power.
-const WEIGHT_EXPONENT: f64 = 20.0;
+const WEIGHT_EXPONENT: f64 = 16.0;
 /// Relative to the slowest sequence. It leaves a fast one its likely drafts, such as those of an editing task.
 const MIN_WEIGHT: f64 = 0.2;
 /// The sums cover about the last 500 tokens.
@@ -55,10 +55,10 @@ mod tests {
     }
 
     #[test]
-    fn a_small_deficit_outweighs_a_row_of_twice_the_cost() {
+    fn a_deficit_of_a_tenth_halves_the_weights_of_the_others() {
         let weights =
             compute_weights(&[create_sequence(90, 150), create_sequence(100, 150), create_sequence(400, 150)]);
-        assert!(weights[0] == 1.0 && weights[1] < 0.5 && weights[2] == MIN_WEIGHT, "{weights:?}");
+        assert!(weights[0] == 1.0 && (0.45..0.6).contains(&weights[1]) && weights[2] == MIN_WEIGHT, "{weights:?}");
     }
 
     #[test]

@@ -9,7 +9,8 @@ use super::sequence::Sequence;
 use crate::api::GenerationId;
 use crate::draft::{
     Calibration, Draft, DraftChain, DraftForecast, DraftProposal, DraftRequest, DraftTimes, Drafter, MAX_DRAFT_COUNT,
-    ModelChain, PromptLookup, RateHistory, choose_draft_count, compute_weights, merge_drafts, select_drafts,
+    ModelChain, PromptLookup, RateHistory, choose_draft_count, compute_weights, merge_drafts, predict_row_ns,
+    select_drafts,
 };
 use crate::plan::PlannedSegment;
 
@@ -137,6 +138,8 @@ impl Scheduler<'_> {
     /// Adds the drafts that maximize the expected rate. `batch` has only its decode rows and forced tokens.
     pub(super) fn add_drafts(&self, batch: &mut Batch) {
         let sequences: Vec<_> = batch.entries.iter().map(|entry| &self.sequences[entry.sequence_index]).collect();
+        let DraftNodes { step_ns, step_count, .. } = self.draft_nodes;
+        let predict_ns = |load: &_| self.cost_models.step.predict_ns(load) + step_ns.unwrap_or(0.0);
         let histories = sequences
             .iter()
             .map(|sequence| (sequence.drafts.history, sequence.count_remaining_tokens(self.limits.context_length)));
@@ -148,11 +151,11 @@ impl Scheduler<'_> {
             let mut drafts = merge_drafts(&state.lookup.list_drafts(token_ids), &state.model.list_drafts(token_ids));
             let max_count = if generation.list_pending_forced_tokens().is_empty() { MAX_DRAFT_COUNT } else { 0 };
             drafts.truncate(max_count.min(length_limit - token_ids.len()));
-            let weight = weight * generation.policy.class.get_weight();
+            // Sequences at equal rates get equally many drafts, whatever their rows cost.
+            let row_ns = predict_row_ns(predict_ns, batch.load, sequence.computed_count);
+            let weight = weight * row_ns * generation.policy.class.get_weight();
             chains.push(DraftChain { drafts, weight, context_length: sequence.computed_count });
         }
-        let DraftNodes { step_ns, step_count, .. } = self.draft_nodes;
-        let predict_ns = |load: &_| self.cost_models.step.predict_ns(load) + step_ns.unwrap_or(0.0);
         batch.draft_prices =
             select_drafts(&mut chains, batch.load, predict_ns, step_count.is_multiple_of(EXPLORATION_INTERVAL));
         for (entry, chain) in batch.entries.iter_mut().zip(chains) {
