@@ -80,7 +80,8 @@ with a cached prompt, as the median of 7.
 | `n` = 64, with 90 and 65,000 tokens | 49 and 261 ms | | |
 
 The outlier was a process's first constrained request, at 483 ms against 15 ms. The client's node and then the leader each built
-llguidance's token tries. Now each node builds one set at its start, at low priority. With 152,576 tokens, the first such request
+llguidance's token tries. Now each node builds one set at its start, before its API serves. Building them in the
+background overlapped with the first prompt's buffers, and exceeded the memory plan by 2%. With 152,576 tokens, the first such request
 takes 26 to 36 ms instead of about 600 ms, and a node has 25 to 75 MB more resident memory before that request.
 
 ## Tools tried

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use caldera_cluster::network::{Membership, PeerApiKeys};
 use caldera_cluster::{ClusterStatus, Node};
-use caldera_system::lower_thread_priority;
+use caldera_system::release_free_memory;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
@@ -60,6 +60,14 @@ impl Server {
 
 async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>, services: Arc<OnceLock<Services>>) {
     let Ok(node) = started_node.await else { return };
+    // This runs while the weights load. Otherwise the first constrained request would wait for it, as would the running
+    // ones when this node becomes the leader. Its temporary memory is released before a prompt allocates its buffers.
+    let grammars = node.get_requests().get_grammars();
+    let _ = spawn_blocking(move || {
+        grammars.build_token_tries();
+        release_free_memory();
+    })
+    .await;
     let (model, status) = (node.get_model_info(), view.get_status());
     services.get_or_init(|| Services {
         backend: Arc::new(node.get_requests()),
@@ -71,12 +79,7 @@ async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>,
         context_length: model.context_length,
         vocabulary_size: model.vocabulary_size,
     });
-    let grammars = view.node.get_or_init(|| node).get_requests().get_grammars();
-    // Otherwise the first constrained request would wait, as would the running ones when this node becomes the leader.
-    let _ = std::thread::Builder::new().name("token-tries".into()).spawn(move || {
-        lower_thread_priority();
-        grammars.build_token_tries();
-    });
+    view.node.get_or_init(|| node);
 }
 
 async fn replicate_keys(membership: Arc<Membership>, ring: Arc<KeyRing>) {
