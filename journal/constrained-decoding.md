@@ -6,7 +6,8 @@
 |---|---|
 | On the rank that samples the row | That rank changes between steps, so every rank would need the tokenizer and every request's parser state |
 | In the scheduler, before the step | One expensive grammar would delay every session |
-| On the leader, on a thread for each request, during the forward pass | Chosen |
+| On the leader, on a thread for each request, during the forward pass | The first version. Each step woke all those threads, which displaced compute threads |
+| On the leader, on one shared thread, and on a request's own thread after a mask that took over 2 ms or is 25 ms late | Chosen |
 
 The leader sends the mask with its share of the logits, so there is no further collective. It waits at most 1 ms for late masks.
 A row whose mask is late is computed again in the next step, so only its own request slows down. The limits of `llguidance`
@@ -34,6 +35,35 @@ That is 0.11 to 0.16 ms per step for each constrained session. At 25 tokens/s it
 for up to 8 such sessions, and not for faster steps. A mask takes about 0.1 ms to compute and 0.03 ms to apply. The cost is close
 to their sum, which suggests that the mask threads slow a compute thread on the same core: 7 of the 8 vCPUs were computing. A
 machine with idle cores was not measured. A first attempt with 7 long runs gave losses from -1% to 9%, which was mostly drift.
+
+### One shared thread
+
+The table above is of the first version. These runs have 8 of 12 sessions constrained, on another machine of the same kind. Each figure is
+one run of 40 or 50 rounds, with a standard error of 0.6 to 1.8 points. Steal was below 0.8%, but 1.4% in the run marked *.
+
+| Version | 48 layers (68 to 93 tokens/s) | 96 layers (41 to 59 tokens/s) |
+|---|---|---|
+| A thread for each request, alternating with the last two rows at 48 layers | 7.3, 5.2, 7.9, 7.7, 7.7, 5.6, 7.0% | 4.5% |
+| Shared thread, masks applied by 64-bit words, and llguidance's mask cache | 4.1% | 1.9% |
+| The shared thread also compiles grammars | 3.9, 4.3, 3.1% | 2.3, 2.6% |
+| Clones of a mask share its bytes (current) | 4.5, 3.8, 4.3% | 4.7*, 3.2, 2.4% |
+
+The three changes of the second row were not measured apart. **The cost fell by about 40%. With 8 constrained sessions it is about 3% at
+45 tokens/s, and misses the target at 70.** That is 0.4 to 1.1 ms per step, which would be 1 to 3% at 25 tokens/s; that rate was not measured.
+
+The last two changes had no measurable gain, although each removed what a profile had shown. Grammars were compiled on the compute
+threads' cores, and afterwards about 90% of the masks' CPU time was on the spare core. Copies of the masks made the leader's heap grow and
+shrink, with 27 page faults per step, and afterwards there were none.
+
+Two more guesses were wrong. Pinning all other threads to the spare core left 3.8%. Replies of 256 tokens instead of 48 left 1.8, 4.7 and
+5.3% (first version: 4.8, 5.6 and 6.0%), so the cost is not that of starting a request. A mask still takes 0.09 ms to compute and 0.02 ms
+to apply. The remaining suspect is that the spare vCPU shares a physical core with a compute thread; this machine does not show its topology.
+
+## DeepSeek V3.2's tool format
+
+Each marker contains the token `｜DSML｜`, so a marker's rule accepts text, or text around that special token. Each argument says whether it
+is text or JSON. JSON is always allowed, and text only where the schema accepts any string or lists constants. A string with a `pattern`
+or a length is therefore enforced as JSON, which the model may rarely have written in training. It was tested on a synthetic vocabulary only.
 
 ## JSONSchemaBench
 
