@@ -131,13 +131,17 @@ The method is that of the first round, on three machines.
 | Up to 128 stolen pieces per thread instead of 16 | Gate and up, 512 rows | 0.96-0.98 |
 | Tiles of 5 rows | Down, 512 rows | 0.96-1.00 |
 | A tile locates its sums once, and its first FMA is a multiplication | Down and attention output, 512 rows | 0.97-0.98 |
-| Groups of 128 KiB instead of 64 | Attention output, 32 rows | 0.96-0.97 |
 
 The short distance loses when jobs with more rows are mixed in, because a whole unit of lookahead hides a small job's memory time behind a large job's
 arithmetic. Down therefore streams up to a mean of 1.75 rows per expert, and gate and up to 3.5.
 
 On 7 ranks of 4 threads, gate and up took 0.96, 0.95 and 0.96 times as long as before with 16, 32 and 48 rows, where a plain read of the same experts
 took 0.94, 0.92 and 0.93. Down took 0.98 times as long with 16 rows, and the plain read 0.87, 0.82 and 0.77. Down with 32 or 48 rows is unchanged.
+
+**A regression on the way.** I tuned on ranks of 4 threads only, and limited the pieces to whole panels or half groups. On one rank of 8 threads, the
+router's 10 panels could then not be stolen and took 1.55 times as long, and the attention output projection 1.09-1.15 times. Shared large stripes
+also cost down 2-4%. A share now has up to 16 pieces as before, and a stripe grows only while each thread keeps its own. With 8 threads, the experts
+then took 0.91-0.99 times as long as before this round, the router 0.96-1.00, and the attention output 1.02-1.04. Measure any such change on many threads too.
 
 Small matrices had become slower than in 0.4.0, mostly in planning. A matrix now stores its line counts, and small calls skip several divisions. The
 four products of a narrow-96 layer take 1.05 times as long as in 0.4.0 with 1 row (0.3 us more), 0.96 times with 16, and 1.02-1.04 times with 48. Q, K
@@ -160,6 +164,7 @@ standby copies and with other changes to the step, so only the paired ratios abo
 | Prefetch of the next expert's input rows during the last panels of the current one | 0.99-1.03 in prefill |
 | A row's sums are flushed after its last expert, whose tiles prefetch them | 0.96-1.04. The flush costs bandwidth, not latency |
 | Down with the experts sorted by row count, in opposite orders on adjacent stripes, and only the smallest streamed | 0.96-1.01 |
+| Groups of 128 KiB instead of 64 in the attention output projection | 0.96-0.97 at 32 rows, but 1.02-1.04 at 16 |
 | Sections of 8 or 16 KiB in prefill, which fit the L1 cache | 1.01-1.07 |
 | Pieces of one panel in the attention output projection | 1.06-1.10 at 512 rows, because each piece reads all inputs |
 | A 32-bit buffer of 512 KiB or 4 MiB instead of 2 MiB | 1.00-1.08 |

@@ -23,7 +23,7 @@ use crate::simd::{LANE_COUNT, Simd};
 const MIN_JOBS_PER_ROW: usize = 3;
 /// The weights of a unit, in lines. Shorter reads lose memory bandwidth, and longer ones balance worse.
 const UNIT_LINE_COUNT: usize = 1024;
-/// The same for streamed weights, which need no space in the L2 cache.
+/// The same for streamed weights, which need no space in the L2 cache, as far as each thread keeps a stripe of its own.
 const STREAMED_UNIT_LINE_COUNT: usize = 3072;
 const MAX_BUFFER_BYTE_COUNT: usize = 2 << 20;
 /// With more rows, each thread starts in a stripe of its own, because the flushes of one stripe wait for each other.
@@ -96,7 +96,8 @@ impl<'a> BufferedReduction<'a> {
             max_panel_count = max_panel_count.min(panel_count.div_ceil(thread_count));
         }
         let is_streaming = workload.is_streaming(MAX_STREAMED_MEAN_ROW_COUNT);
-        let unit_line_count = if is_streaming { STREAMED_UNIT_LINE_COUNT } else { UNIT_LINE_COUNT };
+        let max_unit_line_count = if is_streaming { STREAMED_UNIT_LINE_COUNT } else { UNIT_LINE_COUNT };
+        let unit_line_count = (jobs[0].panels.lines.len() / thread_count).clamp(UNIT_LINE_COUNT, max_unit_line_count);
         let stripe_panel_count =
             (unit_line_count / jobs[0].panels.panel_line_count as usize).min(max_panel_count).max(1);
         let reduction = Self {

@@ -17,7 +17,7 @@ use crate::matrix::{Matrix, PANEL_WIDTH};
 use crate::simd::Simd;
 
 /// The weights over which the tiles of rows pass in turn while the next ones are prefetched, in lines.
-const GROUP_LINE_COUNT: usize = 2048;
+const GROUP_LINE_COUNT: usize = 1024;
 const MAX_CHUNK_ROW_COUNT: usize = 24 * 64;
 
 /// For each `i` and each slice of `matrix`: `sums[output_rows[i]] += round_ties_even(dot * multipliers[i])`, where
@@ -175,9 +175,8 @@ fn run_reduced_projections(
     if should_buffer_sums(input, jobs, row_count) {
         return BufferedReduction::run_jobs(kernels, pool, (input, &output), jobs, plan.panel_count, &plan.workload);
     }
-    // Each piece reads all input rows, so smaller ones than half a group cost more than they balance.
-    let max_piece_count = plan.panel_count / get_group_length(&jobs[0]).div_ceil(2);
-    plan.workload.run_pieces(pool, plan.panel_count, max_piece_count, move |piece| {
+    let group_count = plan.panel_count / get_group_length(&jobs[0]);
+    plan.workload.run_pieces(pool, plan.panel_count, group_count, move |piece| {
         dispatch!(kernels, |simd| reduce_piece(simd, input, jobs, &output, &piece));
     });
 }

@@ -22,6 +22,8 @@ const TRANSFER_LINE_WEIGHT: usize = 6;
 const MIN_PIECE_COST: usize = 12_000;
 /// The least row count of such a piece in a split by row.
 const PIECE_ROW_COUNT: usize = 16;
+/// A thread's share has more pieces than the first count only if each still has a whole task.
+const BASE_PIECES_PER_THREAD: usize = 16;
 const MAX_PIECES_PER_THREAD: usize = 128;
 /// The weights of this many jobs, as experts have, or of this many lines, are in no cache at their next use.
 const MIN_STREAMED_JOB_COUNT: usize = 8;
@@ -168,20 +170,23 @@ impl JobSizes {
     /// Calls `task` for disjoint pieces that cover all rows of the items `0..item_count`.
     ///
     /// Each thread processes its share in order, so its weights are one stream. If the shares are large, a thread that
-    /// has finished steals pieces from the others, of which a split by column makes at most `max_piece_count`.
+    /// has finished steals pieces from the others. The items form `task_count` tasks of an efficient size.
     #[inline]
     pub(super) fn run_pieces(
         self,
         pool: &ThreadPool,
         item_count: usize,
-        max_piece_count: usize,
+        task_count: usize,
         task: impl Fn(Piece) + Sync,
     ) {
         let thread_count = pool.get_thread_count();
         let piece_count = match self.choose_split(thread_count) {
             Split::None => return task(self.get_share(item_count, 0, thread_count)),
             Split::Rows => self.row_count / thread_count / PIECE_ROW_COUNT,
-            Split::Columns => (self.cost / MIN_PIECE_COST).min(max_piece_count) / thread_count,
+            Split::Columns => {
+                let max_piece_count = item_count.min(task_count.max(BASE_PIECES_PER_THREAD * thread_count));
+                (self.cost / MIN_PIECE_COST).min(max_piece_count) / thread_count
+            }
         };
         let piece_count = piece_count.min(MAX_PIECES_PER_THREAD);
         if piece_count < 2 {
