@@ -30,9 +30,10 @@ The live stages ran one after another on all 32 cores, and mostly waited for tim
 | Part | Before | After |
 |---|---|---|
 | Preparation, bounded by the Arm emulation | 469 | 385, with its two test commands overlapped |
-| Live stages | Their sum | Their maximum: `package` 76, `faults` 172, `clients` 207, `rust` over 315 |
+| Live stages | Their sum | Their maximum: `package` 76, `faults` 172, `clients` 207, `rust` over 315 (380 in a later run) |
 
-The whole run took 987 s before, on another machine and with fewer checks. The additions are the macOS type check, the install guide, the alert rules
+The parts add up to about 765 s; no run was timed in one piece. A whole run took 987 s before, with fewer checks.
+The additions are the macOS type check, the install guide, the alert rules
 and the exhaustive three-node model (23 s, beside the builds). The Rust tests now bound the live part: Cargo runs their programs in sequence, and the
 longest are `exactness` (99 s), `long_prompts` (41 s) and `saved_requests` (33 s).
 
