@@ -46,9 +46,11 @@ positions in runs of 256. It stands in for acceptance.
 |---|---|---|---|---|
 | Correct | 49.3% | 51.5% | 54.5% | 57.0% |
 
-Four times the window gains about 5% in accuracy, so about 2% in tokens per step at one draft. The window is therefore worth about 2% of a short request's time. The scheduler gives
-it the time of four steps, divided among the sessions, within 64 to 1,024 tokens. A context grows to 2,048 tokens and then starts again from its window. The plan had been "the last few
-thousand tokens". By estimate, that would cost 16 sessions of SmolLM2 more than their drafts gain.
+Four times the window gains about 5% in accuracy, so about 2% in tokens per step at one draft. The window therefore gets 0.6% of a step for each token that the reply may still
+have (at most 400), divided among the sessions, within 48 to 1,024 tokens. That is about 1% of a reply's time. The first rule, four steps for each request, cost `patents-16` 0.4 to 2.1 ms per step. A context
+grows to 2,048 tokens and then starts again from its window. The plan had been "the last few thousand tokens". By estimate, that would cost 16 sessions of SmolLM2 more than their drafts gain.
+
+The prefill waits while a step has a prompt, whose first token it must not delay, and while the session copies text. Meanwhile the model drafts from the last 17 tokens, which fit its first pass.
 
 ## Which drafts are verified
 
@@ -56,11 +58,11 @@ thousand tokens". By estimate, that would cost 16 sessions of SmolLM2 more than 
   that a pessimistic estimate can recover.
 - All drafts are sorted by weighted probability over the predicted cost of their row, and the prefix with the highest predicted rate is taken. The search does not stop at the first loss,
   because expert reads grow less than linearly.
-- A session's weight is its time per token, relative to the mean, to the fourth power.
-- The depth of the next drafts follows from the same prices and the measured time of a pass. If no depth pays, the model rests, and drafts for 16 steps in every 1,024 to measure again.
+- A session's weight is its projected time per token to the 16th power, at least a fifth of the slowest session's, times the cost of its row.
+- The depth of the next drafts follows from the same prices, the distribution of confidences and the measured time of a pass. If no depth pays, the model rests, and drafts for 16 steps in every 1,024 to measure again.
 - While lookup's next draft is at least 80% likely, the model proposes nothing, so that an editing session does not pay for passes.
 
-## First measurement, not yet tuned
+## The first measurement
 
 full-width with full-width-draft on 32 Zen 5 cores, in run order. Without drafts, the slowest request of `patents-16` got 16.5 and 15.1 tokens/s, and the median 18.0 and 16.8.
 
@@ -71,6 +73,80 @@ full-width with full-width-draft on 32 Zen 5 cores, in run order. Without drafts
 | `patents-16` | 17.0 | 20.2 | 2.16, 3.09 | 1.4 s |
 | `patents-4`, three runs (30.6 without drafts) | 36.9, 39.1, 37.9 | 39.9, 42.5, 41.8 | 2.1-2.3, 3.0-3.4 | 0.5 s in 14 |
 
-**The weights do not close the distance between the slowest and the median request**: it is 16-20% with drafts, and 8-10% without. The policy also verifies up to two drafts per session, where the
-prototype's step times made one as good as three, so the fitted cost of a row may be too low. Neither was examined. The next experiment is a fixed count of 0, 1 and 2 drafts against the policy,
-and the exponents 0, 4 and 8, within one running group. An attempt at it failed: the host had only AVX2, and the warm-up used the whole time limit.
+The slowest request was 16-20% below the median, against 8-10% without drafts. The first guess, that the fitted cost of a row was too low, was wrong.
+
+## Why the slowest request was slow
+
+A trace recorded every step of three runs: its rows, contexts, accepted drafts, and predicted and measured time. In two of the runs the draft counts were random.
+
+| Suspect | Finding |
+|---|---|
+| The cost model | Not at fault. Its mean prediction was within 1% at each load |
+| The workload | Half of the distance. Only 11 of the 33 s have all 16 sessions, and the median request runs partly outside them |
+| **The weights** | The other half. The slowest request was the one with 62,000 tokens of context. Its row costs 2 to 3 times as much, so it got 1.59 tokens per step while the others got 1.9 |
+| A late start | One follow-up turn had no drafts in its first 5 steps, because other prompts kept its context from being prefilled |
+| Follow-up prompts | They take 7% of the time at the peak, from all requests alike. In the simulation, half or twice their time per step changed only the first tokens |
+| The drafter | 1.5 ms of a step of 91 ms |
+
+The steps fit `18 + 20 ln(1 + rows / 12) + 0.6 rows` ms, plus 3 ms for reading 290,000 tokens of KV, 10 ms for each row's attention over as many, and 5 ms from 28 rows on. The error is
+5 to 8%. A simulation with these costs and 68% agreement gave the following means of 100 runs, half of them with random start times and lengths. It reproduces the measured rates within about 1 token/s.
+
+| Policy | 16 sessions: slowest, median | 4 sessions |
+|---|---|---|
+| No drafts | 15.7, 17.3 | 31.7, 32.7 |
+| Always 1 draft | 16.7, 19.6 | 39.1, 41.8 |
+| Always 2 drafts | 16.2, 19.5 | 39.7, 44.0 |
+| Equal weights, which maximize the total | 12.2, 21.6 | 36.0, 44.9 |
+| Time per token so far, to the power 4 (the first rule) | 15.6, 20.1 | 39.0, 43.6 |
+| The same to the power 8 | 16.7, 19.7 | 39.5, 42.7 |
+| Exponential in the deficit of tokens | 17.5, 19.8 | 39.8, 42.9 |
+| Projected over 256 more tokens, power 16 | 17.0, 19.8 | 39.6, 43.2 |
+| **Projected to the output limit, at most 256 tokens, power 16** | 17.6, 19.8 | 40.1, 42.9 |
+| The same with power 8, and 32 | 17.1 and 17.8 | 39.7 and 39.9 |
+| The same, projected at the mean time instead of 0.9 of it | 17.5, 19.7 | 39.8, 42.5 |
+| The same, and a session that is ahead may miss steps | 17.6, 19.8, with gaps of 263 ms | 40.1, 42.9 |
+| The same with a drafter that takes no time | 17.9, 20.1 | 41.3, 44.3 |
+
+The first rule was no better for the slowest request than no drafts. With the projection, the 12 slowest requests of a real `patents-16` run lay between 19.7 and 20.6 tokens/s, against 16.6 to 20.1 before. Other changes made
+the steps about 6% faster between those two runs.
+
+A later trace of 12 sessions showed that the longest context still got no draft until it was about 7% behind: a proportional controller needs an error to outweigh a dearer row. **Multiplying the weight by the cost of the row**
+removes that error, and gained another 1.3% in the simulation.
+
+The optimum is flat toward more drafts and steep toward fewer. With an earlier fit, a row cost that was 40% too low lost 0.3%, and one 50% too high lost 10%.
+
+### Not built
+
+| Idea | Why not |
+|---|---|
+| Send the tokens first, and draft during the report and the plan | The drafts must then reach all ranks, so it saves one hop: 1.2 ms on full-width, and 50 us on real cables. Confidences would come too late for the selection |
+| Draft during the waits of the step | The next draft depends on the token that the step samples. With 16 sessions some guess is always wrong, and then the group waits for a pass as before |
+| Split a pass over idle ranks | It adds at least two hops to a pass of 0.4 to 0.7 ms |
+| Select drafts together with the rows of prompts, which have read most experts anyway | No gain in the simulation, and longer gaps |
+
+## A real model
+
+SmolLM2-1.7B (Q8_0) with SmolLM2-135M, on 8 ranks at 300 us. The first runs showed four faults that the generated models hide, because their passes take 0.5 ms and not 3 to 6.
+
+| Fault | Change | Effect |
+|---|---|---|
+| The first use of a node's draft KV stalled a step for 270 ms | It is committed at load | No such stall in later traces |
+| Sixteen sessions got 25.1 tokens/s, against 27.5 without drafts. Most steps ran a second pass of 4.5 ms for one or two chains | The depth follows from the expected gain over the distribution of confidences, against the probability that any session needs the pass | 27.0 against 25.4 in one group, and from 47 to 53 for four sessions. Other changes lay between the builds |
+| Editing was 7 to 9% slower than with lookup alone, from prefills that it never used | No prefill until lookup has had no likely draft for 7 tokens | See the figures below |
+| The benchmark's first case overlapped the loading of standby copies | It waits for them | |
+
+A wrong guess: steps seemed 2 to 4 ms slower after a pass, and a factor of 1.5 on the cost of a pass was tried. A control in the same group showed no such cost, and the factor changed nothing (27.1 against 27.0).
+Equal weights raise the mean rate of 16 sessions by 3%, which is the price of favouring the slowest. A draft model in Q4_0 takes 2.4 ms per pass instead of 3.1, but is right less often: 67.2, 48.2 and 25.0 tokens/s for 1, 4 and 16
+sessions against 65.0, 46.9 and 25.1, in one run each. That is within the noise, so it stays in Q8_0.
+
+## The prompt of an MTP layer
+
+In Transformers, the tiny `glm4_moe` and `deepseek_v3` layers ran over 256 positions after a prompt of 256, with and without the prompt's hidden states. This is how often the most likely token was the same.
+
+| Prompt states kept | 0 | 16 | 64 |
+|---|---|---|---|
+| `glm4_moe` | 35% | 40% | 48% |
+| `deepseek_v3` | 35% | 38% | 46% |
+
+The weights are random, so attention is diffuse and the logits have no clear maximum. The figures show that the prompt matters, but not how much for a trained layer, whose input state already summarizes it. The prompt's last states are not
+cheap to get: the last layer computes only KV for prompt rows, a cached prefix has none, and the drafting node is chosen after the first token. They are **not built** until a trained layer shows the loss.
