@@ -132,12 +132,52 @@ SmolLM2-1.7B (Q8_0) with SmolLM2-135M, on 8 ranks at 300 us. The first runs show
 |---|---|---|
 | The first use of a node's draft KV stalled a step for 270 ms | It is committed at load | No such stall in later traces |
 | Sixteen sessions got 25.1 tokens/s, against 27.5 without drafts. Most steps ran a second pass of 4.5 ms for one or two chains | The depth follows from the expected gain over the distribution of confidences, against the probability that any session needs the pass | 27.0 against 25.4 in one group, and from 47 to 53 for four sessions. Other changes lay between the builds |
-| Editing was 7 to 9% slower than with lookup alone, from prefills that it never used | No prefill until lookup has had no likely draft for 7 tokens | See the figures below |
+| Editing was 7 to 9% slower than with lookup alone, from prefills that it never used | No prefill until lookup has had no likely draft for 7 tokens | Mixed: see the figures below |
 | The benchmark's first case overlapped the loading of standby copies | It waits for them | |
 
 A wrong guess: steps seemed 2 to 4 ms slower after a pass, and a factor of 1.5 on the cost of a pass was tried. A control in the same group showed no such cost, and the factor changed nothing (27.1 against 27.0).
 Equal weights raise the mean rate of 16 sessions by 3%, which is the price of favouring the slowest. A draft model in Q4_0 takes 2.4 ms per pass instead of 3.1, but is right less often: 67.2, 48.2 and 25.0 tokens/s for 1, 4 and 16
 sessions against 65.0, 46.9 and 25.1, in one run each. That is within the noise, so it stays in Q8_0.
+
+## Figures
+
+All on 32 Zen 5 vCPUs with at most 0.4% steal, **one run each**, with a step trace compiled in.
+
+full-width with full-width-draft, through the API with cached documents (`caldera bench workload patents-N`). The pair agrees on 68% of the tokens by construction. For 54% and 79%, an uncommitted change to the
+sampler forbade or forced the drafted token at a random share of the positions, because the memory holds no second model. `generate-model --successor-logit` gives such models, but was not run.
+
+| Workload | Agreement | Slowest | Median | Tokens and rows per step | Drafter's share of the time | Build |
+|---|---|---|---|---|---|---|
+| `patents-16` | 68% | 16.6 | 21.0 | 1.85, 2.37 | 0.9 s of 33 | The first weights |
+| `patents-16` | 68% | 19.7 | 21.8 | 1.69, 2.10 | 0.9 s of 31 | Projected weights |
+| `patents-4` | 68% | 44.5 | 46.5 | 2.18, 3.05 | 0.5 s of 13 | Projected weights |
+| `patents-16` | 54% | 17.4 | 20.0 | 1.35, 1.68 | 0.8 s of 34 | And the depth rule |
+| `patents-16` | 79% | 20.4 | 22.4 | 1.99, 2.35 | 0.9 s of 30 | And the depth rule |
+| `patents-12` | 68% | 20.9 | 25.8 | 1.70, 2.09 | 0.6 s of 26 | And the depth rule |
+| `patents-9` | 68% | 23.3 | 25.9 | 1.68, 2.03 | 0.6 s of 25 | All changes |
+| `patents-8` | 68% | 24.3 | 28.2 | 1.85, 2.36 | 0.7 s of 23 | All changes |
+| `patents-4` | 79% | 44.1 | 45.2 | 2.59, 3.41 | 0.5 s of 13 | All changes |
+
+In the last three runs and the one at 79% before them, steps of equal load took 12 to 20% longer than in the second and third. No control separates the host from the build. Eight sessions missed 25 tokens/s
+by 3%, and the simulation gives 26.7 for eight and 24.9 for nine. The one run of four sessions at 54% timed out.
+
+SmolLM2-1.7B (Q8_0) with SmolLM2-135M on 8 ranks, from `tools/measure_speculation.py --quantize q8_0 --link-gbps 80 --link-latency-us N --max-tokens 96 --seed 101 --document PATENT`. These prompts and this
+patent were not used for tuning. Cells are the tokens/s of one session without speculation, with prompt lookup, and with the draft model too. The replies were identical.
+
+| Sessions | Task | 300 us, before the editing rule | 50 us, all changes |
+|---|---|---|---|
+| 1 | Writing, greedy | 40.1, 46.6, 74.8 | 72.2, 80.4, 98.7 |
+| 1 | Writing, temperature 0.7 | 41.1, 43.4, 63.2 | 70.8, 79.8, 87.3 |
+| 1 | Editing | 41.8, 339.7, 315.3 | 71.1, 407.0, 385.6 |
+| 4 | Writing, greedy | 38.5, 41.5, 50.6 | 56.1, 59.0, 67.6 |
+| 4 | Writing, temperature 0.7 | 39.2, 40.4, 50.5 | 50.2, 66.6, 60.9 |
+| 4 | Editing | 38.1, 130.4, 119.3 | 43.9, 131.8, 134.3 |
+| 16 | Writing, greedy | 25.4, 26.2, 27.9 | 25.9, 30.6, 28.4 |
+| 16 | Writing, temperature 0.7 | 23.6, 26.4, 25.9 | 27.6, 28.8, 30.0 |
+| 16 | Editing | 25.2, 41.1, 37.3 | 23.7, 41.3, 43.2 |
+
+No case is slower than without speculation. At 50 us the draft model is 5 to 9% behind lookup alone in three cases. Single runs vary by about as much: the greedy and the sampled case without speculation do the same work, and differ by up to 12%.
+A second, slower run at 300 us with all changes timed out after lookup and model had given 34.6 and 58.0 for one greedy session, 29.9 and 46.5 for four, and 218.6 and 255.4 for one editing session. A first run at 50 us had 4.8% steal and is discarded.
 
 ## The prompt of an MTP layer
 
