@@ -108,7 +108,7 @@ The steps fit `18 + 20 ln(1 + rows / 12) + 0.6 rows` ms, plus 3 ms for reading 2
 | The same with a drafter that takes no time | 17.9, 20.1 | 41.3, 44.3 |
 
 The first rule was no better for the slowest request than no drafts. With the projection, the 12 slowest requests of a real `patents-16` run lay between 19.7 and 20.6 tokens/s, against 16.6 to 20.1 before. Other changes made
-the steps about 6% faster between those two runs.
+steps of equal load 5 to 12% faster between those two runs.
 
 A later trace of 12 sessions showed that the longest context still got no draft until it was about 7% behind: a proportional controller needs an error to outweigh a dearer row. **Multiplying the weight by the cost of the row**
 removes that error, and gained another 1.3% in the simulation.
