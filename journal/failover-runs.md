@@ -15,6 +15,8 @@ compared tokens equalled those of a run without faults. Node 0 is the leader.
 | | Worker killed, frozen | 120, 119 | 46.7 to 42.0, 40.0 to 39.3 | 201, 156 |
 | narrow-96, cliques | Leader killed, frozen | 116, 1,074 | 32.7 to 28.0, 32.0 to 26.7 | 156, 126 |
 | | Worker killed, frozen | 115, 92 | 30.7 to 29.3, 30.0 to 28.7 | 156, 124 |
+| full-width, mesh | Leader killed, frozen | 425, 1,425 | 16.7 to 13.3, 16.7 to 13.3 | 416, 296 |
+| | Worker frozen | 347 | 17.3 to 15.3 | 349 |
 | full-width, cliques | Leader frozen | 1,239 | 15.0 to 13.5 | 312 |
 
 | Model | Busy loops on a worker's cores | On the leader's | Longest gap for a pause of 200 ms, workers 1 to 6 |
