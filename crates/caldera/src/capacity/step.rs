@@ -24,6 +24,8 @@ const SOFTMAX_CHANNEL_COUNT: f64 = 22.0;
 const LATENT_CALL_COUNT: f64 = 8.0;
 /// The fork, the join and the first cache misses of one kernel call.
 const CALL_NS: f64 = 2000.0;
+/// A call's time for each channel of the hidden size, which more threads do not shorten.
+const SERIAL_CHANNEL_NS: f64 = 2.5;
 /// One thread's time for one activation value that a kernel call writes and the next call reads.
 const ACTIVATION_VALUE_NS: f64 = 1.6;
 /// One thread's time to sample from one logit.
@@ -188,7 +190,8 @@ impl<'a> StepModel<'a> {
     /// Returns the time of one kernel call besides its weights and KV.
     fn predict_call_ns(&self, row_count: usize, output_width: usize) -> f64 {
         let thread_count = self.hardware.link.thread_count as f64;
-        CALL_NS + (row_count * output_width) as f64 * ACTIVATION_VALUE_NS / thread_count
+        let serial_ns = CALL_NS + self.get_config().hidden_size as f64 * SERIAL_CHANNEL_NS;
+        serial_ns + (row_count * output_width) as f64 * ACTIVATION_VALUE_NS / thread_count
     }
 
     /// Returns the time to read and write the part of the 64-bit sums of `row_count` rows that exceeds the L2 caches.
