@@ -330,6 +330,115 @@ groups. They now say so. The marker's hashes have no secret, so someone with the
 - That KV is overwritten in memory, or that one deleted request's KV files are removed while others remain. Only the deletion of all requests was checked on disk.
 - No rule requires a reduced group to form. The gaps above were read from the checker's list of outages.
 
+## The final check of 0.5.0
+
+The token log, the replacement of deletion markers, prefill in the waits of decode, the exclusion rules, compaction and the kernels
+changed after the check above. A model that wrote no product code repeated it on f09fee2, with five groups of 8 virtual machines
+(2 or 3 vCPUs, TLS and keys) and clients on two more. **It found no defect in the product.** It did find that
+[`patents-16` is no faster than with 0.4.0](#patents-16-on-eight-machines) on such machines.
+
+| Commit | Recordings | Requests | Tokens equal to the reference | Reports of the checker |
+|---|---|---|---|---|
+| 4eb0b14 | 5 | 3,538 | 316,905 | None |
+| A build from a branch, before 0660f4a | 5 | 3,407 | 226,457 | 1 gap |
+| 0660f4a | 5 | 3,512 | 271,132 | 1 gap |
+| 6d409ac | 6 | 5,205 | 453,886 | 3 gaps, and 18 from one wrong fault |
+| **f09fee2** | 6 | 5,393 | 451,086 | 1 gap |
+
+Each row had a new seed. [The reports](#errors-of-the-check) are errors of the check. `tools/history` and its rules are unchanged. The scripts
+that injected the faults and searched the disks depend on those machines, and are not in the repository.
+
+### Promises and their checks
+
+| Promise | Check |
+|---|---|
+| The four guarantees, in all four APIs, with drafts and schemas, and in reduced groups | `tools/history` with `--all-features`, and `caldera reference` |
+| A cancellation is permanent and keeps its tokens. A deleted request and another owner's give 404. One idempotency key has one request | The same |
+| A deletion returns after the store and `requests.tokens` are overwritten | A **probe** on each of the first three nodes deletes a running request, and reads that node's files as soon as the call returns. In Pauses and Wide, half of its requests are long prompts, deleted after a random delay |
+| A damaged token log changes no token | After a kill of all nodes, the log gets flipped bits, random blocks, a cut, or dropped and repeated frames with valid checksums, or is replaced by an old one |
+| Deleted text leaves every disk, also old and damaged ones | A search of every node for each deleted request's label, stop string, prompt IDs, output IDs and request ID. The same search must find kept requests |
+| A deletion removes its KV files, and spares shared ones | `kv-pages.index` is decoded. No deleted request may retain a page, each page needs a live request, and the file count must equal the entry count |
+| A marker erases an unacknowledged copy, and its hashes last only while a node is absent | Six directed cases, on one machine: by label or idempotency key, in a reduced group, in a full group whose removed disk returns, and after the markers were replaced. Other requests must survive |
+| A compaction is a saved request, and its item outlives its deletion | A client compacts, reads, repeats and continues during the faults. The reference computes the summary and the continuation from the equivalent chats |
+| An upgrade loses nothing, and keeps keys and revocations | All nodes stop without a drain, one directory is copied, `lanes` is removed, and the new binary starts. Every request that was not deleted is replayed at the end |
+| A request never continues with another fingerprint | The same upgrade, of a generated Llama directory with `rope_scaling` beside `rope_parameters` |
+
+### Recordings on f09fee2
+
+The last column has the largest value that one of two nodes reported, so it is a lower bound. `max_missing_nodes` is 1, except in Defaults and Upgrade.
+
+| Recording | Model | Faults | Requests | Reached |
+|---|---|---|---|---|
+| Network | `tiny-moe` with a draft model | Partitions of 7-1 (worker, leader, one-way, and one node after another), 4-4 and one pair; a frozen leader; power loss of two workers, the leader and all; seven empty disks; the leader's machine destroyed and replaced | 1,572 | Full KV memory, 118 preemptions, 2,001 accepted drafts, 18,272 KV files read |
+| Disks | `tiny-mtp` | 33: pauses of 10 ms to 6 s; kills of one, two and all nodes; SIGTERM; old, empty and full disks; damaged stores, write-ahead logs, token logs, KV files and KV indexes | 607 | Full KV memory, 39 preemptions, 860 accepted drafts, 321 damaged KV files |
+| Defaults | `tiny-sparse` on `cliques` | The same | 205 | Full KV memory, 24 preemptions, 264 damaged KV files |
+| Pauses | `tiny-windowed`, 30 MiB of `kv_disk` | Random pauses of 30 to 390 ms, busy loops, and kills of two workers, the leader and all | 1,728 | Full KV memory, 18 exclusions, 8 retried steps, 409 paused chunks |
+| Wide | 3 layers of `wide-moe`, 2 threads, turns of up to 1,500 tokens | The same | 243 | 24 exclusions, 16 retried steps, 3.9 s of prefill in the waits of decode |
+| Upgrade | `tiny-moe`, with completions and chats | The upgrade from 0.4.0, and then a kill of all nodes | 1,038 | 184 deletions, 99,942 replayed tokens |
+
+- In each outage, every reachable node refused within 1.12 s of the last token. The recordings had 464 cancellations, 302 validated replies and 216 compactions.
+- The probes deleted 2,044 requests. The node's token log held 1,210 of them just before the call, and no file held any just after it.
+- The search for 993 deleted requests found no text and no token. No log held a marker or a key. After the deletion of all requests, with one node
+  stopped where the setting allows it, no node had a marker, a KV file, an index entry or a logged token.
+- `kv-pages.index` can keep a deleted request's ID, in the entry of a page that this request wrote first and a live one still contains. The tombstone has that ID too.
+- The six cases of markers passed. A key that 0.4.0 had revoked got 401 from all nodes, and the upgrade stopped the tokens for under 3 s.
+- With the changed fingerprint, the finished chat replayed with its log-probabilities, and the deleted one gave 404. The running one replayed its 428 tokens
+  and ended with `model_changed`. A new request equalled the reference.
+
+### Errors of the check
+
+**The gap rule is wrong for Wide.** It takes 2 s without a recorded token as a fault, which assumes that some recorded stream always decodes. That group is
+slow enough to spend seconds on prefill alone. The rule was not changed, and each report was examined:
+
+| Commit | Gap | Evidence |
+|---|---|---|
+| The build from a branch | 2.57 s | Just after a restart of all nodes. The streams' KV was being recomputed, prefill advanced, and a probe got tokens |
+| 0660f4a | 4.90 s | After the last fault. The probes got tokens, at most 1.86 s apart |
+| 6d409ac | 11.32, 3.40 and 2.58 s | After the last fault, and no stream had tokens on both sides. The probes got tokens in every second of the first gap |
+| f09fee2 | 2.09 s | 44 s after the load had ended, and no stream had tokens on both sides. A prompt of 2,298 tokens was in prefill |
+
+**One fault exceeded the promise.** On 6d409ac, Disks emptied seven disks while the eighth node was outside the group, since it had failed twice and was waiting to
+rejoin. Four requests and a cancellation from the last 1.1 s were lost. Guarantee 3 needs one disk of the latest group. That fault now follows a kill of
+all nodes, after which only a full group forms. The reordered schedule was not reviewed by anyone else.
+
+Three cases first tested nothing, and were corrected before f09fee2:
+
+- The first `config.json` had equal `rope_theta` values, which 0.4.0 read correctly, so the running request continued.
+- A leader whose peers are frozen did not save a submission, so there was no unacknowledged copy. The seven other disks are now restored from just before the submission.
+- A random model almost never ends its summary, so compactions got `compaction_incomplete`. They now have `min_tokens` and a bias.
+
+One search, on the build from a branch, found five output IDs of a deleted request in seven stores. The deletion of all requests removed them, so they were probably
+those of a probe's remaining request: that model prefers consecutive IDs. It did not recur.
+
+### `patents-16` on eight machines
+
+Eight virtual machines with 8 Zen 5 vCPUs each ran `full-width` with `threads = 4`, `kv_memory = "4GB"` and the weight cache in memory. Their shared network had about
+1 ms of latency and 0.2 to 2 Gbps for each link. Both versions were loaded at once, and took turns with cached documents and new seeds. The worst machine's
+steal time was 4% to 13%, so the figures are distorted.
+
+| Version | Slowest request, tokens/s, in the order of the runs | p99 gap | Latest first token |
+|---|---|---|---|
+| f09fee2 | 8.12, 10.58, 9.90, 8.77, 8.51, 8.61 | 185-336 ms | 0.56-0.89 s |
+| 0.4.0, after each of those | 10.40, 10.71, 9.82, 9.26, 7.78, 8.44 | 141-201 ms | 1.18-1.74 s |
+| f09fee2 with `full-width-draft` | 8.81, 10.50, 10.20 | 292-356 ms | 0.94-1.77 s |
+| 0.4.0, between those | 5.19, 8.38 | 181-339 ms | 1.41-2.57 s |
+
+**Without drafts there is no gain:** the medians are 8.7 and 9.5, and the runs of either version differ by more than that. First tokens come in half the time, and the p99 gap is longer in all six pairs.
+A step computed for 25 to 31 ms and waited for 43 to 63 ms, so these links hide faster kernels. One node sent 2.6 and 3.2 GB in two runs, against 3.6 and 3.7 GB with 0.4.0,
+so more bytes are not the cause. No cause was found. Drafts gave 2.1 to 2.6 tokens per step, but a step then took 160 to 180 ms.
+
+Earlier, 0.4.0 gave 8.40, 7.33 and 7.96, and 6d409ac gave 9.28. Their warm-ups ran at 531 and 838 tokens/s, once each. No run had an error. Five records of one run
+without drafts and five of one with drafts equal the reference, each time with the 62,270-token prompt.
+
+### Not covered
+
+- Slow and frozen disks, packet loss, clock jumps, the loss of a worker's machine, and soaks. `caldera failover` ran only in the cases of markers.
+- Tool calls, `n`, usage totals, expiry, revocation under load, streamed compactions, calls of over 270 s, a drain, and a rollback.
+- Faults with more than 2 compute threads, with contexts beyond a few thousand tokens, with trained models or with kernels other than AVX-512.
+- The leader's token log was empty whenever it was to be damaged on f09fee2, so only the second node's was damaged, 9 times. On 4eb0b14 the leader's was too.
+- The probes read files through the page cache, so they do not show that the log's erasure is synced. Only the final search of Network came after power losses.
+- That KV is overwritten in memory. The tests that changed since the check above were not reviewed.
+
 ## The method of both checkers
 
 The nodes run a generated 2-layer model with one parked thread and 8 MiB of KV each, on loopback. Every cable and
