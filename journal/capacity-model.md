@@ -26,6 +26,7 @@ rank's arena. The partition, the all-reduce schedules and the prefill budget are
 | `ATTENTION_RATE_RATIO`, `SOFTMAX_CHANNEL_COUNT` | 0.75, 22 | The attention benchmark: 1.1 ns per score at head size 32, and 3.0 ns at 128 |
 | `PREFETCH_BYTE_COUNT`, `CACHE_BYTE_COUNT` | 256 KiB, 512 KiB | The engine's prefetch limit, and half of Zen 5's L2 cache |
 | `CALL_NS` | 2,500 | The kernel benchmark on narrow-96 |
+| `SERIAL_CHANNEL_NS` | 2.5 | [Fitted](measurements-0.5.0.md#accuracy-of-caldera-plan) to single sessions of rank-pair |
 | `ACTIVATION_VALUE_NS` | 1.6 | Fitted to the norm time of prefill on both stand-ins |
 | `KERNEL_EFFICIENCY` | 0.75 | Fitted to wide-moe's experts at 16 rows: about 215 GB/s, where the probe reads 285 |
 | `SKEW_SHARE` | 0.25 | Fitted to the wait of 16 sessions and of prefill on both stand-ins |
@@ -112,7 +113,7 @@ They share the division of time between prefill and decode, and the planner shar
 |---|---|
 | Memory | The engine's own partition and weight layout, and the node's rules for standby copies and the KV cache |
 | Matrices and attention | `sqrt(read time² + arithmetic time²)`, at 90% of the probed rates. Rows choose experts independently, with `--routing-skew` |
-| Each kernel call | 2 µs, plus 1.6 ns per activation and thread, plus memory traffic for sums that exceed the L2 cache |
+| Each kernel call | 2 µs, plus 2.5 ns per channel of the hidden size, plus 1.6 ns per activation and thread, plus memory traffic for sums that exceed the L2 cache |
 | Wait | The estimate with which the engine chooses row owners and micro-batches, plus 15% of the compute time for the slowest rank, or 20% with prefill |
 | Drafts | With `k` drafts and acceptance `a`, a step has `k + 1` rows per session, reads the drafter `k` times, and yields `1 + a + ... + a^k` tokens. The best `k` up to 8 is used |
 | First token | Chunks of 2,048 tokens, in the share of time that the scheduler gives to prefill |

@@ -46,7 +46,26 @@ contexts take about three times as long.
 
 ## Accuracy of caldera plan
 
-These errors are from commit 0b4d477. The constants of the layout estimate, which `caldera plan` shares with the forward
+The latest fit used `caldera bench step` of f09fee2 on 32 Zen 5 vCPUs, with the median of three rounds. `caldera plan --shared` was given the 276 GB/s and
+4,400 GMAC/s that its probe measured before and after. One constant was added and fitted to these runs: a kernel call takes 2.5 ns for each channel of the hidden size.
+
+| Model | Sessions, or prompt | Measured, ms | Error before | Error after |
+|---|---|---|---|---|
+| full-width, 8 ranks | 1 short, 16 short | 19.1, 50.0 | -3%, -7% | 0%, -5% |
+| | `patents-4`, `patents-16` | 29.6, 57.2 | -6%, +4% | -4%, +5% |
+| | 9,000 tokens | 4,961 | +11% | +11% |
+| narrow-96, 8 ranks | 1 short, 16 short, 8 of 4,000 | 17.0, 25.4, 25.7 | -13%, -17%, -12% | -7%, -13%, -8% |
+| | 2,048 tokens | 689 | +25% | +25% |
+| rank-pair, 1 rank | 1 short, 16 short | 4.3, 22.5 | -37%, -16% | -14%, -11% |
+| | 2,048 tokens | 489 | -8% | -7% |
+| rank-pair, 2 ranks | 1 short, 16 short | 4.9, 26.1 | -19%, -5% | +4%, 0% |
+| | 2,048 tokens | 750 | +1% | +1% |
+
+The first guess was a cost for each thread. But one row's norm takes 12 to 22 us at the real width with 4, 14 and 28 threads, and 1 us on narrow-96, so it follows the
+width. The term is small on full-width's 4 layers, and large on a whole model: the prediction for one session of GLM-5.2 fell from 61 to 37 tokens/s. So the fixed
+cost of a call is what to reduce next for few sessions. It was measured on virtual machines, and the host was in a slow phase.
+
+The earlier errors below are from commit 0b4d477. The constants of the layout estimate, which `caldera plan` shares with the forward
 pass, were fitted again afterwards.
 
 The runs used `caldera bench step` with 2 ranks on 8 Zen 5 vCPUs of a shared host, at 50 us and 80 Gbps, and
@@ -109,6 +128,50 @@ valid. At a vocabulary of 152,576, each constrained session lengthened a step by
 
 Of the 10 HTTP tests of the Open Responses compliance suite, 7 pass with granite-3.1-1b-a400m-instruct. The other three
 need image input or compaction.
+
+## Rates at the real width, at commit f09fee2
+
+The [manual](../docs/performance.md#rates) has every run. Both versions were loaded at once on 32 Zen 5 vCPUs and took turns, with default settings but no weight cache, one
+random document seed, and a new seed for each run. The steal time was at most 0.7%, and 0.1% overall. The runs with drafts came last, with two runs of 0.4.0's `patents-16` and one
+of its `patents-4` between them. Of each run of the new version, the longest record and a random quarter were compared with the reference.
+
+| Workload | Median of 0.4.0 | Median | Ratio | Target as a ratio | Target as a rate |
+|---|---|---|---|---|---|
+| `patents-16` | 16.1 | 19.5 | 1.21 | 1.31 | 16 |
+| The same with drafts | 16.1 | 20.9 | 1.30 | 1.6 | 20 |
+| `patents-4` | 33.0 | 38.9 | 1.18 | 1.33 | 36 |
+| The same with drafts | 33.0 | 46.1 | 1.40 | 1.78 | 48 |
+| `short-16` | 16.8 | 20.1 | 1.20 | 1.30 | 20 |
+| `prefill-9000` | 1,200 | 1,920 | 1.60 | 1.83 | 2,400 |
+| Warm-up, one run each | 970 | 1,220 | 1.26 | 1.65 | 1,500 |
+
+**Every ratio is missed.** Four rates are reached, but 0.4.0 itself was a fifth to a third faster on the patent workloads than when they were set. A follow-up turn now takes
+one long step: the latest first token of `patents-16` fell from 0.9 to 0.3 s, and its p99 gap rose from 76-101 ms to 131-140 ms.
+
+The profile is from `caldera bench step` in a slow phase of the host, in milliseconds.
+
+| Case | Step | Norms | Projections | Attention | MLP, and its router | Sampling | Wait, and its CPU time |
+|---|---|---|---|---|---|---|---|
+| `short-16` | 50.0 | 1.0 | 2.9 | 0.5 | 27.2, 2.6 | 1.1 | 17.5, 6.8 |
+| `patents-4` | 29.6 | 0.5 | 2.7 | 3.1 | 10.7, 2.2 | 0.5 | 12.1, 2.6 |
+| `patents-4x3` | 53.1 | 0.8 | 3.1 | 7.8 | 23.6, 2.5 | 0.9 | 16.8, 5.9 |
+| `patents-16` | 57.2 | 1.1 | 4.0 | 8.8 | 26.9, 2.6 | 1.1 | 15.9, 6.8 |
+| `patents-16x2` | 88.4 | 1.7 | 5.6 | 16.1 | 42.2, 3.4 | 2.2 | 20.6, 11.2 |
+| `prefill-9000` | 4,961 | 93 | 944 | 798 | 1,964, 59 | 1 | 1,018, 525 |
+
+The CPU time of the collectives is now half of the wait with drafts and in prefill.
+
+narrow-96 ran on 32 AVX2 vCPUs, in three rounds whose order rotated. The host was contended in the first round, and for the two older versions in the second, so only
+the third compares them fairly. The 50 records of the new version's first round equal the reference.
+
+| Workload | 9467c48 | 0.4.0 | f09fee2 |
+|---|---|---|---|
+| `drafting` | 12.7, 14.7, 19.3 | 17.8, 21.8, 28.1 | 19.4, 26.0, 25.0 |
+| `short-16` | 25.4, 27.0, 32.8 | 28.3, 29.9, 45.6 | 30.7, 45.2, 43.0 |
+| `single` | 40.0, 62.1, 64.7 | 62.1, 57.2, 65.0 | 55.3, 69.2, 65.0 |
+| `prefill` | 1,221, 1,309, 1,384 | 849, 1,112, 1,641 | 1,202, 2,513, 2,084 |
+| `cold-prompts` | 28.0 | 27.9 | 26.0 |
+| `long-documents` | Not run | Not finished | 21.7, with a first token after 1.76 s |
 
 ## Rates at the real width, at commit 68e5ce3
 
