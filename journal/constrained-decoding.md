@@ -49,7 +49,10 @@ one run of 40 or 50 rounds, with a standard error of 0.6 to 1.8 points. Steal wa
 | Clones of a mask share its bytes (current) | 4.5, 3.8, 4.3% | 4.7*, 3.2, 2.4% |
 
 The three changes of the second row were not measured apart. **The cost fell by about 40%. With 8 constrained sessions it is about 3% at
-45 tokens/s, and misses the target at 70.** That is 0.4 to 1.1 ms per step, which would be 1 to 3% at 25 tokens/s; that rate was not measured.
+45 tokens/s, and misses the target at 70.** That is 0.4 to 1.1 ms per step.
+
+With 176 layers, which is nearer to the customer's step time, f09fee2 ran 80 rounds on each of five machines. Their rates were 31.6, 34.5, 34.8, 38.2 and 49.4
+tokens/s, and the other sessions lost a median of 0.6, 2.4, 0.4, -1.2 and 0.6%, with standard errors of 0.6 to 1.5 points.
 
 The last two changes had no measurable gain, although each removed what a profile had shown. Grammars were compiled on the compute
 threads' cores, and afterwards about 90% of the masks' CPU time was on the spare core. Copies of the masks made the leader's heap grow and

@@ -190,3 +190,21 @@ In Transformers, the tiny `glm4_moe` and `deepseek_v3` layers ran over 256 posit
 
 The weights are random, so attention is diffuse and the logits have no clear maximum. The figures show that the prompt matters, but not how much for a trained layer, whose input state already summarizes it. The prompt's last states are not
 cheap to get: the last layer computes only KV for prompt rows, a cached prefix has none, and the drafting node is chosen after the first token. They are **not built** until a trained layer shows the loss.
+
+## On the final code
+
+The [headline runs](measurements-0.5.0.md#rates-at-the-real-width-at-commit-f09fee2) are of f09fee2. In the same group, `patents-8` gave 30.3 and 30.0 tokens/s, and `patents-10` 27.3.
+Eleven to fifteen sessions were not run on it.
+
+Two models with other successor logits ran on 32 AVX2 vCPUs, once each, with at most 0.2% steal. The control is the second model without a drafter. The tokens were not compared with the reference.
+
+| Workload | Logit | First draft accepted | Slowest | Median | Tokens and rows per step | Longest gap, ms | Latest first token, s |
+|---|---|---|---|---|---|---|---|
+| `patents-16` | Control | | 7.63 | 8.51 | 1.00, 1.01 | 229 | 1.34 |
+| | 19.9 | 52% | 7.51 | 7.92 | 1.07, 1.14 | 227 | 1.73 |
+| | 23.6 | 80% | 9.80 | 10.75 | 2.18, 2.60 | 269 | 2.42 |
+| `patents-4` | Control | | 18.89 | 19.47 | 1.00, 1.00 | 163 | 0.56 |
+| | 19.9 | 58% | 18.51 | 19.80 | 1.54, 1.94 | 254 | 0.73 |
+| | 23.6 | 81% | 22.90 | 24.21 | 2.41, 3.00 | 241 | 0.85 |
+
+With AVX2 a row costs more, so an agreement near 55% gains nothing, and at 16 sessions the policy verifies almost no draft. Three of the runs with drafts exceed 250 ms for a gap or 1.5 s for a first token.
