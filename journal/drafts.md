@@ -208,3 +208,11 @@ Two models with other successor logits ran on 32 AVX2 vCPUs, once each, with at 
 | | 23.6 | 81% | 22.90 | 24.21 | 2.41, 3.00 | 241 | 0.85 |
 
 With AVX2 a row costs more, so an agreement near 55% gains nothing, and at 16 sessions the policy verifies almost no draft. Three of the runs with drafts exceed 250 ms for a gap or 1.5 s for a first token.
+
+SmolLM2-1.7B ran again on the Zen 5 machine, in three alternating rounds with new prompts (seed 4177). One greedy session at 300 us gave 46.6, 44.6 and 46.3 tokens/s without drafts,
+46.9, 48.0 and 50.9 with lookup, and 74.6, 69.3 and 70.7 with the model: 1.53 and 1.47 times. At 50 us, the model's rate over that of lookup alone was, by round:
+
+| Sessions | Greedy | Temperature 0.7 |
+|---|---|---|
+| 4 | 1.07, 1.03, 1.01 | 0.96, 0.95, 1.13 |
+| 16 | 1.03, 0.99, 1.00 | 1.03, 1.03, 1.06 |
