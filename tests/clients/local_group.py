@@ -8,7 +8,6 @@ import json
 import os
 import re
 import signal
-import socket
 import subprocess
 import time
 import tomllib
@@ -21,12 +20,12 @@ from typing import Any
 
 from openai import OpenAI
 from openai.types.chat import ChatCompletionMessageParam
+from ports import reserve_port
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("CALDERA_BINARY", str(REPOSITORY / "target/release/caldera"))
 MODEL = os.environ.get("CALDERA_TEST_MODEL", "hf:HuggingFaceTB/SmolLM2-360M-Instruct")
 TOOL_MODEL = os.environ.get("CALDERA_TEST_TOOL_MODEL", "hf:ibm-granite/granite-3.1-1b-a400m-instruct")
-RESERVED_SOCKETS: list[socket.socket] = []
 # Covers the download of the model.
 START_TIMEOUT_S = 600
 # Of the browser.
@@ -56,15 +55,6 @@ def fetch_status_code(url: str, api_key: str = "none") -> int | None:
         return error.code
     except OSError:
         return None
-
-
-def reserve_port() -> int:
-    """Returns a port that only a listener with SO_REUSEADDR can take, until this process ends."""
-    reservation = socket.socket()
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("", 0))
-    RESERVED_SOCKETS.append(reservation)
-    return int(reservation.getsockname()[1])
 
 
 @contextlib.contextmanager

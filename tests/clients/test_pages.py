@@ -16,7 +16,6 @@ from local_group import (
     LONG_REPLY_TOKEN_COUNT,
     TIMEOUT_MS,
     Group,
-    reserve_port,
     run_keys_command,
     run_process,
     start_group,
@@ -25,6 +24,7 @@ from local_group import (
     wait_until,
 )
 from playwright.sync_api import Error, Page, Route, expect
+from ports import reserve_port
 
 
 def send_prompt(page: Page, prompt: str) -> None:

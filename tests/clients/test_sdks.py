@@ -17,11 +17,11 @@ from local_group import (
     REPOSITORY,
     Group,
     fetch_status_code,
-    reserve_port,
     run_process,
     start_group,
     wait_until,
 )
+from ports import reserve_port
 
 REQUEST: dict[str, Any] = {
     "model": "caldera",

@@ -6,7 +6,6 @@ import itertools
 import json
 import shutil
 import signal
-import socket
 import subprocess
 import time
 import tomllib
@@ -14,6 +13,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from history import Sample
+from ports import reserve_port
 from proxy import HOST, Link
 
 RANKS = range(8)
@@ -24,16 +24,6 @@ DEFAULT_SETTINGS = {
     # Shorter than the long pause, so that streams also end with an error event.
     "outage_grace_s": "6",
 }
-RESERVED_SOCKETS: list[socket.socket] = []
-
-
-def reserve_port() -> int:
-    """Returns a port that only a listener with SO_REUSEADDR can take, until this process ends."""
-    reservation = socket.socket()
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("", 0))
-    RESERVED_SOCKETS.append(reservation)
-    return int(reservation.getsockname()[1])
 
 
 class NodeGroup:
