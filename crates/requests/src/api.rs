@@ -274,7 +274,7 @@ impl RequestError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Admission {
     Open,
-    /// The call gets `RequestError::Draining` unless its request is running or has ended.
+    /// A new request gets `RequestError::Draining`. So does an interrupted one, once no request is running.
     Draining,
 }
 

@@ -67,3 +67,12 @@ pub struct StoreProgress {
     pub progress_count: u64,
     pub is_busy: bool,
 }
+
+/// What a serving leader publishes after each input. Both fields describe the same instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LeaderLoad {
+    /// The requests that run, scheduled or not, or whose latest state is not yet synced on every member.
+    pub running_count: usize,
+    /// The leader has applied `RequestService::set_draining(true)`. If `running_count` is 0 too, no request starts.
+    pub is_draining: bool,
+}

@@ -68,6 +68,12 @@ impl RequestNode {
         }
     }
 
+    pub fn set_draining(&mut self, is_draining: bool) {
+        if let Some(leader) = &mut self.leader {
+            leader.is_draining = is_draining;
+        }
+    }
+
     pub fn get_leader(&self) -> Option<&Leader> {
         self.leader.as_ref()
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::path::Path;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::task::{Context, Poll};
 use std::thread::JoinHandle;
@@ -19,7 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::api::*;
-use crate::epoch::{LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState};
+use crate::epoch::{LeaderLoad, LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::listing::{RequestFilter, RequestListing};
 use crate::marker::list_filter_conditions;
@@ -57,10 +57,14 @@ struct Shared {
     store_counters: Arc<StoreCounters>,
     /// `CheckSpace` has its own thread, so that a submission does not wait for a slow disk's syncs twice.
     space_checks: mpsc::Sender<ReplyAddress>,
+    space_check_counters: StoreCounters,
+    is_draining: AtomicBool,
+    /// No other lock is acquired while this one is held.
+    leader_load: Mutex<Option<LeaderLoad>>,
     /// By correlation ID, the callers of `execute_store_command`.
     direct_replies: Mutex<BTreeMap<u64, DirectReplySender>>,
     last_epoch_counter: AtomicU64,
-    /// Tells `run_epoch` that the node has failed or that its deadline has changed.
+    /// Tells `run_epoch` that the node has failed, or that its deadline or `is_draining` has changed.
     epoch_changed: Notify,
 }
 
@@ -77,6 +81,7 @@ impl Shared {
         let get_deadline = |node: &RequestNode| node.get_leader().and_then(Leader::get_deadline);
         let previous_deadline = get_deadline(node);
         node.set_time(self.started_at.elapsed());
+        node.set_draining(self.is_draining.load(Ordering::Relaxed));
         let result = update(node);
         for output in node.take_outputs() {
             match (output, &*connections) {
@@ -95,6 +100,7 @@ impl Shared {
                 }
             }
         }
+        *self.leader_load.lock().unwrap_or_else(PoisonError::into_inner) = node.get_leader().and_then(Leader::get_load);
         if node.failure.is_some() || get_deadline(node) != previous_deadline {
             self.epoch_changed.notify_one();
         }
@@ -122,6 +128,13 @@ impl Shared {
     fn is_serving(&self) -> bool {
         let Locked { node, connections } = &*self.lock_node();
         node.clients.is_serving() && connections.as_ref().is_some_and(|connections| (connections.lease)())
+    }
+}
+
+fn read_progress(counters: &StoreCounters) -> StoreProgress {
+    StoreProgress {
+        progress_count: counters.progress_count.load(Ordering::Relaxed),
+        is_busy: counters.is_busy.load(Ordering::Relaxed),
     }
 }
 
@@ -208,6 +221,9 @@ impl RequestService {
             store_jobs: jobs.clone(),
             store_counters,
             space_checks,
+            space_check_counters: StoreCounters::default(),
+            is_draining: AtomicBool::new(false),
+            leader_load: Mutex::default(),
             direct_replies: Mutex::default(),
             last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
             epoch_changed: Notify::new(),
@@ -217,8 +233,11 @@ impl RequestService {
         std::thread::Builder::new().name("disk-space".into()).spawn(move || {
             let _guard = PanicGuard::new();
             for address in space_check_receiver {
-                let result = files.is_nearly_full().map_err(StoreError::from);
                 let Some(shared) = weak_shared.upgrade() else { return };
+                shared.space_check_counters.is_busy.store(true, Ordering::Relaxed);
+                let result = files.is_nearly_full().map_err(StoreError::from);
+                shared.space_check_counters.progress_count.fetch_add(1, Ordering::Relaxed);
+                shared.space_check_counters.is_busy.store(false, Ordering::Relaxed);
                 shared.handle_store_result(
                     result.map(|is_nearly_full| vec![(address, StoreReply::Space { is_nearly_full })]),
                 );
@@ -247,16 +266,25 @@ impl RequestService {
     }
 
     pub fn get_store_progress(&self) -> StoreProgress {
-        let StoreCounters { progress_count, is_busy } = &*self.shared.store_counters;
-        StoreProgress {
-            progress_count: progress_count.load(Ordering::Relaxed),
-            is_busy: is_busy.load(Ordering::Relaxed),
-        }
+        read_progress(&self.shared.store_counters)
     }
 
-    /// Returns the number of queued and generating requests in the group on the leader, and 0 on other nodes.
-    pub fn get_running_count(&self) -> usize {
-        self.shared.lock_node().node.get_leader().map_or(0, Leader::get_running_count)
+    /// Returns the progress of the thread that checks the free disk space before each submission.
+    pub fn get_space_check_progress(&self) -> StoreProgress {
+        read_progress(&self.shared.space_check_counters)
+    }
+
+    /// Returns `None` unless this node leads a serving epoch. The caller may hold any lock.
+    pub fn get_leader_load(&self) -> Option<LeaderLoad> {
+        *self.shared.leader_load.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// While `is_draining` is set, this node as the leader treats the calls of every node as `Admission::Draining`.
+    /// The caller may hold any lock. `get_leader_load` shows when the value is applied.
+    pub fn set_draining(&self, is_draining: bool) {
+        if self.shared.is_draining.swap(is_draining, Ordering::Relaxed) != is_draining {
+            self.shared.epoch_changed.notify_one();
+        }
     }
 
     /// Ends this node's calls and streams with `RequestError::Unavailable`, and refuses later ones. No request is
@@ -286,7 +314,7 @@ impl RequestService {
             };
             tokio::select! {
                 () = ended.cancelled() => return RequestEpochEnd::Ended,
-                () = shared.epoch_changed.notified() => {}
+                () = shared.epoch_changed.notified() => shared.update_node(|_| {}),
                 () = sleep_until(deadline.unwrap_or(shared.started_at)), if deadline.is_some() => {
                     shared.update_node(RequestNode::handle_timeout);
                 }

@@ -45,6 +45,10 @@ impl Leader {
         }
     }
 
+    fn is_subject_to_drain(&self, call: &Call) -> bool {
+        self.is_draining || call.admission == Admission::Draining
+    }
+
     pub(super) fn send_reply(&mut self, call: &RankCall, reply: Reply) {
         self.outbox.push((call.rank, Message::Reply { call_id: call.call.call_id, reply }));
     }
@@ -81,7 +85,7 @@ impl Leader {
 
     /// Admission precedes the write, and prefill may start during it. The call is answered when the write is confirmed.
     fn create_request(&mut self, request: Arc<NewRequest>, call: RankCall) {
-        if call.call.admission == Admission::Draining {
+        if self.is_subject_to_drain(&call.call) {
             return self.send_reply(&call, Err(RequestError::Draining));
         }
         if let Some(rank) = self.full_rank {
@@ -202,6 +206,8 @@ impl Leader {
         let has_same_tokenizer = self.settings.matches_tokenizer(&self.entries[&id].body.fingerprint);
         let first_window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
         let shortage_refusal = self.check_kv_capacity(&self.entries[&id]);
+        // A drain that still waits for a request also waits for a resumed one. Its count then never rises from 0.
+        let is_drained = self.is_subject_to_drain(call) && self.get_running_count() == 0;
         let entry = self.get_entry(id);
         let is_interrupted = matches!(entry.state.phase, Phase::Interrupted { .. });
         // Without the memory to continue, a stream gets the saved tokens and then the refusal.
@@ -243,7 +249,7 @@ impl Leader {
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }));
             }
             Operation::Get | Operation::Cancel => self.send_snapshot(id, *rank, call.call_id),
-            Operation::Submit(_) | Operation::Open if is_resumable && call.admission == Admission::Draining => {
+            Operation::Submit(_) | Operation::Open | Operation::Reattach(_) if is_resumable && is_drained => {
                 return Err(RequestError::Draining);
             }
             Operation::Submit(_) | Operation::Open | Operation::Reattach(_) if is_resumable => {

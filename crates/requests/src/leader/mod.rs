@@ -25,6 +25,7 @@ use self::directory::Directory;
 use self::entry::Entry;
 use self::read_barrier::ReadBarrier;
 use crate::api::{Admission, Owner, RequestId};
+use crate::epoch::LeaderLoad;
 use crate::marker::{EpochId, Marker};
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
@@ -79,6 +80,8 @@ pub(crate) struct Leader {
     scheduler: SchedulerHandle,
     /// The time of the input that is being handled.
     pub now: Duration,
+    /// Applies to the calls of every node, in addition to their own `Admission`.
+    pub is_draining: bool,
     /// (destination rank, message).
     outbox: Vec<(usize, Message)>,
     /// By rank, stream events that leave as one message.
@@ -127,6 +130,7 @@ impl Leader {
             node_names,
             scheduler,
             now,
+            is_draining: false,
             outbox: Vec::new(),
             merge: Some(merge),
             serving_since: None,
@@ -160,6 +164,12 @@ impl Leader {
 
     pub fn get_running_count(&self) -> usize {
         self.entries.values().filter(|entry| entry.state.is_running()).count()
+    }
+
+    pub fn get_load(&self) -> Option<LeaderLoad> {
+        let entries =
+            self.entries.values().filter(|entry| entry.state.is_running() || entry.unconfirmed_write_count > 0);
+        self.serving_since.map(|_| LeaderLoad { running_count: entries.count(), is_draining: self.is_draining })
     }
 
     /// Returns the number of records, calls and commands in memory.
