@@ -18,7 +18,9 @@ pub use config::{
     normalize_name,
 };
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
-pub use node::{MemoryDemand, MemoryPlan, ModelInfo, Node, NodeOptions, NodePlan, open_draft_model};
+pub use node::{
+    DEFAULT_MAX_OUTPUT_TOKEN_COUNT, MemoryDemand, MemoryPlan, ModelInfo, Node, NodeOptions, NodePlan, open_draft_model,
+};
 pub use port::PortReservation;
 pub use settings::{ByteSize, Settings};
 pub use status::*;

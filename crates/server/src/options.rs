@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
+pub use caldera_cluster::DEFAULT_MAX_OUTPUT_TOKEN_COUNT;
 use caldera_cluster::{CertificateUse, ClusterConfig, NodeConfig};
 use serde::Deserialize;
 
@@ -13,8 +14,6 @@ use crate::{NodeOrigin, ServeError};
 
 const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Above a whole patent application with its reasoning.
-pub const DEFAULT_MAX_OUTPUT_TOKEN_COUNT: u32 = 32_768;
 /// Node.js waits 300 s for the response headers.
 const MAX_HEADER_DELAY: Duration = Duration::from_secs(270);
 

@@ -79,9 +79,11 @@ pub struct TokenDecoder {
 
 impl TokenDecoder {
     pub fn new(request: Arc<RequestView>) -> Self {
+        // `DecodingVersion::V1` had no echo.
+        let echo_options = OutputOptions { version: request.output_options.version, ..OutputOptions::default() };
         Self {
             decoder: OutputDecoder::new(&request.text_model, &request.output_options),
-            echo_decoder: OutputDecoder::new(&request.text_model, &OutputOptions::default()),
+            echo_decoder: OutputDecoder::new(&request.text_model, &echo_options),
             request,
             token_count: 0,
             reasoning_token_count: 0,

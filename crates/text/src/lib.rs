@@ -26,3 +26,7 @@ pub use output::{
     REASONING_END, REASONING_START, ToolCall, ToolCallFormat, ToolTypes,
 };
 pub use sampling::SamplingDefaults;
+
+/// The version of the rules that turn a request body into a prompt and a grammar, and tokens into a reply. Nodes compare
+/// it, and it enters `system_fingerprint`. Raise it in each release that can give one seeded body another reply.
+pub const RENDERING_VERSION: u32 = 3;

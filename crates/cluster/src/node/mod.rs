@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use caldera_engine::{KvDisk, KvDiskOptions, compute_fingerprint};
 use caldera_requests::{RequestOptions, RequestService};
-use caldera_text::{TextModel, TextOptions};
+use caldera_text::{RENDERING_VERSION, TextModel, TextOptions};
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
@@ -31,6 +31,9 @@ use crate::config::ClusterConfig;
 use crate::network::{Credentials, Membership};
 use crate::panic_guard::exit_on_panic;
 use crate::resources::{get_available_disk, get_default_kv_disk, lock_directory};
+
+/// Above a whole patent application with its reasoning.
+pub const DEFAULT_MAX_OUTPUT_TOKEN_COUNT: u32 = 32_768;
 
 /// How long `shutdown` waits for the compute thread and the store. Nothing acknowledged depends on them.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -191,6 +194,8 @@ async fn open_services(
     }
     let (content_hash, numerics) = (hash_task.await??, plan.rank_options.numerics);
     let format_hash = |hash: [u8; 32]| blake3::Hash::from_bytes(hash).to_hex()[..32].to_owned();
+    // The server validates this setting.
+    let max_output_token_count = config.api.get("max_output_tokens").and_then(toml::Value::as_integer);
     let identity = [
         ("numerics version", numerics.precision.describe_version()),
         ("KV type", numerics.kv_type.to_string()),
@@ -199,6 +204,8 @@ async fn open_services(
         ("hash of the merges and tokenizer rules", format_hash(text_model.get_encoding_hash())),
         ("hash of the chat template, time_zone and template_date", format_hash(text_model.get_template_hash())),
         ("default sampling", text_model.get_sampling_defaults().to_string()),
+        ("rendering version", RENDERING_VERSION.to_string()),
+        ("max_output_tokens", max_output_token_count.unwrap_or(DEFAULT_MAX_OUTPUT_TOKEN_COUNT.into()).to_string()),
     ];
     membership.report_identity(identity.map(|(name, value)| (name.to_owned(), value)).into());
 

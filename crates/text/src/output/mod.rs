@@ -27,14 +27,16 @@ pub const REASONING_START: &str = "<think>";
 pub const REASONING_END: &str = "</think>";
 
 /// The rules that turn tokens into output. A saved request keeps its version, so that it replays as it was sent.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum DecodingVersion {
     /// Requests saved by version 0.4.0 or earlier.
     V1,
     /// Knows the tokens of `tokenizer_config.json`, types arguments by `ToolTypes`, keeps the digits of numbers, and
     /// finds calls that contain markers or that end the turn inside reasoning.
-    #[default]
     V2,
+    /// Requests saved by version 0.6.0 or later.
+    #[default]
+    V3,
 }
 
 fn get_version_of_unversioned_options() -> DecodingVersion {
