@@ -267,10 +267,17 @@ impl SchedulerHandle {
 
     /// Admits a request that is not yet acknowledged. It runs as soon as KV memory and step time allow.
     pub fn submit(&self, generation: Generation) -> Result<(), Refusal> {
-        self.limits.validate_generation(&generation)?;
-        self.waiting_set.check_room(&generation, self.limits.queue_limit)?;
+        self.check_admission(std::slice::from_ref(&generation))?;
         self.restore(generation);
         Ok(())
+    }
+
+    /// Returns `Ok` if all `choices` of one call are valid and fit in the queue together. It enqueues none.
+    pub fn check_admission(&self, choices: &[Generation]) -> Result<(), Refusal> {
+        choices.iter().try_for_each(|generation| self.limits.validate_generation(generation))?;
+        choices
+            .first()
+            .map_or(Ok(()), |first| self.waiting_set.check_room(first, choices.len(), self.limits.queue_limit))
     }
 
     /// Enqueues an acknowledged request, whatever the queue length. If it is invalid in this group, it gets `Failed`.

@@ -20,16 +20,29 @@ impl WaitingSet {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Checks that `choice_count` generations with the account and policy of `generation` can all wait.
+    ///
     /// A full queue still accepts an account that has less than an equal share of `queue_limit`, or nothing. So the queue
-    /// grows with the logarithm of the number of accounts, and then by one request for each.
-    pub(crate) fn check_room(&self, generation: &Generation, queue_limit: usize) -> Result<(), Refusal> {
+    /// grows with the logarithm of the number of accounts, and then by one request for each. An empty queue accepts any
+    /// `choice_count`, since a call above `queue_limit` would otherwise be refused at every retry.
+    pub(crate) fn check_room(
+        &self,
+        generation: &Generation,
+        choice_count: usize,
+        queue_limit: usize,
+    ) -> Result<(), Refusal> {
         let counts = self.lock_counts();
         let own_count = counts.counts_by_account.get(&generation.get_account()).copied().unwrap_or(0);
-        if let Some(queue_limit) = generation.policy.max_waiting_count.filter(|&limit| own_count >= limit as usize) {
-            return Err(Refusal::QueueFull { queue_limit: queue_limit as usize });
+        if let Some(queue_limit) = generation.policy.max_waiting_count.map(|limit| limit as usize) {
+            // With no request ahead of them, as many choices as the account may run need not wait.
+            let running_limit = generation.policy.max_running_count.map_or(usize::MAX, |limit| limit as usize);
+            let starting_count = if own_count == 0 { running_limit.min(choice_count - 1) } else { 0 };
+            if own_count + choice_count - starting_count > queue_limit {
+                return Err(Refusal::QueueFull { queue_limit });
+            }
         }
-        let is_within_share = own_count == 0 || own_count < queue_limit / counts.counts_by_account.len();
-        if counts.accounts.len() < queue_limit || is_within_share {
+        let share = queue_limit.checked_div(counts.counts_by_account.len()).unwrap_or(usize::MAX);
+        if counts.accounts.len() + choice_count <= queue_limit || own_count + choice_count <= share.max(1) {
             Ok(())
         } else {
             Err(Refusal::QueueFull { queue_limit })
@@ -65,9 +78,20 @@ mod tests {
         let submit_request = |&index: &u64| {
             let id = 1000 * u64::from(owner) + 200 * policy.class as u64 + index;
             let generation = Generation { id, owner: [owner; 32], policy, ..Generation::default() };
-            waiting_set.check_room(&generation, 128).map(|()| waiting_set.insert_generation(&generation)).is_ok()
+            waiting_set.check_room(&generation, 1, 128).map(|()| waiting_set.insert_generation(&generation)).is_ok()
         };
         (0..200).filter(submit_request).count()
+    }
+
+    #[test]
+    fn all_choices_must_fit_within_the_limits_of_the_key() {
+        let policy =
+            SchedulingPolicy { max_running_count: Some(2), max_waiting_count: Some(4), ..SchedulingPolicy::default() };
+        let (waiting_set, generation) = (WaitingSet::default(), Generation { policy, ..Generation::default() });
+        let find_max_count = || (1..=64).rfind(|&count| waiting_set.check_room(&generation, count, 128).is_ok());
+        assert_eq!(find_max_count(), Some(6));
+        waiting_set.insert_generation(&generation);
+        assert_eq!(find_max_count(), Some(3));
     }
 
     #[test]

@@ -43,6 +43,9 @@ impl FromStr for RequestId {
 /// The identity of every request while no API key is required. No key name contains a colon.
 pub const ANONYMOUS_OWNER: &str = ":anonymous";
 
+/// Labels each later choice of a call with the ID of choice 0, which is the ID of the call.
+pub const FIRST_CHOICE_LABEL: &str = "caldera.first_choice";
+
 /// A hash of a client's identity. Requests, idempotency keys and cached KV never cross owners.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner(pub [u8; 32]);
@@ -74,6 +77,13 @@ pub struct RequestMetadata {
     pub key_name: String,
     pub created_unix_s: u64,
     pub labels: BTreeMap<String, String>,
+}
+
+impl RequestMetadata {
+    /// Returns the ID of choice 0 if this request is a later choice of its call.
+    pub(crate) fn get_first_choice_id(&self) -> Option<RequestId> {
+        self.labels.get(FIRST_CHOICE_LABEL)?.parse().ok()
+    }
 }
 
 /// Immutable once it is saved. The output tokens are a function of it.
@@ -283,7 +293,27 @@ pub enum Admission {
 pub trait RequestBackend: Send + Sync {
     /// `Ok` is the acknowledgement: every node has synced the request. A known idempotency key opens the stream of
     /// the earlier request from index 0.
-    async fn submit(&self, request: NewRequest, admission: Admission) -> Result<RequestStream, RequestError>;
+    async fn submit(&self, request: NewRequest, admission: Admission) -> Result<RequestStream, RequestError> {
+        self.submit_call(RequestId(rand::random()), request, Vec::new(), admission).await
+    }
+
+    /// `submit` for choice 0 of a call. The `later_choices` are admitted and saved together with it, or all are refused.
+    /// If the idempotency key of `request` is known, nothing is saved. Every ID must be new and random.
+    async fn submit_call(
+        &self,
+        id: RequestId,
+        request: NewRequest,
+        later_choices: Vec<(RequestId, NewRequest)>,
+        admission: Admission,
+    ) -> Result<RequestStream, RequestError>;
+
+    /// `submit` for a retry that must not create a request: an unknown idempotency key gives `NotFound`.
+    async fn join_request(
+        &self,
+        owner: Owner,
+        idempotency: Idempotency,
+        admission: Admission,
+    ) -> Result<RequestStream, RequestError>;
 
     /// Continues the request if it is interrupted. `starting_after` is `None` to receive every token.
     async fn open_stream(
@@ -315,6 +345,6 @@ pub trait RequestBackend: Send + Sync {
     /// Makes an absent node erase its unacknowledged requests that match `filter` when it returns.
     async fn save_deletion(&self, filter: &RequestFilter) -> Result<(), RequestError>;
 
-    /// Returns when no file on any member holds the request's content.
+    /// Returns when no file on any member holds the request's content. `apply_action` also covers its later choices.
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError>;
 }

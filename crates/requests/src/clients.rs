@@ -76,6 +76,8 @@ struct ClientCall {
     partial_snapshot: Option<RequestSnapshot>,
     unread_page: Option<ListingPage>,
     unread_usage: Option<Vec<Usage>>,
+    /// From `Message::Duplicate`.
+    duplicate_ids: Vec<RequestId>,
     stream: Option<Stream>,
     subscription: Subscription,
     /// The latest `TokenWindow::end_index` that the leader was given.
@@ -192,14 +194,15 @@ impl Clients {
         if !self.is_serving() {
             return Err(RequestError::Unavailable);
         }
-        let stream = matches!(operation, Operation::Submit(_) | Operation::Open).then(|| Stream {
-            starting_after,
-            token_ids: Vec::new(),
-            unread_tokens: VecDeque::new(),
-            read_count: 0,
-            unread_progress: None,
-            end: None,
-        });
+        let stream =
+            matches!(operation, Operation::Submit(..) | Operation::Join(_) | Operation::Open).then(|| Stream {
+                starting_after,
+                token_ids: Vec::new(),
+                unread_tokens: VecDeque::new(),
+                read_count: 0,
+                unread_progress: None,
+                end: None,
+            });
         let has_tokens = stream.is_some() || matches!(operation, Operation::Get | Operation::Cancel);
         let client = ClientCall {
             request_id,
@@ -209,6 +212,7 @@ impl Clients {
             partial_snapshot: None,
             unread_page: None,
             unread_usage: None,
+            duplicate_ids: Vec::new(),
             window_end_index: self.window_token_count,
             subscription: if has_tokens { Subscription::Requested } else { Subscription::None },
             stream,
@@ -231,6 +235,11 @@ impl Clients {
     /// Returns the result of a `ListUsage` call that has its reply.
     pub fn take_usage(&mut self, call_id: CallId) -> Option<Vec<Usage>> {
         self.clients.get_mut(&call_id)?.unread_usage.take()
+    }
+
+    /// Returns the duplicates that a `Delete` call has erased.
+    pub fn take_duplicate_ids(&mut self, call_id: CallId) -> Vec<RequestId> {
+        self.clients.get_mut(&call_id).map(|client| std::mem::take(&mut client.duplicate_ids)).unwrap_or_default()
     }
 
     /// Returns the result of a `List` call that has its reply.
@@ -346,6 +355,12 @@ impl Clients {
         if let Some(client) = self.clients.get_mut(&call_id) {
             client.unread_usage = Some(totals);
             client.set_reply(Ok(None));
+        }
+    }
+
+    pub fn handle_duplicate(&mut self, call_id: CallId, id: RequestId) {
+        if let Some(client) = self.clients.get_mut(&call_id) {
+            client.duplicate_ids.push(id);
         }
     }
 

@@ -26,7 +26,7 @@ pub struct RequestListing {
 /// A request matches if it meets every condition. The default matches all requests.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RequestFilter {
-    /// Any of these, or any request if it is empty.
+    /// Any of these, or any request if it is empty. The ID of choice 0 also selects the later choices of its call.
     pub ids: Vec<RequestId>,
     pub owner: Option<Owner>,
     /// Any of these identities, or any if it is empty. The name of a gateway's key includes all users of the gateway.
@@ -40,7 +40,8 @@ impl RequestFilter {
         // A request of format 1 or 2 has no key name.
         let matches_identity =
             |identity: &String| identity == key_name || Owner::from_identity(identity.as_bytes()) == listing.owner;
-        (self.ids.is_empty() || self.ids.contains(&listing.id))
+        let is_later_choice = || listing.metadata.get_first_choice_id().is_some_and(|id| self.ids.contains(&id));
+        (self.ids.is_empty() || self.ids.contains(&listing.id) || is_later_choice())
             && self.owner.is_none_or(|owner| owner == listing.owner)
             && self.labels.iter().all(|(name, value)| labels.get(name) == Some(value))
             && (self.identities.is_empty() || self.identities.iter().any(matches_identity))

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use caldera_engine::QueuePosition;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token};
+use crate::api::{
+    Admission, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token,
+};
 use crate::listing::{ListingPage, RequestFilter};
 use crate::marker::Condition;
 use crate::record::{Update, Version};
@@ -26,7 +28,10 @@ pub(crate) struct TokenWindow {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Operation {
-    Submit(Arc<NewRequest>),
+    /// Choice 0 of a call, whose stream it opens, and the later choices.
+    Submit(Arc<NewRequest>, Vec<(RequestId, Arc<NewRequest>)>),
+    /// `Submit` for a known idempotency key. It ignores the call's request ID.
+    Join(Idempotency),
     Open,
     /// `Open` for a stream of an earlier epoch, which a full queue must not refuse.
     Reattach(TokenWindow),
@@ -54,6 +59,16 @@ pub(crate) enum Operation {
     },
     /// The leader's own `Delete`, if the record still has this version. There is no reply.
     Expire(Version),
+}
+
+impl Operation {
+    pub fn get_idempotency(&self) -> Option<&Idempotency> {
+        match self {
+            Self::Submit(request, _) => request.idempotency.as_ref(),
+            Self::Join(idempotency) => Some(idempotency),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -113,6 +128,11 @@ pub(crate) enum Message {
     Backup(Vec<Update>),
     /// For `StoreCommand::LogTokens`. It has no reply.
     LogTokens(Vec<crate::store::token_log::TokenRun>),
+    /// The `Delete` of `call_id` continues with `id`, an unacknowledged request with the same idempotency key.
+    Duplicate {
+        call_id: CallId,
+        id: RequestId,
+    },
     /// A deletion is confirmed.
     Deleted(RequestId),
 }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use caldera_grammar::GrammarCompiler;
+use caldera_text::{DecodingVersion, OutputOptions};
 
-use crate::record::Fingerprint;
+use crate::record::{Body, Fingerprint};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestOptions {
@@ -49,8 +50,12 @@ pub(crate) struct ServiceSettings {
 }
 
 impl ServiceSettings {
-    /// Returns whether tokens that were saved with `fingerprint` still decode to the same text.
-    pub fn matches_tokenizer(&self, fingerprint: &Fingerprint) -> bool {
-        [self.fingerprint.tokenizer, self.v1_tokenizer_fingerprint].contains(&fingerprint.tokenizer)
+    /// Returns whether the tokens of `body` still decode to the same text. Each `DecodingVersion` has one token table.
+    pub fn matches_tokenizer(&self, body: &Body) -> bool {
+        let uses_v1_table = self.v1_tokenizer_fingerprint != self.fingerprint.tokenizer
+            && serde_json::from_str(&body.request.output_options_json)
+                .is_ok_and(|options: OutputOptions| options.version == DecodingVersion::V1);
+        let expected = if uses_v1_table { self.v1_tokenizer_fingerprint } else { self.fingerprint.tokenizer };
+        body.fingerprint.tokenizer == expected
     }
 }

@@ -21,7 +21,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use crate::api::*;
 use crate::epoch::{LeaderLoad, LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState};
 use crate::leader::{EpochIdentity, Leader};
-use crate::listing::{RequestFilter, RequestListing};
+use crate::listing::{RequestAction, RequestFilter, RequestListing, apply_action};
 use crate::marker::list_filter_conditions;
 use crate::message::{CallId, Message, Operation};
 use crate::node::{Output, RequestNode};
@@ -394,10 +394,26 @@ impl RequestService {
 
 #[async_trait]
 impl RequestBackend for RequestService {
-    async fn submit(&self, request: NewRequest, admission: Admission) -> Result<RequestStream, RequestError> {
-        let (id, owner) = (RequestId(rand::random()), request.owner);
-        let stream = self.call_for_stream(id, owner, Operation::Submit(Arc::new(request)), None, admission).await?;
+    async fn submit_call(
+        &self,
+        id: RequestId,
+        request: NewRequest,
+        later_choices: Vec<(RequestId, NewRequest)>,
+        admission: Admission,
+    ) -> Result<RequestStream, RequestError> {
+        let later_choices = later_choices.into_iter().map(|(id, request)| (id, Arc::new(request))).collect();
+        let (owner, operation) = (request.owner, Operation::Submit(Arc::new(request), later_choices));
+        let stream = self.call_for_stream(id, owner, operation, None, admission).await?;
         Ok(RequestStream { is_new: stream.info.id == id, ..stream })
+    }
+
+    async fn join_request(
+        &self,
+        owner: Owner,
+        idempotency: Idempotency,
+        admission: Admission,
+    ) -> Result<RequestStream, RequestError> {
+        self.call_for_stream(RequestId([0; 16]), owner, Operation::Join(idempotency), None, admission).await
     }
 
     async fn open_stream(
@@ -455,7 +471,14 @@ impl RequestBackend for RequestService {
     }
 
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
-        self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await.map(drop)
+        let (call, _) = self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await?;
+        let ids = self.shared.lock_node().node.clients.take_duplicate_ids(call.call_id);
+        if !ids.is_empty() {
+            // The later choices of a duplicate have other idempotency keys, so only their label identifies them.
+            let filter = RequestFilter { ids, owner: Some(owner), ..RequestFilter::default() };
+            apply_action(self, RequestAction::Delete, filter).await?;
+        }
+        Ok(())
     }
 }
 

@@ -22,11 +22,13 @@ pub struct ApiError {
     pub parameter: Option<String>,
     /// For an acknowledged request: its ID and the last delivered index.
     pub position: Option<(RequestId, i64)>,
+    /// For an acknowledged call with several choices: the ID of each, by index.
+    pub choice_ids: Option<Box<[RequestId]>>,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl Into<String>) -> Self {
-        Self { status, code, message: message.into(), parameter: None, position: None }
+        Self { status, code, message: message.into(), parameter: None, position: None, choice_ids: None }
     }
 
     pub fn invalid_body(code: &'static str, message: String) -> Self {
@@ -54,6 +56,11 @@ impl ApiError {
     pub fn with_position(self, id: RequestId, last_delivered_index: i64) -> Self {
         let message = format!("{} (request {id}, last delivered index {last_delivered_index})", self.message);
         Self { position: Some((id, last_delivered_index)), message, ..self }
+    }
+
+    /// `ids` has one element for each choice of the call.
+    pub fn with_choice_ids(self, ids: &[RequestId]) -> Self {
+        Self { choice_ids: (ids.len() > 1).then(|| ids.into()), ..self }
     }
 
     fn get_retry_after_s(&self) -> Option<u32> {
@@ -87,6 +94,9 @@ impl ApiError {
         if let Some((id, last_delivered_index)) = self.position {
             error["request_id"] = id.to_string().into();
             error["last_delivered_index"] = last_delivered_index.into();
+        }
+        if let Some(ids) = &self.choice_ids {
+            error["choice_request_ids"] = ids.iter().map(RequestId::to_string).collect();
         }
         error
     }
@@ -144,7 +154,7 @@ impl IntoResponse for ApiError {
             headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         if let Some((id, _)) = self.position {
-            headers.extend(create_id_headers(id));
+            headers.extend(create_id_headers(self.choice_ids.as_ref().map_or(id, |ids| ids[0])));
         }
         // An API with another shape of errors renders it again.
         response.extensions_mut().insert(self);

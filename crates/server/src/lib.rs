@@ -6,6 +6,7 @@
 
 mod access;
 mod body;
+mod choices;
 mod codec;
 mod compaction;
 mod error;

@@ -4,18 +4,18 @@ use std::time::SystemTime;
 
 use caldera_engine::{Refusal, SchedulingPolicy, ServiceClass};
 use caldera_grammar::{GrammarCompiler, GrammarError, OutputRules, ToolChoice};
-use caldera_requests::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata};
+use caldera_requests::{FIRST_CHOICE_LABEL, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata};
 use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
+use crate::choices::derive_choice_key;
 use crate::compaction::{expand_summaries, is_retainable, limit_retained_messages, request_summary};
 use crate::error::ApiError;
 use crate::next_turn::PendingConversation;
 use crate::overflow::refuse_certain_overflow;
 use crate::parse::{CompletionRequest, Endpoint, Prompt};
 use crate::presentation::{ChoicePosition, Presentation, PromptEcho};
-use crate::submit::FIRST_CHOICE_LABEL;
 use crate::{KeyLimits, Services};
 
 /// How long a request with `store: false` can be resumed after it stops running.
@@ -34,32 +34,29 @@ pub struct Submission {
 }
 
 pub struct PreparedCall {
-    pub choices: Vec<PreparedChoice>,
+    pub choices: Vec<(RequestId, NewRequest)>,
     /// `Some` for an interactive chat.
     pub conversation: Option<PendingConversation>,
 }
 
 #[derive(Clone)]
-pub struct PreparedChoice {
+struct PreparedChoice {
     request: NewRequest,
     presentation: Presentation,
 }
 
 impl PreparedChoice {
-    /// `first_id` is the ID of choice 0, or `None` for that choice.
-    pub fn into_request(self, first_id: Option<RequestId>) -> NewRequest {
-        let Self { mut request, mut presentation } = self;
-        if let (Some(first_id), Some(position)) = (first_id, &mut presentation.choice) {
-            position.first_id = Some(first_id);
+    /// `first_id` is the ID of choice 0. A later choice gets a random one.
+    fn into_request(self, first_id: RequestId) -> (RequestId, NewRequest) {
+        let (Self { mut request, mut presentation }, mut id) = (self, first_id);
+        if let Some(position) = presentation.choice.as_mut().filter(|position| position.index > 0) {
+            (id, position.first_id) = (RequestId(rand::random()), Some(first_id));
             request.metadata.labels.insert(FIRST_CHOICE_LABEL.into(), first_id.to_string());
-            // The first choice has already shown that the body is the same.
-            let key = format!("\n{first_id} {}", position.index);
-            request.idempotency = request.idempotency.map(|_| Idempotency::new(request.owner, key.as_bytes(), &[]));
+            request.idempotency =
+                request.idempotency.map(|_| derive_choice_key(request.owner, first_id, position.index as usize));
         }
-        NewRequest {
-            presentation: serde_json::to_vec(&presentation).expect("the presentation is valid JSON"),
-            ..request
-        }
+        request.presentation = serde_json::to_vec(&presentation).expect("the presentation is valid JSON");
+        (id, request)
     }
 }
 
@@ -148,6 +145,10 @@ pub fn prepare_call(
     if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
         return Err(ApiError::invalid_parameter("logit_bias", &format!("keyed by token IDs below {vocabulary_size}")));
     }
+    if parsed.labels.contains_key(FIRST_CHOICE_LABEL) {
+        let expected = format!("an object without the reserved member `{FIRST_CHOICE_LABEL}`");
+        return Err(ApiError::invalid_parameter("metadata", &expected));
+    }
     let (history, mut retainable_messages) = match endpoint {
         Endpoint::Compaction => (None, Some(parsed.prepare_compaction(history))),
         _ => (parsed.prepend_history(history), None),
@@ -217,7 +218,10 @@ pub fn prepare_call(
     };
     let create_conversation =
         |prompt| PendingConversation { owner, prompt, prompt_token_ids: choices[0].request.prompt.clone() };
-    Ok(PreparedCall { conversation: parsed.prompts.pop().filter(has_next_turn).map(create_conversation), choices })
+    let conversation = parsed.prompts.pop().filter(has_next_turn).map(create_conversation);
+    let first_id = RequestId(rand::random());
+    let choices = choices.into_iter().map(|choice| choice.into_request(first_id)).collect();
+    Ok(PreparedCall { choices, conversation })
 }
 
 fn encode_within_context(

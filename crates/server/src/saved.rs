@@ -9,12 +9,11 @@ use axum::http::header::ACCEPT;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use caldera_requests::{
-    Owner, RequestAction, RequestError, RequestFilter, RequestId, RequestInfo, RequestSnapshot, apply_action,
-};
+use caldera_requests::{Owner, RequestAction, RequestError, RequestFilter, RequestId, RequestSnapshot, apply_action};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use crate::Services;
 use crate::access::{Caller, get_identifier};
 use crate::codec::{ResumePoint, render_request, render_result};
 use crate::error::ApiError;
@@ -23,7 +22,6 @@ use crate::presentation::RequestView;
 use crate::routes::{ServerState, SharedState};
 use crate::source::OutputSource;
 use crate::stream::{FINAL_EVENT_ID, StreamOptions, respond_with_events};
-use crate::submit::FIRST_CHOICE_LABEL;
 use crate::trace::CallStart;
 
 type Parameters = Query<Vec<(String, String)>>;
@@ -69,22 +67,21 @@ impl RequestPath {
         Ok(respond_with_events(state, vec![source], options))
     }
 
-    /// Applies `action` to the other choices of the call, if this request is the first of several.
-    async fn apply_to_later_choices(
+    /// Returns the filter for all choices of the call that this ID names, unless `result` shows that it has no later one.
+    /// Later choices can outlive choice 0, and must be found also when that cannot be read.
+    fn create_call_filter(
         &self,
-        state: &ServerState,
-        info: &RequestInfo,
-        action: RequestAction,
-    ) -> Result<(), ApiError> {
-        let services = state.get_services()?;
-        if RequestView::new(&services.text, info)
-            .is_ok_and(|view| view.presentation.choice.is_some_and(|choice| choice.index == 0))
-        {
-            let labels = [(FIRST_CHOICE_LABEL.to_owned(), self.id.to_string())].into();
-            let filter = RequestFilter { owner: Some(self.owner), labels, ..RequestFilter::default() };
-            apply_action(&*services.backend, action, filter).await?;
-        }
-        Ok(())
+        services: &Services,
+        result: &Result<RequestSnapshot, RequestError>,
+    ) -> Result<Option<RequestFilter>, RequestError> {
+        let has_no_later_choice = match result {
+            Ok(snapshot) => RequestView::new(&services.text, &snapshot.info)
+                .is_ok_and(|view| view.presentation.choice.is_none_or(|choice| choice.index > 0)),
+            Err(RequestError::ModelChanged | RequestError::NotFound) => false,
+            Err(error) => return Err(error.clone()),
+        };
+        let filter = RequestFilter { ids: vec![self.id], owner: Some(self.owner), ..RequestFilter::default() };
+        Ok((!has_no_later_choice).then_some(filter))
     }
 }
 
@@ -144,20 +141,30 @@ pub async fn get_request(State(state): SharedState, target: RequestPath) -> Resu
 }
 
 pub async fn cancel_request(State(state): SharedState, target: RequestPath) -> Result<Response, ApiError> {
-    let snapshot = state.get_services()?.backend.cancel_request(target.owner, target.id).await?;
-    target.apply_to_later_choices(&state, &snapshot.info, RequestAction::Cancel).await?;
-    target.render_snapshot(&state, snapshot).await
+    let services = state.get_services()?;
+    let backend = &*services.backend;
+    let mut result = backend.cancel_request(target.owner, target.id).await;
+    if let Some(filter) = target.create_call_filter(services, &result)? {
+        apply_action(backend, RequestAction::Cancel, filter.clone()).await?;
+        // Without choice 0, the response describes the first choice that is still saved.
+        if matches!(result, Err(RequestError::NotFound))
+            && let Some(listing) = backend.list_requests(filter).await?.pop()
+        {
+            result = backend.get_request(target.owner, listing.id).await;
+        }
+    }
+    target.render_snapshot(&state, result?).await
 }
 
 pub async fn delete_request(State(state): SharedState, target: RequestPath) -> Result<Json<Value>, ApiError> {
-    let backend = &state.get_services()?.backend;
-    // The first choice goes last, so that a repeated call still finds the others.
-    match backend.get_request(target.owner, target.id).await {
-        Ok(snapshot) => target.apply_to_later_choices(&state, &snapshot.info, RequestAction::Delete).await?,
-        Err(RequestError::ModelChanged | RequestError::NotFound) => {}
-        Err(error) => return Err(error.into()),
+    let services = state.get_services()?;
+    let backend = &*services.backend;
+    let filter = target.create_call_filter(services, &backend.get_request(target.owner, target.id).await)?;
+    if let Some(filter) = filter {
+        apply_action(backend, RequestAction::Delete, filter).await?.first().ok_or(RequestError::NotFound)?;
+    } else {
+        backend.delete_request(target.owner, target.id).await?;
     }
-    backend.delete_request(target.owner, target.id).await?;
     let object = if target.is_response { "response" } else { "request" };
     Ok(Json(
         json!({"id": target.id.to_string(), "object": object, "deleted": true, "absent_nodes": state.list_absent_nodes()}),

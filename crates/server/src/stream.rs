@@ -2,6 +2,7 @@
 //!
 //! The connection pulls events only while its socket accepts data, so a client that stops reading buffers nothing more.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fmt::Write;
 use std::pin::Pin;
@@ -11,6 +12,7 @@ use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use caldera_engine::QueuePosition;
+use caldera_requests::RequestId;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream, SelectAll};
 use serde_json::json;
@@ -39,11 +41,15 @@ enum StreamPiece {
     Comment(String),
     Frames { frames: Vec<SseEvent>, token_index: Option<u32> },
     Finished { frames: Vec<SseEvent>, summary: OutputSummary },
-    Failed { frame: SseEvent, is_retryable: bool },
+    Failed { frame: SseEvent, is_retryable: bool, choice_index: u32 },
 }
 
 /// Skips the tokens that yield no frame.
-async fn encode_next_piece(source: &mut OutputSource, codec: &mut dyn Codec) -> Option<StreamPiece> {
+async fn encode_next_piece(
+    source: &mut OutputSource,
+    codec: &mut dyn Codec,
+    choice_ids: &[RequestId],
+) -> Option<StreamPiece> {
     loop {
         return Some(match source.receive_event().await? {
             OutputEvent::Token(token) => match codec.encode_token(&token) {
@@ -63,18 +69,24 @@ async fn encode_next_piece(source: &mut OutputSource, codec: &mut dyn Codec) -> 
                 StreamPiece::Comment(format!("progress {progress}"))
             }
             OutputEvent::Finished(summary) => StreamPiece::Finished { frames: codec.encode_end(&summary), summary },
-            OutputEvent::Failed(error) => {
-                StreamPiece::Failed { is_retryable: error.is_retryable(), frame: codec.encode_error(error) }
-            }
+            OutputEvent::Failed(error) => StreamPiece::Failed {
+                choice_index: source.request.presentation.choice.map_or(0, |choice| choice.index),
+                is_retryable: error.is_retryable(),
+                frame: codec.encode_error(error.with_choice_ids(choice_ids)),
+            },
         });
     }
 }
 
-fn encode_choice(source: OutputSource, resume_point: ResumePoint) -> BoxStream<'static, StreamPiece> {
+fn encode_choice(
+    source: OutputSource,
+    resume_point: ResumePoint,
+    choice_ids: Arc<[RequestId]>,
+) -> BoxStream<'static, StreamPiece> {
     let mut codec = create_codec(Arc::clone(&source.request), resume_point);
     let start = Some(codec.encode_start()).filter(|frames| !frames.is_empty());
-    let rest = stream::unfold((source, codec), async |(mut source, mut codec)| {
-        Some((encode_next_piece(&mut source, &mut *codec).await?, (source, codec)))
+    let rest = stream::unfold((source, codec, choice_ids), async |(mut source, mut codec, choice_ids)| {
+        Some((encode_next_piece(&mut source, &mut *codec, &choice_ids).await?, (source, codec, choice_ids)))
     });
     stream::iter(start.map(|frames| StreamPiece::Frames { frames, token_index: None })).chain(rest).boxed()
 }
@@ -86,6 +98,8 @@ struct EventWriter {
     choice_count: usize,
     /// Of the choices that have finished.
     summaries: Vec<OutputSummary>,
+    /// By choice index. Clients stop reading at the first error, so these are sent when every choice has ended.
+    error_frames: BTreeMap<u32, SseEvent>,
     has_event_ids: bool,
     /// Reset only when it fires, so that a token costs no timer operation.
     keep_alive_timer: Pin<Box<Sleep>>,
@@ -99,7 +113,12 @@ impl EventWriter {
         let piece = loop {
             tokio::select! {
                 biased;
-                piece = self.choices.next() => break piece?,
+                piece = self.choices.next() => match piece? {
+                    StreamPiece::Failed { frame, choice_index, .. } if self.count_unfinished_choices() > 1 => {
+                        self.error_frames.insert(choice_index, frame);
+                    }
+                    piece => break piece,
+                },
                 () = &mut self.keep_alive_timer => {
                     let is_due = self.last_write_time.elapsed() >= interval;
                     self.keep_alive_timer.as_mut().reset(if is_due { Instant::now() } else { self.last_write_time } + interval);
@@ -113,8 +132,12 @@ impl EventWriter {
         Some(self.write_piece(piece))
     }
 
+    fn count_unfinished_choices(&self) -> usize {
+        self.choice_count - self.summaries.len() - self.error_frames.len()
+    }
+
     fn write_piece(&mut self, piece: StreamPiece) -> String {
-        let (frames, event_id) = match piece {
+        let (mut frames, event_id) = match piece {
             StreamPiece::Comment(text) => return format!(": {text}\n\n"),
             StreamPiece::Frames { frames, token_index } => (frames, token_index.map(|index| index.to_string())),
             StreamPiece::Finished { mut frames, summary } => {
@@ -124,11 +147,14 @@ impl EventWriter {
                 }
                 (frames, Some(FINAL_EVENT_ID.to_owned()))
             }
-            StreamPiece::Failed { frame, is_retryable } => {
-                self.choices.clear();
-                (vec![frame], (!is_retryable).then(|| FINAL_EVENT_ID.to_owned()))
+            StreamPiece::Failed { frame, is_retryable, choice_index } => {
+                self.error_frames.insert(choice_index, frame);
+                (Vec::new(), (!is_retryable).then(|| FINAL_EVENT_ID.to_owned()))
             }
         };
+        if self.count_unfinished_choices() == 0 {
+            frames.extend(std::mem::take(&mut self.error_frames).into_values());
+        }
         let mut text = String::new();
         for (index, SseEvent { name, data }) in frames.iter().enumerate() {
             let event_id = event_id.as_ref().filter(|_| self.has_event_ids && index + 1 == frames.len());
@@ -145,11 +171,14 @@ impl EventWriter {
 /// `sources` has one element for each choice.
 pub fn respond_with_events(state: Arc<ServerState>, sources: Vec<OutputSource>, options: StreamOptions) -> Response {
     let id_headers = create_id_headers(sources[0].request.id);
+    let choice_ids: Arc<[_]> = sources.iter().map(|source| source.request.id).collect();
+    let encode_source = |source| encode_choice(source, options.resume_point, Arc::clone(&choice_ids));
     let writer = EventWriter {
         keep_alive_timer: Box::pin(sleep(state.keep_alive_interval)),
         state,
         choice_count: sources.len(),
-        choices: sources.into_iter().map(|source| encode_choice(source, options.resume_point)).collect(),
+        choices: sources.into_iter().map(encode_source).collect(),
+        error_frames: BTreeMap::new(),
         summaries: Vec::new(),
         has_event_ids: options.has_event_ids,
         last_write_time: Instant::now(),

@@ -7,12 +7,13 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use caldera_requests::{Idempotency, Owner, RequestError, RequestSnapshot, RequestStatus, RequestStream};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use serde_json::Value;
 
 use crate::Services;
 use crate::access::{Caller, get_identifier};
 use crate::body::read_body;
+use crate::choices::{join_later_choices, submit_choices};
 use crate::codec::{render_reply_message, render_request, render_result};
 use crate::compaction::{create_summary_message, extract_summary};
 use crate::error::ApiError;
@@ -20,14 +21,11 @@ use crate::late_result::respond_with_result;
 use crate::next_turn::prefill_after_reply;
 use crate::output::Output;
 use crate::parse::{CompletionRequest, Endpoint, parse_request};
-use crate::prepare::{PreparedCall, PreparedChoice, Submission, prepare_call};
+use crate::prepare::{PreparedCall, Submission, prepare_call};
 use crate::routes::{ServerState, SharedState};
 use crate::source::OutputSource;
 use crate::stream::{StreamOptions, respond_with_events};
 use crate::trace::CallStart;
-
-/// Labels each later choice of a call with the ID of the first, so that deleting that ID deletes all of them.
-pub const FIRST_CHOICE_LABEL: &str = "caldera.first_choice";
 
 pub async fn create_request(
     State(state): SharedState,
@@ -49,32 +47,45 @@ pub async fn create_request(
             Ok((parse_request(endpoint, body.get_bytes(), services.text.get_sampling_defaults())?, idempotency, body))
         })
         .await?;
-    let history = load_history(&state, owner, &parsed).await?;
     let is_streamed = parsed.is_streamed;
     let is_accepted = !is_streamed && prefers_async_response(&headers);
     // The Responses API answers a background request at once, with a response in progress.
     let responds_early = is_accepted || !is_streamed && endpoint == Endpoint::Responses && parsed.is_background;
     let is_background = parsed.is_background || responds_early;
-    if responds_early && parsed.prompts.len() * parsed.choices_per_prompt as usize > 1 {
+    let choice_count = parsed.prompts.len() * parsed.choices_per_prompt as usize;
+    if responds_early && choice_count > 1 {
         return Err(ApiError::unsupported_parameter("Prefer", "`respond-async` allows only one prompt and one choice"));
     }
-    let is_small = is_small && history.is_empty() && !parsed.needs_grammar();
-    let submission = Submission {
-        endpoint,
-        owner,
-        key_name: caller.get_key_name(),
-        idempotency,
-        limits: caller.get_limits(),
-        max_output_token_count: state.max_output_token_count,
-        model_name: state.get_model_name()?.to_owned(),
-        history,
+    let preparation = async {
+        let history = load_history(&state, owner, &parsed).await?;
+        let is_small = is_small && history.is_empty() && !parsed.needs_grammar();
+        let submission = Submission {
+            endpoint,
+            owner,
+            key_name: caller.get_key_name(),
+            idempotency: idempotency.clone(),
+            limits: caller.get_limits(),
+            max_output_token_count: state.max_output_token_count,
+            model_name: state.get_model_name()?.to_owned(),
+            history,
+        };
+        let prepare = move |services: &_| {
+            let _body = body;
+            prepare_call(services, submission, CompletionRequest { is_background, ..parsed })
+        };
+        state.run_job(is_small, prepare).await
     };
-    let prepare = move |services: &_| {
-        let _body = body;
-        prepare_call(services, submission, CompletionRequest { is_background, ..parsed })
+    let (mut streams, conversation) = match (preparation.await, idempotency) {
+        (Ok(PreparedCall { choices, conversation }), _) => (submit_choices(&state, choices).await?, conversation),
+        (Err(error), None) => return Err(error),
+        // An earlier attempt may have been saved while the previous response, template or limits still allowed it.
+        (Err(error), Some(idempotency)) => {
+            match state.get_services()?.backend.join_request(owner, idempotency, state.get_admission()).await {
+                Err(RequestError::NotFound) => return Err(error),
+                stream => (join_later_choices(&state, owner, stream?, choice_count).await?, None),
+            }
+        }
     };
-    let PreparedCall { choices, conversation } = state.run_job(is_small, prepare).await?;
-    let mut streams = submit_choices(&state, choices).await?;
     let (first_info, is_new) = (streams[0].info.clone(), streams[0].is_new);
     if let Some(conversation) = conversation.filter(|_| !responds_early) {
         let stream = prefill_after_reply(&state, conversation, streams.remove(0));
@@ -95,7 +106,9 @@ pub async fn create_request(
         let (header_delay, keep_alive_interval) =
             (state.max_header_delay.saturating_sub(start.get_elapsed_time()), state.keep_alive_interval);
         let result = async move {
-            let outputs = try_join_all(sources.into_iter().map(OutputSource::collect_output)).await?;
+            let choice_ids = Vec::from_iter(sources.iter().map(|source| source.request.id));
+            let outputs = try_join_all(sources.into_iter().map(OutputSource::collect_output)).await;
+            let outputs = outputs.map_err(|error| error.with_choice_ids(&choice_ids))?;
             if endpoint == Endpoint::Compaction {
                 extract_summary(&outputs[0])?;
             }
@@ -118,28 +131,6 @@ pub async fn create_request(
         true => Ok((StatusCode::ACCEPTED, state.render_snapshot(snapshot, render_request).await?).into_response()),
         false => state.render_snapshot(snapshot, |output| render_result(std::slice::from_ref(output))).await,
     }
-}
-
-/// Saves the first choice, whose ID the others need, and then the others. If one is refused, none stays saved.
-async fn submit_choices(state: &ServerState, choices: Vec<PreparedChoice>) -> Result<Vec<RequestStream>, ApiError> {
-    let (backend, admission) = (&state.get_services()?.backend, state.get_admission());
-    let mut choices = choices.into_iter();
-    let first_request = choices.next().expect("a call has a prompt").into_request(None);
-    let owner = first_request.owner;
-    let mut streams = vec![backend.submit(first_request, admission).await?];
-    let first_id = streams[0].info.id;
-    let mut first_error = None;
-    for result in join_all(choices.map(|choice| backend.submit(choice.into_request(Some(first_id)), admission))).await {
-        match result {
-            Ok(stream) => streams.push(stream),
-            Err(error) => drop(first_error.get_or_insert(error)),
-        }
-    }
-    let Some(error) = first_error else { return Ok(streams) };
-    // A deletion fails only during an outage, whose error says that the call may have been saved.
-    let new_ids: Vec<_> = streams.iter().filter(|stream| stream.is_new).map(|stream| stream.info.id).collect();
-    try_join_all(new_ids.into_iter().map(|id| backend.delete_request(owner, id))).await?;
-    Err(error.into())
 }
 
 /// Returns the conversation of `previous_response_id` with its reply, or no messages.

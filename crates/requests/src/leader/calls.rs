@@ -6,7 +6,7 @@ use super::deletion::EXPIRED;
 use super::entry::Entry;
 use super::subscription::Subscriber;
 use super::{Leader, Pending, RankCall};
-use crate::api::{Admission, NewRequest, RequestError, RequestId};
+use crate::api::{Admission, Idempotency, NewRequest, RequestError, RequestId};
 use crate::message::{Call, Message, Operation, ProtocolError, Reply, TokenWindow};
 use crate::record::{Body, CrashHistory, Phase, State, Update, Version};
 use crate::store::{ReadRange, StoreCommand};
@@ -17,7 +17,7 @@ impl Leader {
         let call = RankCall { rank, call };
         match &call.call.operation {
             // These take one path, so that none overtakes a submission. The check is also their read barrier.
-            Operation::Submit(_) | Operation::List { after: None, .. } | Operation::SaveDeletion(_) => {
+            Operation::Submit(..) | Operation::List { after: None, .. } | Operation::SaveDeletion(_) => {
                 self.check_disk_space(call);
             }
             &Operation::ExtendWindow { end_index } => {
@@ -38,7 +38,7 @@ impl Leader {
                 let command = StoreCommand::ListUsage(filter.clone());
                 self.query_store(Pending::ListUsage(call), command);
             }
-            Operation::Submit(_) => self.start_submission(call),
+            Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
             Operation::List { .. } => self.start_listing(call),
             Operation::SaveDeletion(_) => self.save_deletion(call),
             _ => self.route_call(call),
@@ -62,36 +62,52 @@ impl Leader {
     }
 
     pub(super) fn start_submission(&mut self, call: RankCall) {
-        let Operation::Submit(request) = call.call.operation.clone() else { return };
-        let Some(idempotency) = &request.idempotency else { return self.create_request(request, call) };
-        let calls = self.key_calls.entry(idempotency.key_hash).or_default();
+        let Some(&Idempotency { key_hash, .. }) = call.call.operation.get_idempotency() else {
+            return self.create_requests(call);
+        };
+        let calls = self.key_calls.entry(key_hash).or_default();
         calls.push(call);
         if calls.len() == 1 {
-            self.query_store(Pending::FindKey(idempotency.key_hash), StoreCommand::FindKey(idempotency.key_hash));
+            self.query_store(Pending::FindKey(key_hash), StoreCommand::FindKey(key_hash));
         }
     }
 
     /// The result is current only for the first waiting call, so the others repeat the lookup.
     pub(super) fn finish_key_lookup(&mut self, key_hash: [u8; 32], existing_id: Option<RequestId>) {
         for (index, call) in self.key_calls.remove(&key_hash).into_iter().flatten().enumerate() {
-            let Operation::Submit(request) = call.call.operation.clone() else { continue };
             match existing_id {
                 _ if index > 0 => self.start_submission(call),
                 Some(id) => self.route_call_to(id, call),
-                None => self.create_request(request, call),
+                None => self.create_requests(call),
             }
         }
     }
 
     /// Admission precedes the write, and prefill may start during it. The call is answered when the write is confirmed.
-    fn create_request(&mut self, request: Arc<NewRequest>, call: RankCall) {
+    /// One write has all choices, so a store has all of them or none.
+    fn create_requests(&mut self, call: RankCall) {
+        let Operation::Submit(first_request, later_choices) = call.call.operation.clone() else {
+            return self.send_reply(&call, Err(RequestError::NotFound));
+        };
         if self.is_subject_to_drain(&call.call) {
             return self.send_reply(&call, Err(RequestError::Draining));
         }
         if let Some(rank) = self.full_rank {
             return self.send_reply(&call, Err(RequestError::DiskFull { node_name: self.node_names[rank].clone() }));
         }
-        let id = call.call.request_id;
+        let choices = [(call.call.request_id, first_request)].into_iter().chain(later_choices);
+        let (ids, records): (Vec<_>, Vec<_>) =
+            choices.map(|(id, request)| (id, self.insert_new_entry(id, request))).unzip();
+        if let Err(refusal) = self.admit_generations(&ids) {
+            self.entries.retain(|id, _| !ids.contains(id));
+            return self.send_reply(&call, Err(RequestError::Refused(refusal)));
+        }
+        self.get_entry(call.call.request_id).deferred_calls.push(call);
+        self.start_write(records, Vec::new());
+    }
+
+    /// Returns the record to write.
+    fn insert_new_entry(&mut self, id: RequestId, request: Arc<NewRequest>) -> Update {
         let order = Version { epoch_counter: self.epoch.counter, sequence: self.allocate_sequence() };
         let state = State::new(order, Phase::Running(CrashHistory::default()));
         let body = Body { request, fingerprint: self.settings.fingerprint, order, epoch_id: self.epoch.id };
@@ -101,12 +117,7 @@ impl Leader {
         entry.state.release_limit = entry.compute_release_limit();
         record.state = entry.state.clone();
         self.entries.insert(id, entry);
-        if let Err(refusal) = self.admit_generation(id) {
-            self.entries.remove(&id);
-            return self.send_reply(&call, Err(RequestError::Refused(refusal)));
-        }
-        self.get_entry(id).deferred_calls.push(call);
-        self.start_write(vec![record], Vec::new());
+        record
     }
 
     pub(super) fn route_call(&mut self, call: RankCall) {
@@ -140,7 +151,7 @@ impl Leader {
     /// `is_just_deleted` says that the call waited for the tombstone's write, after its owner was checked.
     pub(super) fn reply_not_found(&mut self, call: RankCall, is_just_deleted: bool) {
         match call.call.operation {
-            Operation::Submit(_) => self.start_submission(call),
+            Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
             Operation::Close { .. } | Operation::Expire(_) => {}
             Operation::Delete if is_just_deleted => self.send_reply(&call, Ok(None)),
             _ => self.send_reply(&call, Err(RequestError::NotFound)),
@@ -182,8 +193,9 @@ impl Leader {
             self.erase_request(id, Vec::new());
             return true;
         }
-        let is_first_retry = matches!(operation, Operation::Submit(request)
-            if request.idempotency == entry.body.request.idempotency && entry.body.get_binding_counter(&entry.state) < counter);
+        let is_first_retry =
+            operation.get_idempotency().is_some_and(|key| Some(key) == entry.body.request.idempotency.as_ref())
+                && entry.body.get_binding_counter(&entry.state) < counter;
         let reads_state = !matches!(operation, Operation::Delete | Operation::Expire(_) | Operation::Close { .. });
         if is_first_retry {
             entry.state.retry_epoch_counter = counter;
@@ -203,7 +215,7 @@ impl Leader {
         if self.start_preceding_write(id, &call.operation) {
             return Ok(());
         }
-        let has_same_tokenizer = self.settings.matches_tokenizer(&self.entries[&id].body.fingerprint);
+        let has_same_tokenizer = self.settings.matches_tokenizer(&self.entries[&id].body);
         let first_window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
         let shortage_refusal = self.check_kv_capacity(&self.entries[&id]);
         // A drain that still waits for a request also waits for a resumed one. Its count then never rises from 0.
@@ -237,7 +249,9 @@ impl Leader {
                 self.delay_cancel_reply(id, *rank, call.call_id);
             }
             Operation::Cancel if entry.state.is_running() || is_interrupted => self.start_cancellation(id),
-            Operation::Submit(request) if request.idempotency != entry.body.request.idempotency => {
+            Operation::Submit(..) | Operation::Join(_)
+                if call.operation.get_idempotency() != entry.body.request.idempotency.as_ref() =>
+            {
                 return Err(RequestError::IdempotencyConflict);
             }
             // Another tokenizer would turn the saved token IDs into other text.
@@ -249,16 +263,31 @@ impl Leader {
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }));
             }
             Operation::Get | Operation::Cancel => self.send_snapshot(id, *rank, call.call_id),
-            Operation::Submit(_) | Operation::Open | Operation::Reattach(_) if is_resumable && is_drained => {
+            Operation::Submit(..) | Operation::Join(_) | Operation::Open | Operation::Reattach(_)
+                if is_resumable && is_drained =>
+            {
                 return Err(RequestError::Draining);
             }
-            Operation::Submit(_) | Operation::Open | Operation::Reattach(_) if is_resumable => {
-                return self.resume_request(id, matches!(call.operation, Operation::Reattach(_)));
+            Operation::Submit(..) | Operation::Join(_) | Operation::Open | Operation::Reattach(_) if is_resumable => {
+                let skips_admission = match call.operation {
+                    Operation::Join(_) => self.has_running_sibling(id),
+                    ref operation => matches!(operation, Operation::Reattach(_)),
+                };
+                return self.resume_request(id, skips_admission);
             }
-            Operation::Submit(_) | Operation::Open => self.open_stream(id, *rank, call.call_id, first_window),
+            Operation::Submit(..) | Operation::Join(_) | Operation::Open => {
+                self.open_stream(id, *rank, call.call_id, first_window)
+            }
             Operation::Reattach(window) => self.open_stream(id, *rank, call.call_id, *window),
         }
         Ok(())
+    }
+
+    /// Returns whether `id` is a later choice of a call that has a running choice. A retry of that call is then admitted.
+    fn has_running_sibling(&self, id: RequestId) -> bool {
+        let get_call_id = |entry: &Entry| entry.body.request.metadata.get_first_choice_id().unwrap_or(entry.id);
+        let first_id = self.entries[&id].body.request.metadata.get_first_choice_id();
+        self.entries.values().any(|entry| entry.state.is_running() && Some(get_call_id(entry)) == first_id)
     }
 
     fn resume_request(&mut self, id: RequestId, skips_admission: bool) -> Result<(), RequestError> {
@@ -267,7 +296,7 @@ impl Leader {
             return Ok(());
         }
         if !skips_admission {
-            self.admit_generation(id).map_err(RequestError::Refused)?;
+            self.admit_generations(&[id]).map_err(RequestError::Refused)?;
         }
         let phase = self.get_entry(id).create_phase_without_crashes(0);
         self.write_phase(id, phase);

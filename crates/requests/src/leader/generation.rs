@@ -12,9 +12,9 @@ use crate::store::StoreCommand;
 impl Leader {
     /// Returns the failure of an unfinished request that other arithmetic would continue.
     pub(super) fn check_fingerprint(&self, entry: &Entry) -> Option<Phase> {
-        let saved = &entry.body.fingerprint;
-        (saved.engine != self.settings.fingerprint.engine || !self.settings.matches_tokenizer(saved))
-            .then_some(Phase::Failed(RequestError::ModelChanged))
+        (entry.body.fingerprint.engine != self.settings.fingerprint.engine
+            || !self.settings.matches_tokenizer(&entry.body))
+        .then_some(Phase::Failed(RequestError::ModelChanged))
     }
 
     /// Each start gets a new generation ID, so that events that follow a cancellation are ignored.
@@ -39,13 +39,16 @@ impl Leader {
         }
     }
 
-    pub(super) fn admit_generation(&mut self, id: RequestId) -> Result<(), Refusal> {
-        let generation = self.register_generation(id);
-        let result = self.scheduler.submit(generation);
-        if result.is_err() || self.get_isolated_id().is_some() {
-            self.stop_generation(id);
+    /// Admits all of `ids` or none.
+    pub(super) fn admit_generations(&mut self, ids: &[RequestId]) -> Result<(), Refusal> {
+        self.scheduler.check_admission(&Vec::from_iter(ids.iter().map(|id| self.entries[id].create_generation(0))))?;
+        if self.get_isolated_id().is_none() {
+            for &id in ids {
+                let generation = self.register_generation(id);
+                self.scheduler.restore(generation);
+            }
         }
-        result
+        Ok(())
     }
 
     /// Has the scheduler cache `token_ids` in spare time, for as long as the request is saved.

@@ -258,7 +258,10 @@ impl Leader {
             }
             (Pending::Load(id), StoreReply::Records(mut records)) => self.finish_load(id, records.pop()),
             (Pending::FindKey(key_hash), StoreReply::Key(id)) => self.finish_key_lookup(key_hash, id),
-            (Pending::FindDuplicate(call), StoreReply::Key(Some(id))) => self.route_call_to(id, call),
+            (Pending::FindDuplicate(call), StoreReply::Key(Some(id))) => {
+                self.outbox.push((call.rank, Message::Duplicate { call_id: call.call.call_id, id }));
+                self.route_call_to(id, call);
+            }
             (Pending::FindDuplicate(call), StoreReply::Key(None))
             | (Pending::SaveDeletion { call, awaited_count: 1 }, StoreReply::Done) => self.send_reply(&call, Ok(None)),
             (Pending::SaveDeletion { call, awaited_count }, StoreReply::Done) => {
@@ -324,7 +327,12 @@ impl Leader {
     /// The first write of the epoch. It confirms the stalled epoch counts before a request can crash the group again.
     fn confirm_running_requests(&mut self, deleted_ids: &[RequestId], parent_ids: Vec<EpochId>) {
         let mut phases = self.assess_running_requests();
-        phases.iter_mut().filter(|(id, _)| deleted_ids.contains(id)).for_each(|(_, phase)| *phase = Phase::Deleted);
+        // The marker of an idempotency key selects only choice 0 of an unacknowledged call.
+        let is_deleted = |id: &RequestId| {
+            let first_id = self.entries[id].body.request.metadata.get_first_choice_id();
+            deleted_ids.contains(id) || first_id.is_some_and(|first_id| deleted_ids.contains(&first_id))
+        };
+        phases.iter_mut().filter(|(id, _)| is_deleted(id)).for_each(|(_, phase)| *phase = Phase::Deleted);
         self.write_phases_and_markers(phases, vec![Marker::Epoch { id: self.epoch.id, parent_ids }.into_update()]);
     }
 

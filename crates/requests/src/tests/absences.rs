@@ -71,6 +71,22 @@ fn isolated_leader_answers_no_call() {
 }
 
 #[test]
+fn deletion_of_a_retry_erases_every_choice_of_an_unacknowledged_attempt() {
+    let mut group = Group::start(3);
+    let (first_id, mut later_choice) = (RequestId([7; 16]), create_request(1, 5));
+    later_choice.metadata.labels.insert(FIRST_CHOICE_LABEL.into(), first_id.to_string());
+    let operation = Operation::Submit(create_keyed_request().into(), vec![(RequestId([8; 16]), later_choice.into())]);
+    group.start_call(0, first_id, OWNER, operation, None).unwrap();
+    sync_only_on(&mut group, 0);
+    assert_eq!(count_bodies(&group), [2, 0, 0]);
+    form_without(&mut group, 0);
+    let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
+    group.call_operation(id, Operation::Delete).unwrap();
+    form_full_group(&mut group);
+    assert_eq!(count_bodies(&group), [0; 3]);
+}
+
+#[test]
 fn unconfirmed_cancellation_cuts_no_delivered_token() {
     let mut group = Group::start(3);
     let (id, _) = group.submit_request(0, create_request(1, 2000)).unwrap();

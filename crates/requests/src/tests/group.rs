@@ -265,7 +265,7 @@ impl Group {
             rank,
             create_id(self.submission_count),
             request.owner,
-            Operation::Submit(Arc::new(request)),
+            Operation::Submit(Arc::new(request), Vec::new()),
             None,
         )
     }

@@ -101,7 +101,7 @@ impl Simulation {
         let request = self.requests[tag].0.clone();
         self.submitted_tags.push(tag);
         let call = self.group.start_submission(rank, request.clone());
-        self.add_client(rank, call, Operation::Submit(request.into()), tag, None, None)
+        self.add_client(rank, call, Operation::Submit(request.into(), Vec::new()), tag, None, None)
     }
 
     fn start_operation(&mut self, rank: usize, id: RequestId, operation: Operation) -> CheckResult {
@@ -204,7 +204,7 @@ impl Simulation {
         check!(!has_duplicate, "one idempotency key gave two requests");
         self.histories.entry(id).or_default().tag = client.tag;
         client.id = Some(id);
-        client.is_streaming = matches!(client.operation, Operation::Submit(_) | Operation::Open);
+        client.is_streaming = matches!(client.operation, Operation::Submit(..) | Operation::Open);
         self.check_disks(id, |_| true)?;
         let reference = compute_reference(&self.requests[client.tag].0);
         check!(reference.starts_with(&snapshot.tokens), "promise 2: the snapshot of {id} differs from the reference");

@@ -353,16 +353,19 @@ fn changed_model_replays_saved_tokens_and_never_continues() {
 }
 
 #[test]
-fn request_with_the_tokenizer_fingerprint_of_version_0_4_0_continues() {
+fn tokenizer_fingerprint_of_version_0_4_0_applies_only_to_requests_of_that_version() {
     let mut group = Group::start(2);
     group.fingerprint.tokenizer = super::engine::V1_TOKENIZER_FINGERPRINT;
     restart_all_nodes(&mut group);
-    let (id, _) = group.submit_request(1, create_request(1, 20)).unwrap();
+    let ids = [r#"{"stop_strings":[]}"#, r#"{"version":"V2","stop_strings":[]}"#].map(|options_json| {
+        let request = NewRequest { output_options_json: options_json.into(), ..create_request(1, 20) };
+        group.submit_request(1, request).unwrap().0
+    });
     group.run_steps(3);
     group.fingerprint.tokenizer = [1; 32];
     restart_all_nodes(&mut group);
     group.run_steps(50);
-    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
+    assert_eq!(ids.map(|id| get_status(&mut group, id)), [Ok(COMPLETED), Err(RequestError::ModelChanged)]);
 }
 
 #[test]

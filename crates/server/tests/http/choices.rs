@@ -50,8 +50,9 @@ async fn stream_of_several_choices_ends_once_and_a_refusal_saves_none() {
     }
     assert_eq!((events.len(), &events[6]["usage"]["completion_tokens"], &events[7]), (8, &json!(4), &json!("[DONE]")));
     server.lock_script().is_saturated = true;
-    fetch_error(server.post(CHAT, json!({"n": QUEUE_LIMIT + 1})), 429, "queue_full").await;
-    assert_eq!(count_requests(&server).await, 2);
+    let _waiting_stream = server.open_stream(CHAT, json!({})).await;
+    fetch_error(server.post(CHAT, json!({"n": QUEUE_LIMIT})), 429, "queue_full").await;
+    assert_eq!(count_requests(&server).await, 3);
 }
 
 #[tokio::test]

@@ -58,7 +58,7 @@ pub struct Script {
 }
 
 pub struct Group {
-    service: RequestService,
+    pub service: RequestService,
     pub is_draining: AtomicBool,
     pub is_disk_full: AtomicBool,
 }

@@ -1,6 +1,7 @@
 //! Tests of the whole HTTP interface, with a scripted model.
 
 mod access;
+mod call_atomicity;
 mod choices;
 mod compaction;
 mod failures;

@@ -1,0 +1,139 @@
+//! A call with several choices is admitted, joined, cancelled, deleted and ended as one unit.
+
+use std::time::Duration;
+
+use caldera_requests::{ANONYMOUS_OWNER, Owner, RequestAction, RequestBackend, RequestFilter, RequestId, apply_action};
+use futures_util::future::join_all;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::harness::*;
+
+async fn start_server() -> TestServer {
+    TestServer::start(Setup { queue_limit: 4, ..Setup::new(&["a", "b"]) }).await
+}
+
+/// Returns `member` of each saved request, in the order of admission.
+async fn list_members(server: &TestServer, member: &str) -> Vec<String> {
+    let listing = fetch_json(server.get("/v1/requests"), 200).await;
+    listing["data"].as_array().unwrap().iter().rev().map(|item| item[member].as_str().unwrap().into()).collect()
+}
+
+/// Erases only the record `id`, as its expiry does.
+async fn erase_record(server: &TestServer, id: &str) {
+    let owner = Owner::from_identity(ANONYMOUS_OWNER.as_bytes());
+    server.group.service.delete_request(owner, id.parse().unwrap()).await.unwrap();
+}
+
+/// Returns a stream of three choices that stall after one token, and their IDs.
+async fn open_stalled_call(server: &TestServer) -> (EventStream, Vec<String>) {
+    server.lock_script().stall_index = Some(1);
+    let stream = server.open_stream(COMPLETIONS, json!({"n": 3})).await;
+    (stream, list_members(server, "id").await)
+}
+
+#[tokio::test]
+async fn refused_call_starts_no_choice_and_adds_no_usage() {
+    let server = start_server().await;
+    server.lock_script().is_saturated = true;
+    let _waiting_stream = server.open_stream(COMPLETIONS, json!({})).await;
+    let usage = fetch_json(server.get("/v1/usage"), 200).await;
+    let build_request = |_| server.post(COMPLETIONS, json!({"n": 4})).header("Idempotency-Key", "1");
+    join_all((0..4).map(build_request).map(|request| fetch_error(request, 429, "queue_full"))).await;
+    assert_eq!(fetch_json(server.get("/v1/usage"), 200).await, usage);
+    assert_eq!(list_members(&server, "id").await.len(), 1);
+    let _admitted_stream = server.open_stream(COMPLETIONS, json!({"n": 3})).await;
+    wait_until(|| server.lock_script().started.len() == 4).await;
+}
+
+#[tokio::test]
+async fn concurrent_attempts_join_one_call_that_exceeds_the_limit_of_an_empty_queue() {
+    let server = start_server().await;
+    server.lock_script().is_saturated = true;
+    let build_request = |_| server.post(COMPLETIONS, json!({"n": 6, "stream": true})).header("Idempotency-Key", "1");
+    let streams = join_all((0..4).map(build_request).map(EventStream::open)).await;
+    assert!(streams.iter().all(|stream| stream.id == streams[0].id));
+    assert_eq!(list_members(&server, "status").await, ["running"; 6]);
+}
+
+#[tokio::test]
+async fn retry_does_not_create_an_erased_choice_again() {
+    let server = start_server().await;
+    let build_request = || server.post(COMPLETIONS, json!({"n": 3})).header("Idempotency-Key", "1");
+    fetch_json(build_request(), 200).await;
+    let mut ids = list_members(&server, "id").await;
+    erase_record(&server, &ids.remove(1)).await;
+    assert_eq!(fetch_error(build_request(), 409, "choice_not_found").await["request_id"], ids[0]);
+    assert_eq!(list_members(&server, "id").await, ids);
+}
+
+#[tokio::test]
+async fn retry_joins_a_response_whose_previous_response_is_erased() {
+    let server = start_server().await;
+    let previous = fetch_json(server.post_exactly("/v1/responses", json!({"input": "x"})), 200).await;
+    let body = json!({"input": "y", "previous_response_id": previous["id"]});
+    let build_request = |key| server.post_exactly("/v1/responses", body.clone()).header("Idempotency-Key", key);
+    let response = fetch_json(build_request("saved"), 200).await;
+    erase_record(&server, previous["id"].as_str().unwrap()).await;
+    assert_eq!(fetch_json(build_request("saved"), 200).await, response);
+    fetch_error(build_request("unknown"), 400, "previous_response_not_found").await;
+}
+
+#[tokio::test]
+async fn filter_by_the_first_id_cancels_and_deletes_every_choice() {
+    let server = start_server().await;
+    let (_stream, ids) = open_stalled_call(&server).await;
+    let filter = RequestFilter { ids: vec![ids[0].parse::<RequestId>().unwrap()], ..RequestFilter::default() };
+    apply_action(&server.group.service, RequestAction::Cancel, filter.clone()).await.unwrap();
+    assert_eq!(list_members(&server, "status").await, ["cancelled"; 3]);
+    assert_eq!(apply_action(&server.group.service, RequestAction::Delete, filter).await.unwrap().len(), 3);
+    assert!(list_members(&server, "id").await.is_empty());
+}
+
+#[tokio::test]
+async fn first_id_covers_the_later_choices_after_its_own_record_is_erased() {
+    let server = start_server().await;
+    let (_stream, ids) = open_stalled_call(&server).await;
+    erase_record(&server, &ids[0]).await;
+    let path = format!("/v1/requests/{}", ids[0]);
+    fetch_json(server.build_request(Method::POST, &format!("{path}/cancel")), 200).await;
+    assert_eq!(list_members(&server, "status").await, ["cancelled"; 2]);
+    fetch_json(server.build_request(Method::DELETE, &path), 200).await;
+    assert!(list_members(&server, "id").await.is_empty());
+    fetch_error(server.build_request(Method::DELETE, &path), 404, "request_not_found").await;
+}
+
+#[tokio::test]
+async fn outage_ends_each_choice_with_its_id_and_last_index() {
+    let setup = Setup { queue_limit: 4, grace_period: Duration::from_millis(50), ..Setup::new(&["a", "b"]) };
+    let mut server = TestServer::start(setup).await;
+    let (mut stream, ids) = open_stalled_call(&server).await;
+    stream.read_events(3).await;
+    server.end_epoch().await;
+    let events = stream.read_to_end().await;
+    assert_eq!(events.len(), 3);
+    for (event, id) in events.iter().zip(&ids) {
+        let members = ["code", "request_id", "last_delivered_index", "choice_request_ids"];
+        assert_eq!(json!(members.map(|name| &event["error"][name])), json!(["group_unavailable", id, 0, ids]));
+    }
+}
+
+#[tokio::test]
+async fn other_choices_complete_before_the_error_of_a_cancelled_one() {
+    let mut server = start_server().await;
+    let (stream, ids) = open_stalled_call(&server).await;
+    fetch_json(server.build_request(Method::POST, &format!("/v1/requests/{}/cancel", ids[1])), 200).await;
+    server.lock_script().stall_index = None;
+    server.end_epoch().await;
+    server.start_epoch().await;
+    let events = stream.read_to_end().await;
+    assert_eq!(events.iter().filter(|event| event["choices"][0]["finish_reason"] == "stop").count(), 2);
+    assert_eq!(events.last().unwrap()["error"]["request_id"], ids[1]);
+}
+
+#[tokio::test]
+async fn metadata_cannot_set_the_label_of_later_choices() {
+    let server = start_server().await;
+    let members = json!({"metadata": {"caldera.first_choice": "x"}});
+    assert_eq!(fetch_error(server.post(COMPLETIONS, members), 400, "invalid_parameter").await["param"], "metadata");
+}
