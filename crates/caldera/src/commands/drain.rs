@@ -1,15 +1,16 @@
 //! `caldera drain`: refuses new requests on every node, and waits until the running ones have ended.
 
-use std::time::{Duration, Instant};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
-use caldera_cluster::GroupState;
+use caldera_cluster::network::operator::OperatorClient;
+use caldera_cluster::network::{DrainCommand, DrainReply};
 use clap::Args;
 use futures_util::future::join_all;
 
 use super::status::ClusterArguments;
 
-/// Longer than a heartbeat interval, so that two polls see different reports of the leader.
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Args)]
@@ -26,48 +27,104 @@ pub struct DrainArguments {
 
 pub async fn run(DrainArguments { cluster, cancel, timeout_s }: DrainArguments) -> Result<()> {
     let client = cluster.create_client()?;
-    let nodes = &client.get_config().nodes;
-    let results = join_all((0..nodes.len()).map(|rank| client.set_draining(rank, !cancel))).await;
-    // A node that is down and outside the group takes no requests.
-    let excluded_rank = results.iter().flatten().find_map(|status| status.excluded_rank);
-    let failures: Vec<_> = (results.iter().zip(nodes).enumerate())
-        .filter_map(|(rank, entry)| (Some(rank) != excluded_rank).then_some(entry))
-        .filter_map(|(result, node)| Some(format!("{}: {}", node.name, result.as_ref().err()?)))
-        .collect();
+    let known_sequence = send_command(&client, DrainCommand::default()).await.find_latest_command().sequence;
+    // The time orders this command after one that only an unreachable node still holds.
+    let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let command = DrainCommand { sequence: unix_ms.max(known_sequence + 1), is_draining: !cancel };
+    let round = send_command(&client, command).await;
+    // An excluded node serves again only beside members that hold this command.
+    let excluded_name = round.replies.iter().find_map(|reply| reply.status.get_excluded_name());
     let (state, advice) = match cancel {
         true => ("accept", "repeat the command for a node that still runs"),
         false => ("refuse", "repeat the command when all nodes run, or undo it with --cancel"),
     };
     ensure!(
-        failures.is_empty(),
-        "{} of {} nodes now {state} new requests; {advice}; {}",
-        nodes.len() - failures.len(),
-        nodes.len(),
-        failures.join("; ")
+        round.errors.keys().all(|name| Some(name.as_str()) == excluded_name),
+        "{} of {} nodes now {state} new requests; {advice}{}",
+        round.replies.len(),
+        client.get_config().nodes.len(),
+        round.describe_errors()
     );
-    if cancel {
-        println!("All nodes accept new requests.");
-        return Ok(());
+    round.check_not_superseded(command)?;
+    println!("All {} {state} new requests.", if round.errors.is_empty() { "nodes" } else { "members" });
+    for (name, error) in &round.errors {
+        println!("{name} did not get this command ({error}). It is outside the group, and follows it when it rejoins.");
     }
-    println!("All nodes refuse new requests.");
-    let (start, mut previous_count) = (Instant::now(), None);
+    if !cancel {
+        wait_until_drained(&client, command, round, timeout_s).await?;
+        println!("The group is drained.");
+    }
+    Ok(())
+}
+
+/// Repeats `command` with each poll, so that a node that restarts holds it again.
+async fn wait_until_drained(
+    client: &OperatorClient,
+    command: DrainCommand,
+    mut round: CommandRound,
+    timeout_s: u64,
+) -> Result<()> {
+    let (start, mut printed_count, mut pids) = (Instant::now(), None, BTreeMap::new());
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        let status = client.get_any_status().await?;
-        let scheduler = status.scheduler.filter(|_| status.state != GroupState::Forming);
-        let request_count = scheduler.map(|scheduler| scheduler.sessions.len() + scheduler.queued_count);
-        match request_count {
-            // Two polls, since a request may have passed the API just before the drain began.
-            Some(0) if previous_count == Some(0) => break,
-            Some(count @ 1..) if previous_count != request_count => println!("Requests running or queued: {count}"),
+        for DrainReply { status, .. } in &round.replies {
+            let name = &status.reporting_node;
+            let pid = status.nodes.iter().find(|node| node.name == *name).and_then(|node| node.pid);
+            if pids.insert(name.clone(), pid).is_some_and(|previous_pid| previous_pid != pid) {
+                println!("{name} has restarted, and drains again.");
+            }
+        }
+        match round.replies.iter().filter_map(|reply| reply.running_count).max() {
+            Some(0) => return Ok(()),
+            Some(count) if printed_count.replace(count) != Some(count) => {
+                println!("Requests running or queued: {count}")
+            }
             _ => {}
         }
-        previous_count = request_count;
-        if request_count != Some(0) && start.elapsed().as_secs() >= timeout_s {
-            let cause = status.problem.unwrap_or_else(|| "requests are still running".to_owned());
-            bail!("not drained after {timeout_s} s: {cause}; saved requests continue after a restart");
+        if start.elapsed() >= Duration::from_secs(timeout_s).max(POLL_INTERVAL) {
+            let problem = round.replies.iter().map(|reply| reply.status.problem.as_deref()).min();
+            let cause = problem.map_or("no node answers", |problem| problem.unwrap_or("requests are still running"));
+            let errors = round.describe_errors();
+            bail!("not drained after {timeout_s} s: {cause}{errors}; saved requests continue after a restart");
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+        round = send_command(client, command).await;
+        round.check_not_superseded(command)?;
+    }
+}
+
+/// The results of sending one command to every node.
+#[derive(Default)]
+struct CommandRound {
+    replies: Vec<DrainReply>,
+    /// By node name.
+    errors: BTreeMap<String, anyhow::Error>,
+}
+
+async fn send_command(client: &OperatorClient, command: DrainCommand) -> CommandRound {
+    let (nodes, mut round) = (&client.get_config().nodes, CommandRound::default());
+    let results = join_all((0..nodes.len()).map(|rank| client.set_draining(rank, command))).await;
+    for (node, result) in nodes.iter().zip(results) {
+        match result {
+            Ok(reply) => round.replies.push(reply),
+            Err(error) => drop(round.errors.insert(node.name.clone(), error)),
         }
     }
-    println!("The group is drained.");
-    Ok(())
+    round
+}
+
+impl CommandRound {
+    fn find_latest_command(&self) -> DrainCommand {
+        self.replies.iter().map(|reply| reply.command).max().unwrap_or_default()
+    }
+
+    fn check_not_superseded(&self, command: DrainCommand) -> Result<()> {
+        let other_command = if command.is_draining { "caldera drain --cancel" } else { "caldera drain" };
+        let is_in_effect = self.find_latest_command().is_draining == command.is_draining;
+        ensure!(is_in_effect || self.replies.is_empty(), "a concurrent `{other_command}` has superseded this command");
+        Ok(())
+    }
+
+    fn describe_errors(&self) -> String {
+        self.errors.iter().map(|(name, error)| format!("; {name}: {error}")).collect()
+    }
 }

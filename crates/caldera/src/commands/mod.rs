@@ -59,7 +59,7 @@ pub enum Command {
     Doctor(doctor::DoctorArguments),
     /// Refuse new requests on every node, and wait until the running ones have ended
     ///
-    /// A node drains until it restarts, or until `caldera drain --cancel`.
+    /// The group drains until every member has restarted, or until `caldera drain --cancel`.
     Drain(drain::DrainArguments),
     /// Form a group without a node that is down. No process restarts, and the node rejoins by itself
     ///

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use crate::faults::SLOW_LINKS;
 use crate::site::*;
 
-fn start_site(machine_count: usize, topology: &str, max_missing_count: usize) -> Site {
+pub fn start_site(machine_count: usize, topology: &str, max_missing_count: usize) -> Site {
     let site = Site::start(
         machine_count,
         topology,
@@ -16,11 +16,11 @@ fn start_site(machine_count: usize, topology: &str, max_missing_count: usize) ->
     site
 }
 
-fn wait_until_covered(site: &Site) {
+pub fn wait_until_covered(site: &Site) {
     wait_until(TIMEOUT, "any machine can be lost", || site.get_status(0).covered_ranks.len() == site.processes.len());
 }
 
-fn wait_until_reduced(site: &Site, absent_index: usize) {
+pub fn wait_until_reduced(site: &Site, absent_index: usize) {
     let mut members = (0..site.processes.len()).filter(|&index| index != absent_index).peekable();
     wait_until(TIMEOUT, "the other machines serve", || {
         while members
@@ -145,4 +145,29 @@ fn streams_continue_during_a_pause_of_a_worker_and_the_epoch_stays() {
     });
     assert_eq!(site.get_status(0).ended_epoch_count, 0);
     site.verify_outputs();
+}
+
+/// A port has its address only while the machine at the cable's other end is powered on. ws2 never runs, so nothing
+/// dials the absent addresses.
+#[test]
+fn machines_start_and_fail_over_while_their_cables_to_the_absent_machine_have_no_address() {
+    let mut site = Site::install(3, "mesh", "standby_copies = true\nmax_missing_nodes = 1");
+    (0..3).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+    (0..3).for_each(|index| site.send_signal(index, Signal::STOP));
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    for index in 0..2 {
+        site.edit_config(index, |config| {
+            for (cable_index, cable) in config.cables.iter_mut().filter(|cable| cable.b.node == "ws2").enumerate() {
+                cable.a.address.set_ip([192, 0, 2, 1 + cable_index as u8].into());
+            }
+        });
+        site.start_node(index);
+    }
+    (0..2).for_each(|index| site.wait_for_problem(index, TIMEOUT, "caldera failover --without ws2"));
+    get_text(site.run_on_machine(0, "failover --without ws2"), true);
+    let stream = site.open_stream(1, 10, 5);
+    site.finish_stream(stream);
+    let log = std::fs::read_to_string(site.get_path("ws0.log")).unwrap();
+    assert!(log.contains("cannot listen on the cable address 192.0.2.1"), "{log}");
 }

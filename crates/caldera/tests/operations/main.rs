@@ -3,6 +3,7 @@
 #![cfg(target_os = "linux")]
 
 mod commands;
+mod drain;
 mod failover;
 mod faults;
 mod model_text;

@@ -1,10 +1,11 @@
 //! Accepts connections on a node's control and cable addresses, and routes each by its purpose.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -16,13 +17,44 @@ use super::saved_requests::{answer_action, answer_usage};
 use super::store_copy::answer_store_copy;
 use super::tls::{HANDSHAKE_TIMEOUT, unwrap_server_tls};
 use super::wire::{Hello, Purpose, Welcome, write_message};
+use crate::config::NodeConfig;
 use crate::formation::{ChannelId, ChannelKind};
 
 /// Bounds the descriptors that unauthenticated connections can hold. Further ones wait in the listen backlog.
 const MAX_HANDSHAKE_COUNT: usize = 128;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-pub async fn run_acceptor(membership: Arc<Membership>, address: SocketAddr, listener: TcpListener) {
+/// Returns `None` for a cable address that no interface has, as while the machine at the other end is powered off.
+pub async fn bind_listener(node: &NodeConfig, address: SocketAddr) -> Result<Option<TcpListener>> {
+    match TcpListener::bind(address).await {
+        Err(error) if error.kind() == ErrorKind::AddrNotAvailable && address != node.control => Ok(None),
+        result => result.map(Some).with_context(|| format!("{} cannot listen on {address}", node.name)),
+    }
+}
+
+async fn wait_for_cable_address(address: SocketAddr) -> TcpListener {
+    let mut logged_kind = None;
+    loop {
+        match TcpListener::bind(address).await {
+            Ok(listener) => {
+                tracing::info!("listening on the cable address {address}");
+                return listener;
+            }
+            Err(error) if logged_kind.replace(error.kind()) != Some(error.kind()) => {
+                tracing::warn!("cannot listen on the cable address {address}, so that cable is down; retrying: {error}")
+            }
+            Err(_) => {}
+        }
+        sleep(ACCEPT_RETRY_INTERVAL).await;
+    }
+}
+
+/// `listener` is the result of `bind_listener`.
+pub async fn run_acceptor(membership: Arc<Membership>, address: SocketAddr, listener: Option<TcpListener>) {
+    let listener = match listener {
+        Some(listener) => listener,
+        None => wait_for_cable_address(address).await,
+    };
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     while let Ok(permit) = Arc::clone(&handshakes).acquire_owned().await {
         match listener.accept().await {
@@ -74,11 +106,7 @@ async fn handle_connection(
         }
         Purpose::Probe => answer_probe(unwrap_server_tls(stream).await?.stream).await?,
         Purpose::GetStatus => write_message(&mut stream, &membership.get_status()).await?,
-        Purpose::SetDraining(is_draining) => {
-            tracing::info!(is_draining, "the operator changed the drain state");
-            membership.set_draining(is_draining);
-            write_message(&mut stream, &membership.get_status()).await?;
-        }
+        Purpose::SetDraining(command) => write_message(&mut stream, &membership.apply_drain_command(command)).await?,
         Purpose::GetConfirmedApiKeys => write_message(&mut stream, &membership.get_confirmed_api_key_digest()).await?,
         Purpose::CopyStore => answer_store_copy(&mut stream, membership.local.get_requests()).await?,
         Purpose::GrantWaiver(waiver) => write_message(&mut stream, &membership.grant_waiver(waiver)).await?,

@@ -4,18 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use caldera_engine::EpochControl;
 use caldera_requests::RequestService;
 use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
-use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::acceptor::run_acceptor;
+use super::acceptor::{bind_listener, run_acceptor};
 use super::api_keys::PeerApiKeys;
 use super::channel::{ChannelHandle, run_dialer};
 use super::links::LinkInbox;
@@ -134,9 +133,7 @@ impl Membership {
     ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<EpochSession>)> {
         let mut listeners = Vec::new();
         for address in config.list_listen_addresses(rank) {
-            let listener = TcpListener::bind(address).await;
-            let name = &config.nodes[rank].name;
-            listeners.push((address, listener.with_context(|| format!("{name} cannot listen on {address}"))?));
+            listeners.push((address, bind_listener(&config.nodes[rank], address).await?));
         }
         let (rank_count, neighbors, incarnation) = (config.nodes.len(), config.list_neighbors(rank), rand::random());
         let mut reports = vec![None; rank_count];
@@ -269,16 +266,8 @@ impl Membership {
         }
     }
 
-    pub fn is_draining(&self) -> bool {
-        self.lock_state().reports[self.rank].as_ref().is_some_and(|report| report.is_draining)
-    }
-
     pub fn set_disk_nearly_full(&self, is_nearly_full: bool) {
         self.get_own_report(&mut self.lock_state()).is_disk_nearly_full = is_nearly_full;
-    }
-
-    pub fn set_draining(&self, is_draining: bool) {
-        self.get_own_report(&mut self.lock_state()).is_draining = is_draining;
     }
 
     pub fn get_peer_count(&self) -> usize {
@@ -367,6 +356,7 @@ impl Membership {
 
     fn start_epoch(&self, state: &mut State, epoch: &Epoch) {
         self.log_epoch_end(state);
+        self.update_drain_state(state);
         let (id, ended, (inbox, receiver)) = (epoch.compute_id(), CancellationToken::new(), mpsc::unbounded_channel());
         state.epoch =
             Some(CurrentEpoch { id, step_control: None, started_ns: get_monotonic_ns(), inbox, ended: ended.clone() });
@@ -418,6 +408,7 @@ impl Membership {
         let is_stalled = state.store_detector.is_slow() || state.compute_detector.is_slow();
         self.apply_event(&mut state, |formation, now_ns| formation.handle_stall_state(is_stalled, now_ns));
         state.update_straggler();
+        self.update_drain_state(&mut state);
         match &mut state.end_log_tick_count {
             Some(tick_count @ 1..) => *tick_count -= 1,
             _ => self.log_epoch_end(&mut state),

@@ -3,6 +3,7 @@
 mod acceptor;
 mod api_keys;
 mod channel;
+mod drain;
 mod links;
 mod membership;
 pub mod operator;
@@ -16,6 +17,7 @@ mod tls;
 mod wire;
 
 pub use api_keys::PeerApiKeys;
+pub use drain::{DrainCommand, DrainReply};
 pub use links::DataLink;
 pub use membership::{EpochSession, LocalNode, LocalProgress, Membership};
 pub use tls::Credentials;

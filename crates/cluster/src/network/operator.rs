@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 pub use super::acceptor::describe_file_mismatch;
+use super::drain::{DrainCommand, DrainReply};
 use super::membership::Membership;
 use super::saved_requests::send_query;
 pub use super::status_view::describe_identity_mismatch;
@@ -99,8 +100,8 @@ impl OperatorClient {
         first_answer.map(|(status, _)| status).map_err(|_| anyhow!("no node answers: {own_error:#}"))
     }
 
-    pub async fn set_draining(&self, rank: usize, is_draining: bool) -> Result<ClusterStatus> {
-        self.send_request(rank, Purpose::SetDraining(is_draining), STATUS_TIMEOUT).await
+    pub async fn set_draining(&self, rank: usize, command: DrainCommand) -> Result<DrainReply> {
+        self.send_request(rank, Purpose::SetDraining(command), STATUS_TIMEOUT).await
     }
 
     /// Returns the digest of the API keys that all members of the group of `rank` have saved.

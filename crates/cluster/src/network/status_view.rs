@@ -21,7 +21,7 @@ impl Membership {
         let full_names: Vec<_> = self.list_full_members(&state).collect();
         let group_state = match state.formation.is_serving(now_ns) {
             false => GroupState::Forming,
-            true if nodes[self.rank].is_draining => GroupState::Draining,
+            true if self.find_drain_command(&state).is_draining => GroupState::Draining,
             true if !full_names.is_empty() => GroupState::DiskFull,
             true if excluded_rank.is_some() => GroupState::Reduced,
             true => GroupState::Serving,
@@ -130,7 +130,7 @@ impl Membership {
             version: report.map(|report| report.version.clone()),
             kernels: report.map(|report| report.kernels.clone()),
             thread_count: report.map(|report| report.thread_count),
-            is_draining: report.is_some_and(|report| report.is_draining),
+            is_draining: report.is_some_and(|report| report.drain_command.is_draining),
             is_disk_nearly_full: report.is_some_and(|report| report.is_disk_nearly_full),
             load_progress: report.filter(|_| node_state == NodeState::Loading).map(|report| report.load_progress),
             compute_ms_per_step: report.and_then(|report| report.compute_ms_per_step),

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::drain::DrainCommand;
 use crate::formation::{ChannelKind, Heartbeat, Waiver};
 
 /// Covers everything that nodes exchange: these messages, request messages, step plans and collective frames.
@@ -39,8 +40,8 @@ pub enum Purpose {
     Probe,
     /// Answered with a `ClusterStatus`.
     GetStatus,
-    /// Answered with a `ClusterStatus`.
-    SetDraining(bool),
+    /// Answered with a `DrainReply`.
+    SetDraining(DrainCommand),
     /// Answered with a `Diagnosis`.
     Diagnose,
     /// Continues as `saved_requests` defines.
@@ -91,7 +92,7 @@ pub struct NodeReport {
     /// Of the API keys that are in effect, and of those on disk.
     pub api_key_digest: Option<u64>,
     pub saved_api_key_digest: Option<u64>,
-    pub is_draining: bool,
+    pub drain_command: DrainCommand,
     pub is_disk_nearly_full: bool,
     /// Why the latest copy of the saved requests to this node failed, while it is excluded.
     pub store_copy_problem: Option<String>,

@@ -2,6 +2,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use caldera_cluster::formation::EndCause;
+use caldera_cluster::network::DrainCommand;
 use caldera_cluster::network::operator::OperatorClient;
 use caldera_cluster::{GroupState, LinkState, NodeState};
 
@@ -135,9 +136,12 @@ async fn operator_reads_status_and_drains() {
     let (config, _directory) = create_config(2);
     let nodes = start_group(&config).await;
     let client = OperatorClient::new(config).unwrap();
-    assert_eq!(client.set_draining(1, true).await.unwrap().state, GroupState::Draining);
+    let [drain, cancellation] =
+        [(1, true), (2, false)].map(|(sequence, is_draining)| DrainCommand { sequence, is_draining });
+    assert_eq!(client.set_draining(1, drain).await.unwrap().status.state, GroupState::Draining);
     wait_until(TIMEOUT, "the leader sees the drain", || nodes[0].get_status().nodes[1].is_draining).await;
-    assert_eq!(client.set_draining(1, false).await.unwrap().state, GroupState::Serving);
+    assert_eq!(client.set_draining(1, cancellation).await.unwrap().status.state, GroupState::Serving);
+    assert_eq!(client.set_draining(1, drain).await.unwrap().command, cancellation);
     nodes[0].membership.shutdown().await;
     let status = client.get_any_status().await.unwrap();
     assert_eq!((status.reporting_node.as_str(), status.state), ("node-1", GroupState::Forming));

@@ -1,0 +1,82 @@
+//! A drain's success is true of the whole group, whichever nodes pause or restart.
+
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::failover::{start_site, wait_until_covered};
+use crate::faults::SLOW_LINKS;
+use crate::site::*;
+
+fn wait_until_full_group(site: &Site) {
+    wait_until(TIMEOUT, "all nodes are members", || {
+        (0..site.processes.len()).all(|index| {
+            let status = site.send_get(index, "/v1/cluster").and_then(|response| response.json::<Value>());
+            status.is_ok_and(|status| status["state"] != "forming" && status["excluded_rank"].is_null())
+        })
+    });
+}
+
+/// Returns the error code with which each node answers a new request, or `null` for a success.
+fn list_error_codes(site: &Site) -> Vec<Value> {
+    let send_request = |index| site.send_completion(index, &json!({"prompt": [5], "max_tokens": 1})).json::<Value>();
+    (0..site.processes.len()).map(|index| send_request(index).unwrap()["error"]["code"].clone()).collect()
+}
+
+#[test]
+fn node_that_missed_a_drain_or_its_cancellation_follows_the_group() {
+    let site = start_site(3, "mesh", 1);
+    for (command, expected_code) in [("drain", json!("group_draining")), ("drain --cancel", Value::Null)] {
+        site.send_signal(0, Signal::STOP);
+        wait_until(TIMEOUT, "the others serve", || {
+            let status = site.get_status(1);
+            status.excluded_rank == Some(0) && status.problem.is_none()
+        });
+        let text = get_text(site.run_on_machine(1, command), true);
+        site.send_signal(0, Signal::CONT);
+        wait_until_full_group(&site);
+        assert_eq!(list_error_codes(&site), vec![expected_code; 3]);
+        assert!(text.contains("ws0 did not get this command"), "{text}");
+        wait_until_covered(&site);
+    }
+}
+
+#[test]
+fn drain_lasts_until_every_member_has_restarted() {
+    let mut site = start_site(3, "mesh", 1);
+    get_text(site.run_on_machine(1, "drain"), true);
+    for index in 0..2 {
+        site.stop_node(index, Signal::KILL);
+        site.start_node(index);
+        wait_until_full_group(&site);
+        assert_eq!(list_error_codes(&site), vec![json!("group_draining"); 3]);
+        wait_until_covered(&site);
+    }
+    site.stop_node(2, Signal::KILL);
+    site.start_node(2);
+    wait_until_full_group(&site);
+    assert_eq!(list_error_codes(&site), vec![Value::Null; 3]);
+}
+
+#[test]
+fn drain_waits_for_a_running_request_that_the_scheduler_does_not_hold() {
+    let mut site = Site::start(2, "mesh", SLOW_LINKS);
+    let mut stream = site.open_stream(0, 10, 20_000);
+    stream.read_tokens(1).unwrap();
+    let mut command = site.create_command("drain --config site/bundles/ws0");
+    let mut drain = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(TIMEOUT, "both nodes drain", || site.get_status(0).nodes.iter().all(|node| node.is_draining));
+    // Repeated crashes make the request a suspect, which the leader holds back for a control period.
+    for _ in 0..7 {
+        site.stop_node(1, Signal::KILL);
+        site.start_node(1);
+        wait_until_full_group(&site);
+    }
+    let text = get_text(site.run_on_machine(0, "drain --timeout-s 1"), false);
+    assert!(text.contains("requests are still running"), "{text}");
+    assert_eq!(drain.try_wait().unwrap(), None);
+    get_text(site.run_on_machine(0, &format!("requests cancel {}", stream.id)), true);
+    let text = get_text(drain.wait_with_output().unwrap(), true);
+    assert!(text.contains("ws1 has restarted") && text.ends_with("The group is drained.\n"), "{text}");
+}

@@ -1,0 +1,62 @@
+//! The group's drain state, which is that of the latest command that any member holds.
+//!
+//! A node holds a drain only if the operator's command reached this process. So a drain ends once all of its holders
+//! have restarted, also one at a time, and until then it covers each node that missed the command.
+
+use caldera_system::get_monotonic_ns;
+use serde::{Deserialize, Serialize};
+
+use super::membership::{Membership, State};
+use crate::status::ClusterStatus;
+
+/// One run of `caldera drain` or `caldera drain --cancel`. The greater value supersedes, so the default has no effect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DrainCommand {
+    pub sequence: u64,
+    pub is_draining: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DrainReply {
+    pub status: ClusterStatus,
+    /// The command that is in effect on the node.
+    pub command: DrainCommand,
+    /// The requests that run, scheduled or not. Only a serving leader that has applied a drain reports it.
+    pub running_count: Option<usize>,
+}
+
+impl Membership {
+    pub fn is_draining(&self) -> bool {
+        self.find_drain_command(&self.lock_state()).is_draining
+    }
+
+    pub(super) fn apply_drain_command(&self, command: DrainCommand) -> DrainReply {
+        let mut state = self.lock_state();
+        let own_command = &mut self.get_own_report(&mut state).drain_command;
+        if command > *own_command {
+            tracing::info!(is_draining = command.is_draining, "the operator changed the drain state");
+            *own_command = command;
+        }
+        let command = self.update_drain_state(&mut state);
+        let load = self.local.get_requests().and_then(|requests| requests.get_leader_load());
+        let load = load.filter(|load| load.is_draining && state.formation.is_serving(get_monotonic_ns()));
+        drop(state);
+        DrainReply { status: self.get_status(), command, running_count: load.map(|load| load.running_count) }
+    }
+
+    pub(super) fn find_drain_command(&self, state: &State) -> DrainCommand {
+        let nodes = state.formation.get_members().with(self.rank);
+        nodes.iter().filter_map(|node| Some(state.reports[node].as_ref()?.drain_command)).max().unwrap_or_default()
+    }
+
+    /// Passes the group's state to the request service, and returns its command.
+    pub(super) fn update_drain_state(&self, state: &mut State) -> DrainCommand {
+        let command = self.find_drain_command(state);
+        // A cancelled drain must not return when the holders of the cancellation have restarted.
+        if !command.is_draining {
+            self.get_own_report(state).drain_command = command;
+        }
+        self.local.get_requests().inspect(|requests| requests.set_draining(command.is_draining));
+        command
+    }
+}

@@ -1,0 +1,25 @@
+# `drain` reported success that was not true of the group
+
+**Found by** two models, which checked recorded histories and the operator's runbooks.
+
+**Symptom.** "The group is drained" was printed while a request was running, or while a paused node had missed the
+command and later accepted requests. The model change that followed failed those requests with `model_changed`.
+
+**Cause.** The command counted the scheduler's sequences, which lack suspects and requests that wait for KV memory. The
+drain was a flag of each process, which only that node's own calls consulted.
+
+**Fix.** The leader reports its own count of running requests, together with whether it had applied the drain at that
+instant. Each command has a sequence number, and a node's state is that of the latest command that any member of its
+epoch holds. A node that was paused, cut off or restarted therefore follows the group before it serves a call. The
+command repeats itself with each poll, names restarted and unreachable nodes, and fails if a concurrent `--cancel`
+supersedes it.
+
+**Rejected.**
+
+- Failing whenever the excluded node is unreachable: a group with a dead machine could then never be drained.
+- Copying a drain from node to node, or saving it: restarting the nodes one at a time would no longer end it. Only a
+  cancellation is copied.
+
+**Cost.** After a drain, the group refuses until the last node has restarted. Before, each restarted node accepted.
+
+**Tests.** `crates/caldera/tests/operations/drain.rs`.
