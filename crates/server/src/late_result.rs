@@ -11,7 +11,9 @@ use futures_util::{StreamExt, stream};
 use serde_json::json;
 use tokio::time::timeout;
 
+use crate::codec::render_anthropic_error;
 use crate::error::{ApiError, create_id_headers};
+use crate::parse::Endpoint;
 use crate::stream::UNBUFFERED_HEADER;
 
 /// Returns the response of `result`, if that is ready within `header_delay`. Otherwise it returns status 200 then, with
@@ -19,6 +21,7 @@ use crate::stream::UNBUFFERED_HEADER;
 ///
 /// An error after that time is written as the body, which is then aborted, so that no client takes it for a result.
 pub async fn respond_with_result(
+    endpoint: Endpoint,
     id: RequestId,
     header_delay: Duration,
     keep_alive_interval: Duration,
@@ -33,15 +36,17 @@ pub async fn respond_with_result(
         Some(match timeout(keep_alive_interval, &mut result).await {
             Err(_) => (Body::from(" "), Some(result)),
             Ok(Ok(response)) => (response.into_body(), None),
-            Ok(Err(error)) => (create_aborted_body(&error), None),
+            Ok(Err(error)) => (create_aborted_body(endpoint, &error), None),
         })
     });
     let headers = [(CONTENT_TYPE.as_str(), "application/json"), UNBUFFERED_HEADER];
     Ok((headers, create_id_headers(id), Body::from_stream(pieces.flat_map(Body::into_data_stream))).into_response())
 }
 
-fn create_aborted_body(error: &ApiError) -> Body {
-    let (json, code) = (Bytes::from(json!({"error": error.to_json()}).to_string()), error.code);
+fn create_aborted_body(endpoint: Endpoint, error: &ApiError) -> Body {
+    let body =
+        if endpoint == Endpoint::Messages { render_anthropic_error(error) } else { json!({"error": error.to_json()}) };
+    let (json, code) = (Bytes::from(body.to_string()), error.code);
     let abort = async move {
         // The connection writes its buffer only while the body is pending.
         tokio::task::yield_now().await;

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use crate::Services;
 use crate::access::{Caller, get_identifier};
-use crate::codec::{ResumePoint, render_request, render_result};
+use crate::codec::{ResumePoint, locate_event, render_request, render_result};
 use crate::error::ApiError;
 use crate::output::Output;
 use crate::presentation::RequestView;
@@ -112,7 +112,7 @@ pub async fn resume_request(
         None => {}
     }
     let has_event_ids = headers.get(ACCEPT).is_some_and(|types| types == "text/event-stream");
-    let options = StreamOptions { resume_point: ResumePoint { token_index, sequence_number: None }, has_event_ids };
+    let options = StreamOptions { resume_point: ResumePoint { token_index, ..ResumePoint::default() }, has_event_ids };
     target.open_stream(state, &headers, options).await
 }
 
@@ -132,7 +132,18 @@ pub async fn get_response(
             _ => return Err(ApiError::invalid_parameter("query", "made of `stream` and `starting_after`")),
         }
     }
-    if is_streamed { target.open_stream(state.0, &headers, options).await } else { get_request(state, target).await }
+    if !is_streamed {
+        return get_request(state, target).await;
+    }
+    // An error event names the client's last index, also if the stream fails before its replay has reached that.
+    if let Some(sequence_number) = options.resume_point.sequence_number {
+        let _permit = state.snapshot_slots.acquire().await;
+        let snapshot = state.get_services()?.backend.get_request(target.owner, target.id).await?;
+        let job =
+            move |services: &Services| locate_event(&Output::from_snapshot(&services.text, snapshot)?, sequence_number);
+        options.resume_point = state.run_job(false, job).await?;
+    }
+    target.open_stream(state.0, &headers, options).await
 }
 
 pub async fn get_request(State(state): SharedState, target: RequestPath) -> Result<Response, ApiError> {

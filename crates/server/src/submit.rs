@@ -115,7 +115,7 @@ pub async fn create_request(
             let token_count = outputs.iter().map(|output| output.tokens.len()).sum();
             state.render_output(first_info.id, token_count, move |_| Ok(render_result(&outputs))).await
         };
-        return respond_with_result(first_info.id, header_delay, keep_alive_interval, result).await;
+        return respond_with_result(endpoint, first_info.id, header_delay, keep_alive_interval, result).await;
     }
     let snapshot = match is_new {
         true => RequestSnapshot {

@@ -43,7 +43,7 @@ fn kimi_gets_the_function_name_in_each_call_id() {
         json!({"role": "tool", "tool_call_id": "call_b", "content": "=1 "}),
         json!({"role": "tool", "tool_call_id": "call_a", "content": "=2"}),
     ];
-    let expected = r#"functions.find:0{"k": true} functions.cite:1{"k": true} functions.cite:1=1 functions.find:0=2"#;
+    let expected = r#"functions.find:0{"k": true} functions.cite:1{"k": true} functions.find:0=2functions.cite:1=1 "#;
     assert_eq!(render_prompt(template, &messages, &[]).unwrap(), expected);
 }
 
@@ -60,4 +60,15 @@ fn tools_reach_templates_that_do_not_read_the_usual_variable() {
     let messages = [question, json!({"role": "assistant", "tool_calls": [create_call("call_a", "find")]})];
     let expected = "find[Q][<tool_call>\n{\"name\": \"find\", \"arguments\": {\"k\": true}}\n</tool_call>]";
     assert_eq!(render_prompt(&template, &messages, &tools).unwrap(), expected);
+}
+
+#[test]
+fn results_are_sorted_for_a_template_that_takes_calls_in_the_content() {
+    let template = "{# <tool_call> #}{% for message in messages %}[{{ message.content }}]{% endfor %}";
+    let messages = [
+        json!({"role": "assistant", "tool_calls": [create_call("call_a", "find"), create_call("call_b", "cite")]}),
+        json!({"role": "tool", "tool_call_id": "call_b", "content": "B"}),
+        json!({"role": "tool", "tool_call_id": "call_a", "content": "A"}),
+    ];
+    assert!(render_prompt(template, &messages, &[]).unwrap().ends_with("[A][B]"));
 }

@@ -271,7 +271,7 @@ fn message_that_the_template_omits_is_refused() {
 
 #[test]
 fn digits_in_a_nullable_string_parameter_stay_a_string() {
-    let model = TextModel::from_plain_vocabulary(&[], Some("<arg_key>"));
+    let model = TextModel::from_plain_vocabulary(&[], Some("<arg_key>{{ tools }}"));
     for (schema, text, expected_value) in [
         (json!({"type": ["string", "null"]}), "10234567", json!("10234567")),
         (json!({"anyOf": [{"type": "string"}, {"type": "null"}]}), "1.10", json!("1.10")),
@@ -311,7 +311,7 @@ fn reasoning_and_tool_calls_can_be_sent_back() {
 /// The pieces are those of granite-3.1-1b-a400m-instruct, whose template names another marker.
 #[test]
 fn granite_call_with_a_plain_marker_is_parsed_and_can_be_sent_back() {
-    let template = "Respond with <|tool_call|>.{% for m in messages %}{{ m.content }}{% endfor %}";
+    let template = "Respond with <|tool_call|>.{% for m in messages %}{{ m.content }}{% endfor %}{{ tools[0].function.name if tools }}";
     let pieces = [&b"<tool_call>"[..], br#"[{"arguments": {"city": "Boston"}, "name": "f"}]"#];
     let model = TextModel::from_plain_vocabulary(&pieces, Some(template));
     let mut request = json!({"messages": [{"role": "user", "content": ""}], "tools": [{"function": {"name": "f"}}]});
@@ -322,7 +322,7 @@ fn granite_call_with_a_plain_marker_is_parsed_and_can_be_sent_back() {
     let ToolCall { name, arguments, .. } = &deltas[2].tool_calls[0];
     request["messages"][0] =
         json!({"role": "assistant", "tool_calls": [{"function": {"name": name, "arguments": arguments}}]});
-    let expected = r#"Respond with <|tool_call|>.<|tool_call|>[{"name": "f", "arguments": {"city": "Boston"}}]"#;
+    let expected = r#"Respond with <|tool_call|>.<|tool_call|>[{"name": "f", "arguments": {"city": "Boston"}}]f"#;
     assert_eq!(render_request(template, request).unwrap(), expected);
 }
 

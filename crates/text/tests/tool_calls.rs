@@ -40,18 +40,21 @@ const SECTION_FORMATS: [[&str; 3]; 4] = [
 ];
 const GRANITE_TEMPLATE: &str = "{# <|tool_call|> #}{{ messages[0].content }}";
 
+/// The first token of each prompt is the name of the tool.
+fn load_template(template: &str) -> TextModel {
+    TextModel::from_plain_vocabulary(&[], Some(&format!("{{{{ tools[0].function.name if tools }}}}{template}")))
+}
+
 fn create_model(call_body: &str) -> TextModel {
     let template =
         format!("{{% for call in messages[0].tool_calls | map(attribute='function') %}}{call_body}{{% endfor %}}");
-    TextModel::from_plain_vocabulary(&[], Some(&template))
+    load_template(&template)
 }
 
 fn create_section_model([start, call, end]: [&str; 3]) -> TextModel {
     let calls = format!("{{% for call in message.tool_calls %}}{call}{{% endfor %}}");
-    let template = format!(
-        "{{% for message in messages if message.tool_calls %}}{start}{calls}{end}{{% endfor %}}{{{{ '' if tools }}}}"
-    );
-    TextModel::from_plain_vocabulary(&[], Some(&template))
+    let template = format!("{{% for message in messages if message.tool_calls %}}{start}{calls}{end}{{% endfor %}}");
+    load_template(&template)
 }
 
 fn encode_message(model: &TextModel, message: Value, parameters: Value) -> ChatPrompt {
@@ -138,10 +141,10 @@ proptest! {
         let properties: Value = values.iter().enumerate().map(|(index, (name, _))| (format!("k{index}"), json!({"type": name}))).collect();
         let call = json!({"function": {"name": "f", "arguments": arguments}});
         let models = [HERMES_BODY, GLM_BODY, QWEN_CODER_BODY, LLAMA3_BODY].map(create_model);
-        for model in models.into_iter().chain(SECTION_FORMATS.map(create_section_model)).chain([TextModel::from_plain_vocabulary(&[], Some(GRANITE_TEMPLATE))]) {
+        for model in models.into_iter().chain(SECTION_FORMATS.map(create_section_model)).chain([load_template(GRANITE_TEMPLATE)]) {
             let message = json!({"role": "assistant", "tool_calls": vec![&call; call_count]});
             let prompt = encode_message(&model, message, json!({"properties": properties}));
-            prop_assert_eq!(decode_arguments(&model, &prompt.output_options, &prompt.token_ids), vec![arguments.clone(); call_count]);
+            prop_assert_eq!(decode_arguments(&model, &prompt.output_options, &prompt.token_ids[1..]), vec![arguments.clone(); call_count]);
         }
     }
 }

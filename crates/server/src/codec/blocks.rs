@@ -131,6 +131,24 @@ impl<F: BlockProtocol> BlockCodec<F> {
         }
     }
 
+    /// Replays the tokens of `output` up to the event of `sequence_number`.
+    pub fn locate_event(Output { tokens, summary }: &Output, sequence_number: u64) -> ResumePoint {
+        let mut point = ResumePoint { sequence_number: Some(sequence_number), ..ResumePoint::default() };
+        let mut codec = Self::new(Arc::clone(&summary.request), point);
+        codec.encode_start();
+        // The codec returns only the events after `sequence_number`, and the last event of a token has its index.
+        for token in tokens {
+            if !codec.encode_token(token).is_empty() {
+                return point;
+            }
+            point.token_index = codec.last_delivered_index;
+        }
+        if summary.stop_cause.is_some() && codec.encode_end(summary).is_empty() {
+            point.token_index = codec.last_delivered_index;
+        }
+        ResumePoint { is_beyond_saved_tokens: codec.event_count <= sequence_number, ..point }
+    }
+
     /// Numbers the events, and encodes those that the client lacks. `is_delivered` says that it has all of them.
     fn encode_events(&mut self, mut events: Vec<Value>, is_delivered: bool) -> Vec<SseEvent> {
         if let Some(last_event) = events.last_mut().filter(|_| !self.undelivered_token_ids.is_empty()) {
@@ -184,8 +202,17 @@ impl<F: BlockProtocol> Codec for BlockCodec<F> {
 
     /// The event repeats the last sequence number, so that a resume after that number skips nothing.
     fn encode_error(&mut self, error: ApiError) -> SseEvent {
-        let error = error.with_position(self.request.id, self.last_delivered_index.map_or(-1, i64::from));
-        let last_number = self.event_count.checked_sub(1).max(self.resume_point.sequence_number);
-        Self::encode_event(F::render_error(&error), last_number.map_or(-1, |number| number as i64))
+        let replayed_number = self.event_count.checked_sub(1);
+        let last_number = replayed_number.max(self.resume_point.sequence_number).map_or(-1, |number| number as i64);
+        let id = self.request.id;
+        if self.resume_point.is_beyond_saved_tokens && replayed_number < self.resume_point.sequence_number {
+            // A resume after too low an index would repeat tokens.
+            let message = format!("{} (request {id}, last sequence number {last_number})", error.message);
+            let mut event = F::render_error(&ApiError { message, position: Some((id, -1)), ..error });
+            event["error"]["last_delivered_index"] = Value::Null;
+            return Self::encode_event(event, last_number);
+        }
+        let error = error.with_position(id, self.last_delivered_index.map_or(-1, i64::from));
+        Self::encode_event(F::render_error(&error), last_number)
     }
 }

@@ -43,6 +43,21 @@ pub struct ResumePoint {
     pub token_index: Option<u32>,
     /// The Responses API numbers its events.
     pub sequence_number: Option<u64>,
+    /// The event of `sequence_number` is beyond the saved tokens, so `token_index` is only a lower bound.
+    pub is_beyond_saved_tokens: bool,
+}
+
+/// Returns the resume point of a client that has the events of `output` up to `sequence_number`.
+pub fn locate_event(output: &Output, sequence_number: u64) -> Result<ResumePoint, ApiError> {
+    match output.summary.request.presentation.endpoint {
+        Endpoint::Responses | Endpoint::Compaction => {
+            Ok(BlockCodec::<ResponsesFormat>::locate_event(output, sequence_number))
+        }
+        _ => Err(ApiError::unsupported_parameter(
+            "starting_after",
+            "only the Responses API numbers its events, so resume this request at /v1/requests/{id}/stream",
+        )),
+    }
 }
 
 /// Encodes the stream of one request. It gets every token from index 0, and omits the frames before its `ResumePoint`.

@@ -4,23 +4,30 @@ use caldera_grammar::{OutputRules, ToolChoice};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::fields::Fields;
-use super::messages::{create_tool_call, normalize_messages};
+use super::content::{convert_content, convert_part, create_text_part, find_latest_turn, list_parts};
+use super::fields::{Fields, normalize_name};
+use super::messages::{create_tool, create_tool_call, repair_history};
 use super::openai::parse_output_format;
 use super::sampling::parse_token_limit;
 use super::thinking::{create_chat_with_variables, disable_reasoning_by_default};
 use super::{Chat, CompletionRequest, Prompt};
 use crate::error::ApiError;
 
+/// Starts a tool result that has `is_error`.
+const TOOL_ERROR_TEXT: &str = "[The tool call failed.]";
+
 pub fn parse_message_request(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
-    let tools: Vec<Value> = body.get_structured("tools", "an array of tools")?.unwrap_or_default();
+    // Like `user`, it is saved only as a hash.
+    request.labels.retain(|name, _| normalize_name(name) != "user_id");
     let messages = parse_messages(body)?;
     let mut chat = Chat {
         continues_final_message: messages
             .last()
             .is_some_and(|last| last["role"] == "assistant" && last["tool_calls"].is_null()),
         messages,
-        tools: tools.iter().enumerate().map(|(index, tool)| convert_tool(index, tool)).collect::<Result<_, _>>()?,
+        tools: (body.get_objects("tools", "an array of tools")?.into_iter().enumerate())
+            .map(|(index, tool)| convert_tool(index, tool))
+            .collect::<Result<_, _>>()?,
         ..create_chat_with_variables(body)?
     };
     // Clients that ask for no thinking take the first block for the text.
@@ -48,36 +55,53 @@ fn parse_tool_choice(body: &Fields, rules: &mut OutputRules) -> Result<(), ApiEr
     Ok(())
 }
 
-fn convert_tool(index: usize, tool: &Value) -> Result<Value, ApiError> {
+fn convert_tool(index: usize, mut tool: Value) -> Result<Value, ApiError> {
     if !tool["input_schema"].is_object() {
         return Err(ApiError::invalid_parameter(
             &format!("tools[{index}].input_schema"),
             "a JSON schema; no built-in tool exists here",
         ));
     }
+    if let Some(examples) = tool.get("input_examples").filter(|examples| **examples != json!([])) {
+        let description = tool["description"].as_str().unwrap_or_default();
+        tool["description"] = format!("{description}\nExamples of input: {examples}").trim_start().into();
+    }
     let names =
         [("name", "name"), ("description", "description"), ("parameters", "input_schema"), ("strict", "strict")];
-    let members = names.into_iter().filter(|&(_, source)| !tool[source].is_null());
-    Ok(
-        json!({"type": "function", "function": Value::from_iter(members.map(|(name, source)| (name, tool[source].clone())))}),
-    )
+    Ok(create_tool(names.map(|(name, source)| (name, tool[source].take()))))
 }
 
 fn parse_messages(body: &Fields) -> Result<Vec<Value>, ApiError> {
+    let mut messages = Vec::new();
     let system = body.get_structured::<Value>("system", "a string or an array of text blocks")?;
-    let system = system.filter(|system| *system != "" && *system != json!([]));
-    let mut messages = Vec::from_iter(system.map(|content| json!({"role": "system", "content": content})));
-    let sources: Vec<&RawValue> = body.get_structured("messages", "an array of messages")?.unwrap_or_default();
-    for (index, source) in sources.into_iter().enumerate() {
-        convert_message(&Fields::parse_object(source, format!("messages[{index}]"))?, &mut messages)?;
+    if let Some(content) = system.filter(|system| *system != "" && *system != json!([])) {
+        messages.push(json!({"role": "system", "content": convert_content(content, "system", false)?}));
     }
-    normalize_messages(&mut messages)?;
+    let values: Vec<&RawValue> = body.get_structured("messages", "an array of messages")?.unwrap_or_default();
+    let mut sources = Vec::new();
+    for (index, value) in values.into_iter().enumerate() {
+        let source = Fields::parse_object(value, format!("messages[{index}]"))?;
+        sources.push((source.get_keyword("role")?.unwrap_or_default(), source));
+    }
+    let latest_index = find_latest_turn(&Vec::from_iter(sources.iter().map(|(role, _)| role.as_str())));
+    for (index, (role, source)) in sources.iter().enumerate() {
+        if source.get_raw("tool_calls")?.is_some() {
+            return Err(ApiError::unsupported_parameter(&source.get_path("tool_calls"), "use `tool_use` blocks"));
+        }
+        convert_message(source, role, index < latest_index, &mut messages)?;
+    }
+    repair_history(&mut messages);
     Ok(messages)
 }
 
 /// Each tool result becomes a message of its own, before the rest of the user's message.
-fn convert_message(source: &Fields, messages: &mut Vec<Value>) -> Result<(), ApiError> {
-    let mut message = json!({"role": source.get_string("role")?});
+fn convert_message(
+    source: &Fields,
+    role: &str,
+    is_earlier_turn: bool,
+    messages: &mut Vec<Value>,
+) -> Result<(), ApiError> {
+    let mut message = json!({"role": role});
     let blocks: Vec<&RawValue> = match source.get_string("content") {
         Ok(text) => {
             message["content"] = text.into();
@@ -86,12 +110,14 @@ fn convert_message(source: &Fields, messages: &mut Vec<Value>) -> Result<(), Api
         }
         Err(_) => source.get("content", "a string or an array of blocks")?.unwrap_or_default(),
     };
-    let (first_index, mut parts, mut calls) = (messages.len(), Vec::new(), Vec::new());
-    for (index, block) in blocks.into_iter().enumerate() {
-        let block = Fields::parse_object(block, source.get_path(&format!("content[{index}]")))?;
+    let (first_index, mut parts, mut calls, mut thoughts) = (messages.len(), Vec::new(), Vec::new(), Vec::new());
+    for (index, json) in blocks.into_iter().enumerate() {
+        let path = source.get_path(&format!("content[{index}]"));
+        let block = Fields::parse_object(json, path.clone())?;
         let get_value = |name| Ok::<_, ApiError>(block.get::<Value>(name, "valid JSON")?.unwrap_or_default());
         match block.get_keyword("type")?.as_deref() {
-            Some("thinking") => message["reasoning_content"] = get_value("thinking")?,
+            Some("thinking") => thoughts.extend(block.get_string("thinking")?),
+            // Only Anthropic can decrypt it.
             Some("redacted_thinking") => {}
             Some("tool_use") => {
                 // The text of the input keeps the digits of its numbers.
@@ -99,18 +125,26 @@ fn convert_message(source: &Fields, messages: &mut Vec<Value>) -> Result<(), Api
                 calls.push(create_tool_call(get_value("id")?, get_value("name")?, arguments.into()));
             }
             Some("tool_result") => {
-                messages.push(json!({"role": "tool", "tool_call_id": get_value("tool_use_id")?, "content": get_value("content")?}));
+                let mut content = convert_content(get_value("content")?, &block.get_path("content"), is_earlier_turn)?;
+                if block.get_flag("is_error")? {
+                    content = [create_text_part(TOOL_ERROR_TEXT)].into_iter().chain(list_parts(content)).collect();
+                }
+                messages.push(json!({"role": "tool", "tool_call_id": get_value("tool_use_id")?, "content": content}));
             }
-            Some("document") if get_value("source")?["type"] == "text" => {
-                parts.push(json!({"type": "text", "text": get_value("source")?["data"].take()}));
+            _ => {
+                let part = json.get().parse().map_err(|_| ApiError::invalid_parameter(&path, "valid JSON"))?;
+                parts.extend(convert_part(part, &path, is_earlier_turn)?);
             }
-            kind => parts.push(json!({"type": kind, "text": get_value("text")?})),
         }
+    }
+    let has_own_output = !calls.is_empty() || !thoughts.is_empty();
+    if !thoughts.is_empty() {
+        message["reasoning_content"] = thoughts.join("\n").into();
     }
     if !calls.is_empty() {
         message["tool_calls"] = calls.into();
     }
-    if !parts.is_empty() || messages.len() == first_index {
+    if has_own_output || !parts.is_empty() || messages.len() == first_index {
         message["content"] = parts.into();
         messages.push(message);
     }

@@ -8,6 +8,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use serde::de::{self, Deserialize, Deserializer, MapAccess, Visitor};
+use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::error::ApiError;
@@ -119,6 +120,19 @@ impl<'a> Fields<'a> {
         integer.filter(|integer| range.contains(integer)).map(Some).ok_or_else(|| self.create_error(name, &expected))
     }
 
+    /// Returns the elements of an array of objects, after `normalize_object`.
+    pub fn get_objects(&self, name: &str, expected: &str) -> Result<Vec<Value>, ApiError> {
+        let mut objects: Vec<Value> = self.get_structured(name, expected)?.unwrap_or_default();
+        for (index, object) in objects.iter_mut().enumerate() {
+            let path = self.get_path(&format!("{name}[{index}]"));
+            if !object.is_object() {
+                return Err(ApiError::invalid_parameter(&path, "an object"));
+            }
+            normalize_object(object, &path)?;
+        }
+        Ok(objects)
+    }
+
     pub fn get_object(&self, name: &str) -> Result<Option<Self>, ApiError> {
         self.get_raw(name)?.map(|value| Self::parse_object(value, self.get_path(name))).transpose()
     }
@@ -126,6 +140,22 @@ impl<'a> Fields<'a> {
 
 pub fn normalize_name(name: &str) -> String {
     name.trim().to_ascii_lowercase()
+}
+
+/// Normalizes an object's names and the values of `type` and `role`, and removes the members that are `null`.
+pub fn normalize_object(object: &mut Value, path: &str) -> Result<(), ApiError> {
+    let Value::Object(members) = object else { return Ok(()) };
+    for (name, value) in std::mem::take(members) {
+        if !value.is_null() && members.insert(normalize_name(&name), value).is_some() {
+            return Err(ApiError::invalid_parameter(path, "free of member names that differ only in letter case"));
+        }
+    }
+    for name in ["type", "role"] {
+        if let Some(Value::String(keyword)) = members.get_mut(name) {
+            *keyword = normalize_name(keyword);
+        }
+    }
+    Ok(())
 }
 
 /// Replaces each escape of a surrogate that has no partner by that of U+FFFD. `json` need not be valid.

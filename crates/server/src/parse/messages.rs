@@ -3,16 +3,14 @@
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::fields::{normalize_name, replace_unpaired_surrogates};
+use super::content::{convert_content, find_latest_turn, gather_content};
+use super::fields::{normalize_object, replace_unpaired_surrogates};
 use crate::error::ApiError;
-
-/// Tells the model that the message had more than its text.
-const OMITTED_PART_TEXT: &str = "[An attachment was omitted, because only text is supported.]";
 
 pub fn normalize_messages(messages: &mut [Value]) -> Result<(), ApiError> {
     let message_count = messages.len();
     for (index, message) in messages.iter_mut().enumerate().filter(|(_, message)| message.is_object()) {
-        normalize_message(index, message)?;
+        normalize_message(message, &format!("messages[{index}]"))?;
         let is_last = index + 1 == message_count;
         // DeepSeek's and Moonshot's flags for continuing this message.
         if let Some(name) = ["prefix", "partial"].into_iter().find(|&name| message[name] == true && !is_last) {
@@ -22,18 +20,32 @@ pub fn normalize_messages(messages: &mut [Value]) -> Result<(), ApiError> {
             ));
         }
     }
-    // The user has just written this message, and can correct it. Instructions or the start of a reply may follow it.
-    let is_trailer = |index: usize| match messages[index]["role"].as_str() {
-        Some("assistant") => index + 1 == message_count,
-        role => matches!(role, Some("system" | "developer")),
-    };
-    let first_new_index = (0..message_count).rfind(|&index| !is_trailer(index)).unwrap_or(0);
+    let latest_index = find_latest_turn(&list_roles(messages));
     for (index, message) in messages.iter_mut().enumerate().filter(|(_, message)| message.is_object()) {
-        if index < first_new_index || message["role"] == "tool" {
+        let content = gather_content(message);
+        message["content"] = convert_content(content, &format!("messages[{index}].content"), index < latest_index)?;
+    }
+    repair_history(messages);
+    Ok(())
+}
+
+fn list_roles(messages: &[Value]) -> Vec<&str> {
+    messages.iter().map(|message| message["role"].as_str().unwrap_or_default()).collect()
+}
+
+/// Leaves the latest message alone, since the user has just written it, and can correct it.
+pub fn repair_history(messages: &mut [Value]) {
+    let latest_index = find_latest_turn(&list_roles(messages));
+    for (index, message) in messages.iter_mut().enumerate().filter(|(_, message)| message.is_object()) {
+        if index < latest_index || message["role"] == "tool" {
             repair_message(message);
         }
     }
-    Ok(())
+}
+
+/// `members` has the (name, value) pairs of the function. Those that are `null` are left out.
+pub fn create_tool(members: [(&str, Value); 4]) -> Value {
+    json!({"type": "function", "function": Value::from_iter(members.into_iter().filter(|(_, value)| !value.is_null()))})
 }
 
 pub fn create_tool_call(id: Value, name: Value, arguments: Value) -> Value {
@@ -41,14 +53,8 @@ pub fn create_tool_call(id: Value, name: Value, arguments: Value) -> Value {
 }
 
 fn repair_message(message: &mut Value) {
-    match &mut message["content"] {
-        content @ Value::Null => *content = "".into(),
-        Value::Array(parts) => {
-            for part in parts.iter_mut().filter(|part| part["type"].as_str().is_some_and(|kind| kind != "text")) {
-                *part = json!({"type": "text", "text": part["refusal"].as_str().unwrap_or(OMITTED_PART_TEXT)});
-            }
-        }
-        _ => {}
+    if message["content"].is_null() {
+        message["content"] = "".into();
     }
     let calls = message.get_mut("tool_calls").and_then(Value::as_array_mut).into_iter().flatten();
     for arguments in calls.filter_map(|call| call.pointer_mut("/function/arguments")) {
@@ -60,32 +66,21 @@ fn repair_message(message: &mut Value) {
     }
 }
 
-fn normalize_message(index: usize, message: &mut Value) -> Result<(), ApiError> {
-    normalize_object(index, message, "role")?;
-    let mut parts = message.get_mut("content").and_then(Value::as_array_mut).into_iter().flatten();
-    parts.try_for_each(|part| normalize_object(index, part, "type"))?;
-    if !message["function_call"].is_null() {
-        return Err(ApiError::unsupported_parameter(&format!("messages[{index}].function_call"), "use `tool_calls`"));
+fn normalize_message(message: &mut Value, path: &str) -> Result<(), ApiError> {
+    normalize_object(message, path)?;
+    for call in message.get_mut("tool_calls").and_then(Value::as_array_mut).into_iter().flatten() {
+        normalize_object(call, path)?;
+        call.get_mut("function").map_or(Ok(()), |function| normalize_object(function, path))?;
+    }
+    for (name, hint) in [("function_call", "use `tool_calls`"), ("audio", "send its transcript in `content`")] {
+        if !message[name].is_null() {
+            return Err(ApiError::unsupported_parameter(&format!("{path}.{name}"), hint));
+        }
     }
     // vLLM's, OpenRouter's and Ollama's names.
     let reasoning = ["reasoning", "thinking"].into_iter().map(|name| &message[name]).find(|value| value.is_string());
     if let Some(reasoning) = reasoning.filter(|_| message["reasoning_content"].is_null()).cloned() {
         message["reasoning_content"] = reasoning;
-    }
-    Ok(())
-}
-
-/// Normalizes every name and the value of `keyword_name`, and removes the members that are `null`.
-fn normalize_object(message_index: usize, object: &mut Value, keyword_name: &str) -> Result<(), ApiError> {
-    let Value::Object(members) = object else { return Ok(()) };
-    for (name, value) in std::mem::take(members) {
-        if !value.is_null() && members.insert(normalize_name(&name), value).is_some() {
-            let expected = "free of member names that differ only in letter case";
-            return Err(ApiError::invalid_parameter(&format!("messages[{message_index}]"), expected));
-        }
-    }
-    if let Some(Value::String(keyword)) = members.get_mut(keyword_name) {
-        *keyword = normalize_name(keyword);
     }
     Ok(())
 }

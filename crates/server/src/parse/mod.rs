@@ -3,6 +3,7 @@
 //! Conversations become OpenAI's chat messages, which the text crate validates.
 
 mod anthropic;
+mod content;
 mod fields;
 mod labels;
 mod messages;

@@ -4,13 +4,14 @@ use caldera_grammar::ToolChoice;
 use caldera_requests::RequestId;
 use serde_json::{Map, Value, json};
 
+use super::content::{convert_content, create_text_part, find_latest_turn, list_parts};
 use super::fields::Fields;
-use super::messages::{create_tool_call, normalize_messages};
+use super::messages::{create_tool, create_tool_call, repair_history};
 use super::openai::{parse_output_format, parse_tool_rules};
 use super::sampling::parse_token_limit;
 use super::thinking::create_chat_with_variables;
 use super::{Chat, CompletionRequest, Prompt};
-use crate::compaction::decode_summary;
+use crate::compaction::{decode_summary, list_texts};
 use crate::error::ApiError;
 
 /// What the server needs besides the neutral request, whose conversation has only the messages of `input`.
@@ -28,13 +29,10 @@ impl ResponsesParameters {
         let is_instruction = |message: &&Value| message["role"] == "system" || message["role"] == "developer";
         let leading_count = messages.iter().take_while(is_instruction).count();
         let mut parts = Vec::from_iter(
-            self.instructions.iter().filter(|text| !text.is_empty()).map(|text| create_text_part(text.as_str().into())),
+            self.instructions.iter().filter(|text| !text.is_empty()).map(|text| create_text_part(text.as_str())),
         );
         for mut message in messages.drain(..leading_count) {
-            match message["content"].take() {
-                Value::Array(own_parts) => parts.extend(own_parts),
-                text => parts.push(create_text_part(text)),
-            }
+            parts.extend(list_parts(message["content"].take()));
         }
         if !parts.is_empty() {
             messages.insert(0, json!({"role": "system", "content": parts}));
@@ -43,7 +41,7 @@ impl ResponsesParameters {
 }
 
 pub fn parse_response_request(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
-    let tools: Vec<Value> = body.get_structured("tools", "an array of tools")?.unwrap_or_default();
+    let tools = body.get_objects("tools", "an array of tools")?;
     let chat = Chat {
         messages: parse_input(body)?,
         tools: tools.iter().enumerate().map(|(index, tool)| convert_tool(index, tool)).collect::<Result<_, _>>()?,
@@ -117,8 +115,9 @@ fn list_settings(body: &Fields, request: &CompletionRequest, tools: &[Value]) ->
         "background": request.is_background,
         "service_tier": if request.is_batch { "flex" } else { "default" },
         "metadata": request.labels,
-        "safety_identifier": get_value("safety_identifier")?,
-        "prompt_cache_key": get_value("prompt_cache_key")?,
+        // Clients put the user's name into these two, and the settings are saved.
+        "safety_identifier": null,
+        "prompt_cache_key": null,
     }) else {
         unreachable!("the literal is an object")
     };
@@ -132,49 +131,51 @@ fn convert_tool(index: usize, tool: &Value) -> Result<Value, ApiError> {
             "only `function` tools exist here",
         ));
     }
-    let members = ["name", "description", "parameters", "strict"].into_iter().filter(|&name| !tool[name].is_null());
-    Ok(json!({"type": "function", "function": Value::from_iter(members.map(|name| (name, tool[name].clone())))}))
+    Ok(create_tool(["name", "description", "parameters", "strict"].map(|name| (name, tool[name].clone()))))
 }
 
-fn create_text_part(text: Value) -> Value {
-    json!({"type": "text", "text": text})
-}
-
-/// Gives text parts the type of chat messages, and leaves other parts as they are.
-fn convert_content(content: Value) -> Value {
-    let convert_part = |mut part: Value| match part["type"].as_str() {
-        Some("input_text" | "output_text") => create_text_part(part["text"].take()),
-        _ => part,
-    };
-    match content {
-        Value::Array(parts) => parts.into_iter().map(convert_part).collect(),
-        content => content,
+/// Returns the role of the message that `item` becomes or joins.
+fn get_item_role(item: &Value) -> &str {
+    match item["type"].as_str() {
+        Some("function_call_output") => "tool",
+        Some("function_call" | "reasoning") => "assistant",
+        _ => item["role"].as_str().unwrap_or_default(),
     }
 }
 
 /// The reasoning, the text and the calls of one reply are separate items, and become one message.
 fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
-    let items: Vec<Value> = match body.get_string("input") {
+    let items = match body.get_string("input") {
         Ok(text) => Vec::from_iter(text.map(|text| json!({"role": "user", "content": text}))),
-        Err(_) => body.get_structured("input", "a string or an array of items")?.unwrap_or_default(),
+        Err(_) => body.get_objects("input", "a string or an array of items")?,
     };
+    let latest_index = find_latest_turn(&Vec::from_iter(items.iter().map(get_item_role)));
     let mut messages: Vec<Value> = Vec::new();
-    for (index, item) in items.into_iter().enumerate() {
-        let Value::Object(_) = item else {
-            return Err(ApiError::invalid_parameter(&format!("input[{index}]"), "an object"));
+    for (index, mut item) in items.into_iter().enumerate() {
+        let take_content = |item: &mut Value, name: &str| {
+            convert_content(item[name].take(), &format!("input[{index}].{name}"), index < latest_index)
         };
-        let mut item = item;
         let open_reply = messages.last_mut().filter(|message| message["role"] == "assistant");
         match (item["type"].as_str().unwrap_or("message"), open_reply) {
-            ("message", Some(reply)) if item["role"] == "assistant" && reply["content"].is_null() => {
-                reply["content"] = convert_content(item["content"].take());
+            ("message", _) if item.get("tool_calls").is_some_and(|calls| *calls != json!([])) => {
+                let path = format!("input[{index}].tool_calls");
+                return Err(ApiError::unsupported_parameter(&path, "use `function_call` items"));
+            }
+            // Text after a call must not become a turn between that call and its result.
+            ("message", Some(reply))
+                if item["role"] == "assistant" && (reply["content"].is_null() || reply["tool_calls"].is_array()) =>
+            {
+                let mut parts = list_parts(reply["content"].take());
+                parts.extend(list_parts(take_content(&mut item, "content")?));
+                reply["content"] = parts.into();
             }
             ("message", _) => {
-                messages.push(json!({"role": item["role"].take(), "content": convert_content(item["content"].take())}))
+                messages.push(json!({"role": item["role"].take(), "content": take_content(&mut item, "content")?}))
             }
             ("reasoning", _) => {
-                let parts = item["content"].as_array().into_iter().flatten();
-                let text: String = parts.filter_map(|part| part["text"].as_str()).collect();
+                let has_content = item.get("content").is_some_and(|content| *content != json!([]));
+                item["content"] = take_content(&mut item, if has_content { "content" } else { "summary" })?;
+                let text = Vec::from_iter(list_texts(&item)).join(if has_content { "" } else { "\n" });
                 messages.extend((!text.is_empty()).then(|| json!({"role": "assistant", "reasoning_content": text})));
             }
             ("function_call", open_reply) => {
@@ -186,7 +187,7 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
                 }
             }
             ("function_call_output", _) => {
-                let content = convert_content(item["output"].take());
+                let content = take_content(&mut item, "output")?;
                 messages.push(json!({"role": "tool", "tool_call_id": item["call_id"].take(), "content": content}));
             }
             ("compaction", _) => {
@@ -203,6 +204,6 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
             }
         }
     }
-    normalize_messages(&mut messages)?;
+    repair_history(&mut messages);
     Ok(messages)
 }

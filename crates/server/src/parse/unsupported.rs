@@ -18,6 +18,9 @@ pub const UNSUPPORTED_PARAMETERS: &[(&str, &[&str])] = &[
     ("web_search_options", &[]),
     ("verbosity", &["\"medium\""]),
     ("conversation", &[]),
+    // Anthropic
+    ("mcp_servers", &["[]"]),
+    ("container", &[]),
     // vLLM and SGLang
     ("length_penalty", &["1"]),
     ("use_beam_search", &["false"]),
@@ -99,6 +102,9 @@ const ENDPOINT_PARAMETERS: &[(&str, &[&str], &[Endpoint])] = {
         ("instructions", &["\"\""], &[Responses, Compaction]),
         ("previous_response_id", &[], &[Responses, Compaction]),
         ("prompt", &[], &[Completions, ChatCompletions, Messages]),
+        ("messages", &["[]"], &[Completions, ChatCompletions, Messages]),
+        ("input", &["[]", "\"\""], &[Responses, Compaction]),
+        ("tools", &["[]"], &[ChatCompletions, Responses, Compaction, Messages]),
         ("system", &["\"\""], &[Messages]),
         ("stop_sequences", &["[]"], &[Messages]),
     ]

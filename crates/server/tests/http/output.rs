@@ -121,7 +121,8 @@ async fn reasoning_is_separate_and_counts_against_the_limit() {
 #[tokio::test]
 async fn tool_calls_are_parsed_and_can_be_sent_back() {
     let template = "{% for m in messages %}{{ m.role }}:{{ m.content }}{% for call in m.tool_calls or [] %}\
-        <tool_call>{{ call.function.name }}={{ call.function.arguments.n }}{% endfor %};{% endfor %}";
+        <tool_call>{{ call.function.name }}={{ call.function.arguments.n }}{% endfor %};{% endfor %}\
+        {% for tool in tools or [] %}{{ tool.function.name }}{% endfor %}";
     let pieces = [
         "<tool_call>{\"name\": \"f\", \"argum",
         "ents\": {\"n\": 1}}</tool_call>\n",
@@ -149,7 +150,7 @@ async fn tool_calls_are_parsed_and_can_be_sent_back() {
         streamed_calls.iter().map(|call| json!({"role": "tool", "tool_call_id": call["id"], "content": "ok"}));
     let messages: Value = [choice["message"].clone()].into_iter().chain(results).collect();
     fetch_json(server.post(CHAT, json!({"messages": messages, "tools": tools})), 200).await;
-    assert_eq!(server.get_prompt_text(), "assistant:<tool_call>f=1<tool_call>g=2;tool:ok;tool:ok;");
+    assert_eq!(server.get_prompt_text(), "assistant:<tool_call>f=1<tool_call>g=2;tool:ok;tool:ok;fg");
 
     let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "max_tokens": 3})).await;
     assert_eq!(choice["finish_reason"], "length");

@@ -1,5 +1,8 @@
 //! The Responses and Messages APIs.
 
+mod errors;
+mod input;
+
 use std::time::Duration;
 
 use reqwest::Method;
@@ -11,7 +14,7 @@ const RESPONSES: &str = "/v1/responses";
 const MESSAGES: &str = "/v1/messages";
 const TEMPLATE: &str = "{% for m in messages %}{{ m.role }}:{{ m.reasoning_content or '' }}|{{ m.content }}\
     {% for call in m.tool_calls or [] %}<tool_call>{{ call.function.name }}={{ call.function.arguments | tojson }}{% endfor %};\
-    {% endfor %}{% if enable_thinking is not false and add_generation_prompt %}<think>{% endif %}";
+    {% endfor %}{{ tools[0].function.name if tools }}{% if enable_thinking is not false and add_generation_prompt %}<think>{% endif %}";
 /// The tokens at the indexes 1, 4 and 6 have no output.
 const PIECES: [&str; 6] = [
     "plan",
@@ -126,7 +129,7 @@ async fn previous_response_equals_sending_its_items_back() {
         std::slice::from_ref(&result),
     ]
     .concat();
-    let expected_prompt = "system:|new\nrule;user:|Hi;assistant:plan|I look.<tool_call>f={\"n\": 123456789012345678901234};tool:|7;<think>";
+    let expected_prompt = "system:|new\nrule;user:|Hi;assistant:plan|I look.<tool_call>f={\"n\": 123456789012345678901234};tool:|7;f<think>";
     for mut body in [json!({"input": items}), json!({"input": [result], "previous_response_id": first["id"]})] {
         (body["instructions"], body["tools"]) = ("new".into(), tools.clone());
         let count = fetch_json(server.post_exactly("/v1/responses/input_tokens", body.clone()), 200).await;
@@ -176,14 +179,14 @@ async fn message_has_blocks_that_can_be_sent_back() {
     let text = post(MESSAGES, &body.to_string()).send().await.unwrap().text().await.unwrap();
     let members: std::collections::BTreeMap<String, &serde_json::value::RawValue> =
         serde_json::from_str(&text).unwrap();
-    let result = json!([{"type": "tool_result", "tool_use_id": "1", "content": [{"type": "image"}]}, {"type": "text", "text": "Go"}]);
+    let result = json!([{"type": "tool_result", "tool_use_id": "1", "content": "7"}, {"type": "text", "text": "Go"}]);
     let follow_up = format!(
         r#"{{"system": [{{"type": "text", "text": "rule"}}], "messages": [{{"role": "assistant", "content": {}}}, {{"role": "user", "content": {result}}}]}}"#,
         members["content"]
     );
     fetch_json(post(MESSAGES, &follow_up), 200).await;
     let expected_prompt = "system:|rule;assistant:plan|I look.<tool_call>f={\"n\": 123456789012345678901234};\
-        tool:|[An attachment was omitted, because only text is supported.];user:|Go;";
+        tool:|7;user:|Go;";
     assert_eq!(server.get_prompt_text(), expected_prompt);
     assert_eq!(
         fetch_json(post("/v1/messages/count_tokens", &follow_up), 200).await["input_tokens"],

@@ -206,7 +206,7 @@ async fn every_documented_operation_exists() {
             let path = path.replace("{id}", id.as_str().unwrap()) + query;
             let request = match method.as_str() {
                 "post" if path.starts_with("/v1/responses") => {
-                    server.post(&path, json!({"model": "any", "input": "Hello", "prompt": null}))
+                    server.post(&path, json!({"model": "any", "input": "Hello", "prompt": null, "messages": null}))
                 }
                 "post" => server.post(&path, json!({"tokens": [7]})),
                 method => server.build_request(method.to_uppercase().parse().unwrap(), &path),

@@ -27,7 +27,8 @@ const CONTINUATION_MARKER: &str = "73914860255107394826";
 pub(super) struct Conversation<'a> {
     template: &'a ChatTemplate,
     messages: Vec<Message<'a>>,
-    /// All variables except `messages`. Of two with one name, the later counts.
+    tools: Vec<TemplateValue>,
+    /// All variables except `messages` and the tools. Of two with one name, the later counts.
     variables: Vec<(&'a str, TemplateValue)>,
     /// The client's short strings and keys.
     pub short_texts: HashSet<String>,
@@ -78,21 +79,24 @@ impl<'a> Conversation<'a> {
         let converter = ValueConverter::new(escaper, broken_fragments);
         let mut variables =
             vec![("documents", ().into()), ("add_generation_prompt", (!input.continues_final_message).into())];
+        variables.push((template.tool_variable, ().into()));
         variables.extend(template.token_spellings.iter().map(|(name, text)| (name.as_str(), text.as_str().into())));
         for (name, value) in input.template_arguments.into_iter().flatten().filter(|(_, value)| !value.is_null()) {
             if ["messages", "tools", "bos_token", "eos_token"].contains(&name.as_str()) {
                 let problem = "must not set messages, tools, bos_token or eos_token";
                 return Err(TextError::for_parameter("chat_template_kwargs", problem));
             }
+            if name == template.tool_variable && !input.tools.is_empty() {
+                let problem = "must not set the template's variable for tools in a request with `tools`";
+                return Err(TextError::for_parameter("chat_template_kwargs", problem));
+            }
             variables.push((name, converter.convert_value(value)));
         }
-        let tools: Vec<_> = input.tools.iter().map(|tool| converter.convert_value(tool)).collect();
+        let mut tools: Vec<_> = input.tools.iter().map(|tool| converter.convert_value(tool)).collect();
         let mut messages = parse_messages(input.messages, template, &converter)?;
         if !tools.is_empty() && template.needs_tool_description {
-            describe_tools(&mut messages, &tools, template);
+            describe_tools(&mut messages, &std::mem::take(&mut tools), template);
         }
-        let tools = if tools.is_empty() { ().into() } else { TemplateValue::from(tools) };
-        variables.push((template.tool_variable, tools));
         if input.continues_final_message {
             let problem = "needs a last message from the assistant, without tool calls";
             let message = messages.last_mut().filter(|message| message.role == "assistant" && message.calls.is_empty());
@@ -103,6 +107,7 @@ impl<'a> Conversation<'a> {
         Ok(Self {
             template,
             messages,
+            tools,
             variables,
             short_texts: converter.short_texts.into_inner(),
             fuel: BASE_FUEL + FUEL_PER_VALUE * value_count + FUEL_PER_BYTE * byte_count,
@@ -113,11 +118,18 @@ impl<'a> Conversation<'a> {
     }
 
     pub(super) fn render_text(&self, convention: CallConvention) -> Result<String, Error> {
-        self.render_messages(&self.messages, convention)
+        self.render_messages(&self.messages, self.tools.clone(), convention)
     }
 
-    fn render_messages(&self, messages: &[Message], convention: CallConvention) -> Result<String, Error> {
-        let variables = self.variables.iter().cloned().chain([("messages", convert_messages(messages, convention))]);
+    fn render_messages(
+        &self,
+        messages: &[Message],
+        tools: Vec<TemplateValue>,
+        convention: CallConvention,
+    ) -> Result<String, Error> {
+        let tools = (!tools.is_empty()).then(|| (self.template.tool_variable, tools.into()));
+        let variables =
+            self.variables.iter().cloned().chain(tools).chain([("messages", convert_messages(messages, convention))]);
         let mut environment = self.template.environment.clone();
         environment.set_fuel(Some(self.fuel as u64));
         let mut buffer = BoundedBuffer { bytes: Vec::new(), max_byte_count: self.max_output_byte_count };
@@ -127,8 +139,8 @@ impl<'a> Conversation<'a> {
         Ok(String::from_utf8(buffer.bytes).expect("a template writes whole strings"))
     }
 
-    /// Returns the path of the first message or tool call that the template skips. Many templates skip a role that they
-    /// do not know, or all but one system message.
+    /// Returns the path of the first message, tool call or tool that the template skips. Many templates skip a role that
+    /// they do not know, or all but one system message.
     ///
     /// One more rendering puts a unique marker around each content and after each function name. A template may
     /// shorten a content, so either of its markers suffices. It may drop all of an assistant's content.
@@ -151,7 +163,13 @@ impl<'a> Conversation<'a> {
                 call.name += &create_marker(format!("messages[{index}].tool_calls[{call_index}]"));
             }
         }
-        let text = match self.render_messages(&messages, convention) {
+        let mut tools = self.tools.clone();
+        for (index, tool) in tools.iter_mut().enumerate() {
+            let function = tool.get_attr("function")?;
+            let name = format!("{}{}", function.get_attr("name")?, create_marker(format!("tools[{index}]")));
+            *tool = replace_member(tool, "function", &replace_member(&function, "name", &name.into())?)?;
+        }
+        let text = match self.render_messages(&messages, tools, convention) {
             Ok(text) => text,
             Err(error) if is_limit_error(&error) => return Err(error),
             // The template rejects the markers, so it does read the texts.
@@ -161,4 +179,13 @@ impl<'a> Conversation<'a> {
             text.split(&nonce).skip(1).filter_map(|rest| rest.get(..8)?.parse().ok()).collect();
         Ok(paths.into_iter().enumerate().find(|(index, _)| !rendered_indexes.contains(index)).map(|(_, path)| path))
     }
+}
+
+/// Returns a copy of `object` with `value` as its member `name`.
+fn replace_member(object: &TemplateValue, name: &str, value: &TemplateValue) -> Result<TemplateValue, Error> {
+    let copy_member = |key: TemplateValue| {
+        let value = if key.as_str() == Some(name) { value.clone() } else { object.get_item(&key)? };
+        Ok((key, value))
+    };
+    Ok(TemplateValue::from_pairs(object.try_iter()?.map(copy_member).collect::<Result<Vec<_>, Error>>()?))
 }

@@ -9,6 +9,7 @@ use serde_json::Value;
 
 use super::ChatTemplate;
 use super::json::format_json;
+use super::results::pair_results;
 use super::values::ValueConverter;
 use crate::error::TextError;
 use crate::output::{CallMarkers, DEEPSEEK_MARKERS, REASONING_END, REASONING_START, ToolCallFormat};
@@ -36,7 +37,7 @@ pub(super) enum SystemMerge {
 }
 
 /// A validated message whose text is escaped.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Message<'a> {
     /// In the request.
     pub index: usize,
@@ -45,11 +46,13 @@ pub(super) struct Message<'a> {
     /// `name`, `tool_call_id` and `reasoning_content`.
     optional_fields: Vec<(&'static str, TemplateValue)>,
     pub calls: Vec<ToolCallFields>,
+    /// The calls that are written into `content`, for a template that does not read `tool_calls`.
+    pub inline_calls: Vec<ToolCallFields>,
 }
 
 #[derive(Clone)]
 pub(super) struct ToolCallFields {
-    id: TemplateValue,
+    pub id: TemplateValue,
     pub name: String,
     arguments: TemplateValue,
 }
@@ -69,12 +72,11 @@ pub(super) fn parse_messages<'a>(
     if messages.is_empty() {
         return Err(TextError::for_parameter("messages", "must have at least one message"));
     }
-    let knows_developer_role = template.has_string_literal("developer");
     let renders_tool_calls = template.source.contains("tool_calls");
     let parse_message = |(index, message): (usize, &'a Value)| {
         let path = format!("messages[{index}]");
         let role = match message["role"].as_str() {
-            Some("developer") if !knows_developer_role => "system",
+            Some("developer") if !template.renders_developer_role => "system",
             Some(role @ ("system" | "developer" | "user" | "assistant" | "tool")) => role,
             _ => {
                 let problem = "must be system, developer, user, assistant or tool";
@@ -93,10 +95,21 @@ pub(super) fn parse_messages<'a>(
                 _ => return Err(TextError::for_parameter(format!("{path}.{name}"), "must be a string")),
             }
         }
-        let mut calls = parse_tool_calls(&message["tool_calls"], &path, converter)?;
-        if !calls.is_empty() && !renders_tool_calls {
+        if !is_assistant && message["reasoning_content"].as_str().is_some_and(|text| !text.is_empty()) {
+            let problem = "is allowed only in a message from the assistant";
+            return Err(TextError::for_parameter(format!("{path}.reasoning_content"), problem));
+        }
+        // A tool's name is in its call, and the model would imitate a name before its own text.
+        if let Some(name) = message["name"].as_str().filter(|name| !name.is_empty())
+            && !(template.renders_names || is_assistant || role == "tool")
+        {
+            content = format!("{}: {content}", converter.escape_text(name, &[]));
+        }
+        let calls = parse_tool_calls(&message["tool_calls"], &path, converter)?;
+        let (calls, inline_calls) = if renders_tool_calls { (calls, Vec::new()) } else { (Vec::new(), calls) };
+        if !inline_calls.is_empty() {
             // These templates expect the calls in the content, as the model wrote them.
-            let functions: Vec<_> = calls.drain(..).map(|call| call.convert_function(false)).collect();
+            let functions: Vec<_> = inline_calls.iter().map(|call| call.convert_function(false)).collect();
             match template.tool_call_format {
                 Some(ToolCallFormat::Granite) => {
                     content += ToolCallFormat::Granite.get_start_markers()[0];
@@ -114,9 +127,10 @@ pub(super) fn parse_messages<'a>(
                 }
             }
         }
-        Ok(Message { index, role, content, optional_fields, calls })
+        Ok(Message { index, role, content, optional_fields, calls, inline_calls })
     };
-    let messages = messages.iter().enumerate().map(parse_message).collect::<Result<_, _>>()?;
+    let mut messages: Vec<_> = messages.iter().enumerate().map(parse_message).collect::<Result<_, _>>()?;
+    pair_results(&mut messages, !template.call_convention.needs_names_in_ids);
     Ok(merge_system_messages(messages, template.system_merge))
 }
 
@@ -151,10 +165,7 @@ pub(super) fn describe_tools(messages: &mut Vec<Message>, tools: &[TemplateValue
     );
     match messages.first_mut().filter(|message| message.role == "system") {
         Some(message) => message.content.extend(["\n\n", &description]),
-        None => messages.insert(
-            0,
-            Message { index: 0, role: "system", content: description, optional_fields: Vec::new(), calls: Vec::new() },
-        ),
+        None => messages.insert(0, Message { role: "system", content: description, ..Message::default() }),
     }
 }
 
@@ -195,7 +206,19 @@ pub(super) fn convert_messages(messages: &[Message], convention: CallConvention)
     values.into()
 }
 
+impl Message<'_> {
+    /// Returns the `tool_call_id`.
+    pub(super) fn get_call_id(&self) -> Option<&str> {
+        self.optional_fields.iter().find(|(name, _)| *name == "tool_call_id")?.1.as_str()
+    }
+}
+
 impl ToolCallFields {
+    /// Returns the name and the arguments.
+    pub(super) fn describe_call(&self) -> String {
+        format!("{} {}", self.name, format_json(&self.arguments))
+    }
+
     fn convert_function(&self, encodes_arguments: bool) -> TemplateValue {
         let arguments = if encodes_arguments { format_json(&self.arguments).into() } else { self.arguments.clone() };
         TemplateValue::from_pairs([("name", self.name.as_str().into()), ("arguments", arguments)])

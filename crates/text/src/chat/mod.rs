@@ -5,6 +5,7 @@ mod conversation;
 mod json;
 mod messages;
 mod python;
+mod results;
 mod values;
 
 use std::collections::{BTreeMap, HashSet};
@@ -50,6 +51,9 @@ pub(crate) struct ChatTemplate {
     token_spellings: BTreeMap<String, String>,
     call_convention: CallConvention,
     system_merge: SystemMerge,
+    renders_developer_role: bool,
+    /// Whether the template prints the `name` of a user message.
+    renders_names: bool,
     /// The variable from which the template reads the tools.
     tool_variable: &'static str,
     /// The template renders calls, but not the tools.
@@ -91,6 +95,9 @@ impl ChatTemplate {
             token_spellings: token_spellings.clone(),
             call_convention: CallConvention::default(),
             system_merge: SystemMerge::None,
+            // The samples below must reach the template unchanged.
+            renders_developer_role: true,
+            renders_names: true,
             tool_variable: if !variables.contains("tools") && variables.contains("xml_tools") {
                 "xml_tools"
             } else {
@@ -101,25 +108,41 @@ impl ChatTemplate {
             source,
         };
         template.call_convention = template.detect_call_convention(escaper).unwrap_or_default();
+        template.renders_developer_role = template.detect_developer_role(escaper);
+        let named_message = json!({"role": "user", "name": "sample_name", "content": "Question"});
+        template.renders_names =
+            template.render_sample(&[named_message], escaper).is_some_and(|text| text.contains("sample_name"));
         template.system_merge = template.detect_system_merge(escaper);
         Ok(template)
     }
 
+    fn render_sample(&self, messages: &[Value], escaper: &Escaper) -> Option<String> {
+        let input = ChatInput { messages, ..ChatInput::default() };
+        Conversation::new(self, &input, escaper, &HashSet::new()).ok()?.render_text(self.call_convention).ok()
+    }
+
+    /// Returns whether the template renders a message of each of `roles`, or `None` if it fails.
+    fn render_roles(&self, roles: &[&str], escaper: &Escaper) -> Option<bool> {
+        let messages: Vec<_> =
+            (0..).zip(roles).map(|(index, role)| json!({"role": role, "content": format!("sample_{index}")})).collect();
+        let text = self.render_sample(&messages, escaper)?;
+        Some((0..roles.len()).all(|index| text.contains(&format!("sample_{index}"))))
+    }
+
+    /// The template must name the role, since many print any role, and must render it wherever it renders `system`.
+    fn detect_developer_role(&self, escaper: &Escaper) -> bool {
+        let [developer_results, system_results] = ["developer", "system"].map(|role| {
+            [&[role, "user"][..], &["system", role, "user"], &["user", "assistant", role, "user"]]
+                .map(|roles| self.render_roles(roles, escaper) == Some(true))
+        });
+        // System messages can be joined, so one that is rendered at the start stands for all positions.
+        let needed_count = if system_results[0] { developer_results.len() } else { 1 };
+        self.has_string_literal("developer") && developer_results[..needed_count].iter().all(|&is_rendered| is_rendered)
+    }
+
     /// A later system message that the template skips without an error is not moved, but refused in `render`.
     fn detect_system_merge(&self, escaper: &Escaper) -> SystemMerge {
-        // Returns whether the template renders every message, or `None` if it fails.
-        let render_roles = |roles: &[&str]| {
-            let messages: Vec<_> = (0..)
-                .zip(roles)
-                .map(|(index, role)| json!({"role": role, "content": format!("sample_{index}")}))
-                .collect();
-            let input = ChatInput { messages: &messages, ..ChatInput::default() };
-            let text = Conversation::new(self, &input, escaper, &HashSet::new())
-                .ok()?
-                .render_text(self.call_convention)
-                .ok()?;
-            Some((0..roles.len()).all(|index| text.contains(&format!("sample_{index}"))))
-        };
+        let render_roles = |roles: &[&str]| self.render_roles(roles, escaper);
         if render_roles(&["system", "user"]) != Some(true) {
             return SystemMerge::None;
         }
@@ -167,7 +190,10 @@ impl ChatTemplate {
         let conversation = Conversation::new(self, input, escaper, &HashSet::new())?;
         let text = conversation.render_text(self.call_convention).map_err(describe_failure)?;
         if let Some(path) = conversation.find_omitted_part(self.call_convention).map_err(describe_failure)? {
-            let problem = "would be omitted by the model's chat template; move its text into a user message";
+            let problem = match path.starts_with("tools") {
+                true => "would be omitted by the model's chat template; check its members and the system message",
+                false => "would be omitted by the model's chat template; move its text into a user message",
+            };
             return Err(TextError::for_parameter(path, problem));
         }
         let fragments = escaper.find_fragments(conversation.short_texts.iter().map(String::as_str).collect(), &text);

@@ -64,6 +64,9 @@ pub struct ChatOutputOptions {
     /// Empty unless the format writes values without quotes.
     #[serde(default)]
     pub tool_types: ToolTypes,
+    /// `ToolCallFormat::QwenCoder` only: the template writes no line feeds around a value, as MiMo's does.
+    #[serde(default)]
+    pub has_unpadded_values: bool,
     /// `DecodingVersion::V1` only: the (function, parameter) pairs of type string.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub string_parameters: Vec<(String, String)>,

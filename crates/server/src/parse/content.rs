@@ -1,0 +1,97 @@
+//! Converts the content parts of every API to text parts. A part whose text cannot reach the prompt is refused.
+
+use serde_json::{Value, json};
+
+use super::fields::normalize_object;
+use crate::error::ApiError;
+
+/// Tells the model that an earlier turn had an image.
+const OMITTED_IMAGE_TEXT: &str = "[An attachment was omitted, because only text is supported.]";
+/// (member, label) of the texts that precede the content of a document or a search result.
+const HEADER_MEMBERS: [(&str, &str); 3] = [("title", "Title"), ("context", "Context"), ("source", "Source")];
+
+pub fn create_text_part(text: impl Into<Value>) -> Value {
+    Value::from_iter([("type", "text".into()), ("text", text.into())])
+}
+
+/// `content` is `null`, a string or an array of parts.
+pub fn list_parts(content: Value) -> Vec<Value> {
+    match content {
+        Value::Null => Vec::new(),
+        Value::Array(parts) => parts,
+        text => vec![create_text_part(text)],
+    }
+}
+
+/// Returns the index of the message, or of the first of the tool results, that the reply answers. Instructions or the
+/// start of that reply may follow them.
+pub fn find_latest_turn(roles: &[&str]) -> usize {
+    let is_trailer = |index: usize| match roles[index] {
+        "assistant" => index + 1 == roles.len(),
+        role => role == "system" || role == "developer",
+    };
+    let Some(last_index) = (0..roles.len()).rfind(|&index| !is_trailer(index)) else { return 0 };
+    let result_count = roles[..=last_index].iter().rev().take_while(|role| **role == "tool").count();
+    last_index + 1 - result_count.max(1)
+}
+
+/// Converts an array of parts, and returns other content unchanged. `is_earlier_turn` turns each image into a note,
+/// because the user cannot edit the history.
+pub fn convert_content(content: Value, path: &str, is_earlier_turn: bool) -> Result<Value, ApiError> {
+    let Value::Array(parts) = content else { return Ok(content) };
+    let mut text_parts = Vec::new();
+    for (index, part) in parts.into_iter().enumerate() {
+        text_parts.extend(convert_part(part, &format!("{path}[{index}]"), is_earlier_turn)?);
+    }
+    Ok(text_parts.into())
+}
+
+/// Returns the text parts that stand for `part`.
+pub fn convert_part(mut part: Value, path: &str, is_earlier_turn: bool) -> Result<Vec<Value>, ApiError> {
+    let create_error = || ApiError::invalid_parameter(path, "a text part; images, audio and files are not supported");
+    normalize_object(&mut part, path)?;
+    let (content, content_member) = match part["type"].as_str() {
+        Some("text" | "input_text" | "output_text" | "reasoning_text" | "summary_text") => {
+            (part["text"].take(), "text")
+        }
+        Some("refusal") => (part["refusal"].take(), "refusal"),
+        Some("image" | "image_url" | "input_image") if is_earlier_turn => {
+            return Ok(vec![create_text_part(OMITTED_IMAGE_TEXT)]);
+        }
+        Some("search_result") => (part["content"].take(), "content"),
+        Some("document") => {
+            let mut source = part["source"].take();
+            normalize_object(&mut source, path)?;
+            match source["type"].as_str() {
+                Some("text") => (source["data"].take(), "source.data"),
+                Some("content") => (source["content"].take(), "source.content"),
+                _ => return Err(create_error()),
+            }
+        }
+        _ => return Err(create_error()),
+    };
+    if !content.is_string() && !content.is_array() {
+        return Err(create_error());
+    }
+    let mut text_parts = Vec::new();
+    for (name, label) in HEADER_MEMBERS {
+        match &part[name] {
+            Value::String(text) if !text.is_empty() => text_parts.push(create_text_part(format!("{label}: {text}"))),
+            Value::String(_) | Value::Null => {}
+            _ => return Err(ApiError::invalid_parameter(&format!("{path}.{name}"), "a string")),
+        }
+    }
+    text_parts.extend(list_parts(convert_content(content, &format!("{path}.{content_member}"), is_earlier_turn)?));
+    Ok(text_parts)
+}
+
+/// Moves the content that a chat message has outside `content` into it: OpenAI's `refusal` and Ollama's `images`.
+pub fn gather_content(message: &mut Value) -> Value {
+    let refusal = message["refusal"].as_str().filter(|text| !text.is_empty()).map(create_text_part);
+    let image = message.get("images").filter(|images| **images != json!([])).map(|_| json!({"type": "image"}));
+    let content = message["content"].take();
+    if refusal.is_none() && image.is_none() {
+        return content;
+    }
+    list_parts(content).into_iter().chain(refusal).chain(image).collect()
+}

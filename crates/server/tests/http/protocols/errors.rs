@@ -1,0 +1,60 @@
+//! Errors after the response headers of a Responses or Messages call.
+
+use std::time::Duration;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::{MESSAGES, RESPONSES};
+use crate::harness::*;
+
+/// Many windows of a subscription, so that the replay outlasts the epoch.
+const TOKEN_COUNT: usize = 20_000;
+
+#[tokio::test]
+async fn failed_resume_by_sequence_number_never_names_an_index_below_the_clients() {
+    let mut server = TestServer::start(Setup { grace_period: Duration::ZERO, ..Setup::new(&[]) }).await;
+    server.lock_script().token_ids = vec![u32::from(b'a'); TOKEN_COUNT];
+    server.lock_script().stall_index = Some(TOKEN_COUNT);
+    let body = json!({"input": "Hi", "stream": true, "background": true});
+    let mut stream = EventStream::open(server.post_exactly(RESPONSES, body)).await;
+    let last_event = stream.read_events(TOKEN_COUNT + 4).await.pop().unwrap();
+    assert_eq!(last_event["token_index"], TOKEN_COUNT - 1);
+    let last_number = last_event["sequence_number"].as_u64().unwrap();
+    // After a crash, the client can have events whose tokens the group has yet to generate again.
+    for (number, expected_index) in [(last_number, json!(TOKEN_COUNT - 1)), (last_number + 3, Value::Null)] {
+        let path = format!("{RESPONSES}/{}?stream=true&starting_after={number}", stream.id);
+        let resumed = EventStream::open(server.get(&path)).await;
+        server.end_epoch().await;
+        let [event] = &resumed.read_to_end().await[..] else { panic!("expected only an error event") };
+        assert_eq!(event["error"].get("last_delivered_index"), Some(&expected_index));
+        assert_eq!((&event["sequence_number"], &event["error"]["request_id"]), (&json!(number), &json!(stream.id)));
+        server.start_epoch().await;
+    }
+}
+
+#[tokio::test]
+async fn sequence_number_is_refused_for_a_request_without_numbered_events() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    for path in [CHAT, MESSAGES] {
+        let id = fetch_json(server.post(path, json!({})), 200).await["id"].take();
+        let resume = server.get(&format!("{RESPONSES}/{}?stream=true&starting_after=1", id.as_str().unwrap()));
+        assert_eq!(resume.send().await.unwrap().status(), 400);
+    }
+}
+
+#[tokio::test]
+async fn late_error_of_the_messages_api_has_its_shape() {
+    let setup = Setup { configure: |options| options.max_header_delay = Duration::ZERO, ..Setup::new(&["a", "b"]) };
+    let server = TestServer::start(setup).await;
+    server.lock_script().stall_index = Some(1);
+    let mut response = server.post(MESSAGES, json!({})).send().await.unwrap();
+    let path = format!("/v1/requests/{}/cancel", response.headers()["x-request-id"].to_str().unwrap());
+    fetch_json(server.build_request(Method::POST, &path), 200).await;
+    let mut body = Vec::new();
+    while let Ok(chunk) = response.chunk().await {
+        body.extend(chunk.expect("the body of a failed call is aborted"));
+    }
+    let body: Value = serde_json::from_slice(&body).unwrap();
+    assert_eq!([&body["type"], &body["error"]["code"]], ["error", "request_cancelled"]);
+}

@@ -1,0 +1,189 @@
+//! Each piece of a conversation reaches the prompt, or the request is refused.
+
+use serde_json::{Value, json};
+
+use super::{MESSAGES, RESPONSES};
+use crate::harness::*;
+
+const TEMPLATE: &str = "{% for tool in tools or [] if not tool.function.defer_loading %}{{ tool.function | tojson }}{% endfor %}\
+    {% for m in messages if m.role != 'developer' %}{{ m.role }}:{{ m.reasoning_content or '' }}|{{ m.content }}\
+    {% for call in m.tool_calls or [] %}<tool_call>{{ call.function.name }}={{ call.function.arguments | tojson }}{% endfor %};\
+    {% endfor %}";
+const IMAGE_NOTE: &str = "[An attachment was omitted, because only text is supported.]";
+
+async fn start_server() -> TestServer {
+    TestServer::start(Setup { template: Some(TEMPLATE.into()), ..Setup::new(&[]) }).await
+}
+
+fn create_body(path: &str, messages: Value) -> Value {
+    json!({if path == RESPONSES { "input" } else { "messages" }: messages})
+}
+
+fn create_user_message(part: &Value) -> Value {
+    json!({"role": "user", "content": [part]})
+}
+
+fn create_tool_result(part: &Value) -> Value {
+    json!({"type": "tool_result", "tool_use_id": "1", "content": [part]})
+}
+
+/// Each case is (path, messages, expected prompt).
+async fn assert_prompts(cases: &[(&str, Value, &str)]) {
+    let (server, mut prompts) = (start_server().await, Vec::new());
+    for (path, messages, _) in cases {
+        fetch_json(server.post_exactly(path, create_body(path, messages.clone())), 200).await;
+        prompts.push(server.get_prompt_text());
+    }
+    assert_eq!(prompts, Vec::from_iter(cases.iter().map(|case| case.2)));
+}
+
+#[tokio::test]
+async fn text_of_every_content_type_reaches_the_prompt() {
+    let text = json!({"type": "text", "text": "A bell."});
+    let document = json!({"type": "document", "title": "D1", "context": "withdrawn", "source": {"type": "text", "data": "A bell."}});
+    let nested_document = json!({"type": "Document", "Source": {"Type": "content", "content": [text, text]}});
+    let search_result = json!({"type": "search_result", "source": "archive", "title": "D2", "content": [text]});
+    let failure = json!({"type": "tool_result", "tool_use_id": "1", "content": "404", "is_error": true});
+    let question = json!({"role": "user", "content": "Why?"});
+    let thoughts = ["One.", "Two."].map(|text| json!({"type": "thinking", "thinking": text}));
+    assert_prompts(&[
+        (MESSAGES, json!([create_user_message(&document)]), "user:|Title: D1\nContext: withdrawn\nA bell.;"),
+        (MESSAGES, json!([create_user_message(&create_tool_result(&nested_document))]), "tool:|A bell.\nA bell.;"),
+        (
+            MESSAGES,
+            json!([create_user_message(&create_tool_result(&search_result))]),
+            "tool:|Title: D2\nSource: archive\nA bell.;",
+        ),
+        (MESSAGES, json!([create_user_message(&failure)]), "tool:|[The tool call failed.]\n404;"),
+        (MESSAGES, json!([{"role": "assistant", "content": thoughts}, question]), "assistant:One.\nTwo.|;user:|Why?;"),
+        (
+            CHAT,
+            json!([{"role": "system", "content": [{"type": "input_text", "text": "rule"}]}, question]),
+            "system:|rule;user:|Why?;",
+        ),
+        (CHAT, json!([{"role": "assistant", "refusal": "No."}, question]), "assistant:|No.;user:|Why?;"),
+        (CHAT, json!([{"role": "user", "name": "examiner", "content": "No."}]), "user:|examiner: No.;"),
+        (
+            CHAT,
+            json!([{"role": "assistant", "tool_calls": [{"function": {"name": "f", "Arguments": "{\"K\":1}"}}]}, question]),
+            "assistant:|<tool_call>f={\"K\": 1};user:|Why?;",
+        ),
+        (
+            RESPONSES,
+            json!([{"role": "user", "Content": [{"type": "Input_Text", "Text": "A bell."}]}, question]),
+            "user:|A bell.;user:|Why?;",
+        ),
+        (
+            RESPONSES,
+            json!([{"type": "reasoning", "summary": [{"type": "summary_text", "text": "One."}]}, question]),
+            "assistant:One.|;user:|Why?;",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn image_in_an_earlier_turn_becomes_a_note() {
+    let question = json!({"role": "user", "content": "Why?"});
+    let [user_prompt, tool_prompt] = ["user", "tool"].map(|role| format!("{role}:|{IMAGE_NOTE};user:|Why?;"));
+    assert_prompts(&[
+        (CHAT, json!([create_user_message(&json!({"type": "image_url"})), question]), &user_prompt),
+        (CHAT, json!([{"role": "user", "images": ["AAAA"]}, question]), &user_prompt),
+        (RESPONSES, json!([create_user_message(&json!({"type": "input_image"})), question]), &user_prompt),
+        (
+            MESSAGES,
+            json!([create_user_message(&create_tool_result(&json!({"type": "image"}))), question]),
+            &tool_prompt,
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn input_that_cannot_reach_the_prompt_is_refused_by_its_path() {
+    let server = start_server().await;
+    let (file, image) = (json!({"type": "input_file"}), json!({"type": "image"}));
+    let pdf = json!({"type": "document", "source": {"type": "base64", "data": "AAAA"}});
+    let question = json!({"role": "user", "content": "Why?"});
+    let create_output = |part| json!({"type": "function_call_output", "call_id": "1", "output": [part]});
+    let text = json!({"type": "text", "text": "Go"});
+    let deferred_tool = json!({"function": {"name": "g", "defer_loading": true}});
+    for (path, body, parameter) in [
+        (RESPONSES, json!({"input": [create_output(&file)]}), "input[0].output[0]"),
+        (RESPONSES, json!({"input": [create_output(&image), create_output(&text)]}), "input[0].output[0]"),
+        (RESPONSES, json!({"input": [create_user_message(&file), question]}), "input[0].content[0]"),
+        (RESPONSES, json!({"input": "Hi", "messages": [question]}), "messages"),
+        (MESSAGES, json!({"messages": [create_user_message(&pdf), question]}), "messages[0].content[0]"),
+        (MESSAGES, json!({"messages": [question], "system": [{"type": "unknown", "text": "rule"}]}), "system[0]"),
+        (
+            MESSAGES,
+            json!({"messages": [{"role": "user", "content": [create_tool_result(&image), text]}]}),
+            "messages[0].content[0].content[0]",
+        ),
+        (MESSAGES, json!({"messages": [question], "mcp_servers": [{"name": "archive"}]}), "mcp_servers"),
+        (CHAT, json!({"messages": [question], "tools": [{"function": {"name": "f"}}, deferred_tool]}), "tools[1]"),
+        (
+            CHAT,
+            json!({"messages": [{"role": "user", "content": "Hi", "reasoning_content": "One."}]}),
+            "messages[0].reasoning_content",
+        ),
+        (COMPLETIONS, json!({"prompt": "Hi", "tools": [deferred_tool]}), "tools"),
+    ] {
+        assert_eq!(fetch_json(server.post_exactly(path, body), 400).await["error"]["param"], parameter);
+    }
+}
+
+#[tokio::test]
+async fn description_and_examples_of_a_tool_reach_the_prompt() {
+    let server = start_server().await;
+    let tool = json!({"name": "f", "Description": "Finds.", "input_schema": {}, "input_examples": [{"k": 1}]});
+    fetch_json(server.post(MESSAGES, json!({"tools": [tool]})), 200).await;
+    let expected =
+        r#"{"name": "f", "description": "Finds.\nExamples of input: [{\"k\":1}]", "parameters": {}}user:|Hello;"#;
+    assert_eq!(server.get_prompt_text(), expected);
+}
+
+#[tokio::test]
+async fn tool_results_stay_with_their_calls() {
+    let calls = [("1", "f"), ("2", "g")].map(|(id, name)| json!({"id": id, "function": {"name": name}}));
+    let reply = json!({"role": "assistant", "tool_calls": calls});
+    let [first, second, unknown] = ["1", "2", "3"].map(|id| json!({"role": "tool", "tool_call_id": id, "content": id}));
+    let prefix = "assistant:|<tool_call>f={}<tool_call>g={};";
+    let [before, after] = ["Let me", "check."].map(|text| json!({"role": "assistant", "content": text}));
+    assert_prompts(&[
+        (CHAT, json!([reply, second, first]), &format!("{prefix}tool:|1;tool:|2;")),
+        (CHAT, json!([reply, second, unknown]), &format!("{prefix}tool:|3;tool:|2;")),
+        (CHAT, json!([reply, second]), &format!("{prefix}tool:|[Result of the call g {{}}]\n2;")),
+        (CHAT, json!([reply, first, first]), &format!("{prefix}tool:|1;tool:|[Result of the call f {{}}]\n1;")),
+        (
+            RESPONSES,
+            json!([
+                before,
+                {"type": "function_call", "call_id": "1", "name": "f"},
+                after,
+                {"type": "function_call_output", "call_id": "1", "output": "1"},
+            ]),
+            "assistant:|Let me\ncheck.<tool_call>f={};tool:|1;",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn developer_becomes_system_if_the_template_only_mentions_it() {
+    let messages = json!([{"role": "developer", "content": "rule"}, {"role": "user", "content": "Hi"}]);
+    assert_prompts(&[(CHAT, messages, "system:|rule;user:|Hi;")]).await;
+}
+
+#[tokio::test]
+async fn user_identifiers_are_not_saved_as_text() {
+    let (server, user_name) = (start_server().await, "attorney@example.test");
+    let metadata = json!({"User_ID": user_name, "matter": "label-P-1042"});
+    fetch_json(server.post(MESSAGES, json!({"metadata": metadata})), 200).await;
+    let body = json!({"input": "Hi", "safety_identifier": user_name, "prompt_cache_key": user_name});
+    fetch_json(server.post_exactly(RESPONSES, body), 200).await;
+    let files = std::fs::read_dir(server.directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    let bytes: Vec<u8> = files.filter(|path| path.is_file()).flat_map(|path| std::fs::read(path).unwrap()).collect();
+    let is_saved = |text: &str| memchr::memmem::find(&bytes, text.as_bytes()).is_some();
+    assert_eq!((is_saved("label-P-1042"), is_saved(user_name)), (true, false));
+}

@@ -1,0 +1,27 @@
+# A failed resume by sequence number named too low an index
+
+## Symptom
+
+Found by a model that followed open leads. A client had index 5,900, resumed by sequence number, and lost the leader.
+The error named index 255, and the documented resume repeated 5,645 indexes.
+
+## Cause
+
+The node counts events by replaying the tokens from index 0, which arrive in windows of 256. The error named the
+position of that replay.
+
+## Fix
+
+Before it sends the headers, the node reads the saved tokens in one call and finds the index of the event. A failure
+before that is a plain 503. If the event is beyond the saved tokens, as after a crash, and the stream fails before it
+gets there, no node knows the index. The error then has `null`, and its sequence number is still exact. A sequence
+number for a request of another API was ignored, which also repeated tokens; it now gets 400.
+
+## Alternatives and costs
+
+Holding the headers until the replay reaches the event needs no second read, but would leave a client without
+keep-alives through a queue and a prefill. The fix decodes the saved tokens twice for each such resume.
+
+## Test
+
+`failed_resume_by_sequence_number_never_names_an_index_below_the_clients` got 255 instead of 19,999 before the fix.
