@@ -24,7 +24,8 @@ pub async fn submit_choices(
     let (owner, later_ids) = (first_request.owner, Vec::from_iter(choices.iter().map(|&(id, _)| id)));
     let submission = async move {
         let (backend, admission) = (&state.get_services()?.backend, state.get_admission());
-        let first_stream = backend.submit_call(first_id, first_request, choices, admission).await?;
+        let first_stream = backend.submit_call(first_id, first_request, choices, admission).await;
+        let first_stream = first_stream.map_err(|error| describe_refusal(error.into(), choice_count))?;
         if !first_stream.is_new {
             return join_later_choices(&state, owner, first_stream, choice_count).await;
         }
@@ -40,6 +41,15 @@ pub async fn submit_choices(
     }
     // Only closing a stream interrupts a choice, so all streams are opened even if the client disconnects first.
     tokio::spawn(submission).await.map_err(|_| ApiError::internal("the task that submits the choices failed"))?
+}
+
+fn describe_refusal(mut error: ApiError, choice_count: usize) -> ApiError {
+    if choice_count > 1 && error.status == StatusCode::TOO_MANY_REQUESTS {
+        error.message = format!(
+            "the {choice_count} choices of this call do not all fit in the queue, or within the limits of the API key"
+        );
+    }
+    error
 }
 
 /// Returns `first_stream` and the streams of the other saved choices of its call. It creates none.

@@ -32,6 +32,7 @@ mod stream;
 mod submit;
 mod tokenize;
 mod trace;
+mod unsent_results;
 mod usage;
 mod workers;
 

@@ -43,7 +43,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Selection {
 }
 
 pub async fn list_requests(State(state): SharedState, selection: Selection) -> Result<Json<Value>, ApiError> {
-    let create_cursor_error = || ApiError::invalid_parameter("after", "the ID of a request in this list");
+    let create_cursor_error = || ApiError::invalid_parameter("after", "the `last_id` of the previous page");
     let (mut page_size, mut after) = (DEFAULT_PAGE_SIZE, None);
     for (name, value) in selection.other_parameters {
         match name.as_str() {
@@ -53,22 +53,42 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
                         ApiError::invalid_parameter("limit", &format!("an integer from 1 to {MAX_PAGE_SIZE}"))
                     })?;
             }
-            "after" => after = Some(value.parse::<RequestId>().map_err(|_| create_cursor_error())?),
+            "after" => after = Some(value),
             _ => return Err(ApiError::invalid_parameter("query", "made of `metadata[NAME]`, `limit` and `after`")),
         }
     }
     let listings = state.get_services()?.backend.list_requests(selection.filter).await?;
     let first_index = match after {
-        Some(id) => 1 + listings.iter().position(|listing| listing.id == id).ok_or_else(create_cursor_error)?,
+        Some(cursor) => {
+            let (order, id) = find_cursor_order(&cursor, &listings).ok_or_else(create_cursor_error)?;
+            // Requests from unrelated disks can have equal orders, and are then listed by ID.
+            listings.partition_point(|listing| (listing.order, id) >= (order, listing.id))
+        }
         None => 0,
     };
     let page = &listings[first_index..listings.len().min(first_index + page_size)];
+    let has_more = first_index + page.len() < listings.len();
+    let format_cursor = |&RequestListing { id, order: (epoch_counter, sequence), .. }| match has_more {
+        true => format!("{id}.{epoch_counter}.{sequence}"),
+        false => id.to_string(),
+    };
     Ok(Json(json!({
         "object": "list",
         "data": page.iter().map(render_listing).collect::<Value>(),
-        "last_id": page.last().map(|listing| listing.id.to_string()),
-        "has_more": first_index + page.len() < listings.len(),
+        "last_id": page.last().map(format_cursor),
+        "has_more": has_more,
     })))
+}
+
+/// `cursor` is the ID of one of `listings`, or an ID with its order, which stays valid when that request is erased.
+fn find_cursor_order(cursor: &str, listings: &[RequestListing]) -> Option<((u64, u64), RequestId)> {
+    let mut parts = cursor.trim().splitn(3, '.');
+    let id: RequestId = parts.next()?.parse().ok()?;
+    let order = match parts.next() {
+        Some(epoch_counter) => (epoch_counter.parse().ok()?, parts.next()?.parse().ok()?),
+        None => listings.iter().find(|listing| listing.id == id)?.order,
+    };
+    Some((order, id))
 }
 
 fn render_listing(listing: &RequestListing) -> Value {

@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use axum::http::StatusCode;
 use caldera_engine::{Refusal, SchedulingPolicy, ServiceClass};
 use caldera_grammar::{GrammarCompiler, GrammarError, OutputRules, ToolChoice};
 use caldera_requests::{FIRST_CHOICE_LABEL, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata};
@@ -12,6 +13,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::choices::derive_choice_key;
 use crate::compaction::{expand_summaries, is_retainable, limit_retained_messages, request_summary};
 use crate::error::ApiError;
+use crate::limits::MAX_SAVED_BYTE_COUNT;
 use crate::next_turn::PendingConversation;
 use crate::overflow::refuse_certain_overflow;
 use crate::parse::{CompletionRequest, Endpoint, Prompt};
@@ -167,7 +169,7 @@ pub fn prepare_call(
     };
     let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
     let choice_count = parsed.prompts.len() * parsed.choices_per_prompt as usize;
-    let mut choices = Vec::new();
+    let (first_id, mut choices, mut saved_byte_count) = (RequestId(rand::random()), Vec::new(), 0);
     for prompt in &parsed.prompts {
         let EncodedPrompt { token_ids, output_options, constraint_json } =
             encode_within_context(services, endpoint, &parsed, prompt)?;
@@ -207,7 +209,16 @@ pub fn prepare_call(
             let position =
                 ChoicePosition { index: choices.len() as u32, first_id: None, repeats_prompt: sample_index > 0 };
             (choice.request.sampling.seed, choice.presentation.choice) = (seed, (choice_count > 1).then_some(position));
-            choices.push(choice);
+            let (id, request) = choice.into_request(first_id);
+            saved_byte_count += count_saved_bytes(&request);
+            if saved_byte_count > MAX_SAVED_BYTE_COUNT {
+                let message = format!(
+                    "the prompts, grammars and stored conversation of this call exceed {MAX_SAVED_BYTE_COUNT} bytes; \
+                     ask for fewer choices, or compact the conversation"
+                );
+                return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "call_too_large", message));
+            }
+            choices.push((id, request));
         }
     }
     let has_next_turn = |prompt: &Prompt| {
@@ -217,11 +228,18 @@ pub fn prepare_call(
             && matches!(prompt, Prompt::Chat(chat) if !chat.continues_final_message)
     };
     let create_conversation =
-        |prompt| PendingConversation { owner, prompt, prompt_token_ids: choices[0].request.prompt.clone() };
+        |prompt| PendingConversation { owner, prompt, prompt_token_ids: choices[0].1.prompt.clone() };
     let conversation = parsed.prompts.pop().filter(has_next_turn).map(create_conversation);
-    let first_id = RequestId(rand::random());
-    let choices = choices.into_iter().map(|choice| choice.into_request(first_id)).collect();
     Ok(PreparedCall { choices, conversation })
+}
+
+/// Counts the members of `request` that no small limit bounds.
+fn count_saved_bytes(request: &NewRequest) -> usize {
+    size_of_val(&request.prompt[..])
+        + size_of_val(&request.sampling.forced_token_ids[..])
+        + request.output_options_json.len()
+        + request.presentation.len()
+        + request.constraint_json.as_ref().map_or(0, String::len)
 }
 
 fn encode_within_context(

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderName, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -20,7 +20,7 @@ use crate::access::guard::guard_request;
 use crate::access::{AccessPolicy, Caller};
 use crate::body::discard_request;
 use crate::error::{ApiError, REQUEST_ID_HEADER, create_id_headers};
-use crate::limits::MAX_BUFFERED_BYTE_COUNT;
+use crate::limits::{MAX_BUFFERED_BYTE_COUNT, MAX_UNSENT_BYTE_COUNT};
 use crate::listing::{delete_requests, list_requests};
 use crate::metrics::{self, HttpMetrics};
 use crate::output::Output;
@@ -28,6 +28,7 @@ use crate::parse::Endpoint;
 use crate::saved::{cancel_request, delete_request, get_request, get_response, resume_request};
 use crate::submit::create_request;
 use crate::tokenize::{count_input_tokens, describe_tokenizer, detokenize_tokens, tokenize_prompt};
+use crate::unsent_results::UnsentResults;
 use crate::usage::list_usage;
 use crate::workers::{Priority, WorkerPool};
 use crate::{GroupView, KeyRing, ServerOptions, Services, pages};
@@ -35,6 +36,8 @@ use crate::{GroupView, KeyRing, ServerOptions, Services, pages};
 pub const HEALTH_PATH: &str = "/health";
 /// Bounds the whole outputs that `GET` holds in memory before they are rendered.
 const SNAPSHOT_SLOT_COUNT: usize = 16;
+/// Bounds the short results, and separately the long ones, that are rendered and wait for `UnsentResults`.
+const RENDER_SLOT_COUNT: usize = 8;
 /// With two, one very large prompt does not hold up every other document.
 const LOW_PRIORITY_THREAD_COUNT: usize = 2;
 /// A longer output is rendered at low priority.
@@ -49,6 +52,9 @@ pub struct ServerState {
     pub access: AccessPolicy,
     pub body_budget: Arc<Semaphore>,
     pub snapshot_slots: Semaphore,
+    /// For long and for short outputs.
+    render_slots: [Semaphore; 2],
+    unsent_results: UnsentResults,
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
     start_unix_s: u64,
@@ -83,6 +89,8 @@ impl ServerState {
             max_output_token_count: options.max_output_token_count,
             served_model_name: options.model_name.clone(),
             snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT),
+            render_slots: [RENDER_SLOT_COUNT; 2].map(Semaphore::new),
+            unsent_results: UnsentResults::new(MAX_UNSENT_BYTE_COUNT),
             start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
         })
     }
@@ -113,8 +121,12 @@ impl ServerState {
         token_count: usize,
         render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        let json: Box<str> = self.run_job(token_count <= MAX_SMALL_TOKEN_COUNT, render).await?.into();
-        Ok((create_id_headers(id), [(CONTENT_TYPE, "application/json")], json).into_response())
+        let is_small = token_count <= MAX_SMALL_TOKEN_COUNT;
+        let _permit = self.render_slots[usize::from(is_small)].acquire().await;
+        let json: Box<str> = self.run_job(is_small, render).await?.into();
+        let length_header = [(CONTENT_LENGTH, json.len())];
+        let body = self.unsent_results.create_body(json.into()).await;
+        Ok((create_id_headers(id), [(CONTENT_TYPE, "application/json")], length_header, body).into_response())
     }
 
     pub async fn render_snapshot(

@@ -95,7 +95,9 @@ impl OutputSource {
         start: CallStart,
         stream: RequestStream,
     ) -> Result<Self, ApiError> {
-        let request = RequestView::new(&state.get_services()?.text, &stream.info)?;
+        let mut request = RequestView::new(&state.get_services()?.text, &stream.info)?;
+        // Only `previous_response_id` reads the conversation, so no open stream keeps a copy.
+        Arc::get_mut(&mut request).expect("the view was just created").presentation.history = None;
         let reader = Reader {
             state: Arc::clone(state),
             events: stream.events,

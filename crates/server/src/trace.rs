@@ -24,6 +24,12 @@ pub struct Timings {
     pub outage_ms: u64,
 }
 
+impl Timings {
+    pub fn compute_total_ms(&self) -> u64 {
+        self.submit_ms + self.queue_ms + self.prefill_ms + self.decode_ms + self.outage_ms
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum TracePhase {
     Queue,

@@ -173,7 +173,7 @@ pub fn render_completion(outputs: &[Output]) -> Box<RawValue> {
     });
     encode_json(&Completion {
         usage: Some(render_usage(outputs.iter().map(|output| &output.summary))),
-        timings: outputs[0].summary.timings,
+        timings: outputs.iter().filter_map(|output| output.summary.timings).max_by_key(Timings::compute_total_ms),
         ..Completion::new(&outputs[0].summary.request, false, choices.collect())
     })
 }

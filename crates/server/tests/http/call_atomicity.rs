@@ -137,3 +137,25 @@ async fn metadata_cannot_set_the_label_of_later_choices() {
     let members = json!({"metadata": {"caldera.first_choice": "x"}});
     assert_eq!(fetch_error(server.post(COMPLETIONS, members), 400, "invalid_parameter").await["param"], "metadata");
 }
+
+#[tokio::test]
+async fn timings_cover_the_choice_that_ends_last() {
+    const OUTAGE_MS: u64 = 300;
+    let mut server = start_server().await;
+    // A scored prompt is forced output, so only the longer one reaches the stall.
+    server.lock_script().stall_index = Some(2);
+    let members = json!({"prompt": ["ab", "abcdef"], "echo": true, "logprobs": 0, "max_tokens": 0});
+    let call = tokio::spawn(server.post(COMPLETIONS, members).send());
+    wait_until(|| server.lock_script().started.len() == 2).await;
+    let ids = list_members(&server, "id").await;
+    server.wait_for_status(&ids[0], "completed").await;
+    while !server.get("/metrics").send().await.unwrap().text().await.unwrap().contains("request_seconds_count 1") {
+        assert!(!call.is_finished());
+    }
+    server.end_epoch().await;
+    tokio::time::sleep(Duration::from_millis(OUTAGE_MS)).await;
+    server.lock_script().stall_index = None;
+    server.start_epoch().await;
+    let completion: serde_json::Value = call.await.unwrap().unwrap().json().await.unwrap();
+    assert!(completion["timings"]["outage_ms"].as_u64().unwrap() >= OUTAGE_MS, "{completion}");
+}

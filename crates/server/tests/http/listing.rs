@@ -67,3 +67,34 @@ async fn call_that_was_stopped_before_its_response_is_listed() {
     let oversized = json!({"metadata": {"x".repeat(20_000): 1}});
     assert_eq!(fetch_error(server.post(CHAT, oversized), 400, "invalid_parameter").await["param"], "metadata");
 }
+
+#[tokio::test]
+async fn numeric_label_keeps_its_digits() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    let numbers = ["1042.10", "1042.1", "1E3", "-0", "20270108000000000001042", "20270108000000000001043"];
+    for number in numbers {
+        let body = format!(r#"{{"prompt": "a", "metadata": {{"matter": {number} }}}}"#);
+        fetch_json(server.build_request(Method::POST, COMPLETIONS).body(body), 200).await;
+    }
+    for number in numbers {
+        let request = server.build_request(Method::DELETE, &format!("/v1/requests?metadata[matter]={number}"));
+        assert_eq!(list_ids(&fetch_json(request, 200).await).len(), 1, "{number}");
+    }
+}
+
+#[tokio::test]
+async fn paging_continues_after_the_last_request_of_a_page_is_deleted() {
+    let mut server = TestServer::start(Setup::new(&["a"])).await;
+    for _ in 0..4 {
+        fetch_json(server.post(CHAT, json!({})), 200).await;
+    }
+    let ids = list_ids(&fetch_json(server.get("/v1/requests"), 200).await);
+    let page = fetch_json(server.get("/v1/requests?limit=2"), 200).await;
+    fetch_json(server.build_request(Method::DELETE, &format!("/v1/requests/{}", ids[1].as_str().unwrap())), 200).await;
+    server.end_epoch().await;
+    server.start_epoch().await;
+    for (cursor, expected_ids) in [(&page["last_id"], &ids[2..]), (&ids[2], &ids[3..])] {
+        let request = server.get(&format!("/v1/requests?after={}", cursor.as_str().unwrap()));
+        assert_eq!(list_ids(&fetch_json(request, 200).await), expected_ids);
+    }
+}

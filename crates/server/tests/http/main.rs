@@ -13,4 +13,5 @@ mod output;
 mod parameters;
 mod protocols;
 mod refusals;
+mod saved_size;
 mod scheduling;
