@@ -1,12 +1,13 @@
-//! Request stores that older versions wrote. `fixtures/record_old_store.py` recorded each with that version's answers.
+//! Request stores that older versions wrote. The scripts in `fixtures` recorded each with that version's answers.
 
 mod support;
 
 use std::fs;
 use std::path::Path;
 
+use reqwest::blocking::Response;
 use serde_json::Value;
-use support::{TestGroup, generate_model};
+use support::{EventStream, TestGroup, generate_model, wait_until};
 use tempfile::TempDir;
 
 /// Newer versions may add fields, but not to log-probabilities, which belong to a token that was sent.
@@ -21,6 +22,12 @@ fn assert_includes(actual: &Value, expected: &Value) {
         }
         _ => assert_eq!(actual, expected),
     }
+}
+
+fn send_retry(group: &TestGroup, call: &Value) -> Response {
+    let [path, key, body] = ["path", "key", "body"].map(|name| call[name].as_str().unwrap().to_owned());
+    let request = group.client.post(group.get_url(1) + &path).header("Idempotency-Key", key);
+    request.header("Content-Type", "application/json").body(body).send().unwrap()
 }
 
 /// Starts a group whose second node has the old store, checks every recorded answer, and resumes a request.
@@ -39,10 +46,7 @@ fn assert_store_replays(version: &str) {
         assert_includes(&group.send_get(0, &format!("/v1/requests/{id}")).unwrap().json().unwrap(), request);
     }
     for retry in expected["retries"].as_array().unwrap() {
-        let [path, key, body] = ["path", "key", "body"].map(|name| retry[name].as_str().unwrap().to_owned());
-        let request = group.client.post(group.get_url(1) + &path).header("Idempotency-Key", key);
-        let response = request.header("Content-Type", "application/json").body(body).send().unwrap();
-        assert_includes(&response.json().unwrap(), &retry["response"]);
+        assert_includes(&send_retry(&group, retry).json().unwrap(), &retry["response"]);
     }
     let deleted_path = format!("/v1/requests/{}", expected["deleted_id"].as_str().unwrap());
     assert_eq!(group.send_get(0, &deleted_path).unwrap().status(), 404);
@@ -64,4 +68,70 @@ fn store_of_format_1_replays_unchanged() {
 #[test]
 fn store_of_format_2_replays_unchanged() {
     assert_store_replays("0.4.0");
+}
+
+/// The count of cached tokens in a request that continues depends on the order in which the requests run.
+fn remove_usage(mut event: Value) -> Value {
+    for pointer in ["/usage", "/response/usage"] {
+        event.pointer_mut(pointer).map(Value::take);
+    }
+    event
+}
+
+/// Checks the status and the events of each choice, an idempotent retry, and then the deletion of the call.
+fn assert_call_replays(group: &TestGroup, call: &Value) {
+    let ids: Vec<&str> = call["ids"].as_array().unwrap().iter().map(|id| id.as_str().unwrap()).collect();
+    let read_request = |id: &str| group.send_get(0, &format!("/v1/requests/{id}")).unwrap();
+    if call["status"] != "deleted" {
+        let expected_status = if call["status"] == "interrupted" { "interrupted" } else { "completed" };
+        let convert_event = if call["status"] == "completed" { std::convert::identity } else { remove_usage };
+        let mut event_count = 0;
+        for (id, events) in ids.iter().zip(call["events"].as_array().unwrap()) {
+            wait_until(&format!("{id} is {expected_status}"), || {
+                read_request(id).json::<Value>().unwrap()["status"] == expected_status
+            });
+            let expected_events = Vec::from_iter(events.as_array().unwrap().iter().cloned().map(convert_event));
+            assert_eq!(
+                Vec::from_iter(group.resume_stream(1, id, -1).map(convert_event)),
+                expected_events,
+                "{}",
+                call["body"]
+            );
+            event_count += expected_events.len();
+        }
+        let retry = EventStream::new(send_retry(group, call));
+        assert_eq!(retry.request_id, ids[0]);
+        assert_eq!(retry.count(), event_count);
+        let deletion = group.client.delete(format!("{}/v1/requests/{}", group.get_url(0), ids[0]));
+        assert_eq!(deletion.send().unwrap().status(), 200);
+    }
+    assert!(ids.iter().all(|id| read_request(id).status() == 404));
+}
+
+/// Starts a group on the files that a group of `version` left when it was killed.
+fn assert_killed_group_replays(version: &str) {
+    let (fixtures, directory) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures"), TempDir::new().unwrap());
+    let recording = fixtures.join(version).join("replies");
+    for node_name in ["node-0", "node-1"] {
+        let node_directory = directory.path().join("data").join(node_name);
+        fs::create_dir_all(&node_directory).unwrap();
+        for entry in fs::read_dir(&recording).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), node_directory.join(entry.file_name())).unwrap();
+        }
+    }
+    let group = TestGroup::start_with_model(directory, fixtures.join("scripted.gguf"), 2, &[]);
+    for line in fs::read_to_string(recording.join("expected.jsonl")).unwrap().lines() {
+        assert_call_replays(&group, &line.parse().unwrap());
+    }
+    assert!(!group.read_log().contains("corrupt"));
+}
+
+#[test]
+fn requests_of_version_0_4_0_replay_and_continue_with_the_same_events() {
+    assert_killed_group_replays("0.4.0");
+}
+
+#[test]
+fn requests_of_version_0_5_0_replay_and_continue_with_the_same_events() {
+    assert_killed_group_replays("0.5.0");
 }
