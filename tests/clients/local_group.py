@@ -78,8 +78,9 @@ class Group:
     def create_client(self, rank: int = 0, api_key: str = "none") -> OpenAI:
         return OpenAI(base_url=f"{self.get_url(rank)}/v1", api_key=api_key, max_retries=0)
 
-    def fetch_status(self, rank: int = 0) -> Any:
-        with urllib.request.urlopen(f"{self.get_url(rank)}/v1/cluster") as response:
+    def fetch_status(self, rank: int = 0, api_key: str = "none") -> Any:
+        url, headers = f"{self.get_url(rank)}/v1/cluster", {"Authorization": f"Bearer {api_key}"}
+        with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as response:
             return json.load(response)
 
     def is_serving(self) -> bool:
@@ -95,8 +96,8 @@ class Group:
         return int(status["epoch"])
 
     @contextlib.contextmanager
-    def pause_rank(self, rank: int) -> Iterator[None]:
-        pid = self.fetch_status()["nodes"][rank]["pid"]
+    def pause_rank(self, rank: int, api_key: str = "none") -> Iterator[None]:
+        pid = self.fetch_status(api_key=api_key)["nodes"][rank]["pid"]
         os.kill(pid, signal.SIGSTOP)
         try:
             yield

@@ -258,16 +258,16 @@ def test_markdown_is_rendered_without_html_or_links(group: Group, page: Page, tm
     page.screenshot(path=tmp_path / "markdown.png")
     content = page.locator(".content")
     expect(page.locator(".user")).to_have_text("<b>Chart</b> the claim.")
-    expect(content.locator("td")).to_have_text(["a bell", "column 2 | line 4"])
-    expect(content.locator("ol > li[value='3'] > p")).to_have_text("A bell, wherein 2*3*4 is x<y:")
-    expect(content.locator("ol > li[value='7'], ol ul li, pre")).to_have_text(["a dome", "A bicycle.", "<b>code</b>"])
+    expect(content.locator("td")).to_have_text(["a bell", "column 2 \\| line 4"])
+    expect(content.locator("> .list-item > p")).to_have_text(["3. A bell, *wherein* 2*3*4 is x<y:", "7. A bicycle."])
+    expect(content.locator("em, .list-item .list-item, pre")).to_have_text(["*wherein*", "- a dome", "<b>code</b>"])
     expect(content.locator("> p")).to_have_text(MARKDOWN_REPLY.splitlines()[-1])
     expect(content.locator("a, img, b")).to_have_count(0)
 
 
 def test_sign_in_revocation_and_sign_out_behind_a_proxy(page: Page, expected_text: str, tmp_path: Path) -> None:
     with start_group(2, tmp_path / "data") as group, start_nginx(tmp_path, group.get_url()) as url:
-        other_key, key = (run_keys_command(group, "create", name) for name in ("bob", "alice"))
+        key = run_keys_command(group, "create", "alice")
         wait_for_key_status(group, key, 200)
         wait_for_key_status(group, "none", 401)
         page.goto(url)
@@ -284,6 +284,8 @@ def test_sign_in_revocation_and_sign_out_behind_a_proxy(page: Page, expected_tex
         wait_for_key_status(group, key, 401)
         send_prompt(page, "Thank you.")
         expect(page.get_by_role("dialog")).to_contain_text("revoked")
+        other_key = run_keys_command(group, "create", "alice")
+        wait_for_key_status(group, other_key, 200)
         sign_in(page, other_key)
         expect(page.get_by_role("status").nth(1)).to_contain_text(re.compile("Complete|Cut off"))
 

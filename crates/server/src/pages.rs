@@ -1,10 +1,13 @@
 //! The web pages and the API schema, embedded in the binary.
 
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::http::request::Parts;
 use axum::routing::get;
 use axum::{Json, Router};
 
 use crate::NodeOrigin;
+use crate::access::Caller;
+use crate::error::ApiError;
 
 pub const OPENAPI_DOCUMENT: &str = include_str!("../openapi.json");
 
@@ -33,10 +36,16 @@ pub fn is_public_page(path: &str) -> bool {
     ASSETS.iter().any(|&(asset_path, content_type, _)| asset_path == path && content_type.starts_with("text/"))
 }
 
+/// By this name, the pages tell a user's rotated key from another user's key.
+async fn get_owner_name(parts: Parts) -> Result<Json<String>, ApiError> {
+    Ok(Json(Caller::from_parts(&parts)?.get_key_name()))
+}
+
 /// The pages may connect to `peers`, and read their list from `/peers.json`.
 pub fn create_page_routes<S: Clone + Send + Sync + 'static>(peers: &[NodeOrigin]) -> Router<S> {
     let policy = peers.iter().fold(format!("{POLICY}; connect-src 'self'"), |policy, peer| policy + " " + &peer.url);
-    let router = Router::new().route("/peers.json", get(Json(peers.to_vec())));
+    let router =
+        Router::new().route("/peers.json", get(Json(peers.to_vec()))).route("/owner.json", get(get_owner_name));
     ASSETS.into_iter().fold(router, |router, (path, content_type, content)| {
         router.route(
             path,

@@ -1,8 +1,8 @@
 // The chat page. The conversation is in the tab's session storage, so that it survives a reload.
 
 import { confirmAction, formatNumber, getElement } from "./dom.js";
-import { renderMarkdown } from "./markdown.js";
-import { connectToGroup, fetchFromActiveNode, selectNode } from "./nodes.js";
+import { renderMarkdown, renderStandaloneHtml } from "./markdown.js";
+import { SilenceWatchdog, connectToGroup, discardPage, fetchFromActiveNode, getOwner, selectNode, sessionSignal } from "./nodes.js";
 import { ReplyStream } from "./reply.js";
 
 const CONVERSATION_ITEM = "conversation";
@@ -16,6 +16,7 @@ const CONVERSATION_ITEM = "conversation";
  * @property {number} tokenCount
  * @property {string} idempotencyKey
  * @property {string} [requestId] Set when the group has saved the request.
+ * @property {string | null} owner Only this owner can delete the request.
  * @property {string} [finishReason]
  * @property {number} [cachedTokenCount]
  * @property {string} [errorMessage]
@@ -27,7 +28,7 @@ const createRandomId = () => crypto.getRandomValues(new Uint32Array(4)).join("-"
 /** `id` labels every request, so that a deletion also finds one whose own ID never arrived. */
 const createConversation = () => ({ id: createRandomId(), turns: [] });
 
-/** @type {{id: string, turns: Turn[], draft?: string}} */
+/** @type {{id: string, turns: Turn[], lostTurns?: Partial<Turn>[], draft?: string, isDraftLost?: boolean, isTruncated?: boolean}} */
 let conversation = JSON.parse(sessionStorage.getItem(CONVERSATION_ITEM)) ?? createConversation();
 /** @type {WeakMap<Turn, HTMLElement>} */
 const turnElements = new WeakMap();
@@ -38,12 +39,21 @@ function showNotice(text) {
   Object.assign(getElement("notice"), { textContent: text, hidden: !text });
 }
 
+/** Includes the turns whose text did not survive a reload. */
+const listAllTurns = () => [...(conversation.lostTurns ?? []), ...conversation.turns];
+
+/** Saves the most complete form that fits the browser's quota. The last still allows the deletion of the saved requests. */
 function saveConversation() {
-  try {
-    sessionStorage.setItem(CONVERSATION_ITEM, JSON.stringify({ ...conversation, draft: promptInput.value }));
-  } catch {
-    // The text exceeds the browser's quota. The ID alone still allows the deletion of the saved requests.
-    sessionStorage.setItem(CONVERSATION_ITEM, JSON.stringify({ id: conversation.id, turns: [], isTruncated: true }));
+  if (sessionSignal.aborted) return;
+  const draft = promptInput.value;
+  const withoutDraft = { draft: "", isDraftLost: draft !== "" };
+  const withoutTurns = { turns: [], lostTurns: listAllTurns().map(({ requestId, owner }) => ({ requestId, owner })), isTruncated: true };
+  for (const omission of [{}, withoutDraft, withoutTurns, { ...withoutDraft, ...withoutTurns }]) {
+    try {
+      return sessionStorage.setItem(CONVERSATION_ITEM, JSON.stringify({ ...conversation, draft, isDraftLost: false, ...omission }));
+    } catch (error) {
+      if (error.name !== "QuotaExceededError") throw error;
+    }
   }
 }
 
@@ -74,7 +84,7 @@ function renderTurn(turn, [statusText, severity = "muted"] = describeTurn(turn))
 
 /** Copies Markdown for text editors, and HTML for word processors. */
 async function copyReply(turn, button) {
-  const html = turnElements.get(turn).querySelector(".content").innerHTML;
+  const html = renderStandaloneHtml(turn.content);
   const write = async () => navigator.clipboard.write([new ClipboardItem({ "text/plain": turn.content, "text/html": html })]);
   button.textContent = await write().then(() => "Copied", () => "The browser refused to copy");
   setTimeout(() => (button.textContent = "Copy"), 2000);
@@ -153,7 +163,7 @@ function sendPrompt() {
   const prompt = promptInput.value;
   if (activeController || !prompt.trim()) return;
   setPromptText("");
-  conversation.turns.push({ state: "running", prompt, content: "", reasoning: "", tokenCount: 0, idempotencyKey: createRandomId() });
+  conversation.turns.push({ state: "running", prompt, content: "", reasoning: "", tokenCount: 0, owner: getOwner(), idempotencyKey: createRandomId() });
   runTurn(conversation.turns.at(-1));
 }
 
@@ -165,16 +175,37 @@ function resetConversation() {
   promptInput.focus();
 }
 
+/** Returns the group's confirmation, or null. */
+async function sendDeletion() {
+  await selectNode();
+  const watchdog = new SilenceWatchdog();
+  return fetchFromActiveNode(`v1/requests?metadata[conversation]=${conversation.id}`, { method: "DELETE", signal: watchdog.signal })
+    .then((response) => (response.ok ? response.json() : null))
+    .catch(() => null)
+    .finally(() => watchdog.abortCall());
+}
+
+function setConversationInert(isInert) {
+  for (const id of ["transcript", "composer", "new", "delete"]) getElement(id).inert = isInert;
+}
+
 /** Erases the conversation's requests on every node, and only then clears the page. */
 async function deleteConversation() {
   if (!(await confirmAction("Delete this conversation from this tab and from every machine? This cannot be undone.", "Delete"))) return;
   // A message that is sent meanwhile would not be deleted.
-  document.body.inert = true;
-  await selectNode();
-  const response = await fetchFromActiveNode(`v1/requests?metadata[conversation]=${conversation.id}`, { method: "DELETE" }).catch(() => null);
-  document.body.inert = false;
-  if (response?.ok) resetConversation();
-  else showNotice("The conversation was not deleted, because the group is unavailable. Try again.");
+  setConversationInert(true);
+  const confirmation = await sendDeletion();
+  setConversationInert(false);
+  if (!confirmation) return showNotice("The deletion was not confirmed, because the group is unavailable. Try again.");
+  const unmatchedTurns = listAllTurns().filter(({ requestId }) => !confirmation.data.some(({ id }) => id === requestId));
+  if (unmatchedTurns.some(({ owner }) => owner !== getOwner())) {
+    const command = `caldera requests delete --label conversation=${conversation.id}`;
+    return showNotice(`Messages that were sent before you signed in with this key were not deleted. Ask your administrator to run: ${command}`);
+  }
+  resetConversation();
+  const notices = confirmation.absent_nodes.map((name) => `${name} is absent, and keeps its copy of the conversation until it rejoins.`);
+  if (unmatchedTurns.some(({ requestId }) => requestId)) notices.push("Some messages had already expired or been deleted.");
+  showNotice(notices.join(" "));
 }
 
 getElement("composer").onsubmit = (event) => {
@@ -196,16 +227,17 @@ getElement("new").onclick = async () => {
 };
 addEventListener("pagehide", saveConversation);
 // A page from the back-forward cache would overwrite a newer conversation, or show one after a sign-out.
-addEventListener("pageshow", (event) => {
-  if (!event.persisted) return;
-  removeEventListener("pagehide", saveConversation);
-  location.reload();
+addEventListener("pageshow", (event) => event.persisted && discardPage());
+sessionSignal.addEventListener("abort", () => {
+  setPromptText("");
+  resetConversation();
 });
 
 setPromptText(conversation.draft ?? "");
 updatePage();
 transcript.scrollTop = transcript.scrollHeight;
 if (conversation.turns.at(-1)?.state === "running") runTurn(conversation.turns.at(-1));
+if (conversation.isDraftLost) showNotice("Your unsent message was too large for this browser to restore.");
 if (conversation.isTruncated) showNotice("The conversation was too large for this browser to restore. You can still delete it from the group.");
 await connectToGroup();
 const models = await fetchFromActiveNode("v1/models").then((response) => response.json()).catch(() => null);

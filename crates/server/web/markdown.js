@@ -1,16 +1,24 @@
 // Renders a subset of Markdown as DOM nodes. HTML, links and images stay text, so model output cannot cause a request.
+//
+// A character is removed only where it is unambiguous markup. List markers, `>`, backslashes and single asterisks also
+// occur in formulas, paths and search patterns, so they always stay.
 
 import { createElement } from "./dom.js";
 
 const MAX_DEPTH = 8;
-const FENCE = /^\s*(`{3,}|~{3,})[^`]*$/;
-const HEADING = /^(#{1,6}) +(.*)$/;
-const RULE = /^ {0,3}([-*_])( *\1){2,} *$/;
-const QUOTE = /^ {0,3}> ?/;
-const LIST_ITEM = /^( *)(?:[-*+]|(\d{1,9})[.)]) +/;
+const FENCE = /^\s*(`{3,})([^`]*)$/;
+// One `#` before a digit or a lowercase word means "number".
+const HEADING = /^(#{2,6}|#(?= +(?:\*\*)?[\p{Lu}\p{Lo}])) +(\S.*)$/u;
+const RULE = /^-{3,} *$/;
+const LIST_ITEM = /^( *)((?:[-*+]|\d{1,9}[.)]) +)(?=\S)/;
 const TABLE_DIVIDER = /^[ |:]*-[ |:-]*$/;
-// An asterisk inside a word or between spaces is a multiplication sign.
-const INLINE = /`(?<code>[^`\n]+)`|(?<![\w*\\])(?<stars>\*{1,3})(?<emphasized>[^\s*](?:.{0,1000}?[^\s*\\])??)\k<stars>(?![\w*])|\\(?<escaped>[*_#|`])/g;
+const CODE_SPAN = /(?<![\w`\\])`(?<code>[^`\s](?:[^`\n]{0,1000}[^`\s])?)`(?![\w`])/u;
+// Asterisks delimit emphasis only around whole words: outside them, only punctuation may precede the next space.
+const EMPHASIS_START = /(?=\*)(?<=(?:^|\s)[(["“‘]?)(?<stars>\*{1,3})(?![\s*/\\.,;:)\]])/u;
+const EMPHASIS_END = String.raw`(?<![\s*/\\([])\k<stars>(?=[)\]"”’.,;:!?]{0,3}(?:$|[\s—。，：；、]))`;
+const INLINE = new RegExp(`${CODE_SPAN.source}|${EMPHASIS_START.source}(?<emphasized>(?:(?!\\k<stars>).){1,1000})${EMPHASIS_END}`, "gu");
+const CELL_SEPARATOR = new RegExp(`${CODE_SPAN.source}|(?<!\\\\)\\|`, "gu");
+const CELL_LINE_BREAK = new RegExp(`${CODE_SPAN.source}|(?<=\\S) ?<br ?/?>(?=\\S)`, "gu");
 
 const countIndent = (line) => line.search(/\S|$/);
 
@@ -18,14 +26,15 @@ function renderInline(text, depth = 0) {
   const nodes = [];
   let end = 0;
   for (const match of depth < MAX_DEPTH ? text.matchAll(INLINE) : []) {
-    const { code, stars, emphasized, escaped } = match.groups;
+    const { code, stars, emphasized } = match.groups;
     nodes.push(text.slice(end, match.index));
     end = match.index + match[0].length;
     if (!stars) {
-      nodes.push(escaped ?? createElement("code", "", code));
+      nodes.push(createElement("code", "", code));
       continue;
     }
-    const element = createElement(stars === "*" ? "em" : "strong", "", ...renderInline(emphasized, depth + 1));
+    const children = renderInline(emphasized, depth + 1);
+    const element = stars === "*" ? createElement("em", "", stars, ...children, stars) : createElement("strong", "", ...children);
     nodes.push(stars === "***" ? createElement("em", "", element) : element);
   }
   return [...nodes, text.slice(end)];
@@ -37,40 +46,48 @@ function takeLines(lines, predicate) {
   return lines.splice(0, endIndex < 0 ? lines.length : endIndex);
 }
 
+/** The text after the opening fence becomes a caption. */
 function renderCode(lines) {
   const opening = lines.shift();
-  const fence = opening.match(FENCE)[1];
-  const code = takeLines(lines, (line) => !line.trim().startsWith(fence));
+  const [, fence, caption] = opening.match(FENCE);
+  const code = takeLines(lines, (line) => !(line.trim().startsWith(fence) && /^`+$/.test(line.trim())));
   lines.shift();
-  return createElement("pre", "", code.map((line) => line.slice(Math.min(countIndent(opening), countIndent(line)))).join("\n"));
+  const block = createElement("pre", "", code.map((line) => line.slice(Math.min(countIndent(opening), countIndent(line)))).join("\n"));
+  return caption.trim() ? createElement("div", "", createElement("small", "", caption), block) : block;
 }
+
+/** Replaces each match of `pattern`, other than a code span, with a line feed. */
+const replaceWithLineFeeds = (text, pattern) => text.replace(pattern, (match, code) => (code ? match : "\n"));
+const splitCells = (line) => replaceWithLineFeeds(line.trim(), CELL_SEPARATOR).replace(/^\n|\n$/g, "").split("\n");
+const getRowShape = (line) => [splitCells(line).length, line.trim().startsWith("|"), line.trim().endsWith("|")].join();
 
 function renderTable(lines) {
   const [heading, , ...rows] = takeLines(lines, (line) => line.includes("|"));
   const renderRow = (line, tag) => {
-    const cells = line.trim().replace(/^\||(?<!\\)\|$/g, "").split(/(?<!\\)\|/);
-    return createElement("tr", "", ...cells.map((cell) => createElement(tag, "", ...renderInline(cell.trim().replace(/<br ?\/?>/g, "\n")))));
+    // Some of this row's bars are text, as in an absolute value.
+    if (getRowShape(line) !== getRowShape(heading)) {
+      return createElement("tr", "", Object.assign(createElement(tag, "", ...renderInline(line)), { colSpan: splitCells(heading).length }));
+    }
+    const renderCell = (cell) => createElement(tag, "", ...renderInline(replaceWithLineFeeds(cell.trim(), CELL_LINE_BREAK)));
+    return createElement("tr", "", ...splitCells(line).map(renderCell));
   };
   return createElement("table", "", renderRow(heading, "th"), ...rows.map((row) => renderRow(row, "td")));
 }
 
-/** Each item keeps the number that the model wrote, because claims refer to each other by number. */
-function renderList(lines, depth) {
-  const isOrdered = lines[0].match(LIST_ITEM)[2] !== undefined;
-  const list = createElement(isOrdered ? "ol" : "ul", "");
-  for (let match; (match = lines[0]?.match(LIST_ITEM)) && (match[2] !== undefined) === isOrdered; ) {
-    const [marker, indent, number] = match;
-    const firstLine = lines.shift().slice(marker.length);
-    const rest = takeLines(lines, (line) => !line.trim() || countIndent(line) > indent.length);
-    const itemLines = [firstLine, ...rest.map((line) => line.slice(Math.min(marker.length, countIndent(line))))];
-    const item = list.appendChild(createElement("li", "", ...renderBlocks(itemLines, depth + 1)));
-    if (isOrdered) item.value = Number(number);
-  }
-  return list;
+/** The marker stays text, because claims refer to each other by number, and a browser or word processor renumbers a list. */
+function renderListItem(lines, depth) {
+  const [prefix, indent, marker] = lines[0].match(LIST_ITEM);
+  const firstLine = lines.shift().slice(prefix.length);
+  const rest = takeLines(lines, (line) => !line.trim() || countIndent(line) > indent.length);
+  const blocks = renderBlocks([firstLine, ...rest.map((line) => line.slice(Math.min(prefix.length, countIndent(line))))], depth + 1);
+  if (blocks[0].tagName !== "P") blocks.unshift(createElement("p", ""));
+  blocks[0].prepend(marker);
+  return createElement("div", "list-item", ...blocks);
 }
 
-const startsTable = (line, nextLine = "") => line.includes("|") && nextLine.includes("|") && TABLE_DIVIDER.test(nextLine);
-const startsBlock = (line, nextLine) => [FENCE, HEADING, RULE, QUOTE, LIST_ITEM].some((pattern) => pattern.test(line)) || startsTable(line, nextLine);
+const startsTable = (line, nextLine = "") =>
+  line.includes("|") && nextLine.includes("|") && TABLE_DIVIDER.test(nextLine) && splitCells(line).length === splitCells(nextLine).length;
+const startsBlock = (line, nextLine) => [FENCE, HEADING, RULE, LIST_ITEM].some((pattern) => pattern.test(line)) || startsTable(line, nextLine);
 
 /** Removes one block from the start of `lines`. */
 function renderBlock(lines, depth) {
@@ -82,11 +99,7 @@ function renderBlock(lines, depth) {
     const [, hashes, title] = lines.shift().match(HEADING);
     return createElement(`h${Math.min(hashes.length + 1, 6)}`, "", ...renderInline(title));
   }
-  if (depth < MAX_DEPTH && LIST_ITEM.test(line)) return renderList(lines, depth);
-  if (depth < MAX_DEPTH && QUOTE.test(line)) {
-    const quotedLines = takeLines(lines, (line) => QUOTE.test(line)).map((line) => line.replace(QUOTE, ""));
-    return createElement("blockquote", "", ...renderBlocks(quotedLines, depth + 1));
-  }
+  if (depth < MAX_DEPTH && LIST_ITEM.test(line)) return renderListItem(lines, depth);
   const paragraph = takeLines(lines, (line, index) => index === 0 || (line.trim() && !startsBlock(line, lines[index + 1])));
   return createElement("p", "", ...renderInline(paragraph.join("\n")));
 }
@@ -107,4 +120,18 @@ export function renderMarkdown(container, text) {
   while (blocks[keptCount]?.isEqualNode(container.children[keptCount])) keptCount += 1;
   while (container.children.length > keptCount) container.lastChild.remove();
   container.append(...blocks.slice(keptCount));
+}
+
+/** Returns HTML that keeps its line breaks and indentation without the page's style sheet. */
+export function renderStandaloneHtml(text) {
+  const container = createElement("div", "");
+  renderMarkdown(container, text);
+  for (const element of container.querySelectorAll("p, th, td")) {
+    for (const node of [...element.childNodes].filter((node) => node instanceof Text)) {
+      const lines = node.data.replace(/(?<=\n) +/g, (indent) => "\u00a0".repeat(indent.length)).split("\n");
+      node.replaceWith(...lines.flatMap((line) => [createElement("br", ""), line]).slice(1));
+    }
+  }
+  for (const item of container.querySelectorAll(".list-item")) item.replaceWith(createElement("blockquote", "", ...item.childNodes));
+  return container.innerHTML;
 }

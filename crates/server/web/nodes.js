@@ -3,7 +3,11 @@
 import { confirmAction, createElement, getElement, openDialog } from "./dom.js";
 
 const PROBE_TIMEOUT_MS = 2000;
+// The server sends a keep-alive every 2 s by default, and at least every 20 s.
+const PROBE_DELAY_MS = 2500;
+const SILENCE_TIMEOUT_MS = 30000;
 const KEY_ITEM = "api-key";
+const OWNER_ITEM = "owner";
 const SERVING_STATES = ["serving", "reduced", "draining"];
 
 const ownNode = { url: new URL(".", location.href).href.slice(0, -1) };
@@ -12,10 +16,30 @@ let activeNode = ownNode;
 export let otherNodes = [];
 /** @type {Promise<void> | null} Set while the sign-in dialog is open. */
 let pendingSignIn = null;
+const sessionController = new AbortController();
+/** Aborts when the page must forget its user. It then stores, shows and sends nothing more. */
+export const sessionSignal = sessionController.signal;
+
+/** Returns the name of the key's owner, or null without a key. */
+export const getOwner = () => sessionStorage.getItem(OWNER_ITEM);
+
+/** Clears the page before it reloads, because a reload waits for the node. */
+export function discardPage() {
+  sessionController.abort();
+  for (const element of document.body.children) element.hidden = true;
+  document.body.append(createElement("p", "card", "Reloading…"));
+  location.reload();
+}
+
+function signOut() {
+  sessionStorage.clear();
+  discardPage();
+}
 
 function fetchFromNode(node, path, options, key = sessionStorage.getItem(KEY_ITEM)) {
+  const signal = AbortSignal.any([sessionSignal, options?.signal].filter(Boolean));
   const authorization = key ? { Authorization: `Bearer ${key}` } : {};
-  return fetch(`${node.url}/${path}`, { ...options, headers: { ...options?.headers, ...authorization } });
+  return fetch(`${node.url}/${path}`, { ...options, signal, headers: { ...options?.headers, ...authorization } });
 }
 
 /** After status 401, asks for a key and repeats the request. */
@@ -26,32 +50,41 @@ export async function fetchFromActiveNode(path, options) {
   return fetchFromActiveNode(path, options);
 }
 
-/** Returns why the key cannot be used, or null. */
-async function findKeyProblem(key) {
-  const refusal = "This key is not valid. Check it, or ask your administrator for a new one.";
+/** Returns the key's `owner`, or the `problem` that prevents its use. */
+async function checkKey(key) {
+  const refusal = { problem: "This key is not valid. Check it, or ask your administrator for a new one." };
   if (!/^[!-~]+$/.test(key)) return refusal;
-  const response = await fetchFromNode(activeNode, "v1/models", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }, key).catch(() => null);
-  if (response?.ok) return null;
+  const response = await fetchFromNode(activeNode, "owner.json", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }, key).catch(() => null);
+  const owner = response?.ok ? await response.json().catch(() => null) : null;
+  if (owner !== null) return { owner };
   if (response?.status === 401) return refusal;
   await selectNode();
-  return "The key cannot be checked, because the group is unavailable. Try again.";
+  return { problem: "The key cannot be checked, because the group is unavailable. Try again." };
 }
 
-/** Resolves when a valid key has been entered. */
+/** Resolves when a valid key has been entered. If it replaces the key of another owner, the page is discarded instead. */
 function requestKey() {
   const input = Object.assign(createElement("input", ""), { type: "password", autocomplete: "off", required: true });
-  const problem = createElement("p", "bad", sessionStorage.getItem(KEY_ITEM) ? "Your key has been revoked. Enter another one." : "");
+  const hasRevokedKey = sessionStorage.getItem(KEY_ITEM) !== null;
+  const problem = createElement("p", "bad", hasRevokedKey ? "Your key has been revoked. Enter another one." : "");
   problem.role = "alert";
-  const dialog = openDialog(createElement("label", "", "API key", input), problem, createElement("menu", "", createElement("button", "primary", "Sign in")));
+  const signOutButton = Object.assign(createElement("button", "", "Sign out"), { type: "button", hidden: !hasRevokedKey, onclick: signOut });
+  const menu = createElement("menu", "", signOutButton, createElement("button", "primary", "Sign in"));
+  const dialog = Object.assign(openDialog(createElement("label", "", "API key", input), problem, menu), { className: "sign-in" });
   return new Promise((resolve) => {
     // Escape closes every modal dialog.
     dialog.onclose = () => resolve(requestKey());
     dialog.onsubmit = async (event) => {
       event.preventDefault();
       const key = input.value.trim();
-      problem.textContent = await findKeyProblem(key);
-      if (problem.textContent) return;
+      const result = await checkKey(key);
+      problem.textContent = result.problem ?? "";
+      if (result.problem || sessionSignal.aborted) return;
+      const isOtherOwner = hasRevokedKey && result.owner !== getOwner();
+      if (isOtherOwner) sessionStorage.clear();
       sessionStorage.setItem(KEY_ITEM, key);
+      sessionStorage.setItem(OWNER_ITEM, result.owner);
+      if (isOtherOwner) return discardPage();
       getElement("sign-out").hidden = false;
       dialog.onclose = () => resolve();
       dialog.close();
@@ -64,10 +97,7 @@ export async function connectToGroup() {
   const button = getElement("sign-out");
   button.hidden = sessionStorage.getItem(KEY_ITEM) === null;
   button.onclick = async () => {
-    if (!(await confirmAction("This tab forgets your key and its conversation. The group keeps saved requests until they expire.", "Sign out"))) return;
-    // The chat page saves its conversation in an earlier listener of this event.
-    addEventListener("pagehide", () => sessionStorage.clear());
-    location.reload();
+    if (await confirmAction("This tab forgets your key and its conversation. The group keeps saved requests until they expire.", "Sign out")) signOut();
   };
   const response = await fetchFromActiveNode("peers.json").catch(() => null);
   if (response?.ok) otherNodes = await response.json();
@@ -86,4 +116,32 @@ export async function selectNode() {
   activeNode = await probeNode(ownNode)
     .catch(() => Promise.any(otherNodes.map(probeNode)))
     .catch(() => ownNode);
+}
+
+/** Aborts `signal` if a call to the active node is silent, and that node answers no probe or the silence lasts too long. */
+export class SilenceWatchdog {
+  #controller = new AbortController();
+  #node = activeNode;
+  #timer;
+  signal = this.#controller.signal;
+
+  constructor() {
+    this.restartTimer();
+  }
+
+  /** Must be called whenever the call delivers data. */
+  restartTimer(silenceStartMs = performance.now()) {
+    clearTimeout(this.#timer);
+    const timer = (this.#timer = setTimeout(async () => {
+      const response = await fetchFromNode(this.#node, "peers.json", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }).catch(() => null);
+      if (timer !== this.#timer || this.signal.aborted) return;
+      if (response && performance.now() - silenceStartMs < SILENCE_TIMEOUT_MS) this.restartTimer(silenceStartMs);
+      else this.abortCall();
+    }, PROBE_DELAY_MS));
+  }
+
+  abortCall() {
+    clearTimeout(this.#timer);
+    this.#controller.abort();
+  }
 }

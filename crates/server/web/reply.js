@@ -1,11 +1,9 @@
 // Streams one reply, and resumes it after a failure.
 
 import { formatNumber } from "./dom.js";
-import { fetchFromActiveNode, selectNode } from "./nodes.js";
+import { SilenceWatchdog, fetchFromActiveNode, getOwner, selectNode } from "./nodes.js";
 
 const RETRY_DELAY_MS = 500;
-// The server sends a keep-alive every 2 s by default, so a longer silence means that the node is unreachable.
-const SILENCE_TIMEOUT_MS = 30000;
 // A reverse proxy answers 502 or 504 while the node restarts.
 const RETRYABLE_STATUSES = [408, 429, 502, 503, 504];
 
@@ -81,26 +79,20 @@ export class ReplyStream {
 
   /** Returns whether the stream reached `[DONE]`. */
   async streamOnce(stopSignal) {
-    const silence = new AbortController();
-    let timer;
-    const restartTimer = () => {
-      clearTimeout(timer);
-      timer = setTimeout(() => silence.abort(), SILENCE_TIMEOUT_MS);
-    };
-    restartTimer();
+    const watchdog = new SilenceWatchdog();
     try {
-      const response = await this.openStream(AbortSignal.any([stopSignal, silence.signal]));
+      const response = await this.openStream(AbortSignal.any([stopSignal, watchdog.signal]));
       if (!response.ok) throw await readApiError(response);
+      if (!this.turn.requestId) this.turn.owner = getOwner();
       this.turn.requestId = response.headers.get("x-request-id");
       for await (const line of readLines(response.body)) {
-        restartTimer();
+        watchdog.restartTimer();
         if (line === "data: [DONE]") return true;
         this.handleLine(line);
       }
       return false;
     } finally {
-      clearTimeout(timer);
-      silence.abort();
+      watchdog.abortCall();
     }
   }
 

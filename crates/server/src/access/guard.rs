@@ -16,13 +16,14 @@ use crate::parse::Endpoint;
 use crate::routes::{HEALTH_PATH, SharedState};
 
 /// These answer without a group, and hold no client data. A monitoring key may use only them.
-const STATUS_ROUTES: [&str; 8] = [
+const STATUS_ROUTES: [&str; 9] = [
     HEALTH_PATH,
     "/metrics",
     "/v1/cluster",
     "/v1/models",
     "/v1/models/{*name}",
     "/peers.json",
+    "/owner.json",
     "/openapi.json",
     UNKNOWN_ROUTE,
 ];

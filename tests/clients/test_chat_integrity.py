@@ -1,0 +1,191 @@
+"""The chat page keeps the model's characters, forgets a user who leaves, and reports only what happened."""
+
+import json
+import re
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from local_group import BINARY, Group, fetch_status_code, run_keys_command, start_group, wait_for_key_status, wait_until
+from playwright.sync_api import Page, expect
+from test_pages import click_button, copy_reply, delete_conversation, send_prompt, sign_in, wait_for_tokens
+
+# Below the page's 30 s timeout for a silent stream.
+REACTION_TIMEOUT_MS = 20_000
+PROMPT = "The canary claim."
+LITERAL_REPLIES = [
+    *("- >99% purity", ">= 5", ">>> print(1)", "> 5 mm", "- 20\n+ 5\n* 3", "1984. Orwell", "0012. A bell", "1) a"),
+    *("sin(x)*cos(x)*(x+1)", "src/*/test/*.js", "COUNT(*), MAX(*)", "a[i]*b[j]*(c)", "λ*g*Δh", "长*宽*高", "*phone*"),
+    *("(a)**2 + (b)**(c)", "**/*.js and src/**", "f(**a) g(**b)", "***", "* * *", "______", "5` to 3`", "``a`b``"),
+    *("~~~ Chapter 1 ~~~", r"C:\_temp\*.txt", r"\|x\| \# \`", "# of claims: 20", "- # 5 screws", "- - 5", "- ", "## "),
+]
+RENDERED_REPLIES = {
+    "**Claim 1:** a `b*c*` (**x**).": "Claim 1: a b*c* (x).",
+    "# Claims\n## >99%": "Claims >99%",
+    "```first line\n```js\na\n```": "first line ```js a",
+    "|a|b|\n|-|-|\n|`a|b`|`<br>`|\n| |x| | 2 |\n|c<br>d|e|\n|y| < 1": "a b a|b <br> | |x| | 2 | c d e |y| < 1",
+}
+
+
+@pytest.fixture
+def group(tmp_path: Path) -> Iterator[Group]:
+    """Two ranks with a generated model, and no key."""
+    model_path = str(tmp_path / "model.gguf")
+    subprocess.run([BINARY, "generate-model", model_path, "--shape=tiny"], check=True)
+    with start_group(2, tmp_path / "data", model_path, ["--link-latency-us=500"]) as group:
+        yield group
+
+
+def create_key(group: Group, name: str) -> str:
+    key = run_keys_command(group, "create", name)
+    wait_for_key_status(group, "none", 401)
+    wait_for_key_status(group, key, 200)
+    return key
+
+
+def open_conversation(page: Page, group: Group, key: str | None = None) -> str:
+    """Returns the URL of the conversation's one request."""
+    page.goto(f"{group.get_url()}/chat")
+    if key:
+        sign_in(page, key)
+    expect(page.locator("#model")).not_to_be_empty()
+    with page.expect_response("**/v1/chat/completions") as response:
+        send_prompt(page, PROMPT)
+    expect(page.get_by_role("status")).to_contain_text(re.compile("Complete|Cut off"))
+    expect.set_options(timeout=REACTION_TIMEOUT_MS)
+    return f"{group.get_url()}/v1/requests/{response.value.headers['x-request-id']}"
+
+
+def show_reply(page: Page, reply: str) -> None:
+    choice = {"token_index": 0, "delta": {"content": reply}, "finish_reason": "stop"}
+    body = f"data: {json.dumps({'choices': [choice]})}\n\ndata: [DONE]\n\n"
+    page.route("**/v1/chat/completions", lambda route: route.fulfill(body=body, headers={"x-request-id": "req-0"}))
+    page.get_by_label("Message").fill(PROMPT)
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("status").last).to_contain_text("Complete")
+
+
+def read_copied_html_as_text(page: Page) -> str:
+    """Returns the clipboard's HTML as an editor without CSS support shows it."""
+    script = """async () => {
+        const [item] = await navigator.clipboard.read();
+        const editor = document.body.appendChild(document.createElement("div"));
+        editor.innerHTML = (await (await item.getType("text/html")).text()).replace(/ style="[^"]*"/g, "");
+        const text = editor.innerText;
+        editor.remove();
+        return text;
+    }"""
+    return str(page.evaluate(script))
+
+
+def test_page_shows_and_copies_the_characters_of_the_reply(group: Group, page: Page) -> None:
+    page.goto(f"{group.get_url()}/chat")
+    changed_replies = {}
+    for reply, expected_text in ({reply: reply for reply in LITERAL_REPLIES} | RENDERED_REPLIES).items():
+        show_reply(page, reply)
+        assert copy_reply(page) == reply
+        for text in (page.locator(".content").last.inner_text(), read_copied_html_as_text(page)):
+            if text.split() != expected_text.split():
+                changed_replies[reply] = text
+        click_button(page, "New conversation")
+        click_button(page, "Start a new one")
+        expect(page.locator(".message")).to_have_count(0)
+    assert changed_replies == {}
+
+
+def test_copied_html_keeps_line_breaks(group: Group, page: Page) -> None:
+    page.goto(f"{group.get_url()}/chat")
+    claim = "A bell comprising:\na dome; and\na striker."
+    show_reply(page, claim)
+    copy_reply(page)
+    assert read_copied_html_as_text(page) == claim
+
+
+def test_deletion_that_erased_nothing_is_reported(group: Group, page: Page) -> None:
+    open_conversation(page, group)
+    key = create_key(group, "alice")
+    page.reload()
+    sign_in(page, key)
+    click_button(page, "Delete conversation")
+    click_button(page, "Delete")
+    expect(page.locator("#notice")).to_contain_text("were not deleted")
+    expect(page.locator(".user")).to_have_text(PROMPT)
+    arguments = page.locator("#notice").inner_text().partition("run: caldera ")[2].split()
+    output = subprocess.check_output([BINARY, *arguments, f"--config={group.data_directory}"], text=True)
+    assert "Deleted 1 request" in output
+
+
+def test_deletion_ends_while_the_node_is_paused(group: Group, page: Page) -> None:
+    request_url = open_conversation(page, group)
+    with group.pause_rank(0):
+        click_button(page, "Delete conversation")
+        click_button(page, "Delete")
+        expect(page.locator("#notice")).to_contain_text("not confirmed")
+        expect(page.locator(".user")).to_have_text(PROMPT)
+    wait_until(group.is_serving, "the group serves")
+    delete_conversation(page)
+    assert fetch_status_code(request_url) == 404
+
+
+def test_status_reports_a_paused_node(group: Group, page: Page) -> None:
+    open_conversation(page, group)
+    long_body = {"messages": [{"role": "user", "content": PROMPT}], "stream": True, "ignore_eos": True}
+    page.route("**/v1/chat/completions", lambda route: route.continue_(post_data=long_body))
+    page.get_by_label("Message").fill(PROMPT)
+    page.keyboard.press("Enter")
+    wait_for_tokens(page)
+    with group.pause_rank(0):
+        expect(page.get_by_role("status").last).to_contain_text("A machine is unavailable")
+    wait_for_tokens(page)
+
+
+def test_sign_out_needs_no_node(group: Group, page: Page) -> None:
+    key = create_key(group, "alice")
+    open_conversation(page, group, key)
+    page.get_by_label("Message").fill(PROMPT)
+    click_button(page, "Sign out")
+    # Playwright cannot query a page whose navigation is pending, so the page logs its own state.
+    page.evaluate("""document.querySelector("dialog").addEventListener("close", () => setTimeout(() =>
+        console.log("state", JSON.stringify(sessionStorage), document.body.innerHTML, window.prompt_input.value)));
+        window.prompt_input = document.getElementById("prompt"); null""")
+    with group.pause_rank(0, key), page.expect_console_message(lambda log: log.text.startswith("state")) as log:
+        page.get_by_role("dialog").get_by_role("button", name="Sign out").dispatch_event("click")
+    assert key not in log.value.text and PROMPT not in log.value.text
+    expect(page.get_by_label("API key")).to_be_visible()
+    assert PROMPT not in page.evaluate("JSON.stringify(sessionStorage)")
+
+
+@pytest.mark.parametrize("signs_out", [False, True])
+def test_next_user_gets_nothing_of_a_revoked_user(group: Group, page: Page, signs_out: bool) -> None:
+    key, next_key = create_key(group, "alice"), create_key(group, "bob")
+    open_conversation(page, group, key)
+    run_keys_command(group, "revoke", "alice")
+    wait_for_key_status(group, key, 401)
+    send_prompt(page, PROMPT)
+    expect(page.get_by_role("dialog")).to_contain_text("revoked")
+    expect(page.locator(".user").first).to_be_hidden()
+    sent_bodies: list[Any] = []
+    page.on("request", lambda request: sent_bodies.append(request.post_data))
+    with page.expect_event("load"):
+        if signs_out:
+            click_button(page, "Sign out")
+        else:
+            sign_in(page, next_key)
+    if signs_out:
+        sign_in(page, next_key)
+    expect(page.locator("#model")).not_to_be_empty()
+    expect(page.get_by_label("Message")).to_be_empty()
+    send_prompt(page, "Hello.")
+    expect(page.get_by_role("status")).to_contain_text(re.compile("Complete|Cut off"))
+    state = f"{sent_bodies} {page.content()} {page.evaluate('JSON.stringify(sessionStorage)')}"
+    assert "Hello." in str(sent_bodies) and PROMPT not in state and key not in state
+
+
+def test_oversized_draft_keeps_the_conversation(group: Group, page: Page) -> None:
+    open_conversation(page, group)
+    page.get_by_label("Message").evaluate("(input) => { input.hidden = true; input.value = 'a'.repeat(6e6); }")
+    page.reload()
+    expect(page.locator(".user")).to_have_text(PROMPT)
+    expect(page.locator("#notice")).to_contain_text("unsent message was too large")
