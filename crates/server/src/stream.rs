@@ -13,14 +13,17 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use caldera_engine::QueuePosition;
 use caldera_requests::RequestId;
-use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use futures_util::stream::{self, BoxStream, SelectAll};
+use futures_util::{FutureExt, StreamExt};
 use serde_json::json;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::codec::{Codec, ResumePoint, SseEvent, create_codec, encode_trailer};
 use crate::error::create_id_headers;
 use crate::output::OutputSummary;
+use crate::parse::Endpoint;
 use crate::routes::ServerState;
 use crate::source::{OutputEvent, OutputSource};
 
@@ -89,6 +92,18 @@ fn encode_choice(
         Some((encode_next_piece(&mut source, &mut *codec, &choice_ids).await?, (source, codec, choice_ids)))
     });
     stream::iter(start.map(|frames| StreamPiece::Frames { frames, token_index: None })).chain(rest).boxed()
+}
+
+/// Holds `pieces` until the previous choice has sent its first chunk or ended, and sets `previous_start` for the next one.
+/// The chat stream helper of OpenAI's Python SDK fails unless the choices first appear in the order of their indexes.
+fn delay_choice_start(
+    pieces: BoxStream<'static, StreamPiece>,
+    previous_start: &mut Option<oneshot::Receiver<Infallible>>,
+) -> BoxStream<'static, StreamPiece> {
+    let (sender, receiver) = oneshot::channel();
+    let mut sender = Some(sender);
+    let pieces = pieces.inspect(move |piece| drop(sender.take_if(|_| !matches!(piece, StreamPiece::Comment(_)))));
+    OptionFuture::from(previous_start.replace(receiver)).map(|_| pieces).flatten_stream().boxed()
 }
 
 struct EventWriter {
@@ -172,7 +187,11 @@ impl EventWriter {
 pub fn respond_with_events(state: Arc<ServerState>, sources: Vec<OutputSource>, options: StreamOptions) -> Response {
     let id_headers = create_id_headers(sources[0].request.id);
     let choice_ids: Arc<[_]> = sources.iter().map(|source| source.request.id).collect();
-    let encode_source = |source| encode_choice(source, options.resume_point, Arc::clone(&choice_ids));
+    let (is_chat, mut previous_start) = (sources[0].request.presentation.endpoint == Endpoint::ChatCompletions, None);
+    let encode_source = |source| {
+        let pieces = encode_choice(source, options.resume_point, Arc::clone(&choice_ids));
+        if is_chat && choice_ids.len() > 1 { delay_choice_start(pieces, &mut previous_start) } else { pieces }
+    };
     let writer = EventWriter {
         keep_alive_timer: Box::pin(sleep(state.keep_alive_interval)),
         state,

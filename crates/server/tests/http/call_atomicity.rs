@@ -159,3 +159,25 @@ async fn timings_cover_the_choice_that_ends_last() {
     let completion: serde_json::Value = call.await.unwrap().unwrap().json().await.unwrap();
     assert!(completion["timings"]["outage_ms"].as_u64().unwrap() >= OUTAGE_MS, "{completion}");
 }
+
+#[tokio::test]
+async fn chat_choices_start_in_the_order_of_their_indexes() {
+    let mut server = start_server().await;
+    let build_request = || server.post(CHAT, json!({"n": 2, "stream": true})).header("Idempotency-Key", "1");
+    server.lock_script().stall_index = Some(0);
+    drop(EventStream::open(build_request()).await);
+    let ids = list_members(&server, "id").await;
+    for id in &ids {
+        server.wait_for_status(id, "interrupted").await;
+    }
+    server.lock_script().stall_index = None;
+    server.resume_stream(&ids[1], -1).await.read_to_end().await;
+    server.lock_script().stall_index = Some(0);
+    let mut stream = EventStream::open(build_request()).await;
+    stream.wait_for_comment("keep-alive").await;
+    server.lock_script().stall_index = None;
+    server.end_epoch().await;
+    server.start_epoch().await;
+    let events = stream.read_to_end().await;
+    assert_eq!((&events[0]["choices"][0]["index"], events.len()), (&json!(0), 9));
+}

@@ -1,0 +1,13 @@
+# A retry generated an erased choice again, with other text
+
+**Found by** a model that followed open leads. After choice 1 of an unseeded call had expired, a retry returned the same
+completion ID with other tokens.
+
+**Cause.** Each choice was a submission with its own idempotency key, and an unknown key creates a request, with a new
+seed.
+
+**Fix.** If the key of choice 0 is known, the leader saves nothing, and the server finds the later choices with
+`Operation::Join`, which cannot create one. A missing choice gives 409 `choice_not_found`. That also covers a call of
+which 0.5.0 saved only a part. Deriving the seeds from choice 0 was rejected, because it would bring deleted text back.
+
+**Test.** `retry_does_not_create_an_erased_choice_again`, in `crates/server/tests/http/call_atomicity.rs`.
