@@ -241,7 +241,7 @@ fn run_script(script: &Mutex<Script>, mut port: SchedulerPort) {
         let command = port.commands.recv_timeout(Duration::from_millis(50));
         let mut script = script.lock().unwrap();
         match command {
-            Ok(SchedulerCommand::Start(generation)) => {
+            Ok(SchedulerCommand::Start(generation) | SchedulerCommand::StartWithPermit(generation)) => {
                 script.started.push(generation.clone());
                 if !script.is_saturated {
                     port.waiting_set.remove_generation(generation.id);
