@@ -2,7 +2,7 @@
 //!
 //! Only reports add a file. The view may be out of date, which makes a read fail and the page come from elsewhere.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{NodeId, NodeSet};
@@ -13,7 +13,7 @@ use crate::kv_disk::{
     DiskInventory, DiskOperation, DiskPlan, DiskReport, FileChange, HeadRead, KvHead, LoadId, PageBackup, PageLoad,
     PageLocator,
 };
-use crate::plan::{PageHash, PageOperation};
+use crate::plan::{PageHash, PageId, PageOperation};
 
 /// If no load advances for this time and `MIN_STALLED_STEP_COUNT` steps, the pages are read elsewhere or computed.
 const STALL_TIMEOUT_NS: u64 = 3_000_000_000;
@@ -49,6 +49,8 @@ struct Load {
     end_index: usize,
     /// The leading pages that every node has.
     loaded_count: usize,
+    /// The members that get none of the pages.
+    excluded_nodes: NodeSet,
 }
 
 #[derive(Default)]
@@ -188,12 +190,22 @@ impl DiskCatalog {
 }
 
 impl BlockManager {
+    /// Returns the pages that loads own. Each node may or may not have its part of them yet.
+    pub(super) fn list_loading_pages(&self) -> HashSet<PageId> {
+        let tables = self.disks.loads.keys().map(|id| &self.tables[id]);
+        tables.flat_map(|table| &table.pages[table.get_sealed_count()..]).copied().collect()
+    }
+
     /// Commits the pages that every node has loaded, and returns whether the sequence's load is still in progress.
     pub(super) fn advance_load(&mut self, id: GenerationId, token_ids: &[u32]) -> bool {
-        let Some(&Load { first_page_index, loaded_count, end_index, .. }) = self.disks.loads.get(&id) else {
+        let Some(&Load { first_page_index, loaded_count, end_index, excluded_nodes, .. }) = self.disks.loads.get(&id)
+        else {
             return false;
         };
         let (table, pool) = self.get_table_and_pool(id);
+        for &page in &table.pages[table.get_sealed_count()..first_page_index + loaded_count] {
+            pool.set_missing_nodes(page, excluded_nodes);
+        }
         table.commit_loaded_pages(pool, token_ids, first_page_index + loaded_count);
         if loaded_count >= end_index {
             self.end_load(id);
@@ -224,10 +236,6 @@ impl BlockManager {
             return;
         }
         disks.followers.remove(&id);
-        // A transfer of the partly computed page could overwrite what a node has loaded into it.
-        if table.pages.get(first_page_index).is_some_and(|&page| !self.pool.get_missing_nodes(page).is_empty()) {
-            return;
-        }
         let page_reads = (0..).zip(hashes).map_while(|(index, hash)| Some((*hash, disks.plan_reads(hash, index)?)));
         let page_reads: Vec<_> = page_reads.collect();
         if page_reads.is_empty() {
@@ -243,7 +251,14 @@ impl BlockManager {
         disks.operations.push(DiskOperation::StartLoad { id: disks.last_load_id, pages: pages.clone() });
         disks.loads.insert(
             id,
-            Load { id: disks.last_load_id, first_page_index, end_index: pages.len(), pages, loaded_count: 0 },
+            Load {
+                id: disks.last_load_id,
+                first_page_index,
+                end_index: pages.len(),
+                pages,
+                loaded_count: 0,
+                excluded_nodes: disks.excluded_nodes,
+            },
         );
     }
 

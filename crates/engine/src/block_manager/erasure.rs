@@ -4,7 +4,7 @@
 //! Such stale slots are in free pages, after the last token of a page that was reused or copied, and in a page
 //! on the nodes that lack it. Their owner is not tracked, so all of them are erased.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{MAX_RANK_COUNT, NodeSet};
@@ -31,11 +31,11 @@ impl BlockManager {
         if self.erasure_queue.is_empty() {
             return;
         }
-        let (mut computed_counts, mut pinned_pages) = (HashMap::new(), HashSet::new());
+        let (mut computed_counts, mut pinned_pages) = (HashMap::new(), self.list_loading_pages());
         for (&id, table) in &self.tables {
             for (index, &page) in table.pages.iter().enumerate().skip(table.get_sealed_count()) {
                 computed_counts.insert(page, table.computed_count.saturating_sub(index * PAGE_TOKEN_COUNT));
-                pinned_pages.extend((chunk_id == Some(id) || self.disks.is_loading(id)).then_some(page));
+                pinned_pages.extend((chunk_id == Some(id)).then_some(page));
             }
         }
         let plan_erasure = |page| {

@@ -1,6 +1,10 @@
 //! The only owner of page state. It runs on the leader, without I/O, and the ranks follow its `PageOperation`s.
 //!
 //! Invariant: the pool has a page available for every page that is reserved and not yet allocated.
+//!
+//! An unsealed page has one writer at a time. Steps and transfers write the same slots on every node that has the page.
+//! A load from disk fills it at another time on each node, so it owns the page until it commits or ends: no transfer,
+//! erasure or step touches the page meanwhile.
 
 mod block_table;
 mod disk;
@@ -15,6 +19,7 @@ mod tails;
 use std::collections::{BTreeMap, BTreeSet};
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::NodeSet;
 
 use self::block_table::BlockTable;
 #[cfg(test)]
@@ -176,7 +181,7 @@ impl BlockManager {
     }
 
     /// Returns the pages of the positions before `end_position`, which must be reserved. The participants write
-    /// the unsealed ones, so the other members lack those from now on.
+    /// the unsealed ones, so the other members lack those from now on. No rows of the sequence may be in progress.
     pub fn allocate_slots(&mut self, id: GenerationId, end_position: usize) -> &[PageId] {
         let excluded_nodes = self.replication.get_excluded_nodes();
         let (table, pool) = self.get_table_and_pool(id);
@@ -185,8 +190,12 @@ impl BlockManager {
         while table.pages.len() < page_count {
             table.pages.push(pool.allocate_page(&table.owner));
         }
-        for &page in &table.pages[table.get_sealed_count()..] {
-            pool.set_missing_nodes(page, pool.get_missing_nodes(page) | excluded_nodes);
+        for (page_index, &page) in table.pages.iter().enumerate().skip(table.get_sealed_count()) {
+            // No node lacks the rows of a discarded chunk or of rejected drafts.
+            let has_content = page_index * PAGE_TOKEN_COUNT < table.computed_count;
+            let missing_nodes = if has_content { pool.get_missing_nodes(page) } else { NodeSet::EMPTY };
+            let added_nodes = if page_index < page_count { excluded_nodes } else { NodeSet::EMPTY };
+            pool.set_missing_nodes(page, missing_nodes | added_nodes);
         }
         table.missing_nodes = table.missing_nodes | excluded_nodes;
         &table.pages[..page_count]
@@ -228,7 +237,7 @@ impl BlockManager {
     }
 
     #[cfg(test)]
-    pub fn list_sealed_pages(&self) -> Vec<(PageId, PageHash, caldera_system::NodeSet, Vec<RequestTag>)> {
+    pub fn list_sealed_pages(&self) -> Vec<(PageId, PageHash, NodeSet, Vec<RequestTag>)> {
         self.pool.list_sealed_pages()
     }
 }

@@ -78,8 +78,9 @@ impl BlockManager {
     }
 
     /// Copies the pages of the sequences that wait for them first, then those of the other running sequences, and then
-    /// idle pages. Shorter sequences precede longer ones, so that most are complete early.
+    /// idle pages. Shorter sequences precede longer ones, so that most are complete early. Pages that a load owns wait.
     pub fn plan_transfers(&mut self) -> Vec<PageTransfer> {
+        let loading_pages = self.list_loading_pages();
         let Self { pool, tables, replication, .. } = self;
         let mut tables: Vec<_> = tables.values_mut().filter(|table| !table.missing_nodes.is_empty()).collect();
         for table in &mut tables {
@@ -92,11 +93,16 @@ impl BlockManager {
         }
         tables.sort_by_key(|table| (replication.can_attend(table.missing_nodes), table.pages.len()));
         let mut transfers = Vec::new();
-        // Returns false if the limit is reached before the last page.
+        // Returns whether the participants then have all of `pages`.
         let mut add_pages = |replication: &mut Replication, pages: &mut dyn Iterator<Item = PageId>, limit: usize| {
+            let mut is_complete = true;
             for page in pages {
                 let missing_nodes = pool.get_missing_nodes(page);
                 if (missing_nodes & participants).is_empty() || replication.transferred_pages.contains(&page) {
+                    continue;
+                }
+                if loading_pages.contains(&page) {
+                    is_complete = false;
                     continue;
                 }
                 if transfers.len() >= limit {
@@ -105,7 +111,7 @@ impl BlockManager {
                 replication.transferred_pages.insert(page);
                 transfers.push(PageTransfer { page, missing_nodes });
             }
-            true
+            is_complete
         };
         let background_count = replication.group.background_transfer_count;
         for table in tables {

@@ -1,6 +1,6 @@
 //! Moves KV pages between a rank's memory and the disks, a bounded amount in each step.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use caldera_collective::Communicator;
@@ -71,6 +71,12 @@ impl Rank {
     pub(super) fn take_disk_inventory(&mut self) -> Option<DiskInventory> {
         self.disk_state.loads.clear();
         self.disk_state.disk.as_ref().map(KvDisk::take_inventory)
+    }
+
+    /// Returns the pages into which a load in progress has yet to write on this node.
+    pub(super) fn list_unloaded_pages(&self) -> HashSet<PageId> {
+        let pages = self.disk_state.loads.values().flat_map(|load| &load.pages[load.loaded_count..]);
+        pages.filter(|&&(_, missing_count)| missing_count > 0).map(|&(page, _)| page).collect()
     }
 
     /// The ranks have disagreed, so any page may be wrong.

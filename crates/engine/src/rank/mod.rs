@@ -85,6 +85,8 @@ pub enum EpochError {
     WorkShareMismatch { rank: usize, actual: Vec<usize>, expected: Vec<usize> },
     #[error("rank {rank} has no standby copies for the absent ranks {absent_nodes:?}")]
     StandbyCopiesMissing { rank: usize, absent_nodes: NodeSet },
+    #[error("rank {rank} refused a transfer of KV page {page}, whose content it lacks or is loading from disk")]
+    InvalidTransfer { rank: usize, page: u32 },
     #[error("the epoch was ended")]
     Ended,
 }

@@ -88,6 +88,12 @@ impl PageTable {
         self.find_page(hash).filter(|&page| self.pages[page as usize].is_present)
     }
 
+    /// Returns whether `page` is sealed, and this node's memory does not hold it.
+    pub fn lacks_sealed_page(&self, page: PageId) -> bool {
+        let state = &self.pages[page as usize];
+        state.identity.is_some() && !state.is_present
+    }
+
     /// Must precede every write to the memory of `page`.
     pub fn begin_write(&mut self, page: PageId) {
         let state = &mut self.pages[page as usize];

@@ -45,6 +45,19 @@ impl Rank {
         Ok(())
     }
 
+    /// Fails if the leader takes this node for a holder of a page that it lacks, or if a load also writes the page.
+    /// Stale memory has a valid checksum, so no later check would notice either.
+    fn validate_transfers(&self, transfers: &[PageTransfer]) -> Result<(), EpochError> {
+        if transfers.is_empty() || self.shard.share.kv_heads.is_empty() {
+            return Ok(());
+        }
+        let (rank, unloaded_pages) = (self.options.rank, self.list_unloaded_pages());
+        let invalid_transfer = transfers.iter().find(|PageTransfer { page, missing_nodes }| {
+            unloaded_pages.contains(page) || (!missing_nodes.contains(rank) && self.page_table.lacks_sealed_page(*page))
+        });
+        invalid_transfer.map_or(Ok(()), |transfer| Err(EpochError::InvalidTransfer { rank, page: transfer.page }))
+    }
+
     /// Each message is a sequence of head pages.
     pub(super) fn transfer_pages(
         &mut self,
@@ -52,6 +65,7 @@ impl Rank {
         transfers: &[PageTransfer],
         participants: NodeSet,
     ) -> Result<(), EpochError> {
+        self.validate_transfers(transfers)?;
         let head_page_byte_count = self.shard.get_kv_shape().get_head_page_byte_count();
         let head_counts = participants.iter().map(|node| self.partition.get_share(node).kv_heads.len());
         let batch_length = (EXCHANGE_BYTE_COUNT / head_page_byte_count / head_counts.max().unwrap_or(1)).max(1);

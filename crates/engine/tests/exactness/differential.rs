@@ -5,10 +5,13 @@
 //! `CALDERA_DIFFERENTIAL_SEEDS=0..300` selects other seeds than the default.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use caldera_collective::TopologyKind;
-use caldera_engine::{Generation, GenerationEvent, SchedulerStatistics};
+use caldera_checkpoint::GeneratedShape;
+use caldera_collective::{Topology, TopologyKind};
+use caldera_engine::{Generation, GenerationEvent, RankMonitor, SchedulerStatistics};
 use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::{NodeId, NodeSet};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -17,9 +20,13 @@ use crate::constraints::{add_constraint, follow_cycle};
 use crate::control::STRICT_STALL_LIMITS;
 use crate::group::{Client, Group, list_page_files};
 use crate::model::{MODEL_NAMES, TestModel, Token, create_generation, create_token_ids};
+use crate::slow_disk::SlowDisk;
 
 const DEFAULT_SEEDS: Range<u64> = 0..10;
 const EPOCH_COUNT: usize = 20;
+/// Long documents on a deep model cost more, so they run for one seed in this many, and for fewer epochs.
+const LONG_DOCUMENT_SEED_INTERVAL: usize = 5;
+const LONG_DOCUMENT_EPOCH_COUNT: usize = 8;
 const MAX_OUTPUT_TOKEN_COUNT: u32 = 40;
 const MAX_ACTIVE_COUNT: usize = 6;
 /// A request with a bias toward this token repeats it, so that prompt lookup proposes drafts.
@@ -196,8 +203,12 @@ impl Traffic {
         }
     }
 
+    fn has_active_request(&self) -> bool {
+        self.requests.iter().any(|request| request.is_active)
+    }
+
     fn finish_requests(&mut self, client: &mut Client) {
-        while self.requests.iter().any(|request| request.is_active) {
+        while self.has_active_request() {
             self.receive_event(client);
         }
     }
@@ -239,6 +250,41 @@ impl Traffic {
         }
         self.delete_request(client, 0);
         self.finish_requests(client);
+    }
+
+    /// Starts a stream while a document has a chunk in progress, if it needs one.
+    fn interrupt_document(&mut self, client: &mut Client, leader: &RankMonitor, document_index: usize) {
+        let count_steps = || {
+            let statistics = leader.get_statistics().scheduler.unwrap_or_default();
+            statistics.chunk_pause_total + statistics.generated_token_total
+        };
+        let step_count = count_steps();
+        self.submit_generation(client, [&self.documents[document_index][..], &[1, 2]].concat(), 1, false);
+        while count_steps() == step_count {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        self.submit_generation(client, vec![1, 2], MAX_OUTPUT_TOKEN_COUNT, false);
+    }
+
+    /// Pauses `node` once the last request has two tokens, until a step is abandoned or the requests have ended.
+    fn exclude_node(&mut self, client: &mut Client, leader: &RankMonitor, node: NodeId) {
+        while self.requests.last().is_some_and(|request| request.tokens.len() < 2) {
+            self.receive_event(client);
+        }
+        let get_statistics = || leader.get_statistics().scheduler.unwrap_or_default();
+        let abandoned_count = get_statistics().abandoned_step_total;
+        while get_statistics().abandoned_step_total == abandoned_count && !get_statistics().sessions.is_empty() {
+            client.network.pause_node(node);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        client.network.resume_node();
+    }
+
+    fn assert_equals_reference(&self, model: &TestModel) {
+        for Request { generation, tokens, .. } in self.requests.iter().filter(|request| !request.tokens.is_empty()) {
+            let delivered_part = Generation { max_token_count: Some(tokens.len() as u32), ..generation.clone() };
+            assert!(*tokens == model.compute_expected_tokens(&delivered_part), "request {} differs", generation.id);
+        }
     }
 }
 
@@ -328,11 +374,52 @@ fn run_seed(model: &TestModel, seed: u64) -> Vec<(SchedulerStatistics, u64)> {
             _ => {}
         }
     }
-    for Request { generation, tokens, .. } in traffic.requests.iter().filter(|request| !request.tokens.is_empty()) {
-        let delivered_part = Generation { max_token_count: Some(tokens.len() as u32), ..generation.clone() };
-        assert!(*tokens == model.compute_expected_tokens(&delivered_part), "request {} differs", generation.id);
-    }
+    traffic.assert_equals_reference(model);
     statistics
+}
+
+/// Two documents evict each other from memory, and return from disks that are slow and have lost files. Chunks take
+/// several steps, so streams and exclusions replace them, and a step transfers one page. Returns the leader's totals.
+fn run_long_document_seed(model: &TestModel, seed: u64) -> SchedulerStatistics {
+    let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+    let (page_count, rank_count) = (34, 3);
+    let mut group = Group::load_edited(model, Topology::mesh(rank_count).unwrap(), page_count, |group| {
+        (group.disk_byte_count, group.link_gbps) = (1 << 30, Some(0.3));
+        group.standby_nodes = NodeSet::from_count(rank_count);
+    });
+    let mut traffic = Traffic::new(seed, page_count);
+    traffic.documents = [(); 2].map(|()| create_token_ids(rng.random(), rng.random_range(1300..1400))).into();
+    let (leader, directories) = (group.get_leader_monitor(), group.list_directories());
+    for epoch_index in 0..LONG_DOCUMENT_EPOCH_COUNT {
+        group.run_epoch(|client| {
+            traffic.interrupt_document(client, &leader, epoch_index % 2);
+            let slow_directories = directories.iter().filter(|_| rng.random_bool(0.5));
+            let slow_disks = Vec::from_iter(slow_directories.map(|directory| SlowDisk::block_reads(directory)));
+            traffic.exclude_node(client, &leader, rng.random_range(1..rank_count));
+            // These prompts get the next chunks, so the document waits between two of its own.
+            for _ in 0..rng.random_range(1..4) {
+                traffic.submit_generation(client, create_token_ids(rng.random(), 330), 1, false);
+            }
+            for _ in 0..rng.random_range(10..50) {
+                if traffic.has_active_request() {
+                    traffic.receive_event(client);
+                }
+            }
+            drop(slow_disks);
+            traffic.finish_requests(client);
+        });
+        // The files differ between runs, so they must not affect `rng`.
+        let mut file_rng = ChaCha8Rng::seed_from_u64(rng.random());
+        for path in directories.iter().flat_map(|directory| list_page_files(directory)) {
+            if file_rng.random_bool(0.27) {
+                // The rank may have removed the file.
+                drop(std::fs::remove_file(path));
+            }
+        }
+    }
+    assert!(group.sum_disk_statistics(|disk| disk.read_page_total) > 0);
+    traffic.assert_equals_reference(model);
+    group.get_statistics()
 }
 
 fn read_seeds() -> Range<u64> {
@@ -358,4 +445,13 @@ fn random_traffic_and_faults_give_the_reference_output() {
     println!("{} epochs had slices", statistics.iter().filter(|(epoch, _)| epoch.background_ns_total > 0).count());
     assert!(has_occurred(|statistics| statistics.background_ns_total));
     assert!(has_occurred(|statistics| statistics.accepted_draft_token_total));
+}
+
+#[test]
+fn long_documents_with_slow_transfers_and_disks_give_the_reference_output() {
+    let tiny = GeneratedShape::from_name("tiny").unwrap();
+    let model = TestModel::from_shape(&GeneratedShape { layer_count: 32, head_count: 4, kv_head_count: 1, ..tiny });
+    let seeds = read_seeds().step_by(LONG_DOCUMENT_SEED_INTERVAL).inspect(|seed| println!("seed {seed}"));
+    let statistics = Vec::from_iter(seeds.map(|seed| run_long_document_seed(&model, seed)));
+    assert!(statistics.iter().any(|totals| totals.chunk_pause_total > 0 && totals.copied_page_total > 0));
 }

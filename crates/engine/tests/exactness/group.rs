@@ -141,6 +141,7 @@ pub struct Group {
     /// 0 disables KV on disk.
     pub disk_byte_count: u64,
     pub link_latency_us: f64,
+    pub link_gbps: Option<f64>,
     pub fingerprint: [u8; 32],
     pub draft_model: Option<DraftModelOptions>,
     ranks: Vec<Rank>,
@@ -178,6 +179,7 @@ impl Group {
             },
             disk_byte_count: 0,
             link_latency_us: 0.0,
+            link_gbps: None,
             fingerprint: [0; 32],
             draft_model: None,
             ranks,
@@ -271,7 +273,8 @@ impl Group {
 
     fn connect_members(&self) -> Vec<Communicator> {
         let topology = self.topology.select_members(self.get_members()).unwrap();
-        connect_local_group(&topology, LinkEmulation { latency_us: self.link_latency_us, gbps: None }, WaitPolicy::Park)
+        let emulation = LinkEmulation { latency_us: self.link_latency_us, gbps: self.link_gbps };
+        connect_local_group(&topology, emulation, WaitPolicy::Park)
     }
 
     /// Runs an epoch over new connections, and aborts it as soon as `run_client` returns.

@@ -13,3 +13,4 @@ mod logits;
 mod model;
 mod recovery;
 mod reduction_count;
+mod slow_disk;

@@ -29,9 +29,15 @@ impl TestModel {
     }
 
     pub fn generate_with_prediction_layer(preset_name: &str) -> Self {
-        let shape = GeneratedShape { has_prediction_layer: true, ..GeneratedShape::from_name(preset_name).unwrap() };
+        Self::from_shape(&GeneratedShape {
+            has_prediction_layer: true,
+            ..GeneratedShape::from_name(preset_name).unwrap()
+        })
+    }
+
+    pub fn from_shape(shape: &GeneratedShape) -> Self {
         let file = NamedTempFile::new().unwrap();
-        generate_model(&file, &shape, 1).unwrap();
+        generate_model(&file, shape, 1).unwrap();
         Self::open(file)
     }
 

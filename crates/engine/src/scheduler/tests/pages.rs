@@ -6,11 +6,13 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::disks::Disks;
 use super::node::SCOPE_COUNT;
 use super::simulation::*;
 use crate::api::{Generation, Refusal, SchedulingPolicy, ServiceClass};
 use crate::monitor::SchedulerStatistics;
 use crate::scheduler::SchedulerOptions;
+use crate::scheduler::prefill::FIRST_CHUNK_ROW_COUNT;
 
 const SECRET_TOKEN_ID: u32 = 950;
 
@@ -21,7 +23,7 @@ fn restart_random_epoch(simulation: &mut Simulation, generator: &mut ChaCha8Rng,
     simulation.restart_epoch(&replaced_nodes, page_count + generator.random_range(0..4));
 }
 
-fn run_random_traffic(seed: u64) -> SchedulerStatistics {
+fn run_random_traffic(seed: u64, has_disks: bool) -> SchedulerStatistics {
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let (page_count, max_prefill_row_count) =
         (generator.random_range(14..48), *[8, 100, 1024].choose(&mut generator).unwrap());
@@ -29,7 +31,16 @@ fn run_random_traffic(seed: u64) -> SchedulerStatistics {
     let options = SchedulerOptions { max_prefill_row_count, peak_session_count, ..Default::default() };
     let mut simulation =
         Simulation::new(page_count, SchedulerOptions { min_tokens_per_s: 25.0 + (seed % 2 * 35) as f64, ..options });
+    if has_disks {
+        // With slower rows, a stream that begins beside a chunk replaces it with a smaller one.
+        simulation.row_ns *= *[1, 30, 300].choose(&mut generator).unwrap();
+        simulation.disks = Some(Disks::new(seed));
+        simulation.restart_epoch(&[], page_count);
+    }
     for id in 0..60 {
+        if let Some(disks) = simulation.disks.as_mut().filter(|_| generator.random_bool(0.3)) {
+            disks.remove_random_files();
+        }
         let mut prompt = create_prompt(generator.random_range(0..4), generator.random_range(1..600));
         prompt.extend(create_prompt(100 + id, generator.random_range(0..70)));
         if id % 20 == 7 {
@@ -91,10 +102,10 @@ fn run_random_traffic(seed: u64) -> SchedulerStatistics {
 }
 
 /// `CALDERA_SIMULATION_SEED_COUNT` runs more seeds than the default.
-#[test]
-fn random_traffic_and_faults_keep_every_hash_and_token_right() {
+fn run_seeds(has_disks: bool) {
     let seed_count = std::env::var("CALDERA_SIMULATION_SEED_COUNT").map_or(24, |count| count.parse().unwrap());
-    let statistics: Vec<_> = (0..seed_count).inspect(|seed| println!("seed {seed}")).map(run_random_traffic).collect();
+    let seeds = (0..seed_count).inspect(|seed| println!("seed {seed}"));
+    let statistics: Vec<_> = seeds.map(|seed| run_random_traffic(seed, has_disks)).collect();
     let sum_totals = |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().map(get_total).sum::<u64>();
     assert!(sum_totals(|totals| totals.preemption_total) > 0 && sum_totals(|totals| totals.copied_page_total) > 0);
     assert!(sum_totals(|totals| totals.cached_token_total) > 0);
@@ -103,6 +114,49 @@ fn random_traffic_and_faults_keep_every_hash_and_token_right() {
     );
     let accepted_count = sum_totals(|totals| totals.accepted_draft_token_total);
     assert!((1..sum_totals(|totals| totals.drafted_token_total)).contains(&accepted_count));
+}
+
+#[test]
+fn random_traffic_and_faults_keep_every_hash_and_token_right() {
+    run_seeds(false);
+}
+
+#[test]
+fn random_traffic_and_faults_with_slow_and_partial_disks_keep_every_hash_and_token_right() {
+    run_seeds(true);
+}
+
+/// A document is partly on disk. A stream and an exclusion replace its first chunk, whose pages stay allocated, and the
+/// rest of the document loads into them after the excluded node has returned.
+#[test]
+fn a_transfer_does_not_overwrite_pages_that_load_from_disk() {
+    let mut loaded_count = 0;
+    for seed in 0..20 {
+        let (mut simulation, document) = (Simulation::new(40, disable_speculation()), create_prompt(seed, 1500));
+        simulation.disks = Some(Disks::new(seed));
+        simulation.restart_epoch(&[], 40);
+        simulation.run_request(0, 0, &document);
+        simulation.disks.as_mut().unwrap().remove_random_files();
+        simulation.restart_epoch(&[0, 1, 2, 3], 40);
+        // Until the cost model has samples, a chunk passes all layers in one step.
+        (3..6).for_each(|id| _ = simulation.run_request(id, 0, &create_prompt(!id, 330)));
+        simulation.scheduler.chunk_row_limit = FIRST_CHUNK_ROW_COUNT;
+        simulation.submit_request(1, 0, &document, 10);
+        while simulation.scheduler.chunk.is_none() && simulation.run_step() {}
+        simulation.submit_request(2, 1, &[1, 2], 300);
+        simulation.run_until_first_token(2);
+        simulation.run_steps(2);
+        let cached_token_count = simulation.records[&1].cached_token_count;
+        assert!(simulation.abandon_step(3, NodeSet::EMPTY));
+        simulation.silent_node = None;
+        simulation.run_step();
+        // While another prompt has the chunk, every step may start the load.
+        simulation.submit_request(6, 2, &create_prompt(!6, 330), 1);
+        simulation.run_until_idle();
+        assert_eq!(simulation.records[&1].token_ids, compute_expected_tokens(&document, 10), "seed {seed}");
+        loaded_count += usize::from(simulation.records[&1].cached_token_count > cached_token_count);
+    }
+    assert!(loaded_count > 0);
 }
 
 #[test]

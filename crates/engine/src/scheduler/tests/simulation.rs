@@ -11,9 +11,10 @@ use caldera_system::{NodeId, NodeSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::disks::Disks;
 use super::node::Node;
 use crate::api::*;
-use crate::block_manager::{GroupMemory, GroupReplicas, merge_reports, merge_tails};
+use crate::block_manager::{GroupDisks, GroupMemory, GroupReplicas, merge_reports, merge_tails};
 use crate::monitor::SchedulerStatistics;
 use crate::plan::{NodeLoad, PlannedSegment, SegmentOutcome, StepOutcome, StepPlan};
 use crate::queue::WaitingSet;
@@ -97,6 +98,8 @@ impl Record {
 pub struct Simulation {
     pub scheduler: Scheduler<'static>,
     pub nodes: Vec<Node>,
+    /// The next epoch begins to use them.
+    pub disks: Option<Disks>,
     /// Those of the next epoch. The others keep their memory.
     pub members: NodeSet,
     pub now_ns: u64,
@@ -118,6 +121,7 @@ fn list_kv_holders() -> [NodeSet; 2] {
 
 fn form_epoch(
     nodes: &mut [Node],
+    disks: Option<&mut Disks>,
     members: NodeSet,
     options: SchedulerOptions,
     totals: SchedulerStatistics,
@@ -133,6 +137,7 @@ fn form_epoch(
     members.iter().for_each(|node| nodes[node].table.restore_pages(&recovered_pages, now_ns));
     let unused_start = members.iter().map(|node| nodes[node].table.find_unused_start()).max().unwrap();
     let replica_sets = Vec::from(list_kv_holders().map(|nodes| ReplicaSet { nodes, full_nodes: nodes }));
+    let inventories = disks.map_or_else(Vec::new, |disks| disks.take_inventories(members));
     let kv_token_capacity = page_count * PAGE_TOKEN_COUNT;
     let group = GroupShape {
         draft_context_counts: Vec::new(),
@@ -147,7 +152,7 @@ fn form_epoch(
             recovered_pages,
             recovered_tails,
             replicas: GroupReplicas { members, replica_sets: replica_sets.clone(), background_transfer_count: 2 },
-            disks: Default::default(),
+            disks: GroupDisks { inventories, kv_holders: kv_holders.into(), head_page_byte_count: 0 },
         },
         placement: GroupPlacement {
             members,
@@ -166,11 +171,12 @@ impl Simulation {
     pub fn new(page_count: usize, options: SchedulerOptions) -> Self {
         let mut nodes: Vec<_> = (0..RANK_COUNT).map(|node| Node::new(node, page_count)).collect();
         let members = NodeSet::from_count(RANK_COUNT);
-        let scheduler = form_epoch(&mut nodes, members, options, SchedulerStatistics::default(), 0);
+        let scheduler = form_epoch(&mut nodes, None, members, options, SchedulerStatistics::default(), 0);
         let (fixed_step_ns, row_ns) = (14_000_000, 300_000);
         Self {
             scheduler,
             nodes,
+            disks: None,
             members,
             now_ns: 0,
             fixed_step_ns,
@@ -186,7 +192,7 @@ impl Simulation {
     pub fn restart_epoch(&mut self, replaced_nodes: &[NodeId], page_count: usize) {
         replaced_nodes.iter().for_each(|&node| self.nodes[node] = Node::new(node, page_count));
         let (options, totals) = (self.scheduler.options.clone(), self.scheduler.get_statistics());
-        self.scheduler = form_epoch(&mut self.nodes, self.members, options, totals, self.now_ns);
+        self.scheduler = form_epoch(&mut self.nodes, self.disks.as_mut(), self.members, options, totals, self.now_ns);
         for record in self.records.values().filter(|record| !record.has_ended()) {
             let generation = Generation { generated: record.token_ids.clone(), ..record.generation.clone() };
             self.scheduler.handle_command(SchedulerCommand::Start(generation));
@@ -224,6 +230,7 @@ impl Simulation {
             return false;
         }
         self.members.iter().for_each(|node| self.apply_operations(node, &plan));
+        self.disks.iter_mut().for_each(|disks| disks.apply_operations(&plan));
         for node in nodes & self.members {
             self.fill_first_layer(node, &plan);
         }
@@ -284,18 +291,18 @@ impl Simulation {
 
     fn complete_plan(&mut self, plan: &StepPlan) {
         let start_ns = self.now_ns;
-        let segments = self.execute_plan(plan);
+        let outcome = self.execute_plan(plan);
         self.scheduler.blocks.commit_transfers();
         if self.is_checked() {
             self.assert_tables_match();
         }
         let (participants, mut loads) =
             (plan.assignment.get_participants(RANK_COUNT), vec![NodeLoad::default(); RANK_COUNT]);
-        if let Some(node) = self.stalling_node.filter(|&node| participants.contains(node) && !segments.is_empty()) {
+        if let Some(node) = self.stalling_node.filter(|&node| participants.contains(node) && !plan.segments.is_empty())
+        {
             (loads[node].run_delay_ns, self.now_ns) = (self.fixed_step_ns, self.now_ns + self.fixed_step_ns);
         }
-        let outcome = StepOutcome { segments, loads, ..StepOutcome::default() };
-        self.scheduler.complete_step(outcome, start_ns, self.now_ns);
+        self.scheduler.complete_step(StepOutcome { loads, ..outcome }, start_ns, self.now_ns);
         for node in self.members - participants - NodeSet::from_iter(self.silent_node) {
             let undisturbed_ns = if self.stalling_node == Some(node) { 0 } else { u64::MAX };
             self.scheduler.record_excluded_status(
@@ -373,7 +380,7 @@ impl Simulation {
         plan.page_operations.iter().for_each(|&operation| table.apply_operation(operation, memory, self.now_ns));
     }
 
-    fn execute_plan(&mut self, plan: &StepPlan) -> Vec<SegmentOutcome> {
+    fn execute_plan(&mut self, plan: &StepPlan) -> StepOutcome {
         self.members.iter().for_each(|node| self.apply_operations(node, plan));
         let participants = plan.assignment.get_participants(RANK_COUNT);
         for transfer in &plan.transfers {
@@ -387,6 +394,7 @@ impl Simulation {
                 }
             }
         }
+        let disk_reports = self.disks.as_mut().map_or_else(Vec::new, |disks| disks.execute_plan(&mut self.nodes, plan));
         let stages = plan.chunk_stages.clone().unwrap_or(0..STAGE_COUNT);
         if plan.chunk_stages.is_some() {
             let (segment, previous) = (&plan.segments[0], self.chunk.take().filter(|_| stages.start > 0));
@@ -409,10 +417,12 @@ impl Simulation {
                 plan.segments.iter().for_each(|segment| node.write_segment(segment, layer));
             }
         }
-        plan.segments
-            .iter()
-            .map(|segment| self.compute_outcome(segment, participants, stages.end == STAGE_COUNT))
-            .collect()
+        let compute_outcome = |segment| self.compute_outcome(segment, participants, stages.end == STAGE_COUNT);
+        StepOutcome {
+            segments: plan.segments.iter().map(compute_outcome).collect(),
+            disk_reports,
+            ..Default::default()
+        }
     }
 
     fn compute_outcome(&self, segment: &PlannedSegment, participants: NodeSet, is_complete: bool) -> SegmentOutcome {
