@@ -166,7 +166,7 @@ async fn open_services(
     config: &ClusterConfig,
     plan: Arc<NodePlan>,
     membership: &Membership,
-    kv_disk_sender: oneshot::Sender<Option<KvDisk>>,
+    kv_disk_sender: oneshot::Sender<std::io::Result<Option<KvDisk>>>,
 ) -> Result<(Arc<TextModel>, RequestService)> {
     let (hash_plan, text_plan) = (Arc::clone(&plan), Arc::clone(&plan));
     let hash_task = spawn_blocking(move || -> Result<_> {
@@ -224,12 +224,7 @@ async fn open_services(
         fingerprint,
         min_free_byte_count: KV_DISK_MIN_FREE_BYTE_COUNT,
     };
-    spawn_blocking(move || {
-        // KV can be recomputed, so the node serves without it.
-        let disk =
-            KvDisk::open(disk_options).inspect_err(|error| tracing::error!(%error, "cannot open the KV pages on disk"));
-        drop(kv_disk_sender.send(disk.ok().flatten()));
-    });
+    spawn_blocking(move || drop(kv_disk_sender.send(KvDisk::open(disk_options))));
     let requests =
         spawn_blocking(move || RequestService::open(&data_directory, store_text_model, fingerprint, options));
     Ok((text_model, requests.await??))

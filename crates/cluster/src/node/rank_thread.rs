@@ -35,16 +35,19 @@ impl RankThread {
     pub fn spawn(
         plan: Arc<NodePlan>,
         observer: Arc<Observer>,
-        kv_disk: oneshot::Receiver<Option<KvDisk>>,
+        kv_disk: oneshot::Receiver<std::io::Result<Option<KvDisk>>>,
     ) -> Result<Self> {
         let ((jobs, job_receiver), (loaded_sender, loaded)) = (mpsc::channel(), oneshot::channel());
         let standby_sender = spawn_standby_thread(Arc::clone(&plan))?;
         let run = move || {
             let _guard = PanicGuard::new();
             let record_progress = |loaded_count, total_count| observer.set_load_progress(loaded_count, total_count);
-            match Rank::load(&plan.checkpoint, plan.rank_options.clone(), &record_progress) {
+            let add_kv_disk = |mut rank: Rank| {
+                rank.set_kv_disk(kv_disk.blocking_recv().unwrap_or(Ok(None)).map_err(LoadError::KvDisk)?);
+                Ok(rank)
+            };
+            match Rank::load(&plan.checkpoint, plan.rank_options.clone(), &record_progress).and_then(add_kv_disk) {
                 Ok(mut rank) => {
-                    rank.set_kv_disk(kv_disk.blocking_recv().ok().flatten());
                     // Loading reuses large blocks, which the default thresholds keep mapped.
                     caldera_system::fix_allocator_thresholds();
                     if let Some(cores) = &plan.settings.service_cores {

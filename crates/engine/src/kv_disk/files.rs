@@ -85,14 +85,33 @@ fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
-/// Overwrites the index, and removes all files.
-pub fn erase_all_files(data_directory: &Path) -> io::Result<()> {
+/// Leaves out directories, such as the `lost+found` of a volume that is mounted there.
+fn list_page_names(page_directory: &Path) -> io::Result<HashSet<OsString>> {
+    let mut names = HashSet::new();
+    for entry in fs::read_dir(page_directory)? {
+        let entry = entry?;
+        names.extend((!entry.file_type()?.is_dir()).then(|| entry.file_name()));
+    }
+    Ok(names)
+}
+
+/// Overwrites and removes the index. Without its secrets, no page can be decrypted.
+pub fn erase_index(data_directory: &Path) -> io::Result<()> {
     let index_path = data_directory.join(INDEX_NAME);
     ignore_absence(File::options().write(true).open(&index_path).and_then(|mut file| {
         io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
         file.sync_data().and_then(|()| fs::remove_file(index_path))
+    }))
+}
+
+pub fn remove_all_pages(data_directory: &Path) -> io::Result<()> {
+    let page_directory = data_directory.join(PAGE_DIRECTORY_NAME);
+    ignore_absence(list_page_names(&page_directory).and_then(|names| {
+        names.iter().map(|name| fs::remove_file(page_directory.join(name))).fold(Ok(()), Result::and)
     }))?;
-    ignore_absence(fs::remove_dir_all(data_directory.join(PAGE_DIRECTORY_NAME)))
+    // A mount point or a symbolic link stays.
+    let _ = fs::remove_dir(page_directory);
+    Ok(())
 }
 
 impl DiskFiles {
@@ -108,8 +127,7 @@ impl DiskFiles {
         let context_key = blake3::derive_key(FORMAT_CONTEXT, fingerprint);
         let files = Self { data_directory: data_directory.to_owned(), page_directory, index_file, context_key };
 
-        let names = fs::read_dir(&files.page_directory)?.map(|entry| Ok(entry?.file_name()));
-        let mut names = names.collect::<io::Result<HashSet<_>>>()?;
+        let mut names = list_page_names(&files.page_directory)?;
         let entries = bytes.chunks(SLOT_BYTE_COUNT).map(|slot_bytes| files.decode_entry(slot_bytes)).collect();
         let mut index = DiskIndex::from_entries(entries, |secret| names.contains(&get_file_name(secret)));
         for (slot, slot_bytes) in (0..).zip(bytes.chunks(SLOT_BYTE_COUNT)) {

@@ -99,11 +99,26 @@ pub struct KvDisk {
 }
 
 impl KvDisk {
-    /// Returns `None` for a capacity of 0. It blocks. Its threads inherit the caller's cores, so the caller must not be pinned.
+    /// It blocks. Its threads inherit the caller's cores, so the caller must not be pinned.
+    ///
+    /// No deletion would reach a cache that cannot be opened, so it is replaced by an empty one. Returns `None` if that
+    /// fails too, and for a capacity of 0. An error means that the disk may still hold pages that can be decrypted.
     pub fn open(options: KvDiskOptions) -> io::Result<Option<Self>> {
-        if options.capacity_byte_count == 0 {
-            return files::erase_all_files(&options.data_directory).map(|()| None);
+        let is_enabled = options.capacity_byte_count > 0;
+        if is_enabled {
+            match Self::open_files(options.clone()) {
+                Ok(disk) => return Ok(Some(disk)),
+                Err(error) => tracing::warn!(%error, "erasing the KV pages on disk, which cannot be opened"),
+            }
         }
+        files::erase_index(&options.data_directory)?;
+        let result = files::remove_all_pages(&options.data_directory);
+        let result = result.and_then(|()| is_enabled.then(|| Self::open_files(options)).transpose());
+        // KV can be recomputed, so the node serves without it.
+        Ok(result.inspect_err(|error| tracing::error!(%error, "cannot use the directory of KV pages")).ok().flatten())
+    }
+
+    fn open_files(options: KvDiskOptions) -> io::Result<Self> {
         let (files, index) = DiskFiles::open(&options.data_directory, &options.fingerprint)?;
         let shared = Arc::new(SharedDiskState {
             options,
@@ -116,7 +131,7 @@ impl KvDisk {
         let mut disk = Self { shared, threads: Vec::new() };
         disk.spawn_thread("kv-writer", |shared| Writer::run_jobs(shared))?;
         (0..READER_THREAD_COUNT).try_for_each(|_| disk.spawn_thread("kv-reader", reader::run_reads))?;
-        Ok(Some(disk))
+        Ok(disk)
     }
 
     fn spawn_thread(&mut self, name: &str, run: fn(&SharedDiskState)) -> io::Result<()> {

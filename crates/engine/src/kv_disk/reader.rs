@@ -38,7 +38,8 @@ impl FinishedRead {
 
 #[derive(Default)]
 struct Queues {
-    /// By (number of jobs, load), so that a short document does not wait for long ones. A load stays until it ends.
+    /// By (page count of the load, load), so that a short document does not wait for long ones. The order is the same
+    /// on all nodes, since a load advances only when all have read a page. A load stays until it ends.
     jobs: BTreeMap<(usize, LoadId), VecDeque<ReadJob>>,
     finished_reads: VecDeque<FinishedRead>,
     failed_reads: Vec<ReadId>,
@@ -74,8 +75,8 @@ impl ReadQueue {
         self.queues.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn start_load(&self, id: LoadId, jobs: VecDeque<ReadJob>) {
-        self.lock_queues().jobs.insert((jobs.len(), id), jobs);
+    pub fn start_load(&self, id: LoadId, page_count: usize, jobs: VecDeque<ReadJob>) {
+        self.lock_queues().jobs.insert((page_count, id), jobs);
         self.reader_wakeup.notify_all();
     }
 
@@ -175,4 +176,24 @@ fn read_file(shared: &SharedDiskState, id: ReadId, hash: &PageHash, buffer: &mut
         }
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_with_different_files_begin_with_the_same_load() {
+        // The second node has evicted most of load 1, which has 10 pages. Load 2 has 8.
+        let first_load_ids = [[10, 8], [3, 8]].map(|job_counts| {
+            let queue = ReadQueue::default();
+            for ((load_id, page_count), job_count) in [(1, 10), (2, 8)].into_iter().zip(job_counts) {
+                let ids = (0..job_count).map(|page_index| ReadId { load_id, page_index, kv_head: 0 });
+                let jobs = ids.map(|id| ReadJob { id, hash: [0; 16], targets: NodeSet::EMPTY, byte_count: 1 });
+                queue.start_load(load_id, page_count, jobs.collect());
+            }
+            queue.wait_for_job().unwrap().0.id.load_id
+        });
+        assert_eq!(first_load_ids, [2, 2]);
+    }
 }

@@ -112,7 +112,7 @@ fn any_damaged_slot_leaves_only_files_that_a_deletion_reaches() {
         fs::write(directory.path().join(INDEX_NAME), bytes).unwrap();
         let disk = open_disk(directory.path(), 9);
         stored_counts.push(count_stored_pages(&disk, 1));
-        disk.take_inventory().request_tags.into_iter().for_each(|request_tag| disk.release_request(request_tag));
+        release_all_requests(&disk);
         drop(disk);
         assert!(list_files(directory.path()).is_empty(), "slot {slot}");
         assert!(fs::read(directory.path().join(INDEX_NAME)).unwrap().iter().all(|&byte| byte == 0), "slot {slot}");
@@ -135,4 +135,53 @@ fn write_that_was_queued_before_a_deletion_leaves_no_file() {
     }
     drop(disk);
     assert!(list_files(directory.path()).is_empty());
+}
+
+fn release_all_requests(disk: &KvDisk) {
+    disk.take_inventory().request_tags.into_iter().for_each(|request_tag| disk.release_request(request_tag));
+}
+
+#[test]
+fn subdirectory_does_not_keep_the_cache_from_opening() {
+    let directory = tempdir().unwrap();
+    save_document(&open_disk(directory.path(), 9), 0, 1, 3);
+    fs::create_dir(directory.path().join(PAGE_DIRECTORY_NAME).join("lost+found")).unwrap();
+    assert_eq!(count_stored_pages(&open_disk(directory.path(), 9), 1), 3);
+}
+
+#[test]
+fn cache_that_cannot_be_opened_loses_its_secrets() {
+    let directory = tempdir().unwrap();
+    save_document(&open_disk(directory.path(), 9), 0, 1, 3);
+    let page_directory = directory.path().join(PAGE_DIRECTORY_NAME);
+    fs::rename(&page_directory, directory.path().join("moved")).unwrap();
+    fs::write(page_directory, b"not a directory").unwrap();
+    let result = KvDisk::open(create_options(directory.path(), 9));
+    assert!(!directory.path().join(INDEX_NAME).exists());
+    assert!(result.unwrap().is_none());
+}
+
+#[test]
+fn removal_that_fails_is_repeated() {
+    let directory = tempdir().unwrap();
+    let disk = open_disk(directory.path(), 9);
+    save_document(&disk, 0, 1, 1);
+    // While the directory's path names a file, every removal fails.
+    let (page_directory, moved_directory) =
+        (directory.path().join(PAGE_DIRECTORY_NAME), directory.path().join("moved"));
+    fs::rename(&page_directory, &moved_directory).unwrap();
+    std::os::unix::fs::symlink(INDEX_NAME, &page_directory).unwrap();
+    release_all_requests(&disk);
+    while disk.take_report().is_writing {
+        std::thread::yield_now();
+    }
+    assert_eq!(fs::read_dir(&moved_directory).unwrap().count(), 1);
+    let link_path = directory.path().join("link");
+    std::os::unix::fs::symlink(moved_directory, &link_path).unwrap();
+    fs::rename(link_path, page_directory).unwrap();
+    let deadline = Instant::now() + std::time::Duration::from_secs(20);
+    while !list_files(directory.path()).is_empty() {
+        assert!(Instant::now() < deadline, "the deleted request's file is still there");
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
 }

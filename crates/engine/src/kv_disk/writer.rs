@@ -1,17 +1,21 @@
 //! The thread that makes the files follow the index: it erases first, and then writes one page at a time.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::PoisonError;
 use std::time::{Duration, Instant};
 
 use super::files::get_file_byte_count;
-use super::index::{Entry, FileSecret};
+use super::index::{Entry, FileSecret, Slot};
 use super::protocol::{KvHead, PageLocator};
 use super::{SPARE_BUFFER_BYTE_COUNT, SharedDiskState, State};
 use crate::plan::PageHash;
 
 /// Free space is checked at this interval, also without writes, since another program may fill the disk.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The least time between two attempts of a failed change. An idle thread wakes at `SPACE_CHECK_INTERVAL`.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// After this many bytes the thread checks the free space, waits for the disk, and then leaves it idle for as long as
 /// it waited. So a sync of the request store queues behind at most this much.
@@ -30,6 +34,15 @@ pub struct PageWrite {
     pub bytes: Vec<u8>,
 }
 
+/// Changes of the index that have not reached the disk.
+#[derive(Default)]
+struct IndexChanges {
+    slots: BTreeSet<Slot>,
+    /// Of the files to remove.
+    secrets: Vec<FileSecret>,
+    needs_sync: bool,
+}
+
 pub struct Writer<'a> {
     shared: &'a SharedDiskState,
     /// The capacity, or less if the disk is short of space.
@@ -37,6 +50,9 @@ pub struct Writer<'a> {
     next_space_check_at: Instant,
     burst_byte_count: u64,
     has_failed: bool,
+    /// They are attempted again at `next_retry_at`, so that a transient error leaves no page of a deleted request.
+    failed_changes: IndexChanges,
+    next_retry_at: Instant,
 }
 
 impl<'a> Writer<'a> {
@@ -48,6 +64,8 @@ impl<'a> Writer<'a> {
             next_space_check_at: Instant::now(),
             burst_byte_count: 0,
             has_failed: false,
+            failed_changes: IndexChanges::default(),
+            next_retry_at: Instant::now(),
         };
         loop {
             if Instant::now() >= writer.next_space_check_at {
@@ -98,20 +116,32 @@ impl<'a> Writer<'a> {
     }
 
     fn flush_index(&mut self) {
+        let mut changes = IndexChanges::default();
+        if Instant::now() >= self.next_retry_at {
+            (changes, self.next_retry_at) = (std::mem::take(&mut self.failed_changes), Instant::now() + RETRY_INTERVAL);
+        }
         let mut state = self.shared.lock_state();
-        let slots = std::mem::take(&mut state.index.dirty_slots);
-        let entries: Vec<_> = slots.into_iter().map(|slot| (slot, state.index.get_entry(slot))).collect();
-        let secrets = std::mem::take(&mut state.index.obsolete_secrets);
-        let needs_sync = std::mem::take(&mut state.has_released_request) && !secrets.is_empty();
+        changes.slots.append(&mut state.index.dirty_slots);
+        changes.secrets.append(&mut state.index.obsolete_secrets);
+        changes.needs_sync |= std::mem::take(&mut state.has_released_request) && !changes.secrets.is_empty();
+        let entries: Vec<_> = changes.slots.iter().map(|&slot| (slot, state.index.get_entry(slot))).collect();
         drop(state);
         let files = &self.shared.files;
         // Each part is attempted, since a file without its entry, and an entry without its file, are both harmless.
-        let results = [
-            entries.iter().map(|&(slot, entry)| files.write_entry(slot, entry)).fold(Ok(()), Result::and),
-            secrets.iter().map(|secret| files.remove_page(secret)).fold(Ok(()), Result::and),
-            if needs_sync { files.sync_index() } else { Ok(()) },
-        ];
-        results.iter().filter(|result| result.is_err()).for_each(|result| self.record_result(result));
+        let write_result =
+            entries.iter().map(|&(slot, entry)| files.write_entry(slot, entry)).fold(Ok(()), Result::and);
+        for secret in changes.secrets {
+            if let result @ Err(_) = files.remove_page(&secret) {
+                self.failed_changes.secrets.push(secret);
+                self.record_result(&result);
+            }
+        }
+        // After a failed sync, the operating system may have discarded the writes, so they are repeated too.
+        if let result @ Err(_) = write_result.and(if changes.needs_sync { files.sync_index() } else { Ok(()) }) {
+            self.failed_changes.slots.append(&mut changes.slots);
+            self.failed_changes.needs_sync |= changes.needs_sync;
+            self.record_result(&result);
+        }
     }
 
     fn write_next_page(&mut self) {

@@ -170,7 +170,7 @@ impl Rank {
             })
         });
         if let Some(disk) = &self.disk_state.disk {
-            disk.get_reads().start_load(load_id, jobs.collect());
+            disk.get_reads().start_load(load_id, pages.len(), jobs.collect());
         }
     }
 

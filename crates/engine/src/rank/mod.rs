@@ -70,6 +70,8 @@ pub enum LoadError {
     KvMemoryTooSmall { byte_count: usize, page_byte_count: usize },
     #[error("cannot allocate {byte_count} bytes of KV memory: {cause}")]
     KvAllocation { byte_count: usize, cause: std::io::Error },
+    #[error("cannot open or erase kv-pages.index in the data directory, so deletions would not reach its pages: {0}")]
+    KvDisk(std::io::Error),
 }
 
 /// Why an epoch ended on this rank.
