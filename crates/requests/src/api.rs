@@ -342,9 +342,6 @@ pub trait RequestBackend: Send + Sync {
     /// Has the group cache `token_ids` in spare time, in the scope of the request and until that is deleted.
     async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError>;
 
-    /// Makes an absent node erase its unacknowledged requests that match `filter` when it returns.
-    async fn save_deletion(&self, filter: &RequestFilter) -> Result<(), RequestError>;
-
     /// Returns when no file on any member holds the request's content. `apply_action` also covers its later choices.
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError>;
 }

@@ -70,9 +70,6 @@ pub async fn apply_action(
     action: RequestAction,
     filter: RequestFilter,
 ) -> Result<Vec<RequestListing>, RequestError> {
-    if action == RequestAction::Delete {
-        backend.save_deletion(&filter).await?;
-    }
     let mut listings = backend.list_requests(filter).await?;
     if action == RequestAction::Cancel {
         listings.retain(|listing| matches!(listing.status, RequestStatus::Running | RequestStatus::Interrupted { .. }));

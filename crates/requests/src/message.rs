@@ -9,7 +9,6 @@ use crate::api::{
     Admission, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token,
 };
 use crate::listing::{ListingPage, RequestFilter};
-use crate::marker::Condition;
 use crate::record::{Update, Version};
 use crate::store::{StoreCommand, StoreReply};
 use crate::usage::{Usage, UsageFilter};
@@ -48,8 +47,6 @@ pub(crate) enum Operation {
     },
     /// Caches these tokens in spare time, as part of the request.
     Prefill(Vec<u32>),
-    /// Saves one `Marker::Deletion` for each list. It ignores the call's request ID and owner.
-    SaveDeletion(Vec<Vec<Condition>>),
     Get,
     Cancel,
     Delete,

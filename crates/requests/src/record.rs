@@ -90,6 +90,8 @@ pub(crate) struct State {
     pub is_cancelling: bool,
     /// Of the latest retry with the idempotency key, or 0. A join takes the maximum.
     pub retry_epoch_counter: u64,
+    /// The request is not yet acknowledged. A join keeps this only if both copies have it. See `crate::marker`.
+    pub is_provisional: bool,
 }
 
 impl State {
@@ -103,6 +105,7 @@ impl State {
             release_limit: 0,
             is_cancelling: false,
             retry_epoch_counter: 0,
+            is_provisional: false,
         }
     }
 
@@ -117,6 +120,11 @@ impl State {
 
     fn is_cancelled(&self) -> bool {
         self.is_cancelling || self.phase == Phase::Failed(RequestError::Cancelled)
+    }
+
+    /// Returns whether both states come from one write, so that they have one age. A join may have added to either.
+    pub fn is_same_write(&self, other: &Self) -> bool {
+        self.version == other.version && self.phase == other.phase
     }
 
     /// Makes this state supersede its earlier value, even if `epoch_counter` has restarted.
@@ -138,6 +146,7 @@ impl State {
         let mut joined = if get_key(other) > get_key(self) { other.clone() } else { self.clone() };
         if !joined.is_deleted() {
             joined.retry_epoch_counter = self.retry_epoch_counter.max(other.retry_epoch_counter);
+            joined.is_provisional = self.is_provisional && other.is_provisional;
             joined.is_cancelling |= self.is_cancelling || other.is_cancelling;
             joined.is_cancelling |= !joined.is_cancelled() && (self.is_cancelled() || other.is_cancelled());
         }
@@ -173,6 +182,8 @@ pub(crate) struct Update {
     pub state: State,
     /// Monotonic time since the request stopped running. Stores exchange ages, since each has its own clock.
     pub age_ms: u64,
+    /// The request has not run since the saved state, so each store keeps its age and ignores `age_ms`.
+    pub keeps_age: bool,
     pub body: Option<Arc<Body>>,
     /// The index of `tokens[0]`.
     pub first_index: u32,
@@ -183,7 +194,16 @@ pub(crate) struct Update {
 
 impl Update {
     pub fn from_state(id: RequestId, state: State) -> Self {
-        Self { id, state, age_ms: 0, body: None, first_index: 0, tokens: Vec::new(), deleted_usage: None }
+        Self {
+            id,
+            state,
+            age_ms: 0,
+            keeps_age: false,
+            body: None,
+            first_index: 0,
+            tokens: Vec::new(),
+            deleted_usage: None,
+        }
     }
 
     pub fn get_end_index(&self) -> u32 {

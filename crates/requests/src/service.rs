@@ -22,7 +22,6 @@ use crate::api::*;
 use crate::epoch::{LeaderLoad, LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::listing::{RequestAction, RequestFilter, RequestListing, apply_action};
-use crate::marker::list_filter_conditions;
 use crate::message::{CallId, Message, Operation};
 use crate::node::{Output, RequestNode};
 use crate::options::{RequestOptions, ServiceSettings, StopDetector, WINDOW_TOKEN_COUNT};
@@ -463,11 +462,6 @@ impl RequestBackend for RequestService {
 
     async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError> {
         self.call_leader(id, owner, Operation::Prefill(token_ids), None, Admission::Open).await.map(drop)
-    }
-
-    async fn save_deletion(&self, filter: &RequestFilter) -> Result<(), RequestError> {
-        let operation = Operation::SaveDeletion(list_filter_conditions(filter));
-        self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await.map(drop)
     }
 
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {

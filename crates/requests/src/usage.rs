@@ -62,12 +62,18 @@ pub struct UsageCounts {
 }
 
 impl UsageCounts {
-    pub(crate) fn from_request(prompt_token_count: u32, state: &State, output_token_count: u32) -> Self {
+    /// The first `forced_token_count` of a request's `token_count` tokens are the rest of a scored prompt.
+    pub(crate) fn from_request(
+        prompt_token_count: u32,
+        forced_token_count: u32,
+        state: &State,
+        token_count: u32,
+    ) -> Self {
         Self {
             request_count: 1,
-            prompt_token_count: prompt_token_count.into(),
+            prompt_token_count: (prompt_token_count + forced_token_count).into(),
             cached_token_count: state.cached_token_count.unwrap_or(0).into(),
-            output_token_count: output_token_count.into(),
+            output_token_count: token_count.saturating_sub(forced_token_count).into(),
         }
     }
 

@@ -17,7 +17,7 @@ impl Leader {
         let call = RankCall { rank, call };
         match &call.call.operation {
             // These take one path, so that none overtakes a submission. The check is also their read barrier.
-            Operation::Submit(..) | Operation::List { after: None, .. } | Operation::SaveDeletion(_) => {
+            Operation::Submit(..) | Operation::List { after: None, .. } => {
                 self.check_disk_space(call);
             }
             &Operation::ExtendWindow { end_index } => {
@@ -40,7 +40,6 @@ impl Leader {
             }
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
             Operation::List { .. } => self.start_listing(call),
-            Operation::SaveDeletion(_) => self.save_deletion(call),
             _ => self.route_call(call),
         }
     }
@@ -83,7 +82,7 @@ impl Leader {
         }
     }
 
-    /// Admission precedes the write, and prefill may start during it. The call is answered when the write is confirmed.
+    /// Admission precedes the write, and prefill may start during it. The call is answered after `start_second_write`.
     /// One write has all choices, so a store has all of them or none.
     fn create_requests(&mut self, call: RankCall) {
         let Operation::Submit(first_request, later_choices) = call.call.operation.clone() else {
@@ -109,7 +108,7 @@ impl Leader {
     /// Returns the record to write.
     fn insert_new_entry(&mut self, id: RequestId, request: Arc<NewRequest>) -> Update {
         let order = Version { epoch_counter: self.epoch.counter, sequence: self.allocate_sequence() };
-        let state = State::new(order, Phase::Running(CrashHistory::default()));
+        let state = State { is_provisional: true, ..State::new(order, Phase::Running(CrashHistory::default())) };
         let body = Body { request, fingerprint: self.settings.fingerprint, order, epoch_id: self.epoch.id };
         let mut record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
         let mut entry = Entry::from_record(record.clone()).expect("the record has a body");
@@ -190,7 +189,7 @@ impl Leader {
         let counter = self.epoch.counter;
         let entry = self.get_entry(id);
         if entry.state.phase == EXPIRED && entry.state.version.epoch_counter >= counter {
-            self.erase_request(id, Vec::new());
+            self.erase_request(id);
             return true;
         }
         let is_first_retry =
@@ -236,15 +235,12 @@ impl Leader {
                     self.write_phase(id, Phase::Interrupted { last_delivered_index: *last_delivered_index });
                 }
             }
-            Operation::List { .. }
-            | Operation::ListUsage(_)
-            | Operation::ExtendWindow { .. }
-            | Operation::SaveDeletion(_) => {
+            Operation::List { .. } | Operation::ListUsage(_) | Operation::ExtendWindow { .. } => {
                 unreachable!("these calls have no request")
             }
             Operation::Expire(version) if *version != entry.state.version => {}
             Operation::Expire(_) => self.expire_request(id),
-            Operation::Delete => self.delete_request(id),
+            Operation::Delete => self.erase_request(id),
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
                 self.delay_cancel_reply(id, *rank, call.call_id);
             }

@@ -67,13 +67,11 @@ pub(super) struct Entry {
     pub shortage_deadline: Option<Duration>,
     /// What the streams of an interrupted request end with, if it lacks KV memory.
     pub shortage_refusal: Option<Refusal>,
-    /// False until the first write of a new request is confirmed.
+    /// False until the first two writes of a new request are confirmed.
     pub is_submission_confirmed: bool,
     /// The end of a request that is not yet confirmed. It is written afterwards, so that a request that only some nodes
-    /// have is always running. Only those are checked against saved deletions.
+    /// have is always running. Only those can be rejected by a merge.
     pub held_phase: Option<Phase>,
-    /// `Update::age_ms` when the record was read, until its phase changes.
-    pub age_ms: u64,
     /// `Body::get_binding_counter` before the tombstone replaced the state.
     pub deleted_binding_counter: u64,
 }
@@ -107,7 +105,6 @@ impl Entry {
             shortage_refusal: None,
             is_submission_confirmed: true,
             held_phase: None,
-            age_ms: record.age_ms,
             deleted_binding_counter: 0,
         })
     }
@@ -122,7 +119,10 @@ impl Entry {
 
     pub fn get_usage(&self) -> Option<Usage> {
         let request = &self.body.request;
-        let counts = UsageCounts::from_request(request.prompt.len() as u32, &self.state, self.tokens.len() as u32);
+        let [prompt_count, forced_count, token_count] =
+            [request.prompt.len(), request.sampling.forced_token_ids.len(), self.tokens.len()]
+                .map(|count| count as u32);
+        let counts = UsageCounts::from_request(prompt_count, forced_count, &self.state, token_count);
         UsageAccount::from_request(request).map(|account| Usage { account, counts })
     }
 
@@ -141,24 +141,12 @@ impl Entry {
         self.take_backup_update()
     }
 
-    /// Returns the age with which the request ends, so that it expires after its own, shorter retention.
-    pub fn get_initial_age_ms(&self, retention: Duration) -> u64 {
-        let own_retention =
-            self.body.request.max_retention_s.map_or(retention, |seconds| Duration::from_secs(seconds.into()));
-        u64::try_from(retention.saturating_sub(own_retention).as_millis()).unwrap_or(u64::MAX)
-    }
-
     /// Returns the state and the tokens that the other nodes do not have.
     pub fn take_backup_update(&mut self) -> Update {
         self.backup_version = self.state.version;
         let first_index = std::mem::replace(&mut self.backup_count, self.tokens.len());
         let tokens = self.tokens[first_index..].to_vec();
-        Update {
-            first_index: first_index as u32,
-            tokens,
-            age_ms: self.age_ms,
-            ..Update::from_state(self.id, self.state.clone())
-        }
+        Update { first_index: first_index as u32, tokens, ..Update::from_state(self.id, self.state.clone()) }
     }
 
     pub fn get_status(&self) -> RequestStatus {

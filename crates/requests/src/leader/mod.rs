@@ -55,7 +55,6 @@ enum Pending {
     Load(RequestId),
     FindKey([u8; 32]),
     FindDuplicate(RankCall),
-    SaveDeletion { call: RankCall, awaited_count: usize },
     SaveTokens { started_at: Duration, awaited_count: usize },
     ListUsage(RankCall),
     InspectMarkers,
@@ -182,6 +181,11 @@ impl Leader {
             + self.key_calls.len()
     }
 
+    #[cfg(test)]
+    pub fn has_unconfirmed_write(&self) -> bool {
+        self.pending.values().any(|pending| matches!(pending, Pending::Write { .. }))
+    }
+
     pub fn take_messages(&mut self) -> Vec<(usize, Message)> {
         let batches = self.rank_events.iter_mut().enumerate().filter(|(_, events)| !events.is_empty());
         self.outbox.extend(batches.map(|(rank, events)| (rank, Message::Events(std::mem::take(events)))));
@@ -213,12 +217,18 @@ impl Leader {
             let retention = self.settings.options.retention;
             self.next_expiry_at = now + (retention / 4).clamp(BACKUP_INTERVAL, MAX_EXPIRY_INTERVAL);
             self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::SaveClock);
-            let retention_ms = u64::try_from(retention.as_millis()).unwrap_or(u64::MAX);
-            self.query_store(Pending::ListExpired, StoreCommand::ListExpired { retention_ms });
+            self.query_expired_requests(LEADER_RANK);
             if self.epoch.is_full {
                 self.query_store(Pending::ListDeletionMarkers, StoreCommand::ListDeletionMarkers);
             }
         }
+    }
+
+    /// Each store's clock lacks the time in which that store was not open. So every age is a lower bound, and a request
+    /// has expired as soon as one node says so.
+    fn query_expired_requests(&mut self, rank: usize) {
+        let retention_ms = u64::try_from(self.settings.options.retention.as_millis()).unwrap_or(u64::MAX);
+        self.query_rank(rank, Pending::ListExpired, StoreCommand::ListExpired { retention_ms });
     }
 
     pub fn handle_store_reply(
@@ -249,8 +259,9 @@ impl Leader {
                 if awaited_count > 1 {
                     self.pending.insert(correlation_id, Pending::Write { ids, awaited_count: awaited_count - 1 });
                 } else {
+                    let has_second_write = self.start_second_write(&ids);
                     ids.into_iter().for_each(|id| self.confirm_write(id));
-                    if self.serving_since.is_none() {
+                    if self.serving_since.is_none() && !has_second_write {
                         self.start_serving();
                     }
                     self.raise_release_limits();
@@ -262,11 +273,7 @@ impl Leader {
                 self.outbox.push((call.rank, Message::Duplicate { call_id: call.call.call_id, id }));
                 self.route_call_to(id, call);
             }
-            (Pending::FindDuplicate(call), StoreReply::Key(None))
-            | (Pending::SaveDeletion { call, awaited_count: 1 }, StoreReply::Done) => self.send_reply(&call, Ok(None)),
-            (Pending::SaveDeletion { call, awaited_count }, StoreReply::Done) => {
-                self.pending.insert(correlation_id, Pending::SaveDeletion { call, awaited_count: awaited_count - 1 });
-            }
+            (Pending::FindDuplicate(call), StoreReply::Key(None)) => self.send_reply(&call, Ok(None)),
             (Pending::SaveTokens { started_at, awaited_count: 1 }, StoreReply::Done) => {
                 self.schedule_next_save(started_at)
             }
@@ -285,6 +292,8 @@ impl Leader {
                 if !summaries.is_empty() {
                     // More requests than one batch may have expired.
                     self.next_expiry_at = self.now + BACKUP_INTERVAL;
+                } else if rank + 1 < self.node_names.len() {
+                    self.query_expired_requests(rank + 1);
                 }
                 for summary in summaries {
                     let operation = Operation::Expire(summary.state.version);
@@ -332,8 +341,24 @@ impl Leader {
             let first_id = self.entries[id].body.request.metadata.get_first_choice_id();
             deleted_ids.contains(id) || first_id.is_some_and(|first_id| deleted_ids.contains(&first_id))
         };
-        phases.iter_mut().filter(|(id, _)| is_deleted(id)).for_each(|(_, phase)| *phase = Phase::Deleted);
+        phases.iter_mut().filter(|(id, _)| is_deleted(id)).for_each(|(_, phase)| *phase = deletion::EXPIRED);
+        phases.iter().for_each(|(id, phase)| self.get_entry(*id).state.is_provisional &= *phase == deletion::EXPIRED);
         self.write_phases_and_markers(phases, vec![Marker::Epoch { id: self.epoch.id, parent_ids }.into_update()]);
+    }
+
+    /// Called when every member has synced a write of `ids`. Makes the new requests among them final, and erases those
+    /// that the first write of the epoch rejected. Returns whether there were any.
+    fn start_second_write(&mut self, ids: &[RequestId]) -> bool {
+        let (is_serving, mut phases) = (self.serving_since.is_some(), Vec::new());
+        for &id in ids {
+            let state = &mut self.get_entry(id).state;
+            if !is_serving && state.phase == deletion::EXPIRED {
+                phases.push((id, Phase::Deleted));
+            } else if state.is_running() && std::mem::take(&mut state.is_provisional) {
+                phases.push((id, state.phase.clone()));
+            }
+        }
+        (!phases.is_empty()).then(|| self.write_phases(phases)).is_some()
     }
 
     fn start_serving(&mut self) {
@@ -367,9 +392,13 @@ impl Leader {
 
     /// Reads from the leader's own store, which executes commands in order and so reflects every earlier write.
     fn query_store(&mut self, pending: Pending, command: StoreCommand) {
+        self.query_rank(LEADER_RANK, pending, command);
+    }
+
+    fn query_rank(&mut self, rank: usize, pending: Pending, command: StoreCommand) {
         let correlation_id = self.allocate_sequence();
         self.pending.insert(correlation_id, pending);
-        self.outbox.push((LEADER_RANK, Message::Store { correlation_id, command }));
+        self.outbox.push((rank, Message::Store { correlation_id, command }));
     }
 
     fn start_write(&mut self, mut updates: Vec<Update>, markers: Vec<Update>) {
@@ -398,23 +427,22 @@ impl Leader {
 
     /// Writes the new phases with all unsaved tokens, and stops the requests that no longer run.
     fn write_phases_and_markers(&mut self, phases: Vec<(RequestId, Phase)>, markers: Vec<Update>) {
-        let (counter, retention, mut updates) = (self.epoch.counter, self.settings.options.retention, Vec::new());
+        let (counter, mut updates) = (self.epoch.counter, Vec::new());
         for (id, phase) in phases {
             let entry = self.get_entry(id);
-            let deleted_usage = (phase == Phase::Deleted).then(|| entry.get_usage()).flatten().map(Box::new);
+            let (keeps_age, is_counted) = (!entry.state.is_running(), !entry.state.is_provisional);
+            let deleted_usage =
+                (phase == Phase::Deleted && is_counted).then(|| entry.get_usage()).flatten().map(Box::new);
             if phase == Phase::Deleted {
                 entry.deleted_binding_counter = entry.body.get_binding_counter(&entry.state);
                 entry.state = State::TOMBSTONE;
                 (entry.tokens, entry.saved_count, entry.released_count) = (Vec::new(), 0, 0);
             } else {
-                if phase != entry.state.phase && phase != deletion::EXPIRED {
-                    entry.age_ms = entry.get_initial_age_ms(retention);
-                }
                 entry.state.phase = phase;
                 entry.state.release_limit = entry.compute_release_limit();
                 entry.state.increment_version(counter);
             }
-            updates.push(Update { deleted_usage, ..entry.take_unsaved_update() });
+            updates.push(Update { deleted_usage, keeps_age, ..entry.take_unsaved_update() });
             if !entry.state.is_running() {
                 self.stop_generation(id);
                 self.end_quarantine(id);

@@ -221,11 +221,11 @@ impl Merge {
             if record.get_end_index() != joined.token_count {
                 return Err(ProtocolError);
             }
-            if record.state != joined.state {
+            if !record.state.is_same_write(&joined.state) {
                 // The source's age belongs to an earlier state, and would make the request expire early.
                 record.age_ms = 0;
-                record.state = joined.state;
             }
+            record.state = joined.state;
             for rank in target_ranks {
                 rank_updates.entry(rank).or_default().push(record.clone());
             }

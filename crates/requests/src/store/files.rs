@@ -2,8 +2,10 @@
 
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+
+use rustix::io::Errno;
 
 use super::StoreError;
 
@@ -29,6 +31,52 @@ fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// A device reports a bad sector as `EIO`, and a file system reports a failed checksum as `EIO` or `EBADMSG`. Other errors,
+/// such as a lack of memory or descriptors, can hit all nodes together and say nothing about the file.
+fn is_unreadable_block(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+pub(super) fn convert_read_error(error: io::Error) -> StoreError {
+    if is_unreadable_block(&error) {
+        StoreError::Corrupt(format!("a block is unreadable: {error}"))
+    } else {
+        error.into()
+    }
+}
+
+/// Reads the first `byte_count` bytes of a file, with zeros in place of each unreadable block.
+pub(super) struct DamagedFileReader<'a, F> {
+    file: &'a F,
+    offset: u64,
+    byte_count: u64,
+}
+
+impl<'a, F> DamagedFileReader<'a, F> {
+    pub fn new(file: &'a F, byte_count: u64) -> Self {
+        Self { file, offset: 0, byte_count }
+    }
+}
+
+impl<F: FileExt> Read for DamagedFileReader<'_, F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        const BLOCK_BYTE_COUNT: u64 = 4096;
+        let block_end = (self.offset + 1).next_multiple_of(BLOCK_BYTE_COUNT).min(self.byte_count);
+        let max_byte_count = buffer.len().min((block_end - self.offset) as usize);
+        let buffer = &mut buffer[..max_byte_count];
+        let byte_count = match self.file.read_at(buffer, self.offset) {
+            Err(error) if is_unreadable_block(&error) => {
+                tracing::warn!(%error, offset = self.offset, "skipping an unreadable block of the request store");
+                buffer.fill(0);
+                buffer.len()
+            }
+            result => result?,
+        };
+        self.offset += byte_count as u64;
+        Ok(byte_count)
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct StoreFiles {
     pub directory: PathBuf,
@@ -47,6 +95,15 @@ pub(super) fn get_wal_path(database_path: &Path) -> PathBuf {
     let mut path = database_path.as_os_str().to_owned();
     path.push(WAL_SUFFIX);
     path.into()
+}
+
+/// Returns the device and inode numbers of a database and of its WAL, or `None` for a file that does not exist.
+pub(super) fn get_file_ids(database_path: &Path) -> io::Result<[Option<(u64, u64)>; 2]> {
+    let get_file_id = |path: &Path| match path.metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(|metadata| Some((metadata.dev(), metadata.ino()))),
+    };
+    Ok([get_file_id(database_path)?, get_file_id(&get_wal_path(database_path))?])
 }
 
 impl StoreFiles {

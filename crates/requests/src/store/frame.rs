@@ -4,12 +4,19 @@
 //! the file. `scan_frames` therefore finds it without any header, page pointer or index, all of which lack checksums.
 
 use std::io::{self, Read};
+use std::ops::Range;
 
 use super::{StoreError, StoreResult};
 use crate::api::RequestId;
 
-/// No byte occurs in UTF-8, so client text cannot imitate a frame, even after a bit flip.
+/// No byte occurs in UTF-8. A client's numbers can spell it, so `split_value` ends a part inside each such sequence.
 const MARKER: [u8; 3] = [0xfe, 0xf9, 0xc1];
+
+/// A scan ignores bytes that differ from `MARKER` in more bits.
+const MAX_MARKER_DISTANCE: u32 = 2;
+
+/// What precedes a tombstone's key in its SQLite cell: the sizes of the record and its header, and two column types.
+const TOMBSTONE_CELL_HEADER: [u8; 4] = [27, 3, 44, 28];
 
 /// With its key and header, a frame stays below the 4,061 bytes from which a table with row IDs uses overflow pages.
 pub const MAX_PART_BYTE_COUNT: usize = 4000;
@@ -64,6 +71,16 @@ pub struct Frame<'a> {
 
 fn compute_checksum(key: &[u8], bytes: &[u8]) -> blake3::Hash {
     blake3::Hasher::new().update(key).update(bytes).finalize()
+}
+
+/// Compares as many bytes as the shorter argument has.
+pub fn count_differing_bits(left: &[u8], right: &[u8]) -> u32 {
+    left.iter().zip(right).map(|(left, right)| (left ^ right).count_ones()).sum()
+}
+
+/// Returns the offset of the first sequence that a scan would examine as a marker.
+pub fn find_marker(bytes: &[u8]) -> Option<usize> {
+    bytes.windows(MARKER.len()).position(|window| count_differing_bits(&MARKER, window) <= MAX_MARKER_DISTANCE)
 }
 
 /// Returns the kind and the byte count of the `data` value that `bytes` starts with.
@@ -134,12 +151,46 @@ fn correct_bit(bytes: &mut [u8], offset: usize) -> bool {
     false
 }
 
-/// Calls `visit` with each frame in `file` that is valid or has one flipped bit, and with its payload's offset in the
-/// file. The offset is `None` if a bit was corrected.
+/// Returns the key that matches `checksum` if at most `bit_count` bits of the two have flipped, from `first_bit_index` on.
+fn find_tombstone_key(key: [u8; 16], checksum: &[u8], first_bit_index: usize, bit_count: u32) -> Option<[u8; 16]> {
+    let data = Frame { kind: FrameKind::Tombstone, key: &key, payload: &[] }.encode_data();
+    if count_differing_bits(&data[data.len() - checksum.len()..], checksum) <= bit_count {
+        return Some(key);
+    }
+    let remaining_bit_count = bit_count.checked_sub(1)?;
+    (first_bit_index..key.len() * 8).find_map(|bit_index| {
+        let key = (u128::from_le_bytes(key) ^ 1 << bit_index).to_le_bytes();
+        find_tombstone_key(key, checksum, bit_index + 1, remaining_bit_count)
+    })
+}
+
+/// Repairs the tombstone at `offset` if it has two flipped bits, or if both of its headers are intact. A deleted request
+/// could return without it, whereas a tombstone with a damaged random ID selects nothing.
+fn correct_tombstone(bytes: &mut [u8], offset: usize) -> Option<()> {
+    let (preceding_bytes, data) = bytes.split_at_mut(offset);
+    let (preceding_bytes, key) = preceding_bytes.split_last_chunk_mut()?;
+    let data = data.first_chunk_mut::<8>()?;
+    let distance = count_differing_bits(&[&MARKER[..], &[FrameKind::Tombstone as u8]].concat(), data);
+    let has_intact_headers = distance == 0 && preceding_bytes.ends_with(&TOMBSTONE_CELL_HEADER);
+    *key =
+        find_tombstone_key(*key, &data[4..], 0, 2u32.checked_sub(distance)?).or(has_intact_headers.then_some(*key))?;
+    data.copy_from_slice(&Frame { kind: FrameKind::Tombstone, key, payload: &[] }.encode_data());
+    Some(())
+}
+
+/// Where a scan found a frame in its file.
+pub struct FrameLocation {
+    /// From the key to the checksum.
+    pub range: Range<u64>,
+    /// `None` if the frame was corrected, so that the file has other bytes.
+    pub payload_offset: Option<u64>,
+}
+
+/// Calls `visit` with each frame in `file` that is valid or can be corrected.
 pub fn scan_frames(
     mut file: impl Read,
     record_progress: &dyn Fn(),
-    mut visit: impl FnMut(Frame, Option<u64>),
+    mut visit: impl FnMut(Frame, FrameLocation),
 ) -> io::Result<()> {
     const BLOCK_BYTE_COUNT: usize = 1 << 20;
     let (mut bytes, mut file_offset, mut offset, mut attempt_count) = (Vec::new(), 0, 0, 0);
@@ -147,9 +198,8 @@ pub fn scan_frames(
         let is_last_block = file.by_ref().take(BLOCK_BYTE_COUNT as u64).read_to_end(&mut bytes)? < BLOCK_BYTE_COUNT;
         let end = bytes.len().saturating_sub(if is_last_block { MARKER.len() } else { MAX_DATA_BYTE_COUNT });
         while offset < end {
-            let distance: u32 =
-                MARKER.iter().zip(&bytes[offset..]).map(|(left, right)| (left ^ right).count_ones()).sum();
-            if distance > 1 {
+            let distance = count_differing_bits(&MARKER, &bytes[offset..]);
+            if distance > MAX_MARKER_DISTANCE {
                 offset += 1;
                 continue;
             }
@@ -165,11 +215,15 @@ pub fn scan_frames(
                 is_corrected = correct_bit(&mut bytes, offset);
                 record_progress();
             }
+            is_corrected |=
+                Frame::parse_at(&bytes, offset).is_none() && correct_tombstone(&mut bytes, offset).is_some();
             let Some((frame, frame_end)) = Frame::parse_at(&bytes, offset) else {
                 offset += 1;
                 continue;
             };
-            visit(frame, (!is_corrected).then_some(file_offset + (offset + frame.kind.get_overhead().0) as u64));
+            let range = file_offset + (offset - frame.key.len()) as u64..file_offset + frame_end as u64;
+            let payload_offset = (!is_corrected).then_some(file_offset + (offset + frame.kind.get_overhead().0) as u64);
+            visit(frame, FrameLocation { range, payload_offset });
             offset = frame_end;
         }
         if is_last_block {
@@ -202,14 +256,17 @@ fn create_part_key(id: RequestId, first_index: u32, value_hash: u32, part_index:
 }
 
 /// Returns the key and the `data` column of each part of `value`. The hash in the key keeps a scan from combining them
-/// with the parts of a write that was rolled back.
+/// with the parts of a write that was rolled back. No payload contains a marker.
 pub fn split_value(id: RequestId, first_index: u32, value: &[u8]) -> impl Iterator<Item = (PartKey, Vec<u8>)> {
     let value_hash = u32::from_le_bytes(*blake3::hash(value).as_bytes().first_chunk().expect("32 bytes hold 4"));
-    let part_count = value.len().div_ceil(MAX_PART_BYTE_COUNT);
-    value.chunks(MAX_PART_BYTE_COUNT).enumerate().map(move |(part_index, payload)| {
-        let key = create_part_key(id, first_index, value_hash, part_index as u32);
-        let kind = if part_index + 1 == part_count { FrameKind::LastPart } else { FrameKind::Part };
-        (key, Frame { kind, key: &key, payload }.encode_data())
+    let mut remainder = value;
+    (0..).map_while(move |part_index| {
+        let max_byte_count = remainder.len().min(MAX_PART_BYTE_COUNT);
+        let byte_count = find_marker(&remainder[..max_byte_count]).map_or(max_byte_count, |offset| offset + 1);
+        let payload = remainder.split_off(..byte_count).filter(|payload| !payload.is_empty())?;
+        let key = create_part_key(id, first_index, value_hash, part_index);
+        let kind = if remainder.is_empty() { FrameKind::LastPart } else { FrameKind::Part };
+        Some((key, Frame { kind, key: &key, payload }.encode_data()))
     })
 }
 

@@ -256,13 +256,23 @@ pub fn import_records(path: &Path, salvage: &mut Salvage) -> StoreResult<bool> {
             salvage.add_metadata(decode_metadata(&encode_named(&metadata))?)?;
         }
     }
+    let mut row_count = 0i64;
     for bucket in 0..BUCKET_COUNT {
         let statement = "SELECT id, data FROM requests WHERE id BETWEEN ? AND ?";
         for (id, data) in reader.query_rows(statement, get_bucket_bounds(bucket))? {
+            row_count += 1;
             let id = RequestId(id);
-            salvage.add_record(id, Vec::from_iter(convert_row(id, &data).transpose()?), reader.read_content(id)?)?;
+            match convert_row(id, &data) {
+                Some(row) => salvage.add_record(id, vec![row?], reader.read_content(id)?)?,
+                // The damage may be in the ID.
+                None => {
+                    tracing::error!(request = %id, "cannot upgrade this request; another node may have a copy");
+                    reader.is_complete = false;
+                }
+            }
         }
     }
+    reader.is_complete &= reader.query_rows("SELECT count(*), x'' FROM requests", [])? == [(row_count, Vec::new())];
     let statement = "SELECT 0, CAST(quick_check AS BLOB) FROM pragma_quick_check(1)";
     Ok(reader.query_rows(statement, [])? == [(0, b"ok".to_vec())] && reader.is_complete)
 }

@@ -1,4 +1,4 @@
-//! Finds the running requests that a saved deletion selects. See `crate::marker`.
+//! Finds the running requests that a merge rejects. See `crate::marker`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,8 +13,6 @@ use crate::record::Phase;
 pub(super) struct MarkerIndex {
     /// By epoch.
     parent_ids: BTreeMap<EpochId, Vec<EpochId>>,
-    /// The counters of the epochs that have a `Marker::Unconfirmed`.
-    unconfirmed_limits: BTreeMap<EpochId, u64>,
     /// The records that hold a `Marker::Deletion`.
     pub deletion_ids: BTreeSet<RequestId>,
 }
@@ -23,11 +21,8 @@ impl MarkerIndex {
     pub fn add_marker(&mut self, record_id: RequestId, marker: &Marker) {
         match marker {
             Marker::Epoch { id, parent_ids } => drop(self.parent_ids.insert(*id, parent_ids.clone())),
-            Marker::Unconfirmed { epoch_id, epoch_counter } => {
-                self.unconfirmed_limits.extend([(*epoch_id, *epoch_counter)])
-            }
             Marker::Deletion { .. } => self.deletion_ids.extend([record_id]),
-            Marker::Usage(_) => {}
+            Marker::Usage(_) | Marker::Unconfirmed { .. } => {}
         }
     }
 
@@ -78,8 +73,7 @@ impl<D: Database> Store<D> {
             return Ok(false);
         }
         let state = self.read_state(id)?;
-        let mut limits = later_ids.iter().filter_map(|epoch_id| self.index.markers.unconfirmed_limits.get(epoch_id));
-        if limits.any(|&limit| state.version.epoch_counter < limit) {
+        if state.is_provisional {
             return Ok(true);
         }
         let (met_conditions, binding_counter) = (list_met_conditions(&body), body.get_binding_counter(&state));

@@ -14,6 +14,7 @@ mod stored;
 #[cfg(test)]
 pub(crate) mod tests;
 pub(crate) mod token_log;
+mod upgrade;
 mod verification;
 mod wal;
 pub(crate) mod worker;
@@ -27,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_marker_keys};
 use self::markers::MarkerIndex;
 use self::token_log::TokenRun;
-use crate::api::{RequestId, Token};
+use crate::api::{NewRequest, RequestError, RequestId, Token};
 use crate::marker::{EpochId, Marker};
 use crate::record::{Body, Phase, State, Summary, Update, encode_value};
 use crate::usage::{Usage, UsageAccount, UsageCounts, UsageFilter, UsageTotals};
@@ -167,7 +168,7 @@ pub(crate) enum StoreReply {
     Ids(Vec<RequestId>),
     Usage(Vec<Usage>),
     Markers {
-        /// The running requests that a saved deletion selects.
+        /// The running requests that were never acknowledged, and that a later epoch lacked.
         deleted_ids: Vec<RequestId>,
         /// The epochs that no other follows.
         latest_epoch_ids: Vec<EpochId>,
@@ -180,7 +181,7 @@ pub(crate) enum StoreReply {
     DamagedImage,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Row {
     pub summary: Summary,
     /// On this store's clock. `None` for a running or deleted request.
@@ -190,11 +191,42 @@ pub(crate) struct Row {
     lookup_keys: Vec<LookupKey>,
     /// With the prompt's token count, so that the totals need no body.
     usage_account: Option<(UsageAccount, u32)>,
+    forced_token_count: u32,
+    max_retention_s: Option<u32>,
 }
 
 impl Row {
     fn from_summary(summary: Summary) -> Self {
-        Self { summary, ended_at_ms: None, part_count: 0, lookup_keys: Vec::new(), usage_account: None }
+        Self {
+            summary,
+            ended_at_ms: None,
+            part_count: 0,
+            lookup_keys: Vec::new(),
+            usage_account: None,
+            forced_token_count: 0,
+            max_retention_s: None,
+        }
+    }
+
+    fn copy_request_fields(&mut self, request: &NewRequest) {
+        self.usage_account = UsageAccount::from_request(request).zip(Some(request.prompt.len() as u32));
+        self.forced_token_count = request.sampling.forced_token_ids.len() as u32;
+        self.max_retention_s = request.max_retention_s;
+    }
+
+    /// Format 3 expressed a request's own retention by an earlier end, which depended on a setting that it did not save.
+    fn is_backdated(&self, request: &NewRequest) -> bool {
+        self.max_retention_s != request.max_retention_s
+    }
+
+    fn get_expiry_times(&self) -> Option<ExpiryTimes> {
+        let ended_at_ms = self.ended_at_ms?;
+        let deadline_ms = match self.summary.state.phase {
+            // An epoch ended between the two writes of its erasure.
+            Phase::Failed(RequestError::Deleted) => i64::MIN,
+            _ => self.max_retention_s.map_or(i64::MAX, |retention_s| ended_at_ms + 1000 * i64::from(retention_s)),
+        };
+        Some(ExpiryTimes { ended_at_ms, deadline_ms })
     }
 
     fn get_usage(&self) -> Option<Usage> {
@@ -204,12 +236,39 @@ impl Row {
         let (account, prompt_token_count) = self.usage_account.clone()?;
         Some(Usage {
             account,
-            counts: UsageCounts::from_request(prompt_token_count, &self.summary.state, self.summary.token_count),
+            counts: UsageCounts::from_request(
+                prompt_token_count,
+                self.forced_token_count,
+                &self.summary.state,
+                self.summary.token_count,
+            ),
         })
     }
 
     fn get_age_ms(&self, clock_ms: i64) -> u64 {
-        self.ended_at_ms.map_or(0, |ended_at_ms| (clock_ms - ended_at_ms).max(0) as u64)
+        self.ended_at_ms.map_or(0, |ended_at_ms| clock_ms.saturating_sub(ended_at_ms).max(0) as u64)
+    }
+}
+
+/// On a store's clock, of one request or as lower bounds for several.
+#[derive(Clone, Copy)]
+#[cfg_attr(test, derive(Serialize))]
+struct ExpiryTimes {
+    ended_at_ms: i64,
+    /// The end of the request's own retention.
+    deadline_ms: i64,
+}
+
+impl ExpiryTimes {
+    fn compute_minimum(self, other: Self) -> Self {
+        Self {
+            ended_at_ms: self.ended_at_ms.min(other.ended_at_ms),
+            deadline_ms: self.deadline_ms.min(other.deadline_ms),
+        }
+    }
+
+    fn is_due(&self, clock_ms: i64, retention_ms: u64) -> bool {
+        self.ended_at_ms.saturating_add_unsigned(retention_ms).min(self.deadline_ms) <= clock_ms
     }
 }
 
@@ -241,7 +300,7 @@ pub(crate) trait Database {
     /// Returns the number of parts that it wrote, as does `append_tokens`.
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32>;
     fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<u32>;
-    /// Erases the body, the tokens and the lookup entries.
+    /// Erases the lookup entries, the body and the tokens. See also `SqliteDatabase::finish_erasure`.
     fn erase_content(&mut self, row: &Row) -> StoreResult<()>;
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()>;
     /// Returns the size of an image of this database.
@@ -278,8 +337,8 @@ struct RowIndex {
     running_ids: BTreeSet<RequestId>,
     markers: MarkerIndex,
     usage_totals: UsageTotals,
-    /// By bucket, a lower bound of `Row::ended_at_ms`.
-    earliest_ends_ms: BTreeMap<usize, i64>,
+    /// By bucket.
+    earliest_times: BTreeMap<usize, ExpiryTimes>,
 }
 
 impl RowIndex {
@@ -294,9 +353,9 @@ impl RowIndex {
         if let Phase::Marker(marker) = &row.summary.state.phase {
             self.markers.add_marker(id, marker);
         }
-        if let Some(ended_at_ms) = row.ended_at_ms {
-            let earliest_ms = self.earliest_ends_ms.entry(bucket).or_insert(ended_at_ms);
-            *earliest_ms = ended_at_ms.min(*earliest_ms);
+        if let Some(times) = row.get_expiry_times() {
+            let earliest = self.earliest_times.entry(bucket).or_insert(times);
+            *earliest = times.compute_minimum(*earliest);
         }
     }
 
@@ -335,7 +394,7 @@ impl<D: Database> Store<D> {
             running_ids: BTreeSet::new(),
             markers: MarkerIndex::default(),
             usage_totals: UsageTotals::default(),
-            earliest_ends_ms: BTreeMap::new(),
+            earliest_times: BTreeMap::new(),
         };
         let (mut store, mut id_checksum) = (Self { database, metadata, index, is_dirty: false }, 0u64);
         for bucket in 0..BUCKET_COUNT {
@@ -399,17 +458,19 @@ impl<D: Database> Store<D> {
         Ok(StoreReply::Key(selected.map(|(.., id)| id)))
     }
 
-    /// Returns up to `EXPIRY_BATCH_SIZE` requests that stopped running at or before `latest_ms`.
-    fn list_ended(&mut self, latest_ms: i64) -> StoreResult<Vec<Summary>> {
-        let due_entries = self.index.earliest_ends_ms.iter().filter(|(_, earliest_ms)| **earliest_ms <= latest_ms);
+    /// Returns up to `EXPIRY_BATCH_SIZE` requests whose age has reached `retention_ms` or their own retention.
+    fn list_ended(&mut self, retention_ms: u64) -> StoreResult<Vec<Summary>> {
+        let clock_ms = self.metadata.clock_ms;
+        let is_due = |times: ExpiryTimes| times.is_due(clock_ms, retention_ms);
+        let due_entries = self.index.earliest_times.iter().filter(|&(_, &times)| is_due(times));
         let mut summaries = Vec::new();
         for bucket in Vec::from_iter(due_entries.map(|(&bucket, _)| bucket)) {
             let rows = self.list_bucket(bucket)?;
-            match rows.iter().filter_map(|row| row.ended_at_ms).min() {
-                Some(earliest_ms) => self.index.earliest_ends_ms.insert(bucket, earliest_ms),
-                None => self.index.earliest_ends_ms.remove(&bucket),
+            match rows.iter().filter_map(Row::get_expiry_times).reduce(ExpiryTimes::compute_minimum) {
+                Some(times) => self.index.earliest_times.insert(bucket, times),
+                None => self.index.earliest_times.remove(&bucket),
             };
-            let due_rows = rows.into_iter().filter(|row| row.ended_at_ms.is_some_and(|end_ms| end_ms <= latest_ms));
+            let due_rows = rows.into_iter().filter(|row| row.get_expiry_times().is_some_and(is_due));
             summaries.extend(due_rows.map(|row| row.summary).take(EXPIRY_BATCH_SIZE - summaries.len()));
             if summaries.len() == EXPIRY_BATCH_SIZE {
                 break;
@@ -420,6 +481,11 @@ impl<D: Database> Store<D> {
 
     pub fn get_epoch_counter(&self) -> u64 {
         self.metadata.epoch_counter
+    }
+
+    /// Returns a hash of all rows, including uncommitted ones.
+    fn compute_digest(&self) -> u128 {
+        self.index.digests.iter().fold(0, |digest, bucket_digest| digest ^ bucket_digest)
     }
 
     pub fn advance_clock(&mut self, elapsed_ms: u64) {
@@ -465,7 +531,7 @@ impl<D: Database> Store<D> {
                 ));
             }
             StoreCommand::ListExpired { retention_ms } => {
-                return self.list_ended(clock_ms.saturating_sub_unsigned(*retention_ms)).map(StoreReply::Summaries);
+                return self.list_ended(*retention_ms).map(StoreReply::Summaries);
             }
             StoreCommand::ListErased(ids) => {
                 let mut erased_ids = Vec::new();
@@ -538,8 +604,7 @@ impl<D: Database> Store<D> {
                 (Some(previous), _) => row = Row { summary: row.summary, ..previous.clone() },
                 (None, Some(body)) => {
                     (row.part_count, row.lookup_keys) = (self.database.write_body(id, body)?, list_lookup_keys(body));
-                    row.usage_account =
-                        UsageAccount::from_request(&body.request).zip(Some(body.request.prompt.len() as u32));
+                    row.copy_request_fields(&body.request);
                 }
                 (None, None) => return Ok(()),
             }
@@ -548,7 +613,9 @@ impl<D: Database> Store<D> {
                     self.database.append_tokens(id, stored_count, &update.tokens[known_count as usize..])?;
             }
         }
-        self.replace_row(previous.as_ref(), row, update.age_ms)
+        let kept_age_ms =
+            previous.as_ref().filter(|_| update.keeps_age).map(|row| row.get_age_ms(self.metadata.clock_ms));
+        self.replace_row(previous.as_ref(), row, kept_age_ms.unwrap_or(update.age_ms))
     }
 
     /// All stores of an epoch are equal, so each computes the same marker.
@@ -563,17 +630,21 @@ impl<D: Database> Store<D> {
     fn replace_row(&mut self, previous: Option<&Row>, mut row: Row, age_ms: u64) -> StoreResult<()> {
         let state = &row.summary.state;
         row.ended_at_ms = match previous {
-            Some(previous) if previous.summary.state == *state => previous.ended_at_ms,
+            Some(previous) if previous.summary.state.is_same_write(state) => previous.ended_at_ms,
             _ if state.is_running() || state.is_deleted() => None,
             _ => Some(self.metadata.clock_ms.saturating_sub_unsigned(age_ms)),
         };
+        self.save_row(previous, &row)
+    }
+
+    fn save_row(&mut self, previous: Option<&Row>, row: &Row) -> StoreResult<()> {
         match previous {
             Some(previous) => self.index.remove_row(previous),
             None => self.metadata.id_checksum = self.metadata.id_checksum.wrapping_add(hash_id(row.summary.id)),
         }
-        self.index.add_row(&row);
+        self.index.add_row(row);
         self.is_dirty = true;
-        self.database.write_row(&row, previous.is_none())
+        self.database.write_row(row, previous.is_none())
     }
 }
 

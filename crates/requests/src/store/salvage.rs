@@ -2,24 +2,37 @@
 //!
 //! It scans the bytes of the database and of its write-ahead log for frames, so damage costs only the frames that it
 //! touches. The scan also finds older and uncommitted rows. Those are harmless, since a record's copies are joined.
+//!
+//! The file is erased only when `SalvageReport` accounts for each of its records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use super::files::get_wal_path;
+use super::files::{DamagedFileReader, get_wal_path};
 use super::frame::{BODY_INDEX, Frame, FrameKind, ValueAssembler, scan_frames};
-use super::sqlite::SqliteDatabase;
+use super::sqlite::{PAGE_BYTE_COUNT, SqliteDatabase};
 use super::stored::{decode_body, decode_metadata, decode_row, decode_tokens};
-use super::{Metadata, Row, Store, StoreCommand, StoreResult, legacy};
+use super::{Database, Metadata, Row, Store, StoreCommand, StoreResult, legacy, wal};
 use crate::api::{RequestId, Token};
 use crate::record::{Body, Update};
 
-/// Bounds the size of the write-ahead log.
-const COMMIT_RECORD_COUNT: usize = 4096;
+/// Bounds the size of the write-ahead log, so that the disk need not hold the new store twice.
+const COMMIT_BYTE_COUNT: usize = 2 << 20;
+
+/// What a record takes in the tables and indexes besides its content, approximately.
+const RECORD_OVERHEAD_BYTE_COUNT: usize = 512;
+
+/// What a quarantined file holds and the store lacks.
+pub struct SalvageReport {
+    /// The records whose ID is readable, and whose content is not.
+    pub lost_ids: Vec<RequestId>,
+    /// The file has no record besides those that were copied and `lost_ids`.
+    pub has_found_all_ids: bool,
+}
 
 #[derive(Default)]
 pub struct SalvagedContent {
@@ -42,7 +55,8 @@ pub struct Salvage<'a> {
     /// Of the source.
     clock_ms: i64,
     record_count: usize,
-    lost_record_count: usize,
+    uncommitted_byte_count: usize,
+    lost_ids: Vec<RequestId>,
 }
 
 impl Salvage<'_> {
@@ -61,18 +75,30 @@ impl Salvage<'_> {
             let summary = left.summary.clone().join_with(&right.summary);
             Row { summary: summary.clone(), ..if summary.state == left.summary.state { left } else { right } }
         };
-        let Some(row) = rows.into_iter().filter(is_usable).reduce(join_rows) else {
-            tracing::error!(request = %id, "cannot salvage this request; another node may have a copy");
-            self.lost_record_count += 1;
+        let Some(mut row) = rows.into_iter().filter(is_usable).reduce(join_rows) else {
+            if self.store.database.read_row(id)?.is_none() {
+                tracing::error!(request = %id, "cannot salvage this request; another node may have a copy");
+                self.lost_ids.push(id);
+            }
             return Ok(());
         };
         let SalvagedContent { body, tokens } = &mut content;
         tokens.truncate(row.summary.token_count as usize);
-        let age_ms = row.get_age_ms(self.clock_ms);
+        let is_backdated = body.as_ref().is_some_and(|body| row.is_backdated(&body.request));
+        let age_ms = if is_backdated { 0 } else { row.get_age_ms(self.clock_ms) };
+        // The row that preceded the acknowledgement may be lost.
+        row.summary.state.is_provisional = false;
         let (body, tokens) = (body.take(), std::mem::take(tokens));
-        self.store.apply_update(&Update { age_ms, body, tokens, ..Update::from_state(id, row.summary.state) })?;
+        let record = Update { age_ms, body, tokens, ..Update::from_state(id, row.summary.state) };
+        self.store.apply_update(&record)?;
         self.record_count += 1;
-        if self.record_count.is_multiple_of(COMMIT_RECORD_COUNT) { self.store.commit_commands() } else { Ok(()) }
+        self.uncommitted_byte_count +=
+            RECORD_OVERHEAD_BYTE_COUNT + postcard::serialized_size(&record).unwrap_or(COMMIT_BYTE_COUNT);
+        if self.uncommitted_byte_count >= COMMIT_BYTE_COUNT {
+            self.uncommitted_byte_count = 0;
+            self.store.commit_commands()?;
+        }
+        Ok(())
     }
 }
 
@@ -92,19 +118,52 @@ struct FoundFrame {
     payload: Payload,
 }
 
-/// Returns whether the files had any frame.
-fn import_frames(path: &Path, salvage: &mut Salvage, record_progress: &dyn Fn()) -> StoreResult<bool> {
-    let mut files = vec![File::open(path)?];
-    match File::open(get_wal_path(path)) {
+/// Returns the database at `path`, and then its write-ahead log if it has one.
+fn open_files(path: &Path) -> io::Result<Vec<File>> {
+    let open_file = |path: &Path| File::options().read(true).write(true).open(path);
+    let mut files = vec![open_file(path)?];
+    match open_file(&get_wal_path(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         result => files.push(result?),
     }
+    Ok(files)
+}
+
+/// Returns whether `files` are of format 3 or later. The header may be damaged, and client bytes of an earlier format
+/// can spell a frame. So this examines the leaf pages of indexes, which hold the rows but never client bytes.
+fn has_frames(files: &[File], record_progress: &dyn Fn()) -> io::Result<bool> {
+    const INDEX_LEAF_TYPE: u8 = 10;
+    let layouts = [(0, 0), (wal::HEADER_BYTE_COUNT, wal::FRAME_HEADER_BYTE_COUNT)];
+    for (file, (header_byte_count, page_offset)) in files.iter().zip(layouts) {
+        let mut reader = DamagedFileReader::new(file, file.metadata()?.len());
+        let mut read_bytes = |byte_count: usize| {
+            let mut bytes = Vec::with_capacity(byte_count);
+            reader.by_ref().take(byte_count as u64).read_to_end(&mut bytes).map(|_| bytes)
+        };
+        read_bytes(header_byte_count)?;
+        while let Some(page @ [page_type, ..]) = read_bytes(page_offset + PAGE_BYTE_COUNT)?.get(page_offset..) {
+            let mut has_frame = false;
+            if *page_type == INDEX_LEAF_TYPE {
+                scan_frames(page, record_progress, |_, _| has_frame = true)?;
+            }
+            if has_frame {
+                return Ok(true);
+            }
+            record_progress();
+        }
+    }
+    Ok(false)
+}
+
+/// Returns `SalvageReport::has_found_all_ids`.
+fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn()) -> StoreResult<bool> {
     let (mut metadata_payloads, mut corrected_count) = (Vec::new(), 0);
     let mut record_frames = BTreeMap::<RequestId, Vec<FoundFrame>>::new();
     for (file_index, file) in files.iter().enumerate() {
-        scan_frames(file, record_progress, |frame @ Frame { kind, key, payload }, offset| {
-            corrected_count += usize::from(offset.is_none());
-            let payload = match offset {
+        let reader = DamagedFileReader::new(file, file.metadata()?.len());
+        scan_frames(reader, record_progress, |frame @ Frame { kind, key, payload }, location| {
+            corrected_count += usize::from(location.payload_offset.is_none());
+            let payload = match location.payload_offset {
                 _ if kind == FrameKind::Metadata => return metadata_payloads.push(payload.to_vec()),
                 Some(offset) => Payload::InFile { file_index, offset, byte_count: payload.len() },
                 None => Payload::InMemory(payload.to_vec()),
@@ -115,8 +174,13 @@ fn import_frames(path: &Path, salvage: &mut Salvage, record_progress: &dyn Fn())
     if corrected_count > 0 {
         tracing::warn!(corrected_count, "corrected flipped bits in a quarantined request store");
     }
-    let has_frames = !metadata_payloads.is_empty() || !record_frames.is_empty();
-    metadata_payloads.iter().try_for_each(|payload| salvage.add_metadata(decode_metadata(payload)?))?;
+    let id_checksum = record_frames.keys().fold(0, |checksum, &id| super::hash_id(id).wrapping_add(checksum));
+    let mut has_found_all_ids = false;
+    for payload in metadata_payloads {
+        let metadata = decode_metadata(&payload)?;
+        has_found_all_ids |= metadata.id_checksum == id_checksum;
+        salvage.add_metadata(metadata)?;
+    }
     for (id, mut frames) in record_frames {
         frames.sort_by(|left, right| left.key.cmp(&right.key));
         // The log repeats the parts of a page that was written again.
@@ -141,20 +205,54 @@ fn import_frames(path: &Path, salvage: &mut Salvage, record_progress: &dyn Fn())
         }
         salvage.add_record(id, rows, content)?;
     }
-    Ok(has_frames)
+    Ok(has_found_all_ids)
 }
 
-/// Returns `false` if the file at `path` may hold intact records that could not be read.
 pub fn salvage_records(
     path: &Path,
     store: &mut Store<SqliteDatabase>,
     record_progress: &dyn Fn(),
-) -> StoreResult<bool> {
-    let mut salvage = Salvage { store, clock_ms: 0, record_count: 0, lost_record_count: 0 };
-    let is_complete =
-        import_frames(path, &mut salvage, record_progress)? || legacy::import_records(path, &mut salvage)?;
+) -> StoreResult<SalvageReport> {
+    let mut salvage = Salvage { store, clock_ms: 0, record_count: 0, uncommitted_byte_count: 0, lost_ids: Vec::new() };
+    let files = open_files(path)?;
+    let has_found_all_ids = match has_frames(&files, record_progress)? {
+        true => import_frames(&files, &mut salvage, record_progress)?,
+        false => legacy::import_records(path, &mut salvage)?,
+    };
     salvage.store.commit_commands()?;
-    let Salvage { record_count, lost_record_count, .. } = salvage;
+    let Salvage { record_count, lost_ids, .. } = salvage;
+    let lost_record_count = lost_ids.len();
     tracing::info!(file = %path.display(), record_count, lost_record_count, "copied records into the request store");
-    Ok(is_complete)
+    Ok(SalvageReport { lost_ids, has_found_all_ids })
+}
+
+/// Overwrites the frames of the records that `store` has, so that a file which stays holds no text that a later deletion
+/// or expiry must erase. It has no effect on formats 1 and 2.
+pub fn erase_salvaged_frames(
+    path: &Path,
+    store: &mut Store<SqliteDatabase>,
+    record_progress: &dyn Fn(),
+) -> StoreResult<()> {
+    let files = open_files(path)?;
+    if !has_frames(&files, record_progress)? {
+        return Ok(());
+    }
+    for file in files {
+        let (mut frames, mut saved_ids) = (Vec::new(), BTreeSet::new());
+        scan_frames(DamagedFileReader::new(&file, file.metadata()?.len()), record_progress, |frame, location| {
+            // Rows hold no client text, and let a later salvage account for their records.
+            if matches!(frame.kind, FrameKind::Part | FrameKind::LastPart) {
+                frames.push((frame.get_id(), location.range));
+            }
+        })?;
+        for (id, range) in frames {
+            if saved_ids.contains(&id) || store.database.read_row(id)?.is_some() {
+                saved_ids.insert(id);
+                file.write_all_at(&vec![0; (range.end - range.start) as usize], range.start)?;
+                record_progress();
+            }
+        }
+        file.sync_data()?;
+    }
+    Ok(())
 }

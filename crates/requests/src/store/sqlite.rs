@@ -2,7 +2,7 @@
 //!
 //! | Table | One row for | Content |
 //! |---|---|---|
-//! | `requests` | A request, a tombstone, or the marker of a deletion or an epoch | State, version, token count, end time on the store's clock, release limit, lookup keys. A tombstone has no payload |
+//! | `requests` | A request, a tombstone, or the marker of a deletion or an epoch | State, version, token count, end time on the store's clock, own retention, release limit, lookup keys. A tombstone has no payload |
 //! | `chunks` | Up to 4,000 bytes of a request's body, or of a run of its tokens | The only client text |
 //! | `lookup_keys` | An idempotency key of a request, or a condition of a deletion marker | A hash and the request ID |
 //! | `metadata` | The store | The last epoch counter, the clock, and a checksum of all request IDs |
@@ -23,8 +23,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, ffi, params};
 
-use super::files::StoreFiles;
-use super::frame::{BODY_INDEX, Frame, FrameKind, ValueAssembler, get_key_bounds, split_value};
+use super::files::{StoreFiles, convert_read_error, get_file_ids};
+use super::frame::{BODY_INDEX, Frame, FrameKind, ValueAssembler, find_marker, get_key_bounds, split_value};
 use super::lookup::LookupKey;
 use super::stored::{
     decode_body, decode_metadata, decode_row, decode_tokens, encode_body, encode_metadata, encode_row, encode_tokens,
@@ -36,7 +36,10 @@ use crate::api::{RequestId, Token};
 use crate::record::Body;
 
 /// Covers the schema, the frames, and the meaning of the names in `stored`.
-pub const STORE_FORMAT_VERSION: u32 = 3;
+pub const STORE_FORMAT_VERSION: u32 = 4;
+
+/// The first format with `SCHEMA`.
+const MIN_SCHEMA_FORMAT_VERSION: u32 = 3;
 
 /// `application_id` is this plus the format version, which distinguishes another format from a damaged header.
 pub(super) const APPLICATION_ID_BASE: i64 = 0x4341_4c00;
@@ -48,6 +51,10 @@ const CACHE_KIB: u32 = 512;
 
 /// SQLite's page cache while an image takes a store's records, which dirty pages all over its indexes.
 const JOIN_CACHE_KIB: u32 = 16 << 10;
+
+/// `secure_delete` writes each erased page to the WAL. One transaction erases at most this many parts, whose pages and
+/// their neighbours fit in the disk reserve.
+const MAX_ERASED_PART_COUNT: usize = 256;
 
 /// `frame` defines `key` and `data`, which must stay adjacent.
 const SCHEMA: [&str; 4] = [
@@ -108,6 +115,11 @@ pub(super) fn open_connection(path: &Path) -> StoreResult<Connection> {
     Ok(connection)
 }
 
+fn format_version_statements() -> String {
+    let application_id = APPLICATION_ID_BASE + i64::from(STORE_FORMAT_VERSION);
+    format!("PRAGMA user_version = {STORE_FORMAT_VERSION}; PRAGMA application_id = {application_id}")
+}
+
 /// Creates the schema in an empty file.
 fn verify_schema(connection: &Connection) -> StoreResult<()> {
     let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
@@ -117,13 +129,14 @@ fn verify_schema(connection: &Connection) -> StoreResult<()> {
         .map_err(convert_header_error)?;
     let (version, application_id) = (read_pragma("user_version")?, read_pragma("application_id")?);
     if (version, application_id, schema.len()) == (0, 0, 0) {
-        let (schema, application_id) = (SCHEMA.join(";"), APPLICATION_ID_BASE + i64::from(STORE_FORMAT_VERSION));
         Ok(connection.execute_batch(&format!(
-            "BEGIN; {schema}; PRAGMA user_version = {STORE_FORMAT_VERSION}; PRAGMA application_id = {application_id}; COMMIT;"
+            "BEGIN; {}; {}; COMMIT",
+            SCHEMA.join(";"),
+            format_version_statements()
         ))?)
     } else if application_id != APPLICATION_ID_BASE + version {
         Err(StoreError::Corrupt(format!("user_version {version} does not match application_id {application_id:#x}")))
-    } else if version != i64::from(STORE_FORMAT_VERSION) {
+    } else if !(MIN_SCHEMA_FORMAT_VERSION.into()..=STORE_FORMAT_VERSION.into()).contains(&version) {
         Err(StoreError::UnsupportedFormat { found: version as u32, supported: STORE_FORMAT_VERSION })
     } else if schema != SCHEMA {
         Err(StoreError::Corrupt(format!("its schema is not that of format {version}")))
@@ -140,6 +153,10 @@ pub(crate) struct SqliteDatabase {
     path: PathBuf,
     files: StoreFiles,
     progress_count: Arc<AtomicU64>,
+    /// `get_file_ids` when the files were opened.
+    file_ids: [Option<(u64, u64)>; 2],
+    /// The records that have a tombstone, and may still have parts.
+    unerased_ids: Vec<RequestId>,
     /// The WAL holds erased content until it is truncated.
     has_erased_content: bool,
     has_wal: bool,
@@ -156,6 +173,8 @@ impl SqliteDatabase {
             path: path.to_owned(),
             files,
             progress_count,
+            file_ids: get_file_ids(path)?,
+            unerased_ids: Vec::new(),
             has_erased_content: true,
             has_wal: true,
         };
@@ -165,6 +184,79 @@ impl SqliteDatabase {
     /// Reads the whole file. A write to a store with a damaged page structure could overwrite intact records.
     pub fn verify_content(&self) -> StoreResult<()> {
         CHECKS.iter().try_for_each(|verify| verify(&self.connection, &self.progress_count))
+    }
+
+    pub fn get_format_version(&self) -> StoreResult<u32> {
+        Ok(self.connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
+    }
+
+    /// No transaction may be open.
+    pub fn save_format_version(&self) -> StoreResult<()> {
+        self.execute_sql(&format!("BEGIN; {}; COMMIT", format_version_statements()))
+    }
+
+    /// Writes the values of `id` again if a payload contains a marker, and then returns the number of parts.
+    pub fn split_parts_at_markers(&mut self, id: RequestId) -> StoreResult<Option<u32>> {
+        let (bounds, mut values) = (get_key_bounds(id, [0, BODY_INDEX]), Vec::new());
+        if !self.query_frames(SELECT_PARTS, bounds, |frame| Ok(find_marker(frame.payload).is_some()))?.contains(&true) {
+            return Ok(None);
+        }
+        self.visit_values(id, [0, BODY_INDEX], |first_index, value| {
+            values.push((first_index, value.to_vec()));
+            Ok(())
+        })?;
+        self.execute_statement("DELETE FROM chunks WHERE key BETWEEN ? AND ?", bounds)?;
+        values.iter().map(|(first_index, value)| self.write_value(id, *first_index, value).map(Some)).sum()
+    }
+
+    /// Returns an error if a commit has gone to a file that no later process would find.
+    pub fn verify_file_ids(&self) -> StoreResult<()> {
+        if get_file_ids(&self.path)? == self.file_ids {
+            return Ok(());
+        }
+        // If only the WAL is gone, this saves its commits.
+        self.truncate_wal()?;
+        Err(StoreError::Io(format!("{} or its write-ahead log was removed or replaced", self.path.display())))
+    }
+
+    /// Finds the erasures that a crash or an error interrupted, for `finish_erasure`.
+    pub fn find_unerased_records(&mut self) -> StoreResult<()> {
+        let tombstone_byte_count = Frame { kind: FrameKind::Tombstone, key: &[], payload: &[] }.encode_data().len();
+        let statement =
+            "SELECT key, data FROM requests WHERE key IN (SELECT substr(key, 1, 16) FROM chunks) AND length(data) = ?";
+        self.unerased_ids = self.query_frames(statement, [tombstone_byte_count as i64], |frame| Ok(frame.get_id()))?;
+        Ok(())
+    }
+
+    fn erase_next_parts(&mut self) -> StoreResult<()> {
+        let statement =
+            "DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks WHERE key BETWEEN ? AND ? LIMIT ?)";
+        let mut remaining_count = MAX_ERASED_PART_COUNT;
+        while let Some(&id) = self.unerased_ids.last().filter(|_| remaining_count > 0) {
+            let [first_key, last_key] = get_key_bounds(id, [0, BODY_INDEX]);
+            self.has_erased_content = true;
+            remaining_count -=
+                self.execute_statement(statement, params![first_key, last_key, remaining_count as i64])?;
+            self.unerased_ids.pop_if(|_| remaining_count > 0);
+        }
+        Ok(())
+    }
+
+    /// Removes the content of every committed tombstone from both files. No deletion may be confirmed before this has
+    /// succeeded, even one that changed no row. No transaction may be open.
+    pub fn finish_erasure(&mut self) -> StoreResult<()> {
+        while !self.unerased_ids.is_empty() {
+            self.truncate_wal()?;
+            self.erase_next_parts()?;
+            self.execute_sql("COMMIT")?;
+        }
+        if self.has_wal && self.has_erased_content {
+            // SQLite does not sync the truncation.
+            self.truncate_wal()?;
+            StoreFiles::sync_wal(&self.path)?;
+            self.has_erased_content = false;
+        }
+        Ok(())
     }
 
     /// Moves the write-ahead log into the database file, and removes it. No transaction may be open.
@@ -273,7 +365,7 @@ impl SqliteDatabase {
     pub fn read_image(&mut self, offset: u64) -> StoreResult<Vec<u8>> {
         let mut bytes = Vec::with_capacity(IMAGE_PART_BYTE_COUNT);
         self.file.seek(SeekFrom::Start(offset))?;
-        (&self.file).take(IMAGE_PART_BYTE_COUNT as u64).read_to_end(&mut bytes)?;
+        (&self.file).take(IMAGE_PART_BYTE_COUNT as u64).read_to_end(&mut bytes).map_err(convert_read_error)?;
         Ok(bytes)
     }
 
@@ -375,9 +467,8 @@ impl Database for SqliteDatabase {
             part_count += 1;
             Ok(())
         })?;
-        self.has_erased_content = true;
-        let mut erased_count =
-            self.execute_statement("DELETE FROM chunks WHERE key BETWEEN ? AND ?", get_key_bounds(id, first_indexes))?;
+        self.unerased_ids.push(id);
+        let mut erased_count = part_count as usize;
         for key in &row.lookup_keys {
             erased_count +=
                 self.execute_statement("DELETE FROM lookup_keys WHERE key = ? AND id = ?", [key.0, id.0])?;
@@ -392,14 +483,9 @@ impl Database for SqliteDatabase {
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()> {
         let frame = Frame { kind: FrameKind::Metadata, key: &METADATA_KEY, payload: &encode_metadata(metadata) };
         self.execute_statement("INSERT OR REPLACE INTO metadata VALUES (?, ?)", [frame.key, &frame.encode_data()])?;
+        self.erase_next_parts()?;
         self.connection.execute_batch("COMMIT")?;
         self.record_progress();
-        if self.has_wal && self.has_erased_content {
-            // SQLite does not sync the truncation.
-            self.truncate_wal()?;
-            StoreFiles::sync_wal(&self.path)?;
-            self.has_erased_content = false;
-        }
         Ok(())
     }
 

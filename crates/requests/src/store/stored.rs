@@ -1,8 +1,9 @@
 //! The saved form of every type: MessagePack with the names below. Other types may change without changing it.
 //!
 //! Each `remote` definition must list every field or variant of its type, so the compiler reports a new one here.
-//! Give a new field `#[serde(default, skip_serializing_if = "is_default")]`: older records then get the default, and
-//! `STORE_FORMAT_VERSION` stays. Keep a renamed field's saved name with `#[serde(rename = "...")]`.
+//! Give a new field `#[serde(default, skip_serializing_if = "is_default")]`: older records then get the default.
+//! Also raise `STORE_FORMAT_VERSION` if a release has that format, so that it refuses the store at its start.
+//! Keep a renamed field's saved name with `#[serde(rename = "...")]`.
 //!
 //! Fields that nearly every record has are saved under short names, since the full ones would make a store of small
 //! requests 40% larger, and its image as much slower. `legacy` produces the aliases.
@@ -356,6 +357,8 @@ struct StoredState {
     is_cancelling: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     retry_epoch_counter: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_provisional: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -381,6 +384,10 @@ struct StoredRow<'a> {
     #[serde(rename = "p", alias = "prompt_token_count")]
     #[serde(default, skip_serializing_if = "is_default")]
     prompt_token_count: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    forced_token_count: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    max_retention_s: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -430,7 +437,15 @@ pub fn decode_tokens(id: RequestId, bytes: &[u8]) -> StoreResult<Vec<Token>> {
 
 /// Returns the `data` column.
 pub fn encode_row(
-    Row { summary: Summary { id, state, token_count }, ended_at_ms, part_count, lookup_keys, usage_account }: &Row,
+    Row {
+        summary: Summary { id, state, token_count },
+        ended_at_ms,
+        part_count,
+        lookup_keys,
+        usage_account,
+        forced_token_count,
+        max_retention_s,
+    }: &Row,
 ) -> Vec<u8> {
     if state.phase == Phase::Deleted {
         return Frame { kind: FrameKind::Tombstone, key: &id.0, payload: &[] }.encode_data();
@@ -444,6 +459,8 @@ pub fn encode_row(
         lookup_keys: lookup_keys.into(),
         account,
         prompt_token_count: prompt_token_count.unwrap_or(0),
+        forced_token_count: *forced_token_count,
+        max_retention_s: *max_retention_s,
     });
     debug_assert!(payload.len() <= MAX_ROW_BYTE_COUNT, "a scan cannot find a row of {} bytes", payload.len());
     Frame { kind: FrameKind::Row, key: &id.0, payload: &payload }.encode_data()
@@ -454,8 +471,17 @@ pub fn decode_row(frame: Frame) -> StoreResult<Row> {
     match frame.kind {
         FrameKind::Tombstone => Ok(Row::from_summary(Summary { id, state: State::TOMBSTONE, token_count: 0 })),
         FrameKind::Row => {
-            let StoredRow { state, token_count, ended_at_ms, part_count, lookup_keys, account, prompt_token_count } =
-                decode_named(frame.payload, || format!("the state of {id}"))?;
+            let StoredRow {
+                state,
+                token_count,
+                ended_at_ms,
+                part_count,
+                lookup_keys,
+                account,
+                prompt_token_count,
+                forced_token_count,
+                max_retention_s,
+            } = decode_named(frame.payload, || format!("the state of {id}"))?;
             let summary = Summary { id, state, token_count };
             Ok(Row {
                 summary,
@@ -463,6 +489,8 @@ pub fn decode_row(frame: Frame) -> StoreResult<Row> {
                 part_count,
                 lookup_keys: lookup_keys.into_owned(),
                 usage_account: account.zip(Some(prompt_token_count)),
+                forced_token_count,
+                max_retention_s,
             })
         }
         _ => Err(StoreError::Corrupt(format!("the row of {id} holds a value of another table"))),

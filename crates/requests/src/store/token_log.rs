@@ -4,19 +4,19 @@
 //! and then zeros. It is overwritten in place and never shrinks, so no free block of the disk keeps a token.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use super::files::open_private_file;
+use super::files::{DamagedFileReader, open_private_file};
 use super::{Database, Store, StoreResult};
 use crate::api::{RequestId, Token};
 use crate::record::{Update, encode_value};
 
-/// The frames of another version fail their checksums.
-const CHECKSUM_CONTEXT: &str = concat!("caldera token log ", env!("CARGO_PKG_VERSION"));
+/// Names the first version with this encoding of `TokenRun`. Frames with another context fail their checksums.
+const CHECKSUM_CONTEXT: &str = "caldera token log 0.5.0";
 const CHECKSUM_BYTE_COUNT: usize = 16;
 
 /// Consecutive tokens of a running request, without its last one.
@@ -65,10 +65,11 @@ fn decode_frame(bytes: &[u8]) -> Option<(Vec<TokenRun>, &[u8])> {
 impl TokenLog {
     /// Reads the frames before the first damaged one. The file is created with the first token.
     pub fn open(path: PathBuf) -> io::Result<Self> {
-        let bytes = match std::fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            result => result?,
-        };
+        let mut bytes = Vec::new();
+        if path.try_exists()? {
+            let file = File::open(&path)?;
+            DamagedFileReader::new(&file, file.metadata()?.len()).read_to_end(&mut bytes)?;
+        }
         let (mut runs, mut remainder) = (Vec::new(), &bytes[..]);
         while let Some((frame_runs, next_bytes)) = decode_frame(remainder) {
             runs.extend(frame_runs);

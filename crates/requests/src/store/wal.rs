@@ -5,11 +5,13 @@ use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::Path;
 
-use super::files::get_wal_path;
+use super::files::{convert_read_error, get_wal_path};
+use super::frame::count_differing_bits;
 use super::sqlite::PAGE_BYTE_COUNT;
 use super::{StoreError, StoreResult};
 
-const FRAME_HEADER_BYTE_COUNT: usize = 24;
+pub const HEADER_BYTE_COUNT: usize = 32;
+pub const FRAME_HEADER_BYTE_COUNT: usize = 24;
 
 fn read_integer(bytes: &[u8], offset: usize) -> u32 {
     u32::from_be_bytes(*bytes[offset..].first_chunk().expect("the header has this field"))
@@ -25,10 +27,10 @@ fn extend_checksum(mut sums: [u32; 2], bytes: &[u8], is_big_endian: bool) -> [u3
 }
 
 /// Returns `false` if the file ends first.
-fn fill_buffer(reader: &mut impl Read, buffer: &mut [u8]) -> io::Result<bool> {
+fn fill_buffer(reader: &mut impl Read, buffer: &mut [u8]) -> StoreResult<bool> {
     match reader.read_exact(buffer) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
-        result => result.map(|()| true),
+        result => result.map(|()| true).map_err(convert_read_error),
     }
 }
 
@@ -39,9 +41,13 @@ pub fn verify_wal(database_path: &Path) -> StoreResult<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => BufReader::new(result?),
     };
-    let (mut header, mut frame) = ([0; 32], [0; FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT]);
+    let (mut header, mut frame) = ([0; HEADER_BYTE_COUNT], [0; FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT]);
     if !fill_buffer(&mut reader, &mut header)? {
         return Ok(());
+    }
+    // SQLite deletes the log of an empty database.
+    if database_path.metadata()?.len() < PAGE_BYTE_COUNT as u64 {
+        return Err(StoreError::Corrupt("it has a write-ahead log, but its database file has no page".into()));
     }
     let is_big_endian = header[3] & 1 == 1;
     let mut sums = extend_checksum([0; 2], &header[..24], is_big_endian);
@@ -55,8 +61,7 @@ pub fn verify_wal(database_path: &Path) -> StoreResult<()> {
         }
         sums = extend_checksum(extend_checksum(sums, &frame[..8], is_big_endian), &frame[24..], is_big_endian);
         // A frame from before the log restarted has another salt, whose second half is random.
-        let salt_distance: u32 =
-            frame[8..16].iter().zip(&header[16..24]).map(|(left, right)| (left ^ right).count_ones()).sum();
+        let salt_distance = count_differing_bits(&frame[8..16], &header[16..24]);
         if salt_distance > 1 {
             continue;
         }

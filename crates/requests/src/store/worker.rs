@@ -1,5 +1,6 @@
 //! The thread that owns the SQLite connection: group commit, and recovery from a full disk or a corrupt file.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,11 +9,14 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use super::files::StoreFiles;
-use super::salvage::salvage_records;
-use super::sqlite::SqliteDatabase;
+use super::salvage::{SalvageReport, erase_salvaged_frames, salvage_records};
+use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
 use super::token_log::TokenLog;
 use super::verification::Verification;
 use super::{IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult};
+
+/// A crash sets the store's clock back by at most this time, which delays the expiry of its requests.
+const CLOCK_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Says where the reply of a store command goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,14 +45,18 @@ pub(crate) struct StoreWorker {
     store: Option<Store<SqliteDatabase>>,
     token_log: TokenLog,
     clock_advanced_at: Instant,
+    clock_saved_at: Instant,
     /// The bytes of the image that were written without an error or a gap.
     image_byte_count: u64,
     /// Of this store's own file, while its image is read.
     verification: Verification,
-    /// Quarantined files that may hold intact records which could not be read.
-    unreadable_paths: Vec<PathBuf>,
-    /// A merge is in progress, and whether it has written another node's records to this store.
-    has_merged_records: Option<bool>,
+    /// By the path of a quarantined file.
+    salvage_reports: BTreeMap<PathBuf, SalvageReport>,
+    /// While a merge is in progress, `Metadata::id_checksum` at its start.
+    unmerged_id_checksum: Option<u64>,
+    /// `Store::compute_digest` of the last commit that succeeded, and of any later attempt. A reopened store that has
+    /// another digest lacks confirmed writes. Empty if nothing is expected.
+    expected_digests: Vec<u128>,
 }
 
 /// Checks the store in `directory`, and upgrades or rebuilds it, as a node does when it starts.
@@ -58,6 +66,11 @@ pub fn repair_store(directory: &Path) -> StoreResult<()> {
 
 impl Drop for StoreWorker {
     fn drop(&mut self) {
+        if self.has_ended_requests()
+            && let Err(error) = self.attempt_batch(&[StoreCommand::SaveClock])
+        {
+            tracing::warn!(%error, "cannot save the clock of the request store");
+        }
         if let Some(Err(error)) = self.store.take().map(|store| store.database.close_cleanly()) {
             tracing::warn!(%error, "cannot checkpoint the write-ahead log of the request store");
         }
@@ -72,10 +85,12 @@ impl StoreWorker {
             counters,
             store: None,
             clock_advanced_at: Instant::now(),
+            clock_saved_at: Instant::now(),
             image_byte_count: 0,
             verification: Verification::default(),
-            unreadable_paths: Vec::new(),
-            has_merged_records: None,
+            salvage_reports: BTreeMap::new(),
+            unmerged_id_checksum: None,
+            expected_digests: Vec::new(),
         };
         match worker.execute_batch(&[]) {
             Ok(_) => {}
@@ -94,15 +109,35 @@ impl StoreWorker {
         self.store.iter().for_each(|store| store.database.execute_sql("PRAGMA shrink_memory").unwrap());
     }
 
+    fn has_ended_requests(&self) -> bool {
+        self.store.as_ref().is_some_and(|store| !store.index.earliest_times.is_empty())
+    }
+
+    /// Waits for a job, which is `SaveClock` if no commit has saved the clock for `CLOCK_SAVE_INTERVAL`.
+    fn receive_job(&mut self, jobs: &mpsc::Receiver<Option<StoreJob>>) -> Option<StoreJob> {
+        loop {
+            if self.clock_saved_at.elapsed() >= CLOCK_SAVE_INTERVAL {
+                self.clock_saved_at = Instant::now();
+                if self.has_ended_requests() {
+                    return Some(StoreJob { command: StoreCommand::SaveClock, address: None });
+                }
+            }
+            match jobs.recv_timeout(CLOCK_SAVE_INTERVAL.saturating_sub(self.clock_saved_at.elapsed())) {
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                result => return result.ok().flatten(),
+            }
+        }
+    }
+
     /// Commits all queued jobs together, until it receives `None`.
     pub fn run_jobs(
         mut self,
         jobs: &mpsc::Receiver<Option<StoreJob>>,
         mut on_batch: impl FnMut(StoreResult<Vec<(ReplyAddress, StoreReply)>>),
     ) {
-        while let Ok(first_job) = jobs.recv() {
+        while let Some(first_job) = self.receive_job(jobs) {
             self.counters.is_busy.store(true, Ordering::Relaxed);
-            let queued: Vec<_> = std::iter::once(first_job).chain(jobs.try_iter()).collect();
+            let queued: Vec<_> = std::iter::once(Some(first_job)).chain(jobs.try_iter()).collect();
             let is_last_batch = queued.iter().any(Option::is_none);
             let (commands, addresses): (Vec<_>, Vec<_>) =
                 queued.into_iter().flatten().map(|job| (job.command, job.address)).unzip();
@@ -127,7 +162,10 @@ impl StoreWorker {
             }
             Err(error @ StoreError::Corrupt(_)) => {
                 tracing::error!(%error, "rebuilding the request store; this node then catches up from the others");
-                self.files.quarantine_database(true)?;
+                (self.expected_digests, self.unmerged_id_checksum) = (Vec::new(), None);
+                if let Err(error) = self.files.quarantine_database(true) {
+                    tracing::error!(%error, "cannot quarantine the request store");
+                }
                 Err(error)
             }
             result => result,
@@ -148,24 +186,25 @@ impl StoreWorker {
                 StoreCommand::Image(ImageCommand::Discard) => self.discard_image()?,
                 StoreCommand::Image(ImageCommand::Write { offset, bytes, .. }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
-                StoreCommand::FinishMerge => self.erase_unused_files()?,
+                StoreCommand::FinishMerge => self.erase_unused_files(&mut store)?,
                 StoreCommand::LogTokens(runs) => self.token_log.append_runs(runs),
                 StoreCommand::BeginEpoch { .. } => {
                     self.token_log.replay_runs(&mut store)?;
-                    store.commit_commands()?;
+                    self.commit_store(&mut store)?;
                     self.token_log.erase_runs()?;
+                    self.unmerged_id_checksum.get_or_insert(store.metadata.id_checksum);
                     reply = store.execute_command(command)?;
                 }
                 _ => reply = store.execute_command(command)?,
             }
-            match (command, &mut self.has_merged_records) {
-                (StoreCommand::BeginEpoch { .. }, state @ None) => *state = Some(false),
-                (StoreCommand::Write(_) | StoreCommand::Image(ImageCommand::Install), Some(state)) => *state = true,
-                _ => {}
-            }
             replies.push(reply);
         }
-        store.commit_commands()?;
+        self.commit_store(&mut store)?;
+        // A full disk must not prevent a start or a read.
+        if commands.iter().any(|command| matches!(command, StoreCommand::Write(_) | StoreCommand::BeginEpoch { .. })) {
+            store.database.verify_file_ids()?;
+            store.database.finish_erasure()?;
+        }
         for command in commands {
             if let StoreCommand::Write(updates) = command {
                 self.token_log.erase_saved_runs(updates)?;
@@ -175,17 +214,37 @@ impl StoreWorker {
         Ok(replies)
     }
 
+    fn commit_store(&mut self, store: &mut Store<SqliteDatabase>) -> StoreResult<()> {
+        let digest = store.compute_digest();
+        self.expected_digests.push(digest);
+        if store.is_dirty {
+            self.clock_saved_at = self.clock_advanced_at;
+        }
+        store.commit_commands()?;
+        self.expected_digests = vec![digest];
+        Ok(())
+    }
+
     fn record_progress(&self) {
         self.counters.progress_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// An unreadable file is kept unless another node had records for this one, since it may be the only copy.
-    fn erase_unused_files(&mut self) -> StoreResult<()> {
-        let has_merged_records = self.has_merged_records.take() == Some(true);
+    /// A quarantined file may be the only copy of a record, so it stays until the store has each of its records. If some
+    /// IDs are unreadable, it stays until another node has supplied records.
+    fn erase_unused_files(&mut self, store: &mut Store<SqliteDatabase>) -> StoreResult<()> {
+        self.commit_store(store)?;
+        let has_new_records =
+            self.unmerged_id_checksum.take().is_some_and(|checksum| checksum != store.metadata.id_checksum);
         for path in self.files.list_quarantined_databases()? {
-            if has_merged_records || !self.unreadable_paths.contains(&path) {
+            let Some(report) = self.salvage_reports.get(&path) else { continue };
+            let mut has_all_records = report.has_found_all_ids || has_new_records;
+            for &id in &report.lost_ids {
+                has_all_records &= store.read_row(id)?.is_some();
+            }
+            if has_all_records {
                 self.files.erase_database(&path, &|| self.record_progress())?;
             } else {
+                erase_salvaged_frames(&path, store, &|| self.record_progress())?;
                 tracing::error!(
                     file = %path.display(),
                     "keeping a request store that cannot be read in full, since no other node had its records; \
@@ -201,7 +260,8 @@ impl StoreWorker {
         if offset == 0 {
             // An epoch may have ended during an earlier copy.
             let _ = self.verification.wait_for_result();
-            store.commit_commands()?;
+            self.commit_store(store)?;
+            store.database.finish_erasure()?;
             store.database.truncate_wal()?;
             self.verification = Verification::start(&self.files.get_database_path(), &self.counters.progress_count);
         }
@@ -241,14 +301,16 @@ impl StoreWorker {
         if std::mem::take(&mut self.image_byte_count) == 0 {
             return Ok(store);
         }
-        let Store { database, metadata, index, is_dirty } = match self.complete_image(&mut store) {
+        let image = match self.complete_image(&mut store) {
             Ok(image) => image,
             Err(error) => {
                 tracing::warn!(%error, "cannot use the image of another node's request store; copying its records");
                 return self.discard_image().map(|()| store);
             }
         };
-        store.commit_commands()?;
+        self.commit_store(&mut store)?;
+        self.expected_digests.push(image.compute_digest());
+        let Store { database, metadata, index, is_dirty } = image;
         store.database.close_cleanly()?;
         database.close_cleanly()?;
         self.files.install_image(&|| self.record_progress())?;
@@ -266,6 +328,7 @@ impl StoreWorker {
             let sync = scope.spawn(|| file.sync_all());
             let mut image = Store::open_joined(database, store)?;
             image.commit_commands()?;
+            image.database.finish_erasure()?;
             image.database.enable_wal()?;
             sync.join().expect("a sync does not panic")?;
             Ok(image)
@@ -278,7 +341,7 @@ impl StoreWorker {
 
     /// Copies in the records of quarantined files, and of a store of an older format, which stay until the next merge.
     fn open_store(&mut self) -> StoreResult<Store<SqliteDatabase>> {
-        let database = match self.open_database(&self.files.create_database_file()?) {
+        let mut database = match self.open_database(&self.files.create_database_file()?) {
             Err(StoreError::UnsupportedFormat { found, supported }) if found < supported => {
                 tracing::info!(from = found, to = supported, "upgrading the format of the request store");
                 self.files.quarantine_database(false)?;
@@ -287,13 +350,29 @@ impl StoreWorker {
             result => result?,
         };
         database.verify_content()?;
+        database.find_unerased_records()?;
         let mut store = Store::open(database)?;
-        self.unreadable_paths.clear();
-        for path in self.files.list_quarantined_databases()? {
-            if !salvage_records(&path, &mut store, &|| self.record_progress())? {
-                self.unreadable_paths.push(path);
-            }
+        if let from @ ..STORE_FORMAT_VERSION = store.database.get_format_version()? {
+            tracing::info!(from, to = STORE_FORMAT_VERSION, "upgrading the format of the request store");
+            store.upgrade_format_3()?;
         }
+        self.salvage_reports.clear();
+        for path in self.files.list_quarantined_databases()? {
+            let report = salvage_records(&path, &mut store, &|| self.record_progress()).inspect_err(|error| {
+                tracing::error!(
+                    %error,
+                    file = %path.display(),
+                    "cannot copy this file into the request store; free disk space of twice its size, or remove it \
+                     if another node has its own store"
+                );
+            })?;
+            self.salvage_reports.insert(path, report);
+        }
+        let digest = store.compute_digest();
+        if !self.expected_digests.is_empty() && !self.expected_digests.contains(&digest) {
+            return Err(StoreError::Corrupt("its files no longer hold what this process has written".into()));
+        }
+        self.expected_digests = vec![digest];
         Ok(store)
     }
 }

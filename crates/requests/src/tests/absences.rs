@@ -8,24 +8,24 @@ use super::engine::{OWNER, compute_reference, create_request};
 use super::group::Group;
 use crate::api::*;
 use crate::leader::EpochIdentity;
-use crate::listing::RequestFilter;
-use crate::marker::{Marker, list_filter_conditions};
+use crate::marker::{ANY_REQUEST, Marker};
 use crate::message::Operation;
 use crate::record::Phase;
-use crate::store::StoreError;
 use crate::store::memory::Disk;
+use crate::store::{StoreCommand, StoreError};
 
 const RETENTION: Duration = Duration::from_secs(24 * 3600);
 
-/// Runs everything but the writes of the nodes other than `rank`, which are then lost in a restart of all nodes.
-fn sync_only_on(group: &mut Group, rank: usize) {
-    let others: Vec<_> = (0..group.machines.len()).filter(|&other| other != rank).collect();
-    others.iter().for_each(|&other| group.machines[other].store.database.skips_sync = true);
-    group.deliver_all();
+/// Runs until the leader starts a write, which only `rank` saves before all nodes restart.
+pub(super) fn sync_only_on(group: &mut Group, rank: usize) {
+    while !group.machines[0].node.get_leader().unwrap().has_unconfirmed_write() {
+        assert!(group.deliver_next_except(usize::MAX), "the leader started no write");
+    }
+    while group.deliver_message(0, rank) || group.commit_jobs(rank, usize::MAX) {}
     (0..group.machines.len()).for_each(|rank| group.restart_node(rank, None));
 }
 
-fn form_without(group: &mut Group, rank: usize) {
+pub(super) fn form_without(group: &mut Group, rank: usize) {
     group.readmit_node();
     group.exclude_node(rank);
     group.form_epoch();
@@ -36,7 +36,7 @@ fn form_full_group(group: &mut Group) {
     group.form_epoch();
 }
 
-fn create_keyed_request() -> NewRequest {
+pub(super) fn create_keyed_request() -> NewRequest {
     NewRequest { idempotency: Some(Idempotency::new(OWNER, b"key", b"")), ..create_request(1, 5) }
 }
 
@@ -45,8 +45,13 @@ fn create_labelled_request(matter: &str) -> NewRequest {
     NewRequest { metadata: RequestMetadata { labels, ..RequestMetadata::default() }, ..create_request(1, 5) }
 }
 
-fn save_deletion(group: &mut Group, filter: RequestFilter) {
-    group.call_operation(RequestId([0; 16]), Operation::SaveDeletion(list_filter_conditions(&filter))).unwrap();
+/// Saves the marker with which format 3 deleted all requests before the epoch `epoch_id`.
+fn save_deletion(group: &mut Group, epoch_id: u64) {
+    let marker = Marker::Deletion { epoch_id, conditions: vec![ANY_REQUEST], binding_limit: u64::MAX }.into_update();
+    for machine in &mut group.machines {
+        machine.store.execute_command(&StoreCommand::Write(vec![marker.clone()])).unwrap();
+        machine.store.commit_commands().unwrap();
+    }
 }
 
 fn count_bodies(group: &Group) -> Vec<usize> {
@@ -172,15 +177,18 @@ fn read_in_a_later_epoch_does_not_delay_the_expiry() {
     assert_eq!(count_bodies(&group), [0; 3]);
 }
 
+/// Only format 3 leaves such duplicates, since its submissions are not provisional.
 #[test]
 fn idempotency_key_keeps_the_request_that_was_acknowledged_and_deletion_erases_both() {
     let mut group = Group::start(3);
-    group.start_submission(0, create_keyed_request()).unwrap();
-    sync_only_on(&mut group, 0);
-    form_without(&mut group, 0);
-    group.start_submission(0, create_keyed_request()).unwrap();
-    sync_only_on(&mut group, 0);
-    form_without(&mut group, 1);
+    for absent_rank in 0..2 {
+        group.start_submission(0, create_keyed_request()).unwrap();
+        sync_only_on(&mut group, 0);
+        let mut disk = group.get_disk(0).clone();
+        disk.rows.values_mut().for_each(|row| row.summary.state.is_provisional = false);
+        group.restart_node(0, Some(disk));
+        form_without(&mut group, absent_rank);
+    }
     let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
     form_without(&mut group, 2);
     assert_eq!(count_bodies(&group), [2; 2]);
@@ -203,69 +211,53 @@ fn deletion_by_id_erases_the_unacknowledged_submission_on_the_absent_node() {
 }
 
 #[test]
-fn deletion_by_owner_or_label_erases_only_the_earlier_requests_that_match() {
-    let labels = create_labelled_request("a").metadata.labels;
-    let cases = [
-        (RequestFilter { owner: Some(OWNER), labels: labels.clone(), ..RequestFilter::default() }, 1),
-        (RequestFilter { owner: Some(Owner([2; 32])), labels, ..RequestFilter::default() }, 2),
-        (RequestFilter { identities: vec!["other".into(), String::new()], ..RequestFilter::default() }, 0),
-        (RequestFilter::default(), 0),
-    ];
-    for (filter, expected_count) in cases {
-        let mut group = Group::start(3);
-        for matter in ["a", "b"] {
-            group.start_submission(0, create_labelled_request(matter)).unwrap();
-        }
-        // Both requests end before the other nodes have saved them.
-        group.deliver_all_except(2);
-        group.commit_jobs(2, 2);
-        for _ in 0..6 {
-            group.deliver_all_except(2);
-            group.run_engine_step();
-            group.deliver_engine_events();
-        }
-        group.deliver_all_except(2);
-        let disk = group.get_disk(2).clone();
-        (0..3).for_each(|rank| group.restart_node(rank, (rank > 0).then(|| disk.clone())));
-        form_without(&mut group, 0);
-        form_without(&mut group, 0);
-        save_deletion(&mut group, filter);
-        let (later_id, _) = group.submit_request(0, create_labelled_request("a")).unwrap();
-        form_full_group(&mut group);
-        assert_eq!(count_bodies(&group), [1 + expected_count; 3]);
-        assert!(group.get_snapshot(later_id).is_ok());
+fn submissions_that_a_later_epoch_lacked_are_erased_even_if_they_reached_their_end() {
+    let mut group = Group::start(3);
+    for matter in ["a", "b"] {
+        group.start_submission(0, create_labelled_request(matter)).unwrap();
     }
+    // Both requests end before the other nodes have saved them.
+    group.deliver_all_except(2);
+    group.commit_jobs(2, 2);
+    for _ in 0..6 {
+        group.deliver_all_except(2);
+        group.run_engine_step();
+        group.deliver_engine_events();
+    }
+    group.deliver_all_except(2);
+    let disk = group.get_disk(2).clone();
+    (0..3).for_each(|rank| group.restart_node(rank, (rank > 0).then(|| disk.clone())));
+    assert_eq!(count_bodies(&group), [2, 0, 0]);
+    form_without(&mut group, 0);
+    form_without(&mut group, 0);
+    let (later_id, _) = group.submit_request(0, create_labelled_request("a")).unwrap();
+    form_full_group(&mut group);
+    assert_eq!(count_bodies(&group), [1; 3]);
+    assert!(group.get_snapshot(later_id).is_ok());
 }
 
 #[test]
-fn deletion_erases_the_unacknowledged_request_of_a_disk_that_returns_after_the_hashes_are_erased() {
-    for is_deleted_in_full_group in [false, true] {
+fn unacknowledged_request_of_a_replaced_disk_is_erased() {
+    for is_from_format_3 in [false, true] {
         let mut group = Group::start(3);
-        let (acknowledged_id, _) = group.submit_request(0, create_request(1, 100_000)).unwrap();
+        let (acknowledged_id, _) = group.submit_request(0, create_request(1, 5)).unwrap();
+        group.run_steps(if is_from_format_3 { 10 } else { 0 });
         group.start_submission(0, create_labelled_request("a")).unwrap();
         sync_only_on(&mut group, 0);
-        let removed_disk = group.get_disk(0).clone();
+        let mut removed_disk = group.get_disk(0).clone();
         assert_eq!(count_bodies(&group), [2, 1, 1]);
         group.restart_node(0, Some(Disk::default()));
-        if is_deleted_in_full_group {
-            form_full_group(&mut group)
-        } else {
-            form_without(&mut group, 0)
-        }
-        let labels = create_labelled_request("a").metadata.labels;
-        save_deletion(&mut group, RequestFilter { labels, ..RequestFilter::default() });
-        group.run_steps(20);
-        assert_eq!(count_deletion_markers(&group), if is_deleted_in_full_group { 0 } else { 2 });
-        let disk_with_marker = group.get_disk(1).clone();
         form_full_group(&mut group);
+        if is_from_format_3 {
+            removed_disk.rows.values_mut().for_each(|row| row.summary.state.is_provisional = false);
+            save_deletion(&mut group, 2);
+        }
+        group.restart_node(0, Some(removed_disk));
+        form_full_group(&mut group);
+        assert_eq!(count_bodies(&group), [1; 3]);
         group.run_steps(20);
         assert_eq!(count_deletion_markers(&group), 0);
-
-        group.restart_node(0, Some(removed_disk));
-        group.restart_node(2, Some(disk_with_marker));
-        form_full_group(&mut group);
-        assert_eq!((count_bodies(&group), count_deletion_markers(&group)), (vec![1; 3], 0));
-        assert_eq!(group.get_snapshot(acknowledged_id).unwrap().status, RequestStatus::Running);
+        assert_eq!(group.get_snapshot(acknowledged_id).unwrap().status, RequestStatus::Completed(FinishReason::Length));
     }
 }
 
@@ -273,7 +265,7 @@ fn deletion_erases_the_unacknowledged_request_of_a_disk_that_returns_after_the_h
 fn old_deletion_erases_no_request_of_a_group_whose_counters_started_again() {
     let mut group = Group::start(3);
     (0..5).for_each(|_| group.form_epoch());
-    save_deletion(&mut group, RequestFilter::default());
+    save_deletion(&mut group, 6);
     let old_disk = group.get_disk(0).clone();
     (0..3).for_each(|rank| group.restart_node(rank, Some(Disk::default())));
     group.form_epoch();

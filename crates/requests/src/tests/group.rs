@@ -205,12 +205,16 @@ impl Group {
 
     /// Delivers and commits until nothing is left but the store jobs of `stalled_rank`.
     pub fn deliver_all_except(&mut self, stalled_rank: usize) {
-        while (0..self.machines.len()).any(|rank| {
+        while self.deliver_next_except(stalled_rank) {}
+    }
+
+    pub fn deliver_next_except(&mut self, stalled_rank: usize) -> bool {
+        (0..self.machines.len()).any(|rank| {
             self.deliver_message(0, rank)
                 || self.deliver_message(rank, 0)
                 || (rank != stalled_rank && self.commit_jobs(rank, usize::MAX))
                 || self.deliver_store_reply(rank)
-        }) {}
+        })
     }
 
     /// A step needs every rank.

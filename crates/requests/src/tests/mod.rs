@@ -6,8 +6,10 @@ mod engine;
 mod group;
 mod load;
 mod model;
+mod old_disks;
 mod random_schedules;
 mod release;
+mod retention;
 mod scenarios;
 mod service;
 

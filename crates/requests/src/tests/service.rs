@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::engine::{LIMITS, OWNER, ScriptedEngine, compute_reference, create_settings};
 use super::{create_id, create_record, create_request};
-use crate::marker::list_filter_conditions;
+use crate::marker::Marker;
 use crate::record::{Fingerprint, Phase, State, Update};
 use crate::store::StoreCommand;
 use crate::store::files::StoreFiles;
@@ -255,24 +255,21 @@ async fn panic_in_the_coordinator_or_the_store_thread_ends_the_process() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn files_hold_the_hash_of_a_deleted_label_only_while_a_node_is_absent() {
+async fn files_hold_the_hash_of_a_deletion_of_format_3_only_while_a_node_is_absent() {
     let directories = create_directories(2);
+    let hash = *b"lab-hash";
+    let marker = Marker::Deletion { epoch_id: 1, conditions: vec![u64::from_be_bytes(hash)], binding_limit: u64::MAX };
+    write_updates(&directories[0], vec![marker.into_update()]);
     let services = open_services(&directories);
-    let filter = RequestFilter { labels: [("matter".into(), "1234".into())].into(), ..RequestFilter::default() };
-    let hash = list_filter_conditions(&filter)[0][0].to_be_bytes();
     let has_hash = || {
         let entries = directories.iter().flat_map(|directory| std::fs::read_dir(directory).unwrap());
         let mut files = entries.filter_map(|entry| std::fs::read(entry.unwrap().path()).ok());
         files.any(|bytes| bytes.windows(hash.len()).any(|window| window == hash))
     };
-    for is_full in [true, false] {
-        let members = &services[..1 + usize::from(is_full)];
-        let epoch = RunningEpoch::spawn_members(members, usize::MAX, is_full);
-        epoch.wait_until_serving_or_ended(members).await;
-        services[0].save_deletion(&filter).await.unwrap();
-        epoch.end_epoch().await;
-        assert_eq!(has_hash(), !is_full);
-    }
+    let epoch = RunningEpoch::spawn_members(&services[..1], usize::MAX, false);
+    epoch.wait_until_serving_or_ended(&services[..1]).await;
+    epoch.end_epoch().await;
+    assert!(has_hash());
     let (epoch, started_at) = (RunningEpoch::start(&services).await, Instant::now());
     while has_hash() {
         assert!(started_at.elapsed() < TIMEOUT, "the full group did not erase the hash");

@@ -8,10 +8,10 @@ fn newer_format_is_refused_and_kept() {
     let directory = tempdir().unwrap();
     drop(open_worker(directory.path()));
     let files = get_files(directory.path());
-    let statements = format!("PRAGMA user_version = 4; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 4);
+    let statements = format!("PRAGMA user_version = 5; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 5);
     rusqlite::Connection::open(files.get_database_path()).unwrap().execute_batch(&statements).unwrap();
     let result = StoreWorker::open(files.clone(), Arc::default());
-    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 4, supported: 3 })));
+    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 5, supported: 4 })));
     assert!(files.list_quarantined_databases().unwrap().is_empty());
 }
 
@@ -27,7 +27,7 @@ fn store_of_format_3_opens_whole_and_accepts_writes() {
     assert_store_opens_whole(FORMAT_3_STORE);
 }
 
-const FORMAT_1_STORE: &[u8] = include_bytes!("fixtures/format-1-phases.sqlite3");
+pub(super) const FORMAT_1_STORE: &[u8] = include_bytes!("fixtures/format-1-phases.sqlite3");
 const FORMAT_3_STORE: &[u8] = include_bytes!("fixtures/format-3-phases.sqlite3");
 
 fn assert_store_opens_whole(bytes: &[u8]) {
@@ -57,7 +57,7 @@ fn assert_store_opens_whole(bytes: &[u8]) {
     }
     assert!(files.list_quarantined_databases().unwrap().is_empty());
     let connection = rusqlite::Connection::open(files.get_database_path()).unwrap();
-    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(3));
+    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(4));
 }
 
 #[test]
@@ -127,5 +127,47 @@ fn no_damage_keeps_a_store_of_any_format_from_opening() {
         }
         fs::write(get_files(directory.path()).get_database_path(), bytes).unwrap();
         worker::repair_store(directory.path()).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+/// The row and the body are as format 3 wrote them: without the new fields, backdated, and with a marker in a payload.
+#[test]
+fn upgrade_and_salvage_of_format_3_give_a_request_its_own_retention_and_its_forced_token_count() {
+    let mut request = NewRequest { presentation: vec![0xfe, 0xf9, 0xc1, 9], ..create_request(0, 3) };
+    (request.max_retention_s, request.metadata.created_unix_s) = (Some(900), 100_000);
+    request.sampling.forced_token_ids = vec![1, 2];
+    let expected_counts = (request.prompt.len() as u64 + 2, 1);
+    let record = Update { age_ms: 85_500_000, ..create_record(create_id(1), request, COMPLETED, 3) };
+    for is_quarantined in [false, true] {
+        let directory = tempdir().unwrap();
+        let files = get_files(directory.path());
+        execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![record.clone()]));
+        let connection = sqlite::open_connection(&files.get_database_path()).unwrap();
+        let read_columns = |table| -> (Vec<u8>, Vec<u8>) {
+            connection.query_row(&format!("SELECT max(key), data FROM {table}"), [], |row| row.try_into()).unwrap()
+        };
+        let (key, data) = read_columns("requests");
+        let row = stored::decode_row(Frame::from_columns(&key, &data).unwrap()).unwrap();
+        let row = Row { max_retention_s: None, forced_token_count: 0, part_count: 2, ..row };
+        connection.execute("UPDATE requests SET data = ?", [stored::encode_row(&row)]).unwrap();
+        connection.execute("DELETE FROM chunks WHERE key = ?", [read_columns("chunks").0]).unwrap();
+        let (key, payload) = (&read_columns("chunks").0, &stored::encode_body(record.body.as_ref().unwrap()));
+        let data = Frame { kind: frame::FrameKind::LastPart, key, payload }.encode_data();
+        connection.execute("UPDATE chunks SET data = ? WHERE key = ?", [&data, key]).unwrap();
+        connection.pragma_update(None, "user_version", 3).unwrap();
+        connection.pragma_update(None, "application_id", sqlite::APPLICATION_ID_BASE + 3).unwrap();
+        connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+        drop(connection);
+        is_quarantined.then(|| files.quarantine_database(true).unwrap());
+
+        let mut worker = open_worker(directory.path());
+        worker.execute_batch(&[StoreCommand::BeginEpoch { counter: 1 }, StoreCommand::FinishMerge]).unwrap();
+        let upgraded = read_one_record(&mut worker, 1).unwrap().unwrap();
+        assert!(is_same_record(&upgraded, &record) && upgraded.age_ms < 900_000);
+        assert_eq!(list_offsets(&files.get_database_path(), &[0xfe, 0xf9, 0xc1, 9]), [0; 0]);
+        let command = StoreCommand::ListUsage(UsageFilter { owner: None, days: 0..=9 });
+        let StoreReply::Usage(totals) = execute_command(&mut worker, command) else { panic!("expected usage") };
+        assert_eq!((totals[0].counts.prompt_token_count, totals[0].counts.output_token_count), expected_counts);
+        execute_command(&mut worker, create_deletion(&[1]));
     }
 }

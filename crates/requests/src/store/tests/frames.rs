@@ -6,8 +6,8 @@ use crate::store::frame::{Frame, FrameKind, ValueAssembler, scan_frames, split_v
 /// Returns the key and the payload of each frame.
 fn list_frames(bytes: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
     let mut frames = Vec::new();
-    scan_frames(bytes, &|| {}, |Frame { key, payload, .. }, offset| {
-        assert!(offset.is_none_or(|offset| bytes[offset as usize..].starts_with(payload)));
+    scan_frames(bytes, &|| {}, |Frame { key, payload, .. }, location| {
+        assert!(location.payload_offset.is_none_or(|offset| bytes[offset as usize..].starts_with(payload)));
         frames.push((key.to_vec(), payload.to_vec()));
     })
     .unwrap();

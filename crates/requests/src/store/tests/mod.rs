@@ -1,9 +1,11 @@
 //! Tests of the store on SQLite files.
 
 pub(crate) mod damage;
+mod disk_faults;
 mod formats;
 mod frames;
 mod images;
+mod salvage;
 mod token_log;
 
 use std::collections::BTreeSet;

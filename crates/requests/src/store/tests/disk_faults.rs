@@ -1,0 +1,143 @@
+//! Full disks, interrupted erasures, and files that are replaced while the store is open.
+
+use std::io::{self, Read};
+
+use rustix::io::Errno;
+
+use super::*;
+use crate::store::files::{DamagedFileReader, convert_read_error, get_wal_path};
+
+/// The size of the reserve, which is all that a full disk has.
+const MAX_WAL_BYTE_COUNT: u64 = 8 << 20;
+
+/// Returns the largest size of the write-ahead log that is observed while `action` runs.
+fn measure_peak_wal_byte_count(directory: &Path, action: impl FnOnce() + Send) -> u64 {
+    let (path, mut peak_byte_count) = (get_wal_path(&get_files(directory).get_database_path()), 0);
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(action);
+        while !thread.is_finished() {
+            peak_byte_count = peak_byte_count.max(fs::metadata(&path).map_or(0, |metadata| metadata.len()));
+        }
+    });
+    peak_byte_count
+}
+
+/// Writes one request of 11 MB, and 50 that have as much together.
+fn write_large_records(directory: &Path) {
+    let records = (0..51).map(|index| create_canary_record(index, if index == 0 { 1_000_000 } else { 20_000 }));
+    execute_command(&mut open_worker(directory), StoreCommand::Write(records.collect()));
+}
+
+#[test]
+fn erasure_of_large_requests_fits_in_the_reserve() {
+    let directory = tempdir().unwrap();
+    write_large_records(directory.path());
+    let peak_byte_count = measure_peak_wal_byte_count(directory.path(), || {
+        let mut worker = open_worker(directory.path());
+        execute_command(&mut worker, create_deletion(&Vec::from_iter(0..51)));
+        assert_eq!(find_canaries(directory.path()), BTreeSet::new());
+    });
+    assert!((1..MAX_WAL_BYTE_COUNT).contains(&peak_byte_count), "{peak_byte_count}");
+}
+
+#[test]
+fn salvage_does_not_keep_the_store_in_its_log() {
+    let directory = tempdir().unwrap();
+    let records = (0..100).map(|index| create_canary_record(index, 20_000));
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(records.collect()));
+    get_files(directory.path()).quarantine_database(true).unwrap();
+    let peak_byte_count = measure_peak_wal_byte_count(directory.path(), || {
+        assert!(read_one_record(&mut open_worker(directory.path()), 99).unwrap().is_some());
+    });
+    assert!((1..MAX_WAL_BYTE_COUNT).contains(&peak_byte_count), "{peak_byte_count}");
+}
+
+/// A full disk or a crash leaves these files: the tombstone is committed, and the log or the table has the content.
+#[test]
+fn repeated_deletion_completes_an_interrupted_erasure() {
+    for statement in ["DELETE FROM chunks", ""] {
+        let directory = tempdir().unwrap();
+        execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 3)]));
+        let connection = sqlite::open_connection(&get_files(directory.path()).get_database_path()).unwrap();
+        let row = Row::from_summary(Summary { id: create_id(1), state: State::TOMBSTONE, token_count: 0 });
+        connection.execute("UPDATE requests SET data = ?", [stored::encode_row(&row)]).unwrap();
+        connection.execute_batch(statement).unwrap();
+        drop(connection);
+        let mut worker = open_worker(directory.path());
+        execute_command(&mut worker, create_deletion(&[1]));
+        assert_eq!(find_canaries(directory.path()), BTreeSet::new(), "{statement}");
+    }
+}
+
+/// `Corrupt` is the error after which the node no longer counts as caught up.
+#[test]
+fn store_that_is_reopened_with_other_content_reports_a_loss() {
+    for restored_record_count in 0..3 {
+        let directory = tempdir().unwrap();
+        let files = get_files(directory.path());
+        let (mut worker, mut snapshots) = (open_worker(directory.path()), vec![Vec::new()]);
+        for index in 0..2 {
+            // A deletion moves the log into the database.
+            let records = vec![create_canary_record(index, 3), create_canary_record(index + 10, 3)];
+            worker.execute_batch(&[StoreCommand::Write(records), create_deletion(&[index + 10])]).unwrap();
+            snapshots.push(fs::read(files.get_database_path()).unwrap());
+        }
+        // A directory cannot be overwritten, and the error closes the store.
+        let blocking_path = directory.path().join("requests.image-0");
+        fs::create_dir(&blocking_path).unwrap();
+        assert!(matches!(worker.execute_batch(&[StoreCommand::FinishMerge]), Err(StoreError::Io(_))));
+        fs::remove_dir(blocking_path).unwrap();
+        fs::write(files.get_database_path(), &snapshots[restored_record_count]).unwrap();
+        let result = worker.execute_batch(&[StoreCommand::BeginEpoch { counter: 1 }]);
+        assert_eq!(matches!(result, Err(StoreError::Corrupt(_))), restored_record_count < 2);
+        execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 1 });
+    }
+}
+
+#[test]
+fn write_to_removed_files_is_not_confirmed() {
+    for removes_database in [false, true] {
+        let directory = tempdir().unwrap();
+        let (path, mut worker) = (get_files(directory.path()).get_database_path(), open_worker(directory.path()));
+        execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(1, 3)]));
+        fs::remove_file(get_wal_path(&path)).unwrap();
+        if removes_database {
+            fs::remove_file(path).unwrap();
+        }
+        assert!(worker.execute_batch(&[StoreCommand::Write(vec![create_canary_record(2, 3)])]).is_err());
+        match read_one_record(&mut worker, 1) {
+            Err(StoreError::Corrupt(_)) => assert!(removes_database),
+            result => assert!(result.unwrap().is_some()),
+        }
+    }
+}
+
+/// A file of ones, whose second block fails with an error.
+struct FailingFile(Errno);
+
+impl FileExt for FailingFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        if offset < 8192 && offset + buffer.len() as u64 > 4096 {
+            return Err(self.0.into());
+        }
+        buffer.fill(1);
+        Ok(buffer.len())
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+        Err(self.0.into())
+    }
+}
+
+#[test]
+fn only_an_unreadable_block_counts_as_damage_and_reads_as_zeros() {
+    let read_file = |errno| {
+        let mut bytes = Vec::new();
+        DamagedFileReader::new(&FailingFile(errno), 10_000).read_to_end(&mut bytes).map(|_| bytes)
+    };
+    assert!(read_file(Errno::IO).unwrap() == [vec![1; 4096], vec![0; 4096], vec![1; 1808]].concat());
+    assert!(matches!(convert_read_error(Errno::IO.into()), StoreError::Corrupt(_)));
+    for errno in [Errno::NOMEM, Errno::MFILE] {
+        assert!(matches!(convert_read_error(read_file(errno).unwrap_err()), StoreError::Io(_)));
+    }
+}

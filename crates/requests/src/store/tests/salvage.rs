@@ -1,0 +1,107 @@
+//! What a salvage or an upgrade accepts as a frame, and when it erases its source.
+
+use super::*;
+use crate::store::files::get_wal_path;
+use crate::store::frame::{Frame, FrameKind};
+
+/// Returns the key and the `data` column of the tombstone of a request.
+fn encode_tombstone(index: u32) -> Vec<u8> {
+    let key = &create_id(index).0[..];
+    [key, &Frame { kind: FrameKind::Tombstone, key, payload: &[] }.encode_data()].concat()
+}
+
+fn run_merge(worker: &mut StoreWorker, records: Vec<Update>) {
+    let commands = [StoreCommand::BeginEpoch { counter: 1 }, StoreCommand::Write(records), StoreCommand::FinishMerge];
+    worker.execute_batch(&commands).unwrap();
+}
+
+/// Flips two bits of the request's body, which no salvage corrects.
+fn damage_body(directory: &Path, index: u32) {
+    let path = get_files(directory).get_database_path();
+    let offset = list_offsets(&path, format!("canary{index:05}").as_bytes())[0];
+    (0..2).for_each(|bit_index| flip_bit(&path, offset, bit_index));
+}
+
+#[test]
+fn upgrade_ignores_a_frame_in_client_bytes() {
+    let directory = tempdir().unwrap();
+    let path = get_files(directory.path()).get_database_path();
+    fs::write(&path, formats::FORMAT_1_STORE).unwrap();
+    let statement = "INSERT INTO chunks VALUES (zeroblob(16), -1, NULL, ?)";
+    rusqlite::Connection::open(&path).unwrap().execute(statement, [encode_tombstone(2)]).unwrap();
+    let mut worker = open_worker(directory.path());
+    run_merge(&mut worker, Vec::new());
+    for (index, expected) in (0..).zip(create_format_records()) {
+        let record = read_one_record(&mut worker, index).unwrap();
+        assert!(record.is_some_and(|record| is_same_record(&record, &expected)), "record {index}");
+    }
+}
+
+#[test]
+fn salvage_ignores_a_frame_in_the_client_bytes_of_a_damaged_request() {
+    for marker_mask in [0, 1] {
+        let directory = tempdir().unwrap();
+        let mut presentation = encode_tombstone(2);
+        presentation[16] ^= marker_mask;
+        let request =
+            NewRequest { presentation, ..NewRequest::clone(&create_canary_record(1, 3).body.unwrap().request) };
+        let records = vec![create_record(create_id(1), request, COMPLETED, 0), create_canary_record(2, 3)];
+        execute_command(&mut open_worker(directory.path()), StoreCommand::Write(records));
+        damage_body(directory.path(), 1);
+        let record = read_one_record(&mut open_worker(directory.path()), 2).unwrap().unwrap();
+        assert!(is_same_record(&record, &create_canary_record(2, 3)), "marker_mask {marker_mask}");
+    }
+}
+
+#[test]
+fn source_keeps_only_the_unsalvaged_request_until_another_node_supplies_it() {
+    let directory = tempdir().unwrap();
+    let records = Vec::from_iter((1..4).map(|index| create_canary_record(index, 3)));
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(records[..2].to_vec()));
+    damage_body(directory.path(), 1);
+    for (supplied_records, expected) in [(&records[..0], &[1][..]), (&records[2..], &[1]), (&records[..1], &[])] {
+        let mut worker = open_worker(directory.path());
+        run_merge(&mut worker, supplied_records.to_vec());
+        execute_command(&mut worker, create_deletion(if expected.is_empty() { &[1, 2] } else { &[2] }));
+        let indexes = Vec::from_iter(find_canaries(directory.path()).into_iter().filter(|&index| index != 3));
+        assert_eq!(indexes, expected);
+    }
+    assert!(get_files(directory.path()).list_quarantined_databases().unwrap().is_empty());
+}
+
+#[test]
+fn log_beside_an_empty_or_missing_database_is_salvaged() {
+    let source = tempdir().unwrap();
+    let mut worker = open_worker(source.path());
+    // The first commit truncates the log.
+    execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 1 });
+    execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(1, 3)]));
+    for content in [None, Some(&b""[..]), Some(b"S")] {
+        let directory = tempdir().unwrap();
+        let [source_path, path] =
+            [&source, &directory].map(|directory| get_files(directory.path()).get_database_path());
+        fs::copy(get_wal_path(&source_path), get_wal_path(&path)).unwrap();
+        content.iter().for_each(|content| fs::write(&path, content).unwrap());
+        assert!(read_one_record(&mut open_worker(directory.path()), 1).unwrap().is_some(), "{content:?}");
+    }
+}
+
+#[test]
+fn tombstone_with_two_flipped_bits_is_salvaged() {
+    let template = tempdir().unwrap();
+    let commands = [StoreCommand::Write(vec![create_canary_record(2, 3)]), create_deletion(&[1])];
+    open_worker(template.path()).execute_batch(&commands).unwrap();
+    let template_path = get_files(template.path()).get_database_path();
+    let cell_offset = list_offsets(&template_path, &encode_tombstone(1))[0] - 4;
+    // In the cell's header, the key, the marker, the kind and the checksum.
+    let offsets = [3, 9, 21, 23, 26];
+    for pair in offsets.into_iter().flat_map(|first| offsets.map(|second| [first, second])) {
+        let directory = tempdir().unwrap();
+        let path = get_files(directory.path()).get_database_path();
+        fs::copy(&template_path, &path).unwrap();
+        pair.iter().enumerate().for_each(|(bit_index, offset)| flip_bit(&path, cell_offset + offset, bit_index));
+        let mut worker = open_worker(directory.path());
+        let phases = [1, 2].map(|index| read_one_record(&mut worker, index).unwrap().map(|record| record.state.phase));
+        assert_eq!(phases, [Some(Phase::Deleted), Some(COMPLETED)], "offsets {pair:?}");
+    }
+}

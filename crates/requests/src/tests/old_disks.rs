@@ -1,0 +1,99 @@
+//! A disk returns after the group has deleted other requests.
+
+use std::time::Duration;
+
+use super::absences::{create_keyed_request, form_without, sync_only_on};
+use super::engine::{OWNER, create_request};
+use super::group::Group;
+use crate::api::*;
+use crate::marker::Marker;
+use crate::message::Operation;
+use crate::record::Phase;
+use crate::store::memory::Disk;
+
+fn delete_unrelated_request(group: &mut Group) {
+    let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
+    group.call_operation(id, Operation::Delete).unwrap();
+}
+
+#[test]
+fn unconfirmed_resume_on_a_replaced_disk_does_not_erase_its_request() {
+    let mut group = Group::start(3);
+    let (id, call) = group.submit_request(0, create_request(1, 1000)).unwrap();
+    group.close_call(call);
+    group.deliver_all();
+    group.start_call(0, id, OWNER, Operation::Open, None).unwrap();
+    sync_only_on(&mut group, 0);
+    let replaced_disk = group.get_disk(0).clone();
+    group.restart_node(0, Some(Disk::default()));
+    group.form_epoch();
+    delete_unrelated_request(&mut group);
+    group.restart_node(0, Some(replaced_disk));
+    group.form_epoch();
+    assert!(group.get_snapshot(id).is_ok());
+}
+
+/// The newer disk has only what it had synced at the moment of the acknowledgement.
+#[test]
+fn restored_group_keeps_an_acknowledged_request_of_a_newer_disk() {
+    let mut group = Group::start(3);
+    let snapshot = group.get_disk(1).clone();
+    let call = group.start_submission(0, create_request(1, 1000)).unwrap();
+    let reply = loop {
+        group.deliver_all_except(2);
+        match group.poll_reply(call) {
+            Some(reply) => break reply,
+            None => assert!(group.commit_jobs(2, 1)),
+        }
+    };
+    let newer_disk = group.get_disk(2).clone();
+    (0..3).for_each(|rank| group.restart_node(rank, Some(snapshot.clone())));
+    group.form_epoch();
+    delete_unrelated_request(&mut group);
+    group.restart_node(2, Some(newer_disk));
+    group.form_epoch();
+    assert_eq!(group.get_snapshot(reply.unwrap().unwrap().info.id).unwrap().status, RequestStatus::Running);
+}
+
+#[test]
+fn unacknowledged_duplicate_does_not_return_after_the_expiry_of_its_retry() {
+    let mut group = Group::start(3);
+    group.start_submission(0, create_keyed_request()).unwrap();
+    sync_only_on(&mut group, 0);
+    form_without(&mut group, 0);
+    group.submit_request(0, create_keyed_request()).unwrap();
+    group.run_steps(10);
+    group.advance_clock(Duration::from_secs(25 * 3600));
+    group.run_steps(1);
+    group.readmit_node();
+    group.form_epoch();
+    assert!((0..3).all(|rank| group.get_disk(rank).bodies.is_empty()));
+}
+
+#[test]
+fn deletion_in_a_reduced_group_saves_no_hash() {
+    let mut group = Group::start(3);
+    form_without(&mut group, 0);
+    delete_unrelated_request(&mut group);
+    let mut phases = group.get_disk(0).rows.values().map(|row| &row.summary.state.phase);
+    assert!(phases.all(|phase| matches!(phase, Phase::Deleted | Phase::Marker(Marker::Epoch { .. }))));
+}
+
+/// The first write of each of three epochs reaches one node, and the last of them rejects the submission.
+#[test]
+fn unconfirmed_rejection_does_not_erase_a_request_whose_retry_was_acknowledged() {
+    let mut group = Group::start(3);
+    group.start_submission(0, create_keyed_request()).unwrap();
+    sync_only_on(&mut group, 1);
+    for (absent_rank, syncing_rank) in [(1, 0), (0, 1), (2, 0)] {
+        group.readmit_node();
+        group.exclude_node(absent_rank);
+        group.start_epoch();
+        sync_only_on(&mut group, syncing_rank);
+    }
+    form_without(&mut group, 0);
+    let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
+    group.readmit_node();
+    group.form_epoch();
+    assert!(group.get_snapshot(id).is_ok());
+}

@@ -1,0 +1,74 @@
+//! The time at which a request expires.
+
+use std::time::Duration;
+
+use super::engine::{OWNER, create_request};
+use super::group::Group;
+use crate::api::*;
+use crate::message::Operation;
+
+const RETENTION_S: u64 = 24 * 3600;
+
+/// Returns the number of requests that the leader has after `duration_s`.
+fn count_requests_after(group: &mut Group, duration_s: u64) -> usize {
+    group.advance_clock(Duration::from_secs(duration_s));
+    group.run_steps(20);
+    group.get_disk(0).bodies.len()
+}
+
+fn submit_interrupted_request(group: &mut Group) -> RequestId {
+    let (id, call) = group.submit_request(0, create_request(1, 10)).unwrap();
+    group.run_steps(3);
+    group.close_call(call);
+    group.deliver_all();
+    id
+}
+
+#[test]
+fn own_retention_does_not_depend_on_a_change_of_the_setting() {
+    for retention_s in [3600, 7 * RETENTION_S, u64::MAX] {
+        let mut group = Group::start(2);
+        group.submit_request(0, NewRequest { max_retention_s: Some(900), ..create_request(1, 2) }).unwrap();
+        group.run_steps(10);
+        group.options.retention = Duration::from_secs(retention_s);
+        (0..2).for_each(|rank| group.restart_node(rank, None));
+        group.form_epoch();
+        assert_eq!([890, 70].map(|duration_s| count_requests_after(&mut group, duration_s)), [1, 0], "{retention_s}");
+    }
+}
+
+#[test]
+fn cancellation_of_an_interrupted_request_keeps_its_age() {
+    let mut group = Group::start(2);
+    let id = submit_interrupted_request(&mut group);
+    assert_eq!(count_requests_after(&mut group, RETENTION_S - 10), 1);
+    group.call_operation(id, Operation::Cancel).unwrap();
+    assert_eq!(count_requests_after(&mut group, 70), 0);
+}
+
+#[test]
+fn old_disk_of_the_leader_does_not_delay_the_expiry() {
+    let mut group = Group::start(3);
+    let id = submit_interrupted_request(&mut group);
+    let old_disk = group.get_disk(0).clone();
+    assert_eq!(count_requests_after(&mut group, RETENTION_S - 10), 1);
+    (0..2).for_each(|rank| group.restart_node(rank, Some(old_disk.clone())));
+    group.form_epoch();
+    group.get_snapshot(id).unwrap();
+    assert_eq!(count_requests_after(&mut group, 70), 0);
+}
+
+#[test]
+fn merge_with_an_unconfirmed_cancellation_keeps_the_age() {
+    let mut group = Group::start(3);
+    let id = submit_interrupted_request(&mut group);
+    group.start_call(0, id, OWNER, Operation::Cancel, None).unwrap();
+    super::absences::sync_only_on(&mut group, 0);
+    super::absences::form_without(&mut group, 0);
+    group.open_stream(0, id, None).unwrap();
+    group.run_steps(20);
+    assert_eq!(count_requests_after(&mut group, RETENTION_S - 10), 1);
+    group.readmit_node();
+    group.form_epoch();
+    assert_eq!(count_requests_after(&mut group, 70), 0);
+}

@@ -1,0 +1,25 @@
+# A returning disk erased acknowledged requests
+
+**Found by.** Models that tested old disks and the operator's procedures.
+
+**Symptom.** After any deletion by label or of a request with an idempotency key, a disk returned with an acknowledged
+request in the state `running`. That request was erased on every node. Separately, a reduced group's store held a hash
+that confirmed a deleted label among 100,000 guesses in a second.
+
+**Cause.** A deletion must reach a submission that only an absent node has. `Marker::Unconfirmed` took every running
+request with an old version for such a one, and `Marker::Deletion` saved hashes to select it. Nothing recorded whether a
+request had been acknowledged.
+
+**Fix.** A request is provisional in its first write. A second write clears that, and the acknowledgement waits for it.
+A merge erases a request only if it is still provisional and a later epoch exists, which must have lacked it. It does so
+in two writes, like an expiry, because a tombstone that reaches one node would later erase a copy whose retry was
+acknowledged. Deletions save no markers any more. Saved deletion markers still apply, saved `Unconfirmed` markers do
+not, and a salvage clears the flag.
+
+**Rejected designs, cost and limits.** Acknowledging before the second write would save a sync, but a crash in between
+would leave an acknowledged request provisional. A keyed hash protects a label only if the key is on no disk. A
+submission and its first token wait for two rounds of syncs instead of one; prefill runs meanwhile. An unacknowledged
+submission that version 0.5.0 saved is kept, unless a deletion of that version selects it.
+
+**Tests.** `crates/requests/src/tests/old_disks.rs`. Their helper `sync_only_on` used to let the other disks confirm
+writes that they then lost, which now reaches the second write. It stops at the leader's first write instead.

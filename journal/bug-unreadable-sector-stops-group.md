@@ -1,0 +1,14 @@
+# One unreadable sector stopped the group
+
+**Found by.** A model that tested the store.
+
+**Symptom.** With `EIO` on one sector of a store or of `requests.tokens`, the node exited at each start.
+
+**Cause.** The salvage, the check of the write-ahead log and the token log all returned the read error.
+
+**Fix.** `EIO` and `EBADMSG` on a read count as damage. The salvage and the token log read such a block as zeros. Other
+errors, such as a lack of descriptors, still quarantine nothing, because they can hit all nodes together.
+
+**Tests.** `crates/requests/src/store/tests/disk_faults.rs`:
+`only_an_unreadable_block_counts_as_damage_and_reads_as_zeros` tests the reader with a failing file. The whole path
+needs a FUSE file system, with which it was run before and after the fix.

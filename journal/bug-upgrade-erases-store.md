@@ -1,0 +1,23 @@
+# An upgrade erased every request if one request spelled a frame
+
+**Found by.** A model that tested the store.
+
+**Symptom.** One request of version 0.4.0 had a `seed` and a `presence_penalty` whose bytes formed a tombstone frame.
+After the upgrade, all 21 requests were 404, and every node had overwritten its old file.
+
+**Cause.** The salvage used the reader of format 2 only if a scan of all bytes found no frame, and it took any file with
+a frame for fully read. The scan of a damaged store of format 3 also entered the client bytes of a damaged part.
+
+**Fix.** The reader is chosen by frames in the leaf pages of indexes, which never hold client bytes. A value is split
+inside every sequence within two bits of the marker, so no payload contains one, and the upgrade to format 4 splits old
+values again. A source is erased only if the IDs that were found match a saved ID checksum and the store has each of
+them. Otherwise it stays, with the text of all copied records overwritten.
+
+**Rejected designs, cost and limits.** A secret in the checksum would make one damaged secret lose the whole store.
+Scrambled payloads would hide remnants from every search for deleted text. The header cannot choose the reader, since it
+may be the damaged part. If IDs are unreadable, no exact account exists; the file is then erased once another node has
+supplied a record that the store lacked.
+
+**Tests.** `crates/requests/src/store/tests/salvage.rs`: `upgrade_ignores_a_frame_in_client_bytes`,
+`salvage_ignores_a_frame_in_the_client_bytes_of_a_damaged_request` and
+`source_keeps_only_the_unsalvaged_request_until_another_node_supplies_it`.
