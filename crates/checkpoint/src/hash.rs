@@ -1,4 +1,5 @@
-//! Parallel content hashes of model files, cached by file identity.
+//! Parallel content hashes of model files, cached by file identity. An entry also has the checksums of the bytes that
+//! were hashed, against which `SourceFile` verifies every read.
 
 use std::fs;
 use std::io::{self, Write};
@@ -62,14 +63,16 @@ fn get_cached_digest(
     let path_hash = blake3::hash(absolute_path.as_os_str().as_encoded_bytes()).to_hex();
     let entry_path = cache_directory.join(format!("{}.{extension}", &path_hash[..32]));
     if let Ok(entry) = fs::read(&entry_path)
-        && let Some(digest) = entry.first_chunk()
-        && entry == encode_entry(digest, &file.identity)
+        && let Some((content, tag)) = entry.split_last_chunk()
+        && *tag == compute_entry_tag(content, &file.identity)
+        && let Some((digest, checksums)) = content.split_first_chunk()
     {
+        file.verify_checksums(0, checksums.as_chunks().0.iter().copied().map(u64::from_le_bytes))?;
         return Ok(*digest);
     }
     wait_for_timestamp_tick(&file.identity);
     let digest = compute_digest()?;
-    if let Err(error) = write_entry(cache_directory, &entry_path, &encode_entry(&digest, &file.identity)) {
+    if let Err(error) = write_entry(cache_directory, &entry_path, &encode_entry(&digest, file)) {
         tracing::warn!("cannot cache the model hash in {}: {error}", cache_directory.display());
     }
     Ok(digest)
@@ -94,11 +97,18 @@ fn compute_file_digest(file: &SourceFile, hashed_byte_count: &AtomicU64) -> Resu
     Ok(blake3::hash(digests.as_flattened()).into())
 }
 
-/// An entry is the digest and a checksum that binds it to the identity, so stale and corrupt entries both mismatch.
-fn encode_entry(digest: &Digest, identity: &FileIdentity) -> Vec<u8> {
-    let mut hasher = blake3::Hasher::new_derive_key("caldera file digest entry v1");
-    hasher.update(digest).update(format!("{identity:?}").as_bytes());
-    [*digest, hasher.finalize().into()].concat()
+/// An entry is the digest, the checksum of each block, and a tag. Every block of `file` must have been read.
+fn encode_entry(digest: &Digest, file: &SourceFile) -> Vec<u8> {
+    let mut entry = digest.to_vec();
+    entry.extend(file.checksums.list_checksums().flat_map(u64::to_le_bytes));
+    entry.extend(compute_entry_tag(&entry, &file.identity));
+    entry
+}
+
+/// The tag binds an entry to the identity, so stale and corrupt entries both mismatch.
+fn compute_entry_tag(content: &[u8], identity: &FileIdentity) -> Digest {
+    let mut hasher = blake3::Hasher::new_derive_key("caldera file digest entry v2");
+    hasher.update(content).update(format!("{identity:?}").as_bytes()).finalize().into()
 }
 
 fn write_entry(cache_directory: &Path, entry_path: &Path, entry: &[u8]) -> io::Result<()> {

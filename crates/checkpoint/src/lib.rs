@@ -6,6 +6,7 @@
 mod architecture;
 mod attention;
 mod binding;
+mod block_checksums;
 mod checkpoint;
 mod config;
 mod error;

@@ -3,6 +3,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, WeightType, generate_model};
+use sha2::{Digest, Sha256};
 
 use crate::fixture::{get_preset, open_path};
 
@@ -60,4 +61,33 @@ fn write_after_open_is_detected() {
     let checkpoint = open_path(&path).unwrap();
     File::options().write(true).open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     assert!(checkpoint.get_content_hash(None).unwrap_err().to_string().contains("modified after it was opened"));
+}
+
+/// A bit flips as on a failing disk: the checkpoints have the file's attributes from before, and its mtime stays.
+#[test]
+fn flipped_bit_is_refused_whichever_cached_hash_covers_it() {
+    let (directory, cache) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (path, cache_directory) = (directory.path().join("model.gguf"), Some(cache.path()));
+    generate_model(&path, &GeneratedShape { layer_count: 16, ..get_preset("tiny") }, 1).unwrap();
+    let bytes = fs::read(&path).unwrap();
+    let expected_hashes = [("model.gguf".to_owned(), format!("{:x}", Sha256::digest(&bytes)))].into();
+    compute_hash(&path, cache_directory);
+    open_path(&path).unwrap().verify_sha256(&expected_hashes, cache_directory).unwrap();
+
+    let [hashed_first, verified_first, read_first] = [(); 3].map(|()| open_path(&path).unwrap());
+    let offset = read_first.get_tensors().layers[8].ffn_norm.get_file_offset();
+    let file = File::options().write(true).open(&path).unwrap();
+    let mtime = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(&[bytes[offset as usize] ^ 1], offset).unwrap();
+    file.set_modified(mtime).unwrap();
+
+    let read_norm = |checkpoint: &Checkpoint| checkpoint.get_tensors().layers[8].ffn_norm.read_values().map(drop);
+    let results = [
+        hashed_first.get_content_hash(cache_directory).and_then(|_| read_norm(&hashed_first)),
+        verified_first.verify_sha256(&expected_hashes, cache_directory).and_then(|()| read_norm(&verified_first)),
+        read_norm(&read_first).and_then(|()| read_first.get_content_hash(cache_directory).map(drop)),
+    ];
+    for message in results.map(|result| result.unwrap_err().to_string()) {
+        assert!(message.contains("model.gguf") && message.contains("is damaged"), "{message}");
+    }
 }

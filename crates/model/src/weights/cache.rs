@@ -18,7 +18,7 @@ use caldera_system::HugeBuffer;
 use super::assemble::ArenaPlan;
 
 /// Change the version whenever equal model files and regions give another arena for a reason other than `pack_matrix`.
-const KEY_CONTEXT: &str = "caldera packed shard v2";
+const KEY_CONTEXT: &str = "caldera packed shard v3";
 const FILE_NAME: &str = "weights.shard";
 const CHUNK_BYTE_COUNT: usize = 2 << 20;
 /// Bounds the dirty pages behind which the request store's `fsync` on the same file system can queue.
