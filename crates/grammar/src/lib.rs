@@ -6,6 +6,7 @@
 mod arguments;
 mod lark;
 mod matcher;
+mod parser;
 mod schema;
 mod tool_calls;
 
@@ -13,14 +14,13 @@ use std::sync::{Arc, OnceLock};
 
 use caldera_sampling::Constraint;
 use caldera_text::{ChatOutputOptions, REASONING_END, TextModel};
-use llguidance::api::TopLevelGrammar;
-use llguidance::toktrie::{ApproximateTokEnv, TokEnv, TokRxInfo, TokTrie};
-use llguidance::{Matcher, ParserFactory};
+use llguidance::ParserFactory;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::lark::build_grammar;
 use crate::matcher::GrammarConstraint;
+use crate::parser::{create_factory, validate_grammar};
 
 /// A request that was saved with another version fails instead of continuing with other masks.
 const MASK_VERSION: u32 = 1;
@@ -136,7 +136,7 @@ impl GrammarCompiler {
     }
 
     fn validate_grammar(&self, grammar: &str) -> Result<(), String> {
-        self.create_matcher(grammar)?.compute_mask().map(drop).map_err(|error| error.to_string())
+        validate_grammar(self.get_factory().as_ref().map_err(String::clone)?, grammar).map(drop)
     }
 
     fn attribute_failure(&self, rules: &OutputRules, cause: &str) -> GrammarError {
@@ -147,35 +147,4 @@ impl GrammarCompiler {
             None => GrammarError::ToolSchema(schema::describe_failure(cause)),
         }
     }
-
-    /// The error may quote the grammar.
-    fn create_matcher(&self, grammar: &str) -> Result<Matcher, String> {
-        let factory = self.get_factory().as_ref().map_err(String::clone)?;
-        let parser = factory.create_parser(TopLevelGrammar::from_lark(grammar.to_owned()));
-        Ok(Matcher::new(Ok(parser.map_err(|error| format!("{error:#}"))?)))
-    }
-}
-
-fn create_factory(text_model: &TextModel) -> Result<ParserFactory, String> {
-    let stop_token_ids = text_model.get_stop_token_ids();
-    let get_word = |token_id| {
-        let bytes = text_model.get_token_bytes(token_id);
-        if text_model.is_special_token(token_id) || stop_token_ids.contains(&token_id) {
-            [&[TokTrie::SPECIAL_TOKEN_MARKER], bytes].concat()
-        } else if bytes.contains(&TokTrie::SPECIAL_TOKEN_MARKER) {
-            // This byte is never valid UTF-8, and would spell the start of a special token.
-            Vec::new()
-        } else {
-            bytes.to_vec()
-        }
-    };
-    let words: Vec<_> = (0..text_model.get_token_count() as u32).map(get_word).collect();
-    let first_stop_token_id = *stop_token_ids.first().ok_or("the model has no end-of-turn token")?;
-    let trie = TokTrie::from(&TokRxInfo::new(words.len() as u32, first_stop_token_id), &words);
-    // Without a canonical tokenizer, llguidance forces no tokenization, so a mask depends on the token table alone.
-    let environment: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(stop_token_ids)));
-    let mut factory = ParserFactory::new_simple(&environment).map_err(|error| error.to_string())?;
-    // Its logs and verbose errors would hold the schema and the output.
-    factory.quiet().limits_mut().verbose_errors = false;
-    Ok(factory)
 }

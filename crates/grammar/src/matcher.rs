@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use caldera_sampling::{MaskError, TokenConstraint, TokenSet};
 use caldera_text::{REASONING_END, REASONING_START, TextModel};
-use llguidance::Matcher;
 
+use crate::parser::MaskParser;
 use crate::{Definition, GrammarCompiler, MASK_VERSION, ReasoningBudget};
 
 /// The end tag waits at most this many tokens for a character to be completed.
@@ -16,13 +16,12 @@ pub struct GrammarConstraint {
     /// Parsed with the first mask, on the constraint's own thread.
     definition_json: String,
     definition: Option<Definition>,
-    /// The matcher, and the tokens that it has consumed. `None` at first, and after an error, which is final for it.
-    state: Option<(Matcher, Vec<u32>)>,
+    parser: MaskParser,
 }
 
 impl GrammarConstraint {
     pub fn new(compiler: Arc<GrammarCompiler>, definition_json: String) -> Self {
-        Self { compiler, definition_json, definition: None, state: None }
+        Self { compiler, definition_json, definition: None, parser: MaskParser::default() }
     }
 }
 
@@ -43,12 +42,8 @@ impl TokenConstraint for GrammarConstraint {
         }
         let mask = match &definition.grammar {
             Some(grammar) => {
-                self.state.take_if(|(matcher, _)| matcher.is_error());
-                if self.state.is_none() {
-                    self.state = self.compiler.create_matcher(grammar).ok().map(|matcher| (matcher, Vec::new()));
-                }
-                let (matcher, consumed) = self.state.as_mut().ok_or(MaskError::Failed)?;
-                Some(compute_grammar_mask(matcher, consumed, generated).ok_or(MaskError::Failed)?)
+                let factory = self.compiler.get_factory().as_ref().map_err(|_| MaskError::Failed)?;
+                Some(self.parser.compute_mask(factory, grammar, generated).ok_or(MaskError::Failed)?)
             }
             None => None,
         };
@@ -59,19 +54,6 @@ impl TokenConstraint for GrammarConstraint {
             None => mask,
         })
     }
-}
-
-/// Returns `None` if a limit is exceeded, or if `generated` has a draft that the grammar does not allow.
-fn compute_grammar_mask(matcher: &mut Matcher, consumed: &mut Vec<u32>, generated: &[u32]) -> Option<TokenSet> {
-    let common_length = consumed.iter().zip(generated).take_while(|(left, right)| left == right).count();
-    matcher.rollback(consumed.len() - common_length).ok()?;
-    consumed.truncate(common_length);
-    let accepted_count = matcher.try_consume_tokens(&generated[common_length..]).ok()?;
-    consumed.extend(&generated[common_length..][..accepted_count]);
-    if consumed.len() < generated.len() {
-        return None;
-    }
-    Some(TokenSet::from_words(matcher.compute_mask_or_eos().ok()?.as_slice()))
 }
 
 impl ReasoningBudget {

@@ -6,7 +6,7 @@ mod parameters;
 mod sampler;
 mod token_set;
 
-pub use constraint::{Constraint, MaskError, TokenConstraint};
+pub use constraint::{Constraint, MASK_STACK_SIZE, MaskError, TokenConstraint};
 pub use logits_processor::{LogitsProcessor, RowSampling, SamplingContext, TokenSets};
 pub use parameters::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
 pub use sampler::{SampledToken, Sampler};

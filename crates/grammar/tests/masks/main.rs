@@ -1,5 +1,7 @@
 //! Samples random outputs within the masks, and checks them with the output decoder.
 
+mod recovery;
+
 use std::sync::Arc;
 
 use caldera_grammar::{GrammarCompiler, GrammarError, OutputRules, ToolChoice};
@@ -78,12 +80,26 @@ fn compute_mask(constraint: &Constraint, generated: &[u32]) -> Result<Option<Tok
     Ok(LogitsProcessor::default().plan_row(context, &[]).wait_for_token_sets(None)?.allowed)
 }
 
+/// Returns whether the masks allow `text`, with one token for each byte, as a whole reply.
+fn is_text_allowed(constraint: &Constraint, text: &str) -> bool {
+    let token_ids: Vec<_> = text.bytes().map(u32::from).chain([PLAIN_END_OF_TURN_ID]).collect();
+    (0..token_ids.len()).all(|index| {
+        let mask = compute_mask(constraint, &token_ids[..index]);
+        mask.unwrap_or_else(|_| panic!("no mask at byte {index} of {text}")).unwrap().contains_token(token_ids[index])
+    })
+}
+
 impl Fixture {
     fn new() -> Self {
         let [pieces, special_pieces] =
             [PIECES, SPECIAL_PIECES].map(|pieces| Vec::from_iter(pieces.iter().map(|piece| piece.as_bytes())));
         let text_model = Arc::new(TextModel::from_special_vocabulary(&pieces, &special_pieces, None));
         Self { compiler: GrammarCompiler::new(Arc::clone(&text_model)), text_model }
+    }
+
+    fn define_content(&self, schema: &Value) -> Result<String, GrammarError> {
+        let rules = OutputRules { json_schema: Some(schema.clone()), ..OutputRules::default() };
+        self.compiler.define_constraint(&rules, &[], None).map(Option::unwrap)
     }
 
     /// Favours the pieces and the end of the turn, so that replies are short. Between steps it verifies random drafts.

@@ -1,0 +1,49 @@
+//! A mask must not depend on whether its request was interrupted, or on the work for earlier masks.
+
+use super::*;
+
+/// Returns the definition that version 0.5.0 saved for a plain completion with `schema`.
+fn format_released_definition(mut schema: Value) -> String {
+    schema["x-guidance"] = json!({"whitespace_pattern": r"[\x20\x0A\x0D\x09]{1,64}"});
+    let grammar = format!(
+        "start:  rule_2\nTEXT: /(?s:.*)/\nSPACE: /[ \\t\\r\\n]{{0,8}}/\nrule_1: %json {schema}\nrule_2: SPACE rule_1\n"
+    );
+    json!({"version": 1, "grammar": grammar, "reasoning_budget": null}).to_string()
+}
+
+fn create_open_sentence(byte_count: usize) -> Vec<u32> {
+    b"\"A".iter().chain(b" bell".iter().cycle()).take(byte_count).map(|&byte| byte.into()).collect()
+}
+
+#[test]
+fn a_restored_request_has_the_masks_of_an_uninterrupted_one() {
+    let (fixture, generated) = (Fixture::new(), create_open_sentence(8_000));
+    let schema = json!({"type": "string", "pattern": r"^[A-Z].*\.$", "maxLength": generated.len()});
+    for definition in [format_released_definition(schema.clone()), fixture.define_content(&schema).unwrap()] {
+        let uninterrupted = fixture.compiler.start_constraint(&definition);
+        assert!((0..generated.len()).all(|length| compute_mask(&uninterrupted, &generated[..length]).is_ok()));
+        let expected_mask = compute_mask(&uninterrupted, &generated).unwrap().unwrap();
+        assert!(expected_mask.contains_token(b'.'.into()) && !expected_mask.contains_token(b'l'.into()));
+        let restored = fixture.compiler.start_constraint(&definition);
+        assert!(compute_mask(&restored, &generated) == Ok(Some(expected_mask)));
+    }
+}
+
+/// Each position in a string with `maxLength` has its own lexer states.
+#[test]
+fn a_long_string_does_not_exhaust_the_lexer_states() {
+    let (fixture, generated) = (Fixture::new(), create_open_sentence(300_000));
+    let definition = format_released_definition(json!({"type": "string", "maxLength": 400_000}));
+    let uninterrupted = fixture.compiler.start_constraint(&definition);
+    assert_eq!((0..30_000).find(|&length| compute_mask(&uninterrupted, &generated[..length]).is_err()), None);
+    assert!(compute_mask(&fixture.compiler.start_constraint(&definition), &generated).is_ok());
+}
+
+#[test]
+fn a_saved_definition_keeps_its_masks() {
+    let fixture = Fixture::new();
+    let definition = format_released_definition(json!({"type": ["string", "number"], "minimum": 0}));
+    for (text, is_allowed) in [(r#""\u001b""#, true), (r#""\u00fc""#, false), ("2.5", true), ("2.5e-9", false)] {
+        assert_eq!(is_text_allowed(&fixture.compiler.start_constraint(&definition), text), is_allowed, "{text}");
+    }
+}
