@@ -171,3 +171,12 @@ fn completions_cancellations_and_errors_release_all_pages_and_never_mix() {
     wait_until_released(&group);
     group.assert_equals_reference(&records);
 }
+
+#[test]
+fn a_scored_prompt_beyond_the_kv_memory_is_refused() {
+    let (group, _) = start_group(256, &[]);
+    for (prompt_length, max_token_count, expected_status) in [(256, 0, 200), (256, 1, 400), (257, 0, 400)] {
+        let body = json!({"prompt": vec![7; prompt_length], "echo": true, "logprobs": 0, "max_tokens": max_token_count, "stream": true});
+        assert_eq!(group.send_post(0, "/v1/completions", &body).status(), expected_status, "{prompt_length} tokens");
+    }
+}

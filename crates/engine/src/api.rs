@@ -274,7 +274,13 @@ impl SchedulerHandle {
 
     /// Returns `Ok` if all `choices` of one call are valid and fit in the queue together. It enqueues none.
     pub fn check_admission(&self, choices: &[Generation]) -> Result<(), Refusal> {
-        choices.iter().try_for_each(|generation| self.limits.validate_generation(generation))?;
+        for generation in choices {
+            self.limits.validate_generation(generation)?;
+            // Forced tokens are a scored prompt, which must fit like any other.
+            let first_sampled_length = generation.prompt.len() + generation.sampling.forced_token_ids.len() + 1;
+            let length_limit = generation.get_length_limit(self.limits.context_length);
+            self.limits.check_kv_capacity(first_sampled_length.min(length_limit) - 1)?;
+        }
         choices
             .first()
             .map_or(Ok(()), |first| self.waiting_set.check_room(first, choices.len(), self.limits.queue_limit))

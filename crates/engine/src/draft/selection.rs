@@ -2,7 +2,7 @@
 //! by the predicted step time.
 
 use super::Draft;
-use crate::scheduler::{MAX_STEP_ROW_COUNT, StepLoad};
+use crate::scheduler::StepLoad;
 
 /// Less likely drafts are never verified, which bounds the loss from an error of the cost model.
 const MIN_PROBABILITY: f64 = 0.08;
@@ -54,6 +54,7 @@ pub fn predict_row_ns(predict_ns: impl Fn(&StepLoad) -> f64, load: StepLoad, con
 pub fn select_drafts(
     chains: &mut [DraftChain],
     mut load: StepLoad,
+    max_row_count: usize,
     predict_ns: impl Fn(&StepLoad) -> f64,
     should_explore: bool,
 ) -> Vec<DraftPrices> {
@@ -77,7 +78,7 @@ pub fn select_drafts(
     for &(_, draft_value, chain_index) in &candidates {
         load = load.add_sampled_row(chains[chain_index].context_length);
         let step_ns = predict_ns(&load);
-        if load.row_count > MAX_STEP_ROW_COUNT || step_ns > MAX_STEP_NS.max(MAX_STEP_FACTOR * base_ns) {
+        if load.row_count > max_row_count || step_ns > MAX_STEP_NS.max(MAX_STEP_FACTOR * base_ns) {
             break;
         }
         (value, allowed_count) = (value + draft_value, allowed_count + 1);
@@ -114,7 +115,7 @@ mod tests {
         let load = chains.iter().fold(StepLoad::default(), |load, chain| load.add_sampled_row(chain.context_length));
         let predict_ns =
             |load: &StepLoad| 1e6 * (fixed_ms + row_ms * load.row_count as f64) + 20.0 * load.score_count as f64;
-        select_drafts(&mut chains, load, predict_ns, false);
+        select_drafts(&mut chains, load, crate::scheduler::MAX_STEP_ROW_COUNT, predict_ns, false);
         chains.iter().map(|chain| chain.drafts.len()).collect()
     }
 

@@ -1,7 +1,7 @@
 //! Decides which sequences run, and which of them decode. Slots and memory go to the account that has the fewest slots,
 //! and are taken from one that has more than its share. See journal/fair-shares.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
 
@@ -86,7 +86,7 @@ impl Scheduler<'_> {
         while self.pause_batch_sequence() {}
     }
 
-    /// Returns the next long prompt, and of each account the next sequence that wants a slot, in the order of service.
+    /// Returns the next long prompts, and of each account the next sequence that wants a slot, in the order of service.
     fn list_candidates(&self, allocation: &Allocation) -> Vec<usize> {
         let mut indexes_by_account = BTreeMap::new();
         for (index, sequence) in self.sequences.iter().enumerate() {
@@ -104,9 +104,20 @@ impl Scheduler<'_> {
                 !allocation.is_at_owner_limit(sequence) && allocation.get_owner_usage(sequence).paused_count == 0;
             !sequence.is_prefill_only && (sequence.is_running() || may_start)
         };
-        let long_index = self.prefill_queue.find_next_prompt(&self.sequences, may_run);
         let mut indexes: Vec<_> = indexes_by_account.into_values().collect();
-        indexes.extend(long_index.filter(|&index| !self.sequences[index].is_running()));
+        // A prompt that is blocked by memory passes its turn to the other accounts, which may be below their share.
+        let mut blocked_accounts = BTreeSet::new();
+        for index in self.prefill_queue.list_prompts(&self.sequences, may_run) {
+            let sequence = &self.sequences[index];
+            if !sequence.is_running() && blocked_accounts.contains(&sequence.generation.get_account()) {
+                continue;
+            }
+            indexes.extend((!sequence.is_running()).then_some(index));
+            if sequence.blocked_order.is_none() {
+                break;
+            }
+            blocked_accounts.insert(sequence.generation.get_account());
+        }
         indexes.sort_by_key(|&index| (allocation.get_queue_key(&self.sequences[index]), index));
         indexes
     }
@@ -156,7 +167,9 @@ impl Scheduler<'_> {
                 && self.predict_decode_ns(competitors.clone().chain([sequence]))
                     <= DECODE_BUDGET_SHARE * self.options.get_step_budget_ns()
         };
-        if peer_count < MAX_SLOT_COUNT && (peer_count < guaranteed_count || has_step_time()) {
+        // Each slot samples a row in every step.
+        let class_row_count = self.get_max_sampled_row_count() / 4 * if sequence.is_batch() { 1 } else { 3 };
+        if peer_count < MAX_SLOT_COUNT.min(class_row_count) && (peer_count < guaranteed_count || has_step_time()) {
             return Some(Slot::Free);
         }
         let count_slots = |sequence| allocation.get_owner_usage(sequence).slot_count;

@@ -69,6 +69,29 @@ impl Scheduler<'_> {
         sequence.has_slot && self.blocks.is_ready(sequence.generation.id)
     }
 
+    /// Returns the most rows that a step may sample. One rank may send their logits and token sets in one message.
+    pub(super) fn get_max_sampled_row_count(&self) -> usize {
+        let vocabulary_size = self.limits.vocabulary_size;
+        // A token set has one bit for each token, its padding and its length.
+        let row_byte_count = vocabulary_size * size_of::<f32>() + 2 * (vocabulary_size / 8 + 32);
+        (caldera_collective::MAX_PAYLOAD_BYTE_COUNT / row_byte_count).min(super::MAX_STEP_ROW_COUNT)
+    }
+
+    /// Returns the most rows of `batch` with its drafts and forced tokens. Each prompt with a slot may sample one more.
+    pub(super) fn get_max_decode_row_count(&self, batch: &Batch) -> usize {
+        let prompt_count = self.sequences.iter().filter(|sequence| sequence.has_slot).count() - batch.decode_count;
+        self.get_max_sampled_row_count() - prompt_count
+    }
+
+    /// Returns the most drafts or forced tokens that `sequence` can get in a step. They need reserved pages, and the token
+    /// that is sampled after them must not exceed the length at which the sequence would end without them.
+    pub(super) fn get_max_draft_count(&self, sequence: &Sequence) -> usize {
+        let generation = &sequence.generation;
+        let reserved_count = self.blocks.get_reserved_page_count(generation.id) * caldera_kernels::PAGE_TOKEN_COUNT;
+        let final_length = generation.get_length_limit(self.limits.context_length).min(self.limits.kv_token_capacity);
+        reserved_count.min(final_length - 1).saturating_sub(sequence.token_ids.len())
+    }
+
     pub(super) fn build_batch(&self) -> Batch {
         let indexes = (0..self.sequences.len()).filter(|&index| self.is_in_batch(&self.sequences[index]));
         let (decode_indexes, prefill_indexes): (Vec<_>, Vec<_>) =

@@ -1,9 +1,7 @@
 //! Computes forced tokens many at a time. They are drafts that are certain to be accepted.
 
-use caldera_kernels::PAGE_TOKEN_COUNT;
-
+use super::Scheduler;
 use super::batch::Batch;
-use super::{MAX_STEP_ROW_COUNT, Scheduler};
 
 /// Each row sends a whole vocabulary of logits.
 const MAX_ROW_COUNT: usize = 256;
@@ -16,16 +14,14 @@ impl Scheduler<'_> {
         let list_forced_tokens = |index: usize| self.sequences[index].generation.list_pending_forced_tokens();
         let has_other_request = batch.entries.iter().any(|entry| list_forced_tokens(entry.sequence_index).is_empty());
         let budget_ns = if has_other_request { self.options.get_step_budget_ns() } else { f64::INFINITY };
-        let mut added_count = 0;
+        let (mut added_count, max_row_count) = (0, self.get_max_decode_row_count(batch));
         for entry in &mut batch.entries {
             let sequence = &self.sequences[entry.sequence_index];
-            let length_limit = (sequence.generation.get_length_limit(self.limits.context_length) - 1)
-                .min(self.blocks.get_reserved_page_count(sequence.generation.id) * PAGE_TOKEN_COUNT);
             let token_ids = list_forced_tokens(entry.sequence_index).iter();
-            for &token_id in token_ids.take(length_limit.saturating_sub(sequence.token_ids.len())) {
+            for &token_id in token_ids.take(self.get_max_draft_count(sequence)) {
                 let load = batch.load.add_sampled_row(sequence.computed_count);
                 let is_too_slow = added_count >= MIN_ROW_COUNT && self.cost_models.step.predict_ns(&load) > budget_ns;
-                if is_too_slow || added_count == MAX_ROW_COUNT || load.row_count > MAX_STEP_ROW_COUNT {
+                if is_too_slow || added_count == MAX_ROW_COUNT || load.row_count > max_row_count {
                     return;
                 }
                 entry.drafts.push(token_id);

@@ -1,6 +1,5 @@
 //! The leader's part of speculation: the drafts that a step verifies, and the nodes that propose the next ones.
 
-use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::NodeId;
 
 use super::Scheduler;
@@ -146,18 +145,21 @@ impl Scheduler<'_> {
         let (weights, mut chains) = (compute_weights(&histories.collect::<Vec<_>>()), Vec::new());
         for (sequence, weight) in sequences.into_iter().zip(weights) {
             let (generation, token_ids, state) = (&sequence.generation, &sequence.token_ids, &sequence.drafts);
-            let reserved_count = self.blocks.get_reserved_page_count(generation.id) * PAGE_TOKEN_COUNT;
-            let length_limit = reserved_count.min(generation.get_length_limit(self.limits.context_length) - 1);
             let mut drafts = merge_drafts(&state.lookup.list_drafts(token_ids), &state.model.list_drafts(token_ids));
             let max_count = if generation.list_pending_forced_tokens().is_empty() { MAX_DRAFT_COUNT } else { 0 };
-            drafts.truncate(max_count.min(length_limit - token_ids.len()));
+            drafts.truncate(max_count.min(self.get_max_draft_count(sequence)));
             // Sequences at equal rates get equally many drafts, whatever their rows cost.
             let row_ns = predict_row_ns(predict_ns, batch.load, sequence.computed_count);
             let weight = weight * row_ns * generation.policy.class.get_weight();
             chains.push(DraftChain { drafts, weight, context_length: sequence.computed_count });
         }
-        batch.draft_prices =
-            select_drafts(&mut chains, batch.load, predict_ns, step_count.is_multiple_of(EXPLORATION_INTERVAL));
+        batch.draft_prices = select_drafts(
+            &mut chains,
+            batch.load,
+            self.get_max_decode_row_count(batch),
+            predict_ns,
+            step_count.is_multiple_of(EXPLORATION_INTERVAL),
+        );
         for (entry, chain) in batch.entries.iter_mut().zip(chains) {
             for draft in chain.drafts {
                 entry.drafts.push(draft.token_id);

@@ -1,6 +1,11 @@
-//! What prompt lookup gains. The simulated model copies earlier text for 8 tokens in 9.
+//! What prompt lookup gains, and the limits on drafts and forced tokens.
+//! The simulated model copies earlier text for 8 tokens in 9.
+
+use caldera_collective::MAX_PAYLOAD_BYTE_COUNT;
+use caldera_kernels::PAGE_TOKEN_COUNT;
 
 use super::simulation::*;
+use crate::api::{Generation, Refusal};
 use crate::scheduler::SchedulerOptions;
 
 #[test]
@@ -15,5 +20,49 @@ fn copying_sessions_gain_from_prompt_lookup_when_the_floor_is_out_of_reach() {
             times.map(|times| times[299] - times[0]).max().unwrap()
         });
         assert!(5 * drafted_ns < 4 * plain_ns, "{session_count} sessions: {drafted_ns} ns against {plain_ns} ns");
+    }
+}
+
+/// Its first `forced_token_count` tokens are forced, and equal those of the model.
+fn create_forced_generation(id: u64, forced_token_count: usize) -> Generation {
+    let mut generation = create_generation(id, 0, &create_prompt(id, 1 + id as usize % 20), 1000);
+    generation.sampling.forced_token_ids = compute_expected_tokens(&generation.prompt, forced_token_count);
+    generation
+}
+
+#[test]
+fn drafts_and_forced_tokens_end_at_the_kv_capacity_like_sampled_tokens() {
+    for (id, forced_token_count) in (0..20).flat_map(|id| [(id, 0), (id, 500)]) {
+        let (mut simulation, kv_token_capacity) =
+            (Simulation::new(4, SchedulerOptions::default()), 4 * PAGE_TOKEN_COUNT);
+        simulation.submit_generation(create_forced_generation(id, forced_token_count));
+        simulation.run_until_idle();
+        let Record { generation, token_ids, failure, .. } = &simulation.records[&id];
+        assert_eq!(generation.prompt.len() + token_ids.len(), kv_token_capacity);
+        assert_eq!(
+            *failure,
+            Some(Refusal::KvCapacityExceeded { token_count: kv_token_capacity + 1, kv_token_capacity })
+        );
+    }
+}
+
+#[test]
+fn the_logits_of_a_step_fit_into_one_message() {
+    const VOCABULARY_SIZE: usize = 262_144;
+    for (session_count, forced_token_count) in [(1, 900), (100, 0), (256, 0), (256, 100)] {
+        for step_count in [1, 2, 30] {
+            let mut simulation =
+                Simulation::new(4000, SchedulerOptions { peak_session_count: 256, ..Default::default() });
+            (simulation.scheduler.limits.vocabulary_size, simulation.row_ns) = (VOCABULARY_SIZE, 1000);
+            (0..session_count)
+                .for_each(|id| simulation.submit_generation(create_forced_generation(id, forced_token_count)));
+            simulation.run_steps(step_count);
+            let segments = simulation.scheduler.plan_step(simulation.now_ns).into_iter().flat_map(|plan| plan.segments);
+            let row_count: usize = segments.map(|segment| segment.sampling.len()).sum();
+            assert!(
+                row_count * VOCABULARY_SIZE * 4 < MAX_PAYLOAD_BYTE_COUNT,
+                "{session_count} sessions: {row_count} rows"
+            );
+        }
     }
 }

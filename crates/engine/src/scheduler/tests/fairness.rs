@@ -56,6 +56,22 @@ fn a_short_request_starts_within_3_s_behind_16_cold_documents() {
 }
 
 #[test]
+fn a_prompt_that_waits_for_memory_does_not_block_the_longer_prompt_of_another_account() {
+    for (policy, other_owner) in [(SchedulingPolicy::default(), 1), (BATCH, 0)] {
+        let mut simulation = Simulation::new(750, disable_speculation());
+        for id in 0..6 {
+            simulation
+                .submit_generation(Generation { policy, ..create_generation(id, 0, &create_prompt(id, 8000), 3000) });
+        }
+        (0..5).for_each(|id| _ = simulation.run_until_first_token(id));
+        simulation.submit_request(6, other_owner, &create_prompt(6, 8200), 5);
+        simulation.run_until_first_token(6);
+        assert!((0..5).all(|id| !simulation.records[&id].has_ended()));
+        assert_all_finish(&mut simulation);
+    }
+}
+
+#[test]
 fn documents_run_one_at_a_time_and_owners_take_turns() {
     let mut simulation = create_slow_simulation(4000);
     (0..6).for_each(|id| simulation.submit_request(id, 0, &create_prompt(id, 4000), 1));
