@@ -1,5 +1,6 @@
 //! Compares recorded requests with the reference. Records run in parallel, but each is computed alone and from scratch.
 
+use std::cell::OnceCell;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Instant;
 
@@ -98,7 +99,7 @@ fn create_job<'a>(
     let has_one_choice = request.prompts.len() == 1 && request.choices_per_prompt == 1;
     ensure!(has_one_choice && !request.echoes_prompt, "a record must have one prompt and one choice, without `echo`");
     let EncodedPrompt { token_ids: prompt, output_options, constraint_json } = request
-        .encode_prompt(endpoint, &request.prompts[0], text_model, grammars)
+        .encode_prompt(endpoint, &request.prompts[0], text_model, grammars, &OnceCell::new())
         .map_err(|error| anyhow!(error.message))?;
     // One token more than the record has is enough to show that the record ends too early.
     let max_token_count =

@@ -1,28 +1,24 @@
 //! The grammar of a call's arguments in the formats that tag each argument, and write strings without quotes.
 //!
-//! Enforced arguments come in the order of the schema's `properties`. `parameters: None` allows any arguments.
+//! Arguments come in the order of the schema's `properties`, and additional ones last.
 
 use caldera_text::{DSML_PARAMETER_END, DSML_PARAMETER_START, DSML_TOKEN};
-use serde_json::{Map, Value, json};
+use serde_json::Value;
+use serde_json::value::RawValue;
 
-use crate::GrammarError;
-use crate::lark::{GrammarWriter, quote_literal};
-use crate::schema::format_json_expression;
-
-/// Keywords that do not restrict a value.
-const ANNOTATIONS: &[&str] =
-    &["title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$defs", "definitions"];
-/// Bounds the subschemas that are visited for one unquoted argument, through `anyOf` and `$ref`.
-const MAX_ALTERNATIVE_COUNT: usize = 64;
+use crate::json::{CompiledSchema, JsonType, NodeId, ROOT_NODE, Shape, Structure, add_plain_integer};
+use crate::lark::{GrammarWriter, quote_alternatives, quote_literal};
+use crate::schema::SchemaResult;
+use crate::terminals::CountRange;
 
 /// How a format writes an argument whose value has no quotes.
 pub struct ArgumentTags {
-    key_start: &'static str,
+    pub key_start: &'static str,
     /// Follows the key.
-    value_start: &'static [&'static str],
-    value_end: &'static str,
+    pub value_start: &'static [&'static str],
+    pub value_end: &'static str,
     /// Surrounds the value.
-    padding: &'static str,
+    pub padding: &'static str,
 }
 
 pub const GLM_TAGS: ArgumentTags = ArgumentTags {
@@ -34,19 +30,17 @@ pub const GLM_TAGS: ArgumentTags = ArgumentTags {
 pub const QWEN_CODER_TAGS: ArgumentTags =
     ArgumentTags { key_start: "<parameter=", value_start: &[">"], value_end: "</parameter>", padding: "\n" };
 
-pub fn check_size(writer: &GrammarWriter) -> Result<(), GrammarError> {
-    if writer.is_too_large() {
-        Err(GrammarError::ToolSchema("is too large, with those of the other tools".into()))
-    } else {
-        Ok(())
-    }
+fn describe_format_limit(cause: &str) -> String {
+    format!("{cause}, which this model's tool format cannot enforce")
 }
 
+/// `decode_argument` returns the JSON that the decoder gives the client for a key and the text of its value.
 pub fn write_tagged_arguments(
     writer: &mut GrammarWriter,
-    parameters: Option<&Value>,
+    parameters: &Value,
     tags: &ArgumentTags,
-) -> Result<String, GrammarError> {
+    decode_argument: impl Fn(&str, &str) -> Box<RawValue>,
+) -> SchemaResult<String> {
     let key_start = writer.add_marked_rule("SPACE", &[tags.key_start]);
     let value_start: Vec<_> = tags
         .value_start
@@ -55,147 +49,134 @@ pub fn write_tagged_arguments(
         .map(|(index, &marker)| writer.add_marked_rule(if index == 0 { "\"\"" } else { "SPACE" }, &[marker]))
         .collect();
     let (value_start, free_value) = (value_start.join(" "), writer.add_marked_rule("TEXT", &[tags.value_end]));
-    let Some(root) = parameters else {
-        return Ok(format!("({key_start} /[^<>]+/ {value_start} {free_value})*"));
-    };
     let padding = quote_literal(tags.padding);
     let value_end = writer.add_marked_rule(&padding, &[tags.value_end]);
-    write_properties(writer, root, &key_start, |writer, schema| {
-        Ok(match write_unquoted_value(writer, root, schema)? {
-            Some(value) => format!("{value_start} {padding} {value} {value_end}"),
-            None => format!("{value_start} {free_value}"),
-        })
+    write_properties(writer, parameters, &key_start, &tags.value_start[0][..1], |writer, schema, key, shapes| {
+        let decode_type = |text: &str| decode_argument(key, text).get().parse().ok().as_ref().map(JsonType::from_value);
+        let (strings, mut others): (Vec<_>, Vec<_>) =
+            shapes.into_iter().partition(|shape| shape.json_type == JsonType::String);
+        if strings.iter().any(|shape| !shape.is_restricted) {
+            // The decoder would give text that spells the other type that type, whether or not it is valid.
+            let is_unrestricted = |json_type| {
+                strings
+                    .iter()
+                    .chain(&others)
+                    .any(|shape| shape.json_type.includes_type(json_type) && !shape.is_restricted)
+            };
+            return match !["null", "true", "1", "0.5", "[]", "{}"]
+                .into_iter()
+                .filter_map(decode_type)
+                .all(is_unrestricted)
+            {
+                true => Err(describe_format_limit("allows an argument to be either any string or a restricted value")),
+                false => Ok(format!("{value_start} {free_value}")),
+            };
+        }
+        let (texts, mut values) = (list_constant_strings(&strings), Vec::new());
+        if texts.len() < strings.len() {
+            return Err(describe_format_limit("restricts a string by other keywords than `enum` and `const`"));
+        }
+        if texts.iter().any(|text| text.contains(tags.value_end) || decode_type(text) != Some(JsonType::String)) {
+            return Err(describe_format_limit("has a string constant that spells a tag or a value of another type"));
+        }
+        if !texts.is_empty() {
+            let text = writer.add_terminal(&format!("{} {padding}", quote_alternatives(&texts)));
+            values.push(writer.add_marked_rule(&text, &[tags.value_end]));
+            // Beside strings, the decoder takes an integer with a point or an exponent for a string.
+            for shape in others.iter_mut().filter(|shape| shape.json_type == JsonType::Integer) {
+                if let Structure::Scalar(terminal) = &mut shape.structure {
+                    let plain_integer = add_plain_integer(&mut writer.terminals);
+                    *terminal = writer.terminals.add_intersection([*terminal, plain_integer]);
+                }
+            }
+        }
+        if !others.is_empty() {
+            values.push(format!("{} {value_end}", schema.write_value(writer, &others)?));
+        }
+        Ok(format!("{value_start} {padding} ({})", values.join(" | ")))
     })
 }
 
-/// Each argument says whether its value is text or JSON. JSON can express every value, so a string that is restricted
-/// by other keywords than `enum` and `const` is written as JSON.
-pub fn write_dsml_arguments(writer: &mut GrammarWriter, parameters: Option<&Value>) -> Result<String, GrammarError> {
+/// Each argument says whether its value is text or JSON.
+pub fn write_dsml_arguments(writer: &mut GrammarWriter, parameters: &Value) -> SchemaResult<String> {
     let (text_start, json_start) = (quote_literal(r#"" string="true">"#), quote_literal(r#"" string="false">"#));
     let key_start = writer.add_marked_rule("SPACE", &[DSML_PARAMETER_START]);
     // With this token, a value could spell the end of its call.
     let text = writer.add_terminal(&format!("TEXT & ~(TEXT {} TEXT)", quote_literal(DSML_TOKEN)));
-    let free_value = format!("{text_start} {}", writer.add_marked_rule(&text, &[DSML_PARAMETER_END]));
+    let free_value = writer.add_marked_rule(&text, &[DSML_PARAMETER_END]);
     let value_end = writer.add_marked_rule("\"\"", &[DSML_PARAMETER_END]);
-    let Some(root) = parameters else {
-        let any_json = writer.add_rule(&format_json_expression(&json!({})));
-        return Ok(format!(r#"({key_start} /[^<>"]+/ ({free_value} | {json_start} {any_json} {value_end}))*"#));
-    };
-    write_properties(writer, root, &key_start, |writer, schema| {
-        let mut values = vec![format!("{json_start} {} {value_end}", write_json_value(writer, root, schema))];
-        for schema in list_alternatives(root, schema).unwrap_or_default() {
-            if allows_any_string(schema) {
-                values.push(free_value.clone());
-            } else if list_keywords(schema).all(|keyword| ["type", "enum", "const"].contains(&keyword))
-                && list_types(schema).iter().any(|name| name == "string" || name.is_null())
-            {
-                let texts = get_constants(schema).into_iter().flatten().filter_map(Value::as_str);
-                values.extend(texts.map(|text| format!("{text_start} {} {value_end}", quote_literal(text))));
+    write_properties(writer, parameters, &key_start, "\"", |writer, schema, _, shapes| {
+        let json_value = format!("{json_start} {} {value_end}", schema.write_value(writer, &shapes)?);
+        let mut texts = list_constant_strings(&shapes);
+        texts.retain(|text| !text.contains(DSML_TOKEN));
+        let mut texts = Vec::from_iter(texts.into_iter().map(quote_literal));
+        for shape in shapes.iter().filter(|shape| shape.json_type == JsonType::String && shape.is_restricted) {
+            if let Structure::Scalar(terminal) = shape.structure {
+                let unquoted = writer.terminals.add_unquoted_form(terminal);
+                texts.push(format!("{} & {text}", writer.write_terminal(unquoted)));
             }
         }
-        Ok(writer.add_rule(&values.join(" | ")))
+        let text_value = if shapes.iter().any(|shape| shape.json_type == JsonType::String && !shape.is_restricted) {
+            free_value.clone()
+        } else if texts.is_empty() {
+            return Ok(json_value);
+        } else {
+            let text = writer.add_terminal(&texts.join(" | "));
+            writer.add_marked_rule(&text, &[DSML_PARAMETER_END])
+        };
+        Ok(format!("({json_value} | {text_start} {text_value})"))
     })
 }
 
-/// `write_value` returns the expression that follows the key of a property with the given schema.
+/// `key_end` is the character that ends a key. `write_value` returns the expression that follows the key of a value with the
+/// given shapes. The key of additional arguments is empty.
 fn write_properties(
     writer: &mut GrammarWriter,
-    root: &Value,
+    parameters: &Value,
     key_start: &str,
-    write_value: impl Fn(&mut GrammarWriter, &Value) -> Result<String, GrammarError>,
-) -> Result<String, GrammarError> {
-    let is_supported = |keyword: &str| ["type", "properties", "required", "additionalProperties"].contains(&keyword);
-    if !list_keywords(root).all(is_supported) {
-        return Err(GrammarError::ToolSchema("must consist of `properties` and `required` for this model".into()));
+    key_end: &str,
+    write_value: impl Fn(&mut GrammarWriter, &mut CompiledSchema, &str, Vec<Shape>) -> SchemaResult<String>,
+) -> SchemaResult<String> {
+    let mut schema = CompiledSchema::new(writer, parameters)?;
+    let object = match schema.get_shapes(ROOT_NODE) {
+        [Shape { structure: Structure::Object(object), .. }]
+            if object.pattern_members.is_empty() && object.counts == CountRange::default() =>
+        {
+            object.clone()
+        }
+        _ => return Err("must consist of `properties`, `required` and `additionalProperties` for this model".into()),
+    };
+    let names = Vec::from_iter(object.properties.iter().map(|property| property.name.as_str()));
+    if names.iter().any(|name| name.contains(key_end)) {
+        return Err(describe_format_limit(&format!("has `{key_end}` in the name of an argument")));
     }
+    let other_key =
+        writer.add_terminal(&format!("/[^{key_end}]+/ & ~{}", quote_alternatives(&[&names[..], &[""]].concat())));
     let mut arguments = String::new();
-    for (key, schema) in root["properties"].as_object().unwrap_or(&Map::new()) {
-        let value = write_value(writer, schema)?;
-        let is_required = root["required"].as_array().is_some_and(|keys| keys.iter().any(|required| required == key));
-        arguments += &format!("({key_start} {} {value}){} ", quote_literal(key), if is_required { "" } else { "?" });
-        check_size(writer)?;
+    let mut write_argument = |name: &str, key: &str, node: NodeId, operator: &str| {
+        let shapes = schema.get_shapes(node).to_vec();
+        if !shapes.is_empty() {
+            let value = write_value(writer, &mut schema, name, shapes)?;
+            arguments += &format!("{}{operator} ", writer.add_rule(&format!("{key_start} {key} {value}")));
+        }
+        writer.check_size()
+    };
+    for property in &object.properties {
+        write_argument(
+            &property.name,
+            &quote_literal(&property.name),
+            property.value,
+            if property.is_required { "" } else { "?" },
+        )?;
     }
+    object.additional_member.iter().try_for_each(|&(_, value)| write_argument("", &other_key, value, "*"))?;
     Ok(arguments)
 }
 
-/// Returns the rule of a value, in which a string has no quotes, or `None` if any text is valid.
-fn write_unquoted_value(
-    writer: &mut GrammarWriter,
-    root: &Value,
-    schema: &Value,
-) -> Result<Option<String>, GrammarError> {
-    let refuse =
-        |cause: &str| Err(GrammarError::ToolSchema(format!("{cause}, which this model's tool format cannot enforce")));
-    let Some(alternatives) = list_alternatives(root, schema) else {
-        return refuse("has too many alternatives for one argument");
-    };
-    let (mut expressions, mut has_free_string, mut has_restricted_value) = (Vec::new(), false, false);
-    for schema in alternatives {
-        if let Some(constants) = get_constants(schema) {
-            let format_constant = |value: &Value| value.as_str().map_or_else(|| value.to_string(), String::from);
-            expressions.extend(constants.iter().map(|value| quote_literal(&format_constant(value))));
-        } else if allows_any_string(schema) {
-            has_free_string = true;
-        } else if list_types(schema).iter().any(|name| name == "string" || name.is_null()) {
-            return refuse("restricts a string by other keywords than `enum` and `const`");
-        } else {
-            has_restricted_value |= !list_keywords(schema).eq(["type"]);
-            expressions.push(write_json_value(writer, root, schema));
-        }
-    }
-    match (has_free_string, has_restricted_value) {
-        // The decoder would give text that spells the other type that type, whether or not it is valid.
-        (true, true) => refuse("allows an argument to be either any string or a restricted value"),
-        (true, false) => Ok(None),
-        (false, _) => Ok(Some(writer.add_rule(&expressions.join(" | ")))),
-    }
-}
-
-/// `schema` may refer to the definitions of `root`.
-fn write_json_value(writer: &mut GrammarWriter, root: &Value, schema: &Value) -> String {
-    let mut standalone = schema.clone();
-    for name in ["$defs", "definitions"].into_iter().filter(|name| schema.is_object() && root[name].is_object()) {
-        standalone[name] = root[name].clone();
-    }
-    writer.add_rule(&format_json_expression(&standalone))
-}
-
-/// Resolves `anyOf` and `$ref`. Returns `None` beyond `MAX_ALTERNATIVE_COUNT`.
-fn list_alternatives<'a>(root: &'a Value, schema: &'a Value) -> Option<Vec<&'a Value>> {
-    let (mut pending_schemas, mut alternatives) = (vec![schema], Vec::new());
-    for _ in 0..=MAX_ALTERNATIVE_COUNT {
-        let Some(schema) = pending_schemas.pop() else { return Some(alternatives) };
-        let keywords: Vec<_> = list_keywords(schema).collect();
-        let target = schema["$ref"].as_str().and_then(|reference| root.pointer(reference.strip_prefix('#')?));
-        match (&keywords[..], schema["anyOf"].as_array(), target) {
-            (["anyOf"], Some(schemas), _) => pending_schemas.extend(schemas),
-            (["$ref"], _, Some(target)) => pending_schemas.push(target),
-            _ => alternatives.push(schema),
-        }
-    }
-    None
-}
-
-fn list_keywords(schema: &Value) -> impl Iterator<Item = &str> {
-    schema
-        .as_object()
-        .into_iter()
-        .flat_map(Map::keys)
-        .map(String::as_str)
-        .filter(|keyword| !ANNOTATIONS.contains(keyword))
-}
-
-/// Returns one `null` for a schema without `type`.
-fn list_types(schema: &Value) -> &[Value] {
-    schema["type"].as_array().map_or(std::slice::from_ref(&schema["type"]), Vec::as_slice)
-}
-
-fn get_constants(schema: &Value) -> Option<&[Value]> {
-    schema.get("const").map(std::slice::from_ref).or(schema["enum"].as_array().map(Vec::as_slice))
-}
-
-fn allows_any_string(schema: &Value) -> bool {
-    *schema != false
-        && list_keywords(schema).all(|keyword| keyword == "type")
-        && list_types(schema).iter().any(|name| name == "string" || name.is_null())
+fn list_constant_strings(shapes: &[Shape]) -> Vec<&str> {
+    let texts = shapes.iter().filter_map(|shape| match &shape.structure {
+        Structure::ConstantString(text) => Some(text.as_str()),
+        _ => None,
+    });
+    texts.collect()
 }

@@ -3,31 +3,47 @@
 //! llguidance's lexer takes the longest match and never backtracks. Free text before a marker is therefore one lazy
 //! lexeme that includes the marker.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
 
-use caldera_text::{ChatOutputOptions, DSML_TOKEN, REASONING_END, REASONING_START, TextModel};
+use caldera_text::{ChatOutputOptions, DSML_TOKEN, REASONING_END, REASONING_START};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::schema::format_json_expression;
-use crate::tool_calls::{CallRules, write_tool_reply};
-use crate::{GrammarError, OutputRules, ToolChoice};
+use crate::json::write_json_value;
+use crate::schema::SchemaResult;
+use crate::terminals::{Terminal, Terminals};
+use crate::tool_calls::write_tool_reply;
+use crate::{OutputRules, SpecialTokenIds};
 
 /// `TEXT` is any valid UTF-8, and `SPACE` is optional whitespace.
 const TERMINALS: &str = "TEXT: /(?s:.*)/\nSPACE: /[ \\t\\r\\n]{0,8}/\n";
 
-/// Bounds the grammar, in which the definitions of a schema can be repeated for each of its properties.
-const MAX_GRAMMAR_BYTE_COUNT: usize = 1 << 20;
+/// Bounds the grammar, which is saved with each choice.
+const MAX_GRAMMAR_BYTE_COUNT: usize = 2 << 20;
+
+/// Everything on which a grammar depends.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GrammarInput<'a> {
+    pub rules: Cow<'a, OutputRules>,
+    /// Empty if the reply can have no calls.
+    pub tools: Cow<'a, [Value]>,
+    pub chat: Cow<'a, ChatOutputOptions>,
+    pub special_token_ids: Cow<'a, SpecialTokenIds>,
+    /// Applies the schemas of tools that are not strict.
+    pub enforces_all_tools: bool,
+}
 
 pub struct GrammarWriter<'a> {
-    text_model: &'a TextModel,
+    special_token_ids: &'a SpecialTokenIds,
     source: String,
     rule_count: usize,
-    /// By marker: the special token that spells it.
-    special_token_ids: BTreeMap<&'static str, Option<u32>>,
+    /// Exceeds every token ID in `source`.
+    token_count: usize,
+    pub terminals: Terminals,
 }
 
 pub fn quote_literal(text: &str) -> String {
-    Value::from(text).to_string()
+    Value::from(text).to_string().replace('\x7f', r"\u007f")
 }
 
 pub fn quote_alternatives(texts: &[&str]) -> String {
@@ -46,14 +62,35 @@ impl GrammarWriter<'_> {
     }
 
     fn add_definition(&mut self, prefix: &str, attributes: &str, expression: &str) -> String {
-        self.rule_count += 1;
-        let name = format!("{prefix}_{}", self.rule_count);
-        self.source += &format!("{name}{attributes}: {expression}\n");
+        let name = self.create_name(prefix);
+        self.define_rule(&format!("{name}{attributes}"), expression);
         name
     }
 
-    pub fn is_too_large(&self) -> bool {
-        self.source.len() > MAX_GRAMMAR_BYTE_COUNT
+    fn create_name(&mut self, prefix: &str) -> String {
+        self.rule_count += 1;
+        format!("{prefix}_{}", self.rule_count)
+    }
+
+    /// The rule may be used before `define_rule`.
+    pub fn create_rule_name(&mut self) -> String {
+        self.create_name("rule")
+    }
+
+    pub fn define_rule(&mut self, name: &str, expression: &str) {
+        self.source += &format!("{name}: {expression}\n");
+    }
+
+    /// Returns the name of one of `terminals`.
+    pub fn write_terminal(&mut self, terminal: Terminal) -> String {
+        self.terminals.write_definitions(terminal, &mut self.source)
+    }
+
+    pub fn check_size(&self) -> SchemaResult<()> {
+        match self.source.len() {
+            0..=MAX_GRAMMAR_BYTE_COUNT => Ok(()),
+            _ => Err(format!("is too large: the request's grammar exceeds {MAX_GRAMMAR_BYTE_COUNT} bytes")),
+        }
     }
 
     /// Returns a rule for the terminal `prefix` up to and including the first of `markers`. The decoder treats a special
@@ -75,43 +112,24 @@ impl GrammarWriter<'_> {
         self.add_rule(&expression)
     }
 
-    fn find_special_token(&mut self, spelling: &'static str) -> Option<u32> {
-        *self.special_token_ids.entry(spelling).or_insert_with(|| {
-            (0..self.text_model.get_token_count() as u32).rfind(|&token_id| {
-                self.text_model.is_special_token(token_id)
-                    && self.text_model.get_token_bytes(token_id) == spelling.as_bytes()
-            })
-        })
+    fn find_special_token(&mut self, spelling: &str) -> Option<u32> {
+        let token_id = *self.special_token_ids.get(spelling)?;
+        self.token_count = self.token_count.max(token_id as usize + 1);
+        Some(token_id)
     }
 }
 
-/// Returns `None` if the rules allow every reply. `enforces_all_tools` applies the schemas of tools that are not strict.
-pub fn build_grammar(
-    text_model: &TextModel,
-    rules: &OutputRules,
-    tools: &[Value],
-    chat: &ChatOutputOptions,
-    enforces_all_tools: bool,
-) -> Result<Option<String>, GrammarError> {
-    let mut writer =
-        GrammarWriter { text_model, source: TERMINALS.into(), rule_count: 0, special_token_ids: BTreeMap::new() };
-    let content = rules.json_schema.as_ref().map(|schema| {
-        let value = writer.add_rule(&format_json_expression(schema));
-        writer.add_rule(&format!("SPACE {value}"))
-    });
-    if writer.is_too_large() {
-        return Err(GrammarError::Schema(format!("is larger than {MAX_GRAMMAR_BYTE_COUNT} bytes")));
-    }
+/// Returns the grammar, and the size of the smallest vocabulary that has its token IDs.
+pub fn build_grammar(input: &GrammarInput) -> SchemaResult<(String, usize)> {
+    let GrammarInput { rules, tools, chat, special_token_ids, .. } = input;
+    let (source, terminals) = (TERMINALS.into(), Terminals::default());
+    let mut writer = GrammarWriter { special_token_ids, source, rule_count: 0, token_count: 0, terminals };
+    let value = rules.json_schema.as_ref().map(|schema| write_json_value(&mut writer, schema)).transpose()?;
+    let content = value.map(|value| writer.add_rule(&format!("SPACE {value}")));
     let reply = match chat.tool_call_format.filter(|_| !tools.is_empty()) {
-        Some(format) => {
-            write_tool_reply(&mut writer, &CallRules { rules, tools, format, enforces_all_tools }, content)?
-        }
-        None if matches!(rules.tool_choice, ToolChoice::Required | ToolChoice::Named(_)) => {
-            return Err(GrammarError::UnknownTool);
-        }
-        None => content,
+        Some(format) => write_tool_reply(&mut writer, input, format, content)?,
+        None => content.unwrap_or_else(|| "TEXT".into()),
     };
-    let Some(reply) = reply else { return Ok(None) };
     let reasoning = match (chat.starts_in_reasoning, chat.parses_reasoning) {
         (true, _) => writer.add_marked_rule("TEXT", &[REASONING_END]),
         (false, true) => format!(
@@ -121,5 +139,6 @@ pub fn build_grammar(
         ),
         (false, false) => String::new(),
     };
-    Ok(Some(format!("start: {reasoning} {reply}\n{}", writer.source)))
+    writer.check_size()?;
+    Ok((format!("start: {reasoning} {reply}\n{}", writer.source), writer.token_count))
 }

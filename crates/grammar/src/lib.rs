@@ -1,15 +1,20 @@
 //! Constrained decoding. `GrammarCompiler` turns a request's `OutputRules` into a saved definition, and that into masks.
 //!
 //! A mask is a function of the definition, the token table and the generated tokens, so a constrained request resumes
-//! identically. Limits are counted in work and never in time.
+//! identically. Its limits are counted in work and never in time.
 
 mod arguments;
+mod compilation;
+mod json;
 mod lark;
 mod matcher;
 mod parser;
 mod schema;
+mod terminals;
 mod tool_calls;
 
+use std::borrow::Cow;
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use caldera_sampling::Constraint;
@@ -18,15 +23,23 @@ use llguidance::ParserFactory;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::lark::build_grammar;
+use crate::compilation::{CompiledGrammar, compile_grammar};
+pub use crate::compilation::{isolate_compilations, serve_compilation};
+use crate::lark::GrammarInput;
 use crate::matcher::GrammarConstraint;
-use crate::parser::{create_factory, validate_grammar};
+use crate::parser::create_factory;
+use crate::tool_calls::is_strict;
 
 /// A request that was saved with another version fails instead of continuing with other masks.
 const MASK_VERSION: u32 = 1;
+/// Bounds the parsers of one call. The leader has one for each choice.
+const MAX_CALL_MEMORY_BYTE_COUNT: usize = 512 << 20;
+
+/// By the token's text.
+type SpecialTokenIds = HashMap<String, u32>;
 
 /// What a request demands of its output. The default demands nothing.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct OutputRules {
     /// The content, after any reasoning, must be JSON that is valid by this schema.
     pub json_schema: Option<Value>,
@@ -36,13 +49,27 @@ pub struct OutputRules {
     pub reasoning_budget: Option<u32>,
 }
 
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub enum ToolChoice {
     #[default]
     Auto,
     None,
     Required,
     Named(String),
+}
+
+impl ToolChoice {
+    fn allows_tool(&self, tool: &Value) -> bool {
+        !matches!(self, Self::Named(name) if tool["function"]["name"] != **name)
+    }
+}
+
+impl OutputRules {
+    /// Returns whether a request with these rules and `tools` needs a grammar.
+    pub fn needs_compilation(&self, tools: &[Value]) -> bool {
+        let restricts_calls = self.tool_choice != ToolChoice::Auto || self.forbids_parallel_calls;
+        self.json_schema.is_some() || tools.iter().any(|tool| restricts_calls || is_strict(tool))
+    }
 }
 
 /// The messages hold no client text.
@@ -54,6 +81,8 @@ pub enum GrammarError {
     ToolSchema(String),
     #[error("`tool_choice` must name one of the request's tools")]
     UnknownTool,
+    #[error("the process that compiles schemas failed: {0}")]
+    CompilerUnavailable(String),
 }
 
 /// Saved with a request, as JSON.
@@ -79,11 +108,12 @@ pub struct GrammarCompiler {
     text_model: Arc<TextModel>,
     /// Built by `build_token_tries`, or by the first constrained request.
     factory: OnceLock<Result<ParserFactory, String>>,
+    special_token_ids: OnceLock<SpecialTokenIds>,
 }
 
 impl GrammarCompiler {
     pub fn new(text_model: Arc<TextModel>) -> Arc<Self> {
-        Arc::new(Self { text_model, factory: OnceLock::new() })
+        Arc::new(Self { text_model, factory: OnceLock::new(), special_token_ids: OnceLock::new() })
     }
 
     /// Does the work that the first constrained request would wait for. It blocks for about 5 µs per token ID.
@@ -97,28 +127,25 @@ impl GrammarCompiler {
 
     /// Returns the definition to save, or `None` if every output is allowed. It blocks while it compiles the grammar.
     /// `tools` has the form of a chat request's parameter, and `chat` is `None` for a plain completion.
+    /// `choice_count` requests will use the definition.
     pub fn define_constraint(
         &self,
         rules: &OutputRules,
         tools: &[Value],
         chat: Option<&ChatOutputOptions>,
+        choice_count: usize,
     ) -> Result<Option<String>, GrammarError> {
         let plain_options = ChatOutputOptions::default();
         let chat = chat.unwrap_or(&plain_options);
-        let compile = |enforces_all_tools| {
-            let Some(grammar) = build_grammar(&self.text_model, rules, tools, chat, enforces_all_tools)? else {
-                return Ok(None);
-            };
-            match self.validate_grammar(&grammar) {
-                Ok(()) => Ok(Some(grammar)),
-                Err(cause) => Err(self.attribute_failure(rules, &cause)),
-            }
-        };
-        // A tool that is not strict gets its schema too, unless that would refuse the request.
-        let grammar = match compile(true) {
-            Err(GrammarError::ToolSchema(_)) => compile(false),
-            result => result,
-        }?;
+        let tools = if chat.tool_call_format.is_some() { tools } else { &[] };
+        let requires_call = matches!(rules.tool_choice, ToolChoice::Required | ToolChoice::Named(_));
+        if requires_call && !tools.iter().any(|tool| rules.tool_choice.allows_tool(tool)) {
+            return Err(GrammarError::UnknownTool);
+        }
+        let grammar = rules
+            .needs_compilation(tools)
+            .then(|| self.select_grammar(rules, tools, chat, choice_count))
+            .transpose()?;
         let has_reasoning = chat.parses_reasoning || chat.starts_in_reasoning;
         let reasoning_budget = rules.reasoning_budget.filter(|_| has_reasoning).map(|token_count| ReasoningBudget {
             token_count,
@@ -135,16 +162,50 @@ impl GrammarCompiler {
         Constraint::start(Box::new(GrammarConstraint::new(Arc::clone(self), definition_json.to_owned())))
     }
 
-    fn validate_grammar(&self, grammar: &str) -> Result<(), String> {
-        validate_grammar(self.get_factory().as_ref().map_err(String::clone)?, grammar).map(drop)
-    }
-
-    fn attribute_failure(&self, rules: &OutputRules, cause: &str) -> GrammarError {
-        let content_rules = OutputRules { json_schema: rules.json_schema.clone(), ..OutputRules::default() };
-        let content_grammar = build_grammar(&self.text_model, &content_rules, &[], &ChatOutputOptions::default(), true);
-        match content_grammar.ok().flatten().and_then(|grammar| self.validate_grammar(&grammar).err()) {
-            Some(cause) => GrammarError::Schema(schema::describe_failure(&cause)),
-            None => GrammarError::ToolSchema(schema::describe_failure(cause)),
+    /// A tool that is not strict gets its schema too, unless that would refuse the request.
+    fn select_grammar(
+        &self,
+        rules: &OutputRules,
+        tools: &[Value],
+        chat: &ChatOutputOptions,
+        choice_count: usize,
+    ) -> Result<String, GrammarError> {
+        let refuse = if rules.json_schema.is_some() { GrammarError::Schema } else { GrammarError::ToolSchema };
+        if let Err(cause) = self.get_factory() {
+            return Err(refuse(format!("cannot be enforced, because {cause}")));
+        }
+        let input = GrammarInput {
+            rules: Cow::Borrowed(rules),
+            tools: Cow::Borrowed(tools),
+            chat: Cow::Borrowed(chat),
+            special_token_ids: Cow::Borrowed(
+                self.special_token_ids.get_or_init(|| list_special_tokens(&self.text_model)),
+            ),
+            enforces_all_tools: true,
+        };
+        let mut result = compile_grammar(&input)?;
+        if result.is_err() && !tools.is_empty() {
+            if rules.json_schema.is_some() {
+                compile_grammar(&GrammarInput { tools: Cow::Borrowed(&[]), ..input.clone() })?
+                    .map_err(GrammarError::Schema)?;
+            }
+            if !tools.iter().all(is_strict) {
+                result = compile_grammar(&GrammarInput { enforces_all_tools: false, ..input })?;
+            }
+        }
+        let CompiledGrammar { source, memory_byte_count } =
+            result.map_err(if tools.is_empty() { GrammarError::Schema } else { GrammarError::ToolSchema })?;
+        // This bound selects no other grammar, since a choice's tokens must not depend on the number of choices.
+        match (MAX_CALL_MEMORY_BYTE_COUNT / memory_byte_count).max(1) {
+            max_count if choice_count > max_count => {
+                Err(refuse(format!("is too large for {choice_count} choices; request at most {max_count} in one call")))
+            }
+            _ => Ok(source),
         }
     }
+}
+
+fn list_special_tokens(text_model: &TextModel) -> SpecialTokenIds {
+    let token_ids = (0..text_model.get_token_count() as u32).filter(|&token_id| text_model.is_special_token(token_id));
+    token_ids.map(|token_id| (String::from_utf8_lossy(text_model.get_token_bytes(token_id)).into(), token_id)).collect()
 }

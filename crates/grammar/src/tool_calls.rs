@@ -3,46 +3,39 @@
 use caldera_text::{CallMarkers, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, KIMI_MARKERS, ToolCallFormat};
 use serde_json::{Value, json};
 
-use crate::arguments::{GLM_TAGS, QWEN_CODER_TAGS, check_size, write_dsml_arguments, write_tagged_arguments};
-use crate::lark::{GrammarWriter, quote_alternatives, quote_literal};
-use crate::schema::format_json_expression;
-use crate::{GrammarError, OutputRules, ToolChoice};
-
-pub struct CallRules<'a> {
-    pub rules: &'a OutputRules,
-    pub tools: &'a [Value],
-    pub format: ToolCallFormat,
-    pub enforces_all_tools: bool,
-}
+use crate::ToolChoice;
+use crate::arguments::{ArgumentTags, GLM_TAGS, QWEN_CODER_TAGS, write_dsml_arguments, write_tagged_arguments};
+use crate::json::write_json_value;
+use crate::lark::{GrammarInput, GrammarWriter, quote_alternatives, quote_literal};
+use crate::schema::SchemaResult;
 
 struct Function<'a> {
     name: &'a str,
-    /// `None` allows any arguments.
-    parameters: Option<&'a Value>,
+    /// The schema to enforce, which allows only objects.
+    parameters: Value,
 }
 
-/// Returns the rule of the reply after its reasoning, or `None` if every reply is allowed. `content` is the rule of a reply
-/// without calls, or `None` for any text.
+pub fn is_strict(tool: &Value) -> bool {
+    tool["function"]["strict"] == true
+}
+
+/// Returns the rule of the reply after its reasoning. `content` is the rule of a reply without calls, or `None` for any text.
 pub fn write_tool_reply(
     writer: &mut GrammarWriter,
-    call_rules: &CallRules,
+    input: &GrammarInput,
+    format: ToolCallFormat,
     content: Option<String>,
-) -> Result<Option<String>, GrammarError> {
-    let &CallRules { rules, tools, format, .. } = call_rules;
+) -> SchemaResult<String> {
+    let rules = &input.rules;
     let markers = format.get_start_markers();
     let has_bare_calls = format == ToolCallFormat::Llama3;
     // The decoder takes a reply that starts with a brace for a bare call.
     let text = if has_bare_calls { writer.add_terminal(r"/\s*([^{\s](?s:.*))?/") } else { "TEXT".to_owned() };
-    let is_any_strict = tools.iter().any(|tool| tool["function"]["strict"] == true);
-    match rules.tool_choice {
-        ToolChoice::None if content.is_some() => return Ok(content),
-        ToolChoice::None => {
-            return Ok(Some(writer.add_terminal(&format!("{text} & ~(TEXT {} TEXT)", quote_alternatives(markers)))));
-        }
-        ToolChoice::Auto if content.is_none() && !is_any_strict && !rules.forbids_parallel_calls => return Ok(None),
-        _ => {}
+    if rules.tool_choice == ToolChoice::None {
+        let text_without_calls = format!("{text} & ~(TEXT {} TEXT)", quote_alternatives(markers));
+        return Ok(content.unwrap_or_else(|| writer.add_terminal(&text_without_calls)));
     }
-    let call = write_call(writer, call_rules)?;
+    let call = write_call(writer, input, format)?;
     let is_single = rules.forbids_parallel_calls || matches!(rules.tool_choice, ToolChoice::Named(_));
     let start = writer.add_marked_rule("SPACE", markers);
     let body = match format {
@@ -70,72 +63,74 @@ pub fn write_tool_reply(
         (ToolChoice::Auto, None) => format!("{text} | {} {calls}{bare_call}", writer.add_marked_rule(&text, markers)),
         _ => format!("{start} {calls}{bare_call}"),
     };
-    Ok(Some(writer.add_rule(&reply)))
+    Ok(writer.add_rule(&reply))
 }
 
 /// Returns the rule of one call of any allowed function, without the markers around it.
-fn write_call(writer: &mut GrammarWriter, call_rules: &CallRules) -> Result<String, GrammarError> {
+fn write_call(writer: &mut GrammarWriter, input: &GrammarInput, format: ToolCallFormat) -> SchemaResult<String> {
     let mut alternatives = Vec::new();
-    for definition in call_rules.tools.iter().map(|tool| &tool["function"]) {
-        let name = definition["name"].as_str().unwrap_or_default();
-        if matches!(&call_rules.rules.tool_choice, ToolChoice::Named(chosen_name) if chosen_name != name) {
-            continue;
-        }
-        let is_enforced = call_rules.enforces_all_tools || definition["strict"] == true;
-        let function = Function { name, parameters: is_enforced.then_some(&definition["parameters"]) };
-        alternatives.push(match call_rules.format {
-            ToolCallFormat::Hermes | ToolCallFormat::Granite => write_json_call(writer, &function, "arguments"),
-            ToolCallFormat::Llama3 => write_json_call(writer, &function, "parameters"),
+    let padding = if input.chat.has_unpadded_values { "" } else { QWEN_CODER_TAGS.padding };
+    for tool in input.tools.iter().filter(|tool| input.rules.tool_choice.allows_tool(tool)) {
+        let name = tool["function"]["name"].as_str().unwrap_or_default();
+        let mut parameters =
+            match (input.enforces_all_tools || is_strict(tool)).then_some(&tool["function"]["parameters"]) {
+                Some(Value::Null) => json!({"additionalProperties": false}),
+                Some(schema @ Value::Object(_)) => schema.clone(),
+                _ => json!({}),
+            };
+        parameters["type"] = "object".into();
+        let function = Function { name, parameters };
+        let decode_argument = |key: &str, text: &str| {
+            input.chat.tool_types.convert_argument(name, key, text, format == ToolCallFormat::QwenCoder)
+        };
+        alternatives.push(match format {
+            ToolCallFormat::Hermes | ToolCallFormat::Granite => write_json_call(writer, &function, "arguments")?,
+            ToolCallFormat::Llama3 => write_json_call(writer, &function, "parameters")?,
             ToolCallFormat::Glm => {
-                format!("{} {}", quote_literal(name), write_tagged_arguments(writer, function.parameters, &GLM_TAGS)?)
+                format!(
+                    "{} {}",
+                    quote_literal(name),
+                    write_tagged_arguments(writer, &function.parameters, &GLM_TAGS, decode_argument)?
+                )
             }
             ToolCallFormat::QwenCoder => format!(
                 "{} {} {}",
                 writer.add_terminal(&format!("SPACE {}", quote_literal(&format!("<function={name}>")))),
-                write_tagged_arguments(writer, function.parameters, &QWEN_CODER_TAGS)?,
+                write_tagged_arguments(
+                    writer,
+                    &function.parameters,
+                    &ArgumentTags { padding, ..QWEN_CODER_TAGS },
+                    decode_argument
+                )?,
                 writer.add_marked_rule("SPACE", &["</function>"])
             ),
             ToolCallFormat::Kimi => {
                 let id = format!("{} /[0-9]{{1,4}}/", quote_literal(&format!("functions.{name}:")));
-                write_marked_call(writer, &function, &KIMI_MARKERS, &id, ("", ""))
+                write_marked_call(writer, &function, &KIMI_MARKERS, &id, ("", ""))?
             }
             // The second form is that of the models before V3.1.
             ToolCallFormat::DeepSeek => format!(
                 "{} | {}",
-                write_marked_call(writer, &function, &DEEPSEEK_MARKERS, &quote_literal(name), ("", "")),
+                write_marked_call(writer, &function, &DEEPSEEK_MARKERS, &quote_literal(name), ("", ""))?,
                 write_marked_call(
                     writer,
                     &function,
                     &DEEPSEEK_MARKERS,
                     r#""function""#,
                     (&format!("{name}\n```json\n"), "\n```")
-                )
+                )?
             ),
             ToolCallFormat::Dsml => format!(
                 "{} {} {} {}",
                 writer.add_marked_rule("SPACE", &[DSML_INVOKE_START]),
                 quote_literal(&format!("{name}\">")),
-                write_dsml_arguments(writer, function.parameters)?,
+                write_dsml_arguments(writer, &function.parameters)?,
                 writer.add_marked_rule("SPACE", &[DSML_INVOKE_END])
             ),
         });
-        check_size(writer)?;
+        writer.check_size()?;
     }
-    if alternatives.is_empty() {
-        Err(GrammarError::UnknownTool)
-    } else {
-        Ok(writer.add_rule(&alternatives.join(" | ")))
-    }
-}
-
-fn write_json_arguments(writer: &mut GrammarWriter, function: &Function) -> String {
-    let mut schema = match function.parameters {
-        Some(Value::Null) => json!({"additionalProperties": false}),
-        Some(schema @ Value::Object(_)) => schema.clone(),
-        _ => json!({}),
-    };
-    schema["type"] = "object".into();
-    writer.add_rule(&format_json_expression(&schema))
+    Ok(writer.add_rule(&alternatives.join(" | ")))
 }
 
 /// `head` is the expression between the start marker and the separator. `fences` are the texts around the arguments.
@@ -145,21 +140,22 @@ fn write_marked_call(
     markers: &CallMarkers,
     head: &str,
     fences: (&str, &str),
-) -> String {
+) -> SchemaResult<String> {
     let head = writer.add_terminal(head);
-    format!(
-        "{} {} {} {} {}",
+    let closing_fence = writer.add_terminal(&format!("SPACE {}", quote_literal(fences.1)));
+    Ok(format!(
+        "{} {} {} SPACE {} {}",
         writer.add_marked_rule("SPACE", &[markers.start]),
         writer.add_marked_rule(&head, &[markers.separator]),
         quote_literal(fences.0),
-        write_json_arguments(writer, function),
-        writer.add_marked_rule(&quote_literal(fences.1), &[markers.end])
-    )
+        write_json_value(writer, &function.parameters)?,
+        writer.add_marked_rule(&closing_fence, &[markers.end])
+    ))
 }
 
-fn write_json_call(writer: &mut GrammarWriter, function: &Function, arguments_key: &str) -> String {
+fn write_json_call(writer: &mut GrammarWriter, function: &Function, arguments_key: &str) -> SchemaResult<String> {
     let name = quote_literal(&quote_literal(function.name));
     let head = writer
         .add_terminal(&format!(r#"SPACE "{{" SPACE "\"name\":" SPACE {name} "," SPACE "\"{arguments_key}\":" SPACE"#));
-    format!(r#"{head} {} SPACE "}}""#, write_json_arguments(writer, function))
+    Ok(format!(r#"{head} {} SPACE "}}""#, write_json_value(writer, &function.parameters)?))
 }

@@ -19,7 +19,7 @@ const SHARED_THREAD_TIMEOUT: Duration = Duration::from_millis(25);
 /// A request's own thread exits after this time without a job.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The stack on which `TokenConstraint::compute_mask` runs. Only its used pages take memory.
-pub const MASK_STACK_SIZE: usize = 64 << 20;
+pub const MASK_STACK_SIZE: usize = 128 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MaskError {

@@ -1,10 +1,11 @@
 //! Turns a parsed call into the requests that the group saves. It runs on a worker thread.
 
+use std::cell::OnceCell;
 use std::time::SystemTime;
 
 use axum::http::StatusCode;
 use caldera_engine::{Refusal, SchedulingPolicy, ServiceClass};
-use caldera_grammar::{GrammarCompiler, GrammarError, OutputRules, ToolChoice};
+use caldera_grammar::{GrammarCompiler, GrammarError, ToolChoice};
 use caldera_requests::{FIRST_CHOICE_LABEL, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata};
 use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
 use serde_json::Value;
@@ -62,6 +63,8 @@ impl PreparedChoice {
     }
 }
 
+type DefinitionCell = OnceCell<Result<Option<String>, GrammarError>>;
+
 /// What the engine and the decoder need of one prompt.
 pub struct EncodedPrompt {
     pub token_ids: Vec<u32>,
@@ -70,10 +73,8 @@ pub struct EncodedPrompt {
 }
 
 impl CompletionRequest {
-    /// Returns whether `encode_prompt` may have to compile a grammar.
-    pub fn needs_grammar(&self) -> bool {
-        let has_tools = |prompt: &Prompt| matches!(prompt, Prompt::Chat(chat) if !chat.tools.is_empty());
-        self.rules != OutputRules::default() || self.prompts.iter().any(has_tools)
+    pub fn get_tools(&self) -> &[Value] {
+        if let [Prompt::Chat(chat)] = &self.prompts[..] { &chat.tools } else { &[] }
     }
 
     /// Completes the conversation of a Responses call. Returns its messages without the instructions, if they are stored.
@@ -102,13 +103,14 @@ impl CompletionRequest {
         retainable_messages
     }
 
-    /// Encodes one of `prompts`, and compiles the rules for its reply.
+    /// Encodes one of `prompts`, and compiles the rules for its reply. All prompts share one `definition`.
     pub fn encode_prompt(
         &self,
         endpoint: Endpoint,
         prompt: &Prompt,
         text_model: &TextModel,
         grammars: &GrammarCompiler,
+        definition: &DefinitionCell,
     ) -> Result<EncodedPrompt, ApiError> {
         let (token_ids, mut output_options) = encode_prompt(text_model, prompt)?;
         let tools = match prompt {
@@ -119,15 +121,17 @@ impl CompletionRequest {
             Prompt::Chat(chat) => &chat.tools[..],
             _ => &[],
         };
-        let constraint_json =
-            grammars.define_constraint(&self.rules, tools, output_options.chat.as_ref()).map_err(|error| {
-                let (code, parameter) = match error {
-                    GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
-                    GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
-                    GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
-                };
-                ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
-            })?;
+        let choice_count = self.prompts.len() * self.choices_per_prompt as usize;
+        let define = || grammars.define_constraint(&self.rules, tools, output_options.chat.as_ref(), choice_count);
+        let constraint_json = definition.get_or_init(define).clone().map_err(|error| {
+            let (code, parameter) = match error {
+                GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
+                GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
+                GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
+                GrammarError::CompilerUnavailable(_) => return ApiError::internal(&error.to_string()),
+            };
+            ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
+        })?;
         if let Some(chat) = output_options.chat.as_mut().filter(|_| self.rules.tool_choice == ToolChoice::None) {
             chat.tool_call_format = None;
         }
@@ -170,9 +174,10 @@ pub fn prepare_call(
     let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
     let choice_count = parsed.prompts.len() * parsed.choices_per_prompt as usize;
     let (first_id, mut choices, mut saved_byte_count) = (RequestId(rand::random()), Vec::new(), 0);
+    let definition = OnceCell::new();
     for prompt in &parsed.prompts {
         let EncodedPrompt { token_ids, output_options, constraint_json } =
-            encode_within_context(services, endpoint, &parsed, prompt)?;
+            encode_within_context(services, endpoint, &parsed, prompt, &definition)?;
         let request = NewRequest {
             owner,
             idempotency: idempotency.clone(),
@@ -247,11 +252,12 @@ fn encode_within_context(
     endpoint: Endpoint,
     parsed: &CompletionRequest,
     prompt: &Prompt,
+    definition: &DefinitionCell,
 ) -> Result<EncodedPrompt, ApiError> {
     let Services { text, grammars, context_length, .. } = services;
     let name_prompt = |error: ApiError| error.with_parameter(endpoint.get_prompt_parameter());
     refuse_certain_overflow(text, prompt, *context_length).map_err(name_prompt)?;
-    let encoded = parsed.encode_prompt(endpoint, prompt, text, grammars)?;
+    let encoded = parsed.encode_prompt(endpoint, prompt, text, grammars, definition)?;
     // The leader checks this too, but a prompt of millions of tokens should not be sent to it.
     if encoded.token_ids.len() >= *context_length {
         let refusal = Refusal::ContextLengthExceeded {

@@ -30,7 +30,7 @@ use crate::submit::create_request;
 use crate::tokenize::{count_input_tokens, describe_tokenizer, detokenize_tokens, tokenize_prompt};
 use crate::unsent_results::UnsentResults;
 use crate::usage::list_usage;
-use crate::workers::{Priority, WorkerPool};
+use crate::workers::{FairWorkerPool, Priority, WorkerPool};
 use crate::{GroupView, KeyRing, ServerOptions, Services, pages};
 
 pub const HEALTH_PATH: &str = "/health";
@@ -57,6 +57,8 @@ pub struct ServerState {
     unsent_results: UnsentResults,
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
+    /// For calls that compile a grammar, which can take seconds.
+    grammar_workers: FairWorkerPool,
     start_unix_s: u64,
     pub max_output_token_count: u32,
     served_model_name: Option<String>,
@@ -86,6 +88,11 @@ impl ServerState {
             body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTE_COUNT)),
             small_job_workers: WorkerPool::new("api-small-jobs", 1, Priority::Normal)?,
             large_job_workers: WorkerPool::new("api-large-jobs", LOW_PRIORITY_THREAD_COUNT, Priority::Low)?,
+            grammar_workers: FairWorkerPool::new(WorkerPool::new(
+                "api-grammars",
+                LOW_PRIORITY_THREAD_COUNT,
+                Priority::Low,
+            )?),
             max_output_token_count: options.max_output_token_count,
             served_model_name: options.model_name.clone(),
             snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT),
@@ -112,6 +119,16 @@ impl ServerState {
         let (workers, services) =
             (if is_small { &self.small_job_workers } else { &self.large_job_workers }, Arc::clone(&self.services));
         workers.run(move || job(services.get().ok_or(RequestError::Unavailable)?)).await
+    }
+
+    /// Like `run_job`, for a job of `owner` that compiles a grammar.
+    pub async fn run_grammar_job<T: Send + 'static>(
+        &self,
+        owner: caldera_requests::Owner,
+        job: impl FnOnce(&Services) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let services = Arc::clone(&self.services);
+        self.grammar_workers.run_job(owner, move || job(services.get().ok_or(RequestError::Unavailable)?)).await
     }
 
     /// Runs `render` on a worker thread, and responds with its result.

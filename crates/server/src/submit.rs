@@ -58,7 +58,8 @@ pub async fn create_request(
     }
     let preparation = async {
         let history = load_history(&state, owner, &parsed).await?;
-        let is_small = is_small && history.is_empty() && !parsed.needs_grammar();
+        let is_small = is_small && history.is_empty() && parsed.get_tools().is_empty();
+        let needs_compilation = parsed.rules.needs_compilation(parsed.get_tools());
         let submission = Submission {
             endpoint,
             owner,
@@ -73,7 +74,11 @@ pub async fn create_request(
             let _body = body;
             prepare_call(services, submission, CompletionRequest { is_background, ..parsed })
         };
-        state.run_job(is_small, prepare).await
+        if needs_compilation {
+            state.run_grammar_job(owner, prepare).await
+        } else {
+            state.run_job(is_small, prepare).await
+        }
     };
     let (mut streams, conversation) = match (preparation.await, idempotency) {
         (Ok(PreparedCall { choices, conversation }), _) => (submit_choices(&state, choices).await?, conversation),

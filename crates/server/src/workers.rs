@@ -1,10 +1,13 @@
 //! Threads that parse and tokenize, so that neither delays the task that sends tokens.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::{Arc, Weak};
 
+use caldera_requests::Owner;
 use caldera_system::lower_thread_priority;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 
 use crate::error::ApiError;
 
@@ -51,8 +54,43 @@ impl WorkerPool {
     }
 }
 
+/// A pool in which each owner has at most one job at a time, so that owners take turns however many jobs they queue.
+pub struct FairWorkerPool {
+    workers: WorkerPool,
+    owner_locks: Mutex<BTreeMap<[u8; 32], Weak<Mutex<()>>>>,
+}
+
+impl FairWorkerPool {
+    pub fn new(workers: WorkerPool) -> Self {
+        Self { workers, owner_locks: Mutex::default() }
+    }
+
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        owner: Owner,
+        job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let mut owner_locks = self.owner_locks.lock().await;
+        owner_locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = owner_locks.get(&owner.0).and_then(Weak::upgrade).unwrap_or_default();
+        owner_locks.insert(owner.0, Arc::downgrade(&lock));
+        drop(owner_locks);
+        let guard = lock.lock_owned().await;
+        // The job holds the guard, since it continues after its client has left.
+        let guarded_job = move || {
+            let _guard = guard;
+            job()
+        };
+        self.workers.run(guarded_job).await
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use tokio::time::timeout;
+
     use super::*;
 
     #[tokio::test]
@@ -60,6 +98,19 @@ mod tests {
         let pool = WorkerPool::new("test", 1, Priority::Normal).unwrap();
         assert_eq!(pool.run::<()>(|| panic!("injected")).await.unwrap_err().code, "internal_error");
         assert_eq!(pool.run(|| Ok(7)).await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn the_abandoned_jobs_of_one_owner_leave_a_thread_for_others() {
+        let pool = FairWorkerPool::new(WorkerPool::new("test", 2, Priority::Normal).unwrap());
+        let mut senders = Vec::new();
+        for _ in 0..3 {
+            let (sender, receiver) = std::sync::mpsc::channel::<()>();
+            senders.push(sender);
+            let job = pool.run_job(Owner([0; 32]), move || Ok(receiver.recv()));
+            assert!(timeout(Duration::from_millis(50), job).await.is_err());
+        }
+        assert_eq!(timeout(Duration::from_secs(30), pool.run_job(Owner([1; 32]), || Ok(7))).await.unwrap().unwrap(), 7);
     }
 
     #[cfg(target_os = "linux")]

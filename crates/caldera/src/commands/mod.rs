@@ -24,6 +24,8 @@ use clap::Subcommand;
 use crate::logging::LogArguments;
 use crate::runtime::block_on;
 
+const COMPILATION_COMMAND: &str = "compile-grammar";
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Stream 16 sessions from 8 ranks, kill a rank, and compare the output with the reference
@@ -72,10 +74,14 @@ pub enum Command {
     Logits(logits::LogitsArguments),
     /// Print the token IDs of prompts and conversations
     Tokenize(tokenize::TokenizeArguments),
+    /// Compile one grammar for the parent process
+    #[command(name = COMPILATION_COMMAND, hide = true)]
+    CompileGrammar,
 }
 
 impl Command {
     pub fn run(self, logging: &LogArguments) -> Result<()> {
+        caldera_grammar::isolate_compilations(COMPILATION_COMMAND);
         match self {
             Self::Demo(arguments) => demo::run(arguments),
             Self::Up(arguments) => up::run(*arguments, logging),
@@ -94,6 +100,7 @@ impl Command {
             Self::GenerateModel(arguments) => generate_model::run(arguments),
             Self::Logits(arguments) => logits::run(arguments),
             Self::Tokenize(arguments) => tokenize::run(arguments),
+            Self::CompileGrammar => Ok(caldera_grammar::serve_compilation()?),
         }
     }
 }

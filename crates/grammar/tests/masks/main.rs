@@ -1,6 +1,8 @@
 //! Samples random outputs within the masks, and checks them with the output decoder.
 
 mod recovery;
+mod spellings;
+mod tagged_arguments;
 
 use std::sync::Arc;
 
@@ -99,7 +101,7 @@ impl Fixture {
 
     fn define_content(&self, schema: &Value) -> Result<String, GrammarError> {
         let rules = OutputRules { json_schema: Some(schema.clone()), ..OutputRules::default() };
-        self.compiler.define_constraint(&rules, &[], None).map(Option::unwrap)
+        self.compiler.define_constraint(&rules, &[], None, 1).map(Option::unwrap)
     }
 
     /// Favours the pieces and the end of the turn, so that replies are short. Between steps it verifies random drafts.
@@ -168,7 +170,7 @@ fn create_schema() -> Value {
 fn matches_schema(value: &Value) -> bool {
     let is_status = |value: &Value| value == "1.10" || value == "absent";
     value["claim"].is_string()
-        && value["count"].as_u64().is_some_and(|count| (1..=20).contains(&count))
+        && (1..=20).any(|count| value["count"] == f64::from(count))
         && is_status(&value["status"])
         && value["pages"].as_array().is_some_and(|pages| pages.len() <= 2 && pages.iter().all(is_status))
         && (value["note"].is_string() || value["note"].is_null())
@@ -200,7 +202,7 @@ fn content_after_reasoning_is_valid_by_the_schema() {
     let mut reasoning_count = 0;
     for seed in 0..45 {
         let chat = create_chat_options(None, seed);
-        let definition = fixture.compiler.define_constraint(&rules, &[], Some(&chat)).unwrap().unwrap();
+        let definition = fixture.compiler.define_constraint(&rules, &[], Some(&chat), 1).unwrap().unwrap();
         let reply = fixture.sample_reply(&definition, &chat, seed);
         assert!(
             reply.text.parse().is_ok_and(|value| matches_schema(&value)),
@@ -236,7 +238,7 @@ fn calls_follow_the_tool_choice_and_their_schemas_in_every_format() {
                 reasoning_budget: None,
             };
             let chat = create_chat_options(Some(format), seed);
-            let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat)).unwrap().unwrap();
+            let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat), 1).unwrap().unwrap();
             let reply = fixture.sample_reply(&definition, &chat, seed);
             let output = format!("{format:?}, seed {seed}: {:?}", fixture.spell_tokens(&reply.token_ids));
             assert!(call_counts.contains(&reply.calls.len()), "{output}");
@@ -266,7 +268,7 @@ fn reasoning_is_closed_at_its_budget() {
     let chat = create_chat_options(None, 2);
     for json_schema in [None, Some(create_schema())] {
         let rules = OutputRules { json_schema, reasoning_budget: Some(3), ..OutputRules::default() };
-        let definition = fixture.compiler.define_constraint(&rules, &[], Some(&chat)).unwrap().unwrap();
+        let definition = fixture.compiler.define_constraint(&rules, &[], Some(&chat), 1).unwrap().unwrap();
         let (constraint, mut generated) = (fixture.compiler.start_constraint(&definition), vec![u32::from(b'a'); 2]);
         assert!(compute_mask(&constraint, &generated).unwrap().is_none_or(|mask| mask.contains_token(b'a'.into())));
         generated.push(b'a'.into());
@@ -303,7 +305,7 @@ fn unsupported_and_explosive_schemas_are_refused_without_quoting_them() {
         (json!({"$ref": "#/$defs/0", "$defs": doubling}), "too complex"),
     ] {
         let rules = OutputRules { json_schema: Some(schema.clone()), ..OutputRules::default() };
-        let Err(GrammarError::Schema(cause)) = fixture.compiler.define_constraint(&rules, &[], None) else {
+        let Err(GrammarError::Schema(cause)) = fixture.compiler.define_constraint(&rules, &[], None, 1) else {
             panic!("{schema}")
         };
         assert!(cause.contains(expected_cause) && !cause.contains("canary"), "{schema}: {cause}");
@@ -318,7 +320,7 @@ fn only_a_strict_tool_is_refused_for_its_schema() {
         let parameters = json!({"properties": {"pages": {"type": "array", "uniqueItems": true}}});
         let define = |is_strict: bool| {
             let tools = [json!({"function": {"name": "chart", "strict": is_strict, "parameters": parameters}})];
-            fixture.compiler.define_constraint(&rules, &tools, Some(&create_chat_options(Some(format), 0)))
+            fixture.compiler.define_constraint(&rules, &tools, Some(&create_chat_options(Some(format), 0)), 1)
         };
         assert_eq!(define(true), Err(GrammarError::ToolSchema("has the unsupported keyword `uniqueItems`".into())));
         let reply = fixture.sample_reply(&define(false).unwrap().unwrap(), &create_chat_options(Some(format), 0), 1);
@@ -333,7 +335,7 @@ fn dsml_call_has_special_tokens_and_a_restricted_string() {
     let parameters = json!({"properties": properties, "required": ["code", "note"]});
     let tools = [json!({"function": {"name": "file", "strict": true, "parameters": parameters}})];
     let (rules, chat) = (OutputRules::default(), create_chat_options(Some(ToolCallFormat::Dsml), 0));
-    let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat)).unwrap().unwrap();
+    let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat), 1).unwrap().unwrap();
     let constraint = fixture.compiler.start_constraint(&definition);
     let is_allowed = |code_argument: &str| {
         let reply = format!(
@@ -347,6 +349,6 @@ fn dsml_call_has_special_tokens_and_a_restricted_string() {
             compute_mask(&constraint, &token_ids[..index]).unwrap().unwrap().contains_token(token_ids[index])
         })
     };
-    assert!(is_allowed(r#"string="false">"US""#));
+    assert!(is_allowed(r#"string="false">"US""#) && is_allowed(r#"string="true">US"#));
     assert!(!is_allowed(r#"string="false">"USA""#) && !is_allowed(r#"string="true">USA"#));
 }

@@ -45,7 +45,7 @@ impl ToolTypes {
 
     /// Converts the unquoted `text` of an argument to JSON. It is a string if the schema allows strings and does not
     /// allow the type that `text` spells. `writes_python` says that the template prints `True` for `true`.
-    pub(super) fn convert_argument(&self, function: &str, key: &str, text: &str, writes_python: bool) -> Box<RawValue> {
+    pub fn convert_argument(&self, function: &str, key: &str, text: &str, writes_python: bool) -> Box<RawValue> {
         let types = self
             .0
             .get(function)

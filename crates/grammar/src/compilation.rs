@@ -1,0 +1,101 @@
+//! Compiles a new grammar in a child process, whose limits on stack, memory and CPU time hold for every schema.
+//!
+//! Several phases of llguidance and of the regular expression libraries have no limit of their own, and a thread cannot
+//! be stopped. A grammar that the child has compiled is also safe to compile in a node.
+
+use std::io::{self, Write};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Command, Stdio};
+use std::sync::OnceLock;
+
+use caldera_sampling::MASK_STACK_SIZE;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+
+use crate::GrammarError;
+use crate::lark::{GrammarInput, build_grammar};
+use crate::parser::{create_factory_from_words, validate_grammar};
+use crate::schema::{SchemaResult, TOO_COMPLEX};
+
+/// The threads that compile a saved grammar again have twice this stack.
+const STACK_SIZE: usize = MASK_STACK_SIZE / 2;
+/// Includes the stack.
+const MAX_MEMORY_BYTE_COUNT: u64 = 384 << 20;
+const MAX_CPU_TIME_S: u64 = 4;
+
+/// The argument with which the running executable calls `serve_compilation`.
+static CHILD_ARGUMENT: OnceLock<&str> = OnceLock::new();
+
+#[derive(Serialize, Deserialize)]
+pub struct CompiledGrammar {
+    pub source: String,
+    /// An estimate for one parser, without the caches of later masks.
+    pub memory_byte_count: usize,
+}
+
+/// Makes each later compilation run the current executable with `argument`, for which it must call `serve_compilation`.
+/// Without this call, as in tests of libraries, a compilation runs on a thread and has no limits on memory and time.
+pub fn isolate_compilations(argument: &'static str) {
+    CHILD_ARGUMENT.get_or_init(|| argument);
+}
+
+/// Limits the current process, reads one input from standard input, and writes the result to standard output.
+pub fn serve_compilation() -> io::Result<()> {
+    // macOS does not apply this limit to mapped memory.
+    let memory_limit = cfg!(target_os = "linux").then_some((Resource::Data, MAX_MEMORY_BYTE_COUNT));
+    for (resource, value) in memory_limit.into_iter().chain([(Resource::Cpu, MAX_CPU_TIME_S)]) {
+        let maximum = getrlimit(resource).maximum;
+        setrlimit(resource, Rlimit { current: Some(value.min(maximum.unwrap_or(value))), maximum })?;
+    }
+    let mut deserializer = serde_json::Deserializer::from_reader(io::stdin().lock());
+    // The request's parser has limited the nesting, and the input may wrap a schema in more levels than the request did.
+    deserializer.disable_recursion_limit();
+    let result = compile_on_thread(&GrammarInput::deserialize(&mut deserializer)?)?;
+    io::stdout().write_all(&serde_json::to_vec(&result)?)?;
+    io::stdout().flush()
+}
+
+/// The outer error is the node's fault, and the inner one the schema's.
+pub fn compile_grammar(input: &GrammarInput) -> Result<SchemaResult<CompiledGrammar>, GrammarError> {
+    match CHILD_ARGUMENT.get() {
+        Some(argument) => compile_in_child(input, argument),
+        None => compile_on_thread(input),
+    }
+    .map_err(|error| GrammarError::CompilerUnavailable(error.to_string()))
+}
+
+fn compile_in_child(input: &GrammarInput, argument: &str) -> io::Result<SchemaResult<CompiledGrammar>> {
+    // This link still names the running executable after an upgrade has replaced its file.
+    let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
+    let mut command = Command::new(program);
+    // The child's messages may quote the schema.
+    command.arg0("caldera").arg(argument).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let (input, mut child) = (serde_json::to_vec(input)?, command.spawn()?);
+    // If the child exits before it has read everything, its status says why.
+    let _ = child.stdin.take().expect("standard input is a pipe").write_all(&input);
+    let output = child.wait_with_output()?;
+    // Rust aborts after a failed allocation or a stack overflow.
+    let limit_signals = [Signal::XCPU, Signal::ABORT, Signal::SEGV].map(Signal::as_raw);
+    match output.status.signal() {
+        Some(signal) if limit_signals.contains(&signal) => Ok(Err(TOO_COMPLEX.into())),
+        _ if output.status.success() => Ok(serde_json::from_slice(&output.stdout)?),
+        _ => Err(io::Error::other(output.status.to_string())),
+    }
+}
+
+fn compile_on_thread(input: &GrammarInput) -> io::Result<SchemaResult<CompiledGrammar>> {
+    let compile = || {
+        let (source, token_count) = build_grammar(input)?;
+        // The cost of a compilation does not depend on the vocabulary, so single bytes and one stop token suffice.
+        let mut words = Vec::from_iter((0..u8::MAX).map(|byte| vec![byte]));
+        words.resize(token_count.max(256), Vec::new());
+        let factory = create_factory_from_words(&words, &[255])?;
+        let lexer_byte_count = validate_grammar(&factory, &source).map_err(|_| TOO_COMPLEX)?;
+        // The compiled grammar has its own copy of the lexer's expressions, and tables for its rules.
+        Ok(CompiledGrammar { memory_byte_count: 2 * lexer_byte_count + 64 * source.len(), source })
+    };
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_SIZE).spawn_scoped(scope, compile)?;
+        Ok(thread.join().unwrap_or_else(|_| Err(TOO_COMPLEX.into())))
+    })
+}

@@ -1,0 +1,246 @@
+//! Terminals for JSON numbers, in decimal arithmetic, with and without an exponent.
+//!
+//! A mask that forbids the exponent after a mantissa changes the value. No regular expression can relate an exponent to a
+//! mantissa of any length, so only the mantissa before an exponent is limited, to more digits than any encoder writes.
+
+use serde_json::Number;
+
+use crate::schema::SchemaResult;
+use crate::terminals::{Terminal, Terminals, format_numeral_range};
+
+/// Applies to the digits on each side of a mantissa's point, and to the zeros that start its fraction.
+const MAX_MANTISSA_DIGIT_COUNT: i32 = 21;
+/// Bounds the significant digits of a multiple of anything but a power of ten.
+const MAX_MULTIPLE_DIGIT_COUNT: usize = 24;
+/// Bounds the significant digits of `multipleOf`, read as an integer.
+const MAX_DIVISOR: usize = 1 << 14;
+
+const NATURAL: &str = "(0|[1-9][0-9]*)";
+const UNSIGNED: &str = r"(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?";
+const ZERO: &str = r"0(\.0+)?([eE][+-]?[0-9]+)?";
+const OPTIONAL_EXPONENT: &str = "([eE][+-]?[0-9]+)?";
+
+/// The value 0.`digits` × 10^`order`. `digits` neither starts nor ends with 0, so it is empty for zero.
+#[derive(Default, PartialEq)]
+pub struct Decimal {
+    is_negative: bool,
+    digits: String,
+    order: i32,
+}
+
+impl From<&Number> for Decimal {
+    /// A binary64 value stands for its shortest decimal form, which is what the schema's author wrote.
+    fn from(number: &Number) -> Self {
+        let text = number.to_string();
+        let (mantissa, exponent) = text.split_once('e').unwrap_or((&text, "0"));
+        let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let digits = format!("{whole}{fraction}");
+        let digits = digits.trim_start_matches(['-', '0']);
+        if digits.is_empty() {
+            return Self::default();
+        }
+        let exponent: i32 = exponent.parse().expect("a JSON number has an integral exponent");
+        Self {
+            is_negative: text.starts_with('-'),
+            digits: digits.trim_end_matches('0').into(),
+            order: digits.len() as i32 - fraction.len() as i32 + exponent,
+        }
+    }
+}
+
+impl Decimal {
+    /// Returns the power of ten of the last significant digit.
+    fn get_scale(&self) -> i32 {
+        self.order - self.digits.len() as i32
+    }
+
+    pub fn is_negative(&self) -> bool {
+        self.is_negative
+    }
+
+    pub fn is_integer(&self) -> bool {
+        self.get_scale() >= 0
+    }
+
+    /// Returns the expression for the digits with the point after the first `order` of them.
+    fn format_mantissa(&self, order: i32) -> String {
+        match usize::try_from(order) {
+            Ok(0) | Err(_) => format!(r"0\.0{{{}}}{}0*", -order, self.digits),
+            Ok(count) if count < self.digits.len() => {
+                format!(r"{}\.{}0*", &self.digits[..count], &self.digits[count..])
+            }
+            Ok(count) => format!(r"{}0{{{}}}(\.0+)?", self.digits, count - self.digits.len()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Comparison {
+    AtLeast,
+    AtMost,
+}
+
+pub fn add_any_number(terminals: &mut Terminals) -> Terminal {
+    terminals.add_regex(format!("-?{UNSIGNED}"))
+}
+
+pub fn add_plain_integer(terminals: &mut Terminals) -> Terminal {
+    terminals.add_regex(format!("-?{NATURAL}"))
+}
+
+pub fn add_constant_number(terminals: &mut Terminals, value: &Decimal) -> Terminal {
+    if value.digits.is_empty() {
+        return terminals.add_regex(format!("-?{ZERO}"));
+    }
+    let mut spellings = vec![value.format_mantissa(value.order)];
+    for order in 1..=value.order.max(value.digits.len() as i32).min(MAX_MANTISSA_DIGIT_COUNT) {
+        let exponent = Some(value.order - order);
+        spellings.extend(format_exponents(exponent, exponent).map(|exponent| value.format_mantissa(order) + &exponent));
+    }
+    terminals.add_regex(format!("{}({})", if value.is_negative { "-" } else { "" }, spellings.join("|")))
+}
+
+/// Returns the numbers that are at least or at most `bound`. With `is_integer`, they have no negative exponent, so that a
+/// digit is masked as soon as it exceeds the bound.
+pub fn add_bounded_number(
+    terminals: &mut Terminals,
+    comparison: Comparison,
+    bound: &Decimal,
+    is_integer: bool,
+) -> Terminal {
+    // The sign of the numbers that satisfy the bound however large they are, and the other sign.
+    let (open_sign, other_sign) = if comparison == Comparison::AtLeast { ("", "-") } else { ("-", "") };
+    let through_zero = terminals.add_regex(format!("{open_sign}{UNSIGNED}|{other_sign}{ZERO}"));
+    if bound.digits.is_empty() {
+        return through_zero;
+    }
+    let allows_zero = bound.is_negative == (comparison == Comparison::AtLeast);
+    let comparison = if allows_zero { Comparison::AtMost } else { Comparison::AtLeast };
+    let sign = bound.is_negative.then(|| terminals.add_regex("-"));
+    let magnitude = add_bounded_magnitude(terminals, comparison, bound, is_integer.then_some(0));
+    let signed = terminals.add_sequence(Vec::from_iter(sign.into_iter().chain([magnitude])));
+    if allows_zero { terminals.add_union([through_zero, signed]) } else { signed }
+}
+
+/// Returns positive numbers. One that has the order of `bound` is compared by its digits.
+fn add_bounded_magnitude(
+    terminals: &mut Terminals,
+    comparison: Comparison,
+    bound: &Decimal,
+    min_exponent: Option<i32>,
+) -> Terminal {
+    let (any_rest, is_minimum) = ("[0-9.eE+-]*", comparison == Comparison::AtLeast);
+    let mut digits = if is_minimum { any_rest.into() } else { format!("[0.]*{OPTIONAL_EXPONENT}") };
+    for (index, digit) in bound.digits.char_indices().rev() {
+        let candidates = if index == 0 { '1'..='9' } else { '0'..='9' };
+        let deciding =
+            String::from_iter(candidates.filter(|&other| if is_minimum { other > digit } else { other < digit }));
+        let decided = if deciding.is_empty() { deciding } else { format!("|[{deciding}]{any_rest}") };
+        let ended = if is_minimum || index == 0 { String::new() } else { format!("|{OPTIONAL_EXPONENT}") };
+        digits = format!(r"(\.?({digit}{digits}{decided}){ended})");
+    }
+    let digits = terminals.add_regex(format!("[0.]*{digits}"));
+    let equal_order = add_orders(terminals, Some(bound.order), Some(bound.order), min_exponent);
+    let equal_order = terminals.add_intersection([equal_order, digits]);
+    let (min_order, max_order) = if is_minimum { (Some(bound.order + 1), None) } else { (None, Some(bound.order - 1)) };
+    let other_orders = add_orders(terminals, min_order, max_order, min_exponent);
+    terminals.add_union([equal_order, other_orders])
+}
+
+/// Returns the positive numbers whose `Decimal::order` is in `min_order..=max_order`.
+fn add_orders(
+    terminals: &mut Terminals,
+    min_order: Option<i32>,
+    max_order: Option<i32>,
+    min_exponent: Option<i32>,
+) -> Terminal {
+    let format_counts = |min: Option<i32>, max: Option<i32>| {
+        let max_text = max.map(|max| max.to_string()).unwrap_or_default();
+        max.is_none_or(|max| max >= 0).then(|| format!("{{{},{max_text}}}", min.unwrap_or(0).max(0)))
+    };
+    let large = format_counts(min_order.map(|order| order - 1), max_order.map(|order| order - 1))
+        .map(|counts| format!(r"[1-9][0-9]{counts}(\.[0-9]+)?"));
+    let small = format_counts(max_order.map(|order| -order), min_order.map(|order| -order))
+        .map(|counts| format!(r"0\.0{counts}[1-9][0-9]*"));
+    let mut spellings = Vec::from_iter(large.into_iter().chain(small).map(|regex| terminals.add_regex(regex)));
+    for order in -MAX_MANTISSA_DIGIT_COUNT..=MAX_MANTISSA_DIGIT_COUNT {
+        let [min, max] = [min_order, max_order].map(|bound| bound.map(|bound| bound - order));
+        let Some(exponents) = format_exponents(min.max(min_exponent), max) else { continue };
+        let mantissa = match order {
+            1.. => format!(r"[1-9][0-9]{{{}}}(\.[0-9]{{1,{MAX_MANTISSA_DIGIT_COUNT}}})?", order - 1),
+            _ => format!(r"0\.0{{{}}}[1-9][0-9]{{0,{MAX_MANTISSA_DIGIT_COUNT}}}", -order),
+        };
+        let parts = [mantissa, exponents].map(|regex| terminals.add_regex(regex));
+        spellings.push(terminals.add_sequence(parts));
+    }
+    terminals.add_union(spellings)
+}
+
+/// Returns the expression for the exponents in `min..=max`, or `None` if there are none. The bounds have at most 3 digits.
+fn format_exponents(min: Option<i32>, max: Option<i32>) -> Option<String> {
+    let format_magnitudes = |sign: &str, min: Option<i32>, max: Option<i32>| {
+        let (first, last) = (min.unwrap_or(0).max(0), max.unwrap_or(999));
+        let larger = if max.is_none() { "|[1-9][0-9]{3,}" } else { "" };
+        (first <= last)
+            .then(|| format!("{sign}0{{0,3}}({}{larger})", format_numeral_range(first as u32, last as u32, 10, 0)))
+    };
+    let signs = [format_magnitudes(r"\+?", min, max), format_magnitudes("-", max.map(|max| -max), min.map(|min| -min))];
+    let alternatives = Vec::from_iter(signs.into_iter().flatten());
+    (!alternatives.is_empty()).then(|| format!("[eE]({})", alternatives.join("|")))
+}
+
+/// Returns the multiples of `divisor`, which is not zero.
+///
+/// Before an exponent, a significant fraction may follow only one digit, as encoders write it. Otherwise a model that
+/// tries 19.99 for an integer would have to complete it as 19.99e2.
+pub fn add_multiple(terminals: &mut Terminals, divisor: &Decimal) -> SchemaResult<Terminal> {
+    let mut modulus = (divisor.digits.parse().ok().filter(|&modulus| modulus <= MAX_DIVISOR))
+        .ok_or("has a `multipleOf` that is too precise or too large")?;
+    let (mut spellings, sign) = (vec![terminals.add_regex(ZERO)], terminals.add_regex("-?"));
+    // Each pass takes the numbers whose last significant digit has at least this power of ten. Each power above that of the
+    // divisor supplies a factor 2 or 5, which the digits then need not have.
+    for scale in divisor.get_scale().. {
+        let divisible_digits = (modulus > 1).then(|| add_divisible_digits(terminals, modulus));
+        let mut add_spelling = |digits: String, rest: String| {
+            let digits = Vec::from_iter([terminals.add_regex(digits)].into_iter().chain(divisible_digits));
+            let parts = [terminals.add_intersection(digits), terminals.add_regex(rest)];
+            spellings.push(terminals.add_sequence(parts));
+        };
+        let format_exponents_from = |min| format_exponents(Some(min), None).expect("the range has no end");
+        add_spelling("[1-9][0-9]*".into(), format!(r"0{{{}}}(\.0+)?", scale.max(0)));
+        add_spelling("[1-9][0-9]*".into(), format!(r"(\.0+)?{}", format_exponents_from(scale)));
+        let next_modulus =
+            [2, 5].into_iter().find(|&factor| modulus.is_multiple_of(factor)).map(|factor| modulus / factor);
+        if scale < 0 {
+            let min_count = if next_modulus.is_some() { -scale } else { 1 };
+            add_spelling(format!(r"{NATURAL}\.[0-9]{{{min_count},{}}}", -scale), "0*".into());
+        }
+        for count in 1..=MAX_MANTISSA_DIGIT_COUNT {
+            add_spelling(format!(r"[1-9]\.[0-9]{{{count}}}"), format!("0*{}", format_exponents_from(scale + count)));
+        }
+        let Some(next_modulus) = next_modulus else { break };
+        modulus = next_modulus;
+    }
+    let magnitude = terminals.add_union(spellings);
+    Ok(terminals.add_sequence([sign, magnitude]))
+}
+
+/// Returns the digits that are a multiple of `modulus` when a point among them is ignored.
+fn add_divisible_digits(terminals: &mut Terminals, modulus: usize) -> Terminal {
+    let digits = Vec::from_iter((0..10).map(|digit| terminals.add_regex(format!(r"\.?{digit}"))));
+    let end = terminals.add_sequence([]);
+    // By the remainder of the digits so far: the digits that may follow. Each pass allows one more.
+    let mut completions = Vec::from_iter((0..modulus).map(|remainder| (remainder == 0).then_some(end)));
+    for _ in 0..MAX_MULTIPLE_DIGIT_COUNT {
+        let extend_completions = |remainder: usize| {
+            let prepend_digit = |value: usize| {
+                Some(terminals.add_sequence([digits[value], completions[(remainder * 10 + value) % modulus]?]))
+            };
+            let alternatives = Vec::from_iter((0..10).filter_map(prepend_digit).chain((remainder == 0).then_some(end)));
+            (!alternatives.is_empty()).then(|| terminals.add_union(alternatives))
+        };
+        completions = (0..modulus).map(extend_completions).collect();
+    }
+    let leading_zeros = terminals.add_regex("[0.]*");
+    terminals.add_sequence([leading_zeros, completions[0].expect("no digits are a multiple")])
+}

@@ -1,0 +1,341 @@
+//! Compares the masks of random schemas with an independent validator, for random values as several encoders write them.
+
+use super::*;
+
+const TEXTS: &[&str] = &[
+    "",
+    "a",
+    "US",
+    "Jürgen Müller",
+    "Köln",
+    "a/b",
+    "\"q\" \\",
+    "line\n\tend",
+    "\u{1b}\u{7f}",
+    "特許",
+    "😀𝒳",
+    "2024-02-29",
+];
+const NAMES: &[&str] = &["id", "größe", "a/b", "名😀"];
+const PATTERNS: &[&str] =
+    &["^[A-Z]", "ü|ö", r"^\p{Han}+$", "^[^<>]{1,4}$", "^a$|n$", "[😀-🙏]", r"^\w*$", "(?i)^k.ln", "/"];
+const NUMBERS: &str = "0 1 2 -1 7 15 20 100 -250 1024 0.5 -0.25 1.5 19.99 1e-6 2.5e-9 -3e-7 0.0001 0.30000000000000004 \
+    9007199254740993 1234567890123456789 1234567890123456790 -9223372036854775808 18446744073709551615";
+/// Values that the schemas do not mention.
+const FURTHER_NUMBERS: &str = "3.0 -0.0 1e16 1.5e17 1e21 6.02e23 -1e300 5e-324 1.7976931348623157e308";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Encoder {
+    /// `json.dumps`.
+    Python,
+    /// `JSON.stringify`, with integers of any size.
+    JavaScript,
+    /// Escapes every character, and writes every number with an exponent.
+    Escaping,
+}
+
+impl Encoder {
+    fn encode_value(self, value: &Value) -> String {
+        let (comma, colon) = [(", ", ": "), (",", ":"), ("\r\n,\t", " : ")][self as usize];
+        match value {
+            Value::String(text) => format!("\"{}\"", String::from_iter(text.chars().map(|c| self.encode_character(c)))),
+            Value::Number(number) => match (number.as_i128(), self) {
+                (Some(integer), Self::Escaping) => format!("{integer:E}"),
+                (Some(integer), _) => integer.to_string(),
+                (None, _) => self.encode_float(number.as_f64().unwrap()),
+            },
+            Value::Array(items) => {
+                format!("[{}]", Vec::from_iter(items.iter().map(|item| self.encode_value(item))).join(comma))
+            }
+            Value::Object(members) => {
+                let encode_member = |(key, value)| self.encode_value(&json!(key)) + colon + &self.encode_value(value);
+                format!("{{{}}}", Vec::from_iter(members.iter().map(encode_member)).join(comma))
+            }
+            _ => value.to_string(),
+        }
+    }
+
+    fn encode_character(self, character: char) -> String {
+        let (text, quoted) = (character.to_string(), json!(character).to_string());
+        match self {
+            Self::Escaping if character == '/' => r"\/".into(),
+            Self::Escaping => text.encode_utf16().map(|unit| format!(r"\u{unit:04X}")).collect(),
+            Self::Python if !character.is_ascii() => text.encode_utf16().map(|unit| format!(r"\u{unit:04x}")).collect(),
+            _ => quoted[1..quoted.len() - 1].into(),
+        }
+    }
+
+    fn encode_float(self, value: f64) -> String {
+        let scientific = format!("{value:E}");
+        let (mantissa, exponent) = scientific.split_once('E').unwrap();
+        match (self, exponent.parse().unwrap()) {
+            (Self::Python, -4..16) => format!("{value:?}"),
+            (Self::Python, exponent) => format!("{mantissa}e{exponent:+03}"),
+            (Self::JavaScript, -6..21) => value.to_string(),
+            (Self::JavaScript, exponent) => format!("{mantissa}e{exponent:+}"),
+            (Self::Escaping, _) => scientific,
+        }
+    }
+}
+
+struct Generator(ChaCha8Rng);
+
+impl Generator {
+    fn choose_number(&mut self, lists: &[&str]) -> Value {
+        Vec::from_iter(lists.iter().flat_map(|list| list.split(' '))).choose(&mut self.0).unwrap().parse().unwrap()
+    }
+
+    fn choose_text(&mut self, texts: &[&'static str]) -> &'static str {
+        texts.choose(&mut self.0).unwrap()
+    }
+
+    /// All objects have their members in the order of `NAMES`, since the masks demand the order of the schema.
+    fn generate_value(&mut self, depth: usize) -> Value {
+        match self.0.random_range(0..if depth == 0 { 8 } else { 13 }) {
+            0 => [json!(null), json!(true), json!(false)].choose(&mut self.0).unwrap().clone(),
+            1..5 => self.choose_number(&[NUMBERS, FURTHER_NUMBERS]),
+            5..8 => self.choose_text(TEXTS).into(),
+            8..10 => (0..self.0.random_range(0..4)).map(|_| self.generate_value(depth - 1)).collect(),
+            _ => (NAMES.iter())
+                .flat_map(|&name| self.0.random_bool(0.4).then(|| (name, self.generate_value(depth - 1))))
+                .collect(),
+        }
+    }
+
+    /// Only a schema for a part of its parent's value may be `is_nested`, since a reference would otherwise be circular.
+    fn generate_schema(&mut self, depth: usize, is_nested: bool) -> Value {
+        let generate_pair = |generator: &mut Self, is_nested| {
+            json!([generator.generate_schema(depth - 1, is_nested), generator.generate_schema(depth - 1, is_nested)])
+        };
+        let mut schema = match self.0.random_range(0..if depth == 0 { 6 } else { 12 }) {
+            0 | 1 => json!({
+                "type": self.choose_text(&["number", "integer"]),
+                self.choose_text(&["minimum", "exclusiveMinimum"]): self.choose_number(&[NUMBERS]),
+                self.choose_text(&["maximum", "exclusiveMaximum"]): self.choose_number(&[NUMBERS]),
+            }),
+            2 | 3 => json!({
+                "type": ["string", "null"], "pattern": self.choose_text(PATTERNS),
+                self.choose_text(&["minLength", "maxLength"]): self.0.random_range(1..6),
+            }),
+            4 if is_nested => json!({"$ref": "#", "type": "object"}),
+            4 | 5 => {
+                json!({"enum": [self.choose_number(&[NUMBERS]), self.choose_text(TEXTS), [self.choose_text(TEXTS)], true]})
+            }
+            6 | 7 => json!({
+                "type": "array", "prefixItems": generate_pair(self, true), "items": self.generate_schema(depth - 1, true),
+                self.choose_text(&["minItems", "maxItems"]): self.0.random_range(0..4),
+            }),
+            8 | 9 => json!({
+                "type": "object", "required": [self.choose_text(&NAMES[..2])],
+                self.choose_text(&["minProperties", "maxProperties"]): self.0.random_range(0..4),
+                "patternProperties": {"/": self.generate_schema(depth - 1, true)},
+                "additionalProperties": self.generate_schema(depth - 1, true),
+                "properties": {NAMES[0]: self.generate_schema(depth - 1, true), NAMES[1]: self.0.random_bool(0.8)},
+            }),
+            _ => json!({self.choose_text(&["anyOf", "allOf", "oneOf"]): generate_pair(self, false)}),
+        };
+        schema.as_object_mut().unwrap().retain(|keyword, _| keyword == "properties" || self.0.random_bool(0.7));
+        schema
+    }
+}
+
+/// Returns a reply that calls the function `chart`.
+fn format_call(format: ToolCallFormat, encoder: Encoder, arguments: &Value) -> String {
+    let json = encoder.encode_value(arguments);
+    let format_members = |format_member: fn(&str, String, bool) -> String| -> String {
+        let unquote = |value: &Value| value.as_str().map_or_else(|| encoder.encode_value(value), String::from);
+        arguments
+            .as_object()
+            .unwrap()
+            .iter()
+            .map(|(key, value)| format_member(key, unquote(value), value.is_string()))
+            .collect()
+    };
+    match format {
+        ToolCallFormat::Hermes | ToolCallFormat::Granite => {
+            format!("<tool_call>\n{{\"name\": \"chart\", \"arguments\": {json}}}\n</tool_call>")
+        }
+        ToolCallFormat::Llama3 => format!(r#"{{"name": "chart", "parameters": {json}}}"#),
+        ToolCallFormat::Glm => format!(
+            "<tool_call>chart\n{}</tool_call>",
+            format_members(|key, text, _| format!("<arg_key>{key}</arg_key>\n<arg_value>{text}</arg_value>\n"))
+        ),
+        ToolCallFormat::QwenCoder => format!(
+            "<tool_call>\n<function=chart>\n{}</function>\n</tool_call>",
+            format_members(|key, text, _| format!("<parameter={key}>\n{text}\n</parameter>\n"))
+        ),
+        ToolCallFormat::Kimi => format!(
+            "<|tool_calls_section_begin|><|tool_call_begin|>functions.chart:0<|tool_call_argument_begin|> {json}\
+             <|tool_call_end|><|tool_calls_section_end|>"
+        ),
+        ToolCallFormat::DeepSeek => {
+            format!(
+                "<｜tool▁calls▁begin｜><｜tool▁call▁begin｜>chart<｜tool▁sep｜>{json}<｜tool▁call▁end｜><｜tool▁calls▁end｜>"
+            )
+        }
+        ToolCallFormat::Dsml => format!(
+            "<｜DSML｜function_calls>\n<｜DSML｜invoke name=\"chart\">\n{}</｜DSML｜invoke>\n</｜DSML｜function_calls>",
+            format_members(|key, text, is_string| {
+                format!("<｜DSML｜parameter name=\"{key}\" string=\"{is_string}\">{text}</｜DSML｜parameter>\n")
+            })
+        ),
+    }
+}
+
+/// The constraint and the decoder of a request with the strict function `chart`.
+pub struct StrictCall<'a> {
+    fixture: &'a Fixture,
+    chat: ChatOutputOptions,
+    constraint: Constraint,
+}
+
+impl<'a> StrictCall<'a> {
+    pub fn new(fixture: &'a Fixture, chat: ChatOutputOptions, parameters: &Value) -> Result<Self, GrammarError> {
+        let tools = [json!({"function": {"name": "chart", "strict": true, "parameters": parameters}})];
+        let chat = ChatOutputOptions { tool_types: ToolTypes::from_tools(&tools), ..chat };
+        let rules = OutputRules { tool_choice: ToolChoice::Required, ..OutputRules::default() };
+        let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat), 1)?.unwrap();
+        Ok(Self { fixture, chat, constraint: fixture.compiler.start_constraint(&definition) })
+    }
+
+    /// Returns the arguments that the client gets, or `None` if the masks do not allow `reply`.
+    pub fn decode_arguments(&self, reply: &str) -> Option<Value> {
+        is_text_allowed(&self.constraint, reply).then(|| {
+            let options = OutputOptions { chat: Some(self.chat.clone()), ..OutputOptions::default() };
+            let mut decoder = OutputDecoder::new(&self.fixture.text_model, &options);
+            let token_ids = reply.bytes().map(u32::from).chain([PLAIN_END_OF_TURN_ID]);
+            let calls =
+                Vec::from_iter(token_ids.flat_map(|id| decoder.push(id, id == PLAIN_END_OF_TURN_ID).tool_calls));
+            assert_eq!(calls.len(), 1, "{reply}");
+            calls[0].arguments.parse().unwrap()
+        })
+    }
+
+    /// Asserts that the masks allow `arguments` in all spellings if `is_valid`, and otherwise in none.
+    pub fn assert_validity(&self, arguments: &Value, is_valid: bool, parameters: &Value) {
+        for encoder in [Encoder::Python, Encoder::JavaScript] {
+            let reply = format_call(self.chat.tool_call_format.unwrap(), encoder, arguments);
+            let expected: Value = encoder.encode_value(arguments).parse().unwrap();
+            match self.decode_arguments(&reply) {
+                decoded if is_valid => assert_eq!(decoded, Some(expected), "{parameters}: {reply}"),
+                // Without quotes, an invalid value may spell a valid one of another type.
+                Some(decoded) => assert!(jsonschema::is_valid(parameters, &decoded), "{parameters}: {reply}"),
+                None => {}
+            }
+        }
+    }
+}
+
+fn is_documented_refusal(cause: &str) -> bool {
+    ["`oneOf`", "64 bits", "tool format"].iter().any(|words| cause.contains(words))
+}
+
+fn get_seed_count(default_count: u64) -> u64 {
+    std::env::var("CALDERA_SCHEMA_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap())
+}
+
+#[test]
+fn content_masks_allow_exactly_the_valid_values_in_every_spelling() {
+    let (fixture, mut counts_by_validity) = (Fixture::new(), [0, 0]);
+    for seed in 0..get_seed_count(200) {
+        let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed));
+        let schema = generator.generate_schema(2, false);
+        let validator = jsonschema::validator_for(&schema).unwrap();
+        let constraint = match fixture.define_content(&schema) {
+            Err(GrammarError::Schema(cause)) if is_documented_refusal(&cause) => continue,
+            Err(GrammarError::Schema(cause)) if cause == "allows no value" => None,
+            result => {
+                Some(fixture.compiler.start_constraint(&result.unwrap_or_else(|error| panic!("{schema}: {error}"))))
+            }
+        };
+        for value in (0..30).map(|_| generator.generate_value(2)) {
+            let is_valid = validator.is_valid(&value);
+            counts_by_validity[usize::from(is_valid)] += 1;
+            for text in
+                [Encoder::Python, Encoder::JavaScript, Encoder::Escaping].map(|encoder| encoder.encode_value(&value))
+            {
+                let is_allowed = constraint.as_ref().is_some_and(|constraint| is_text_allowed(constraint, &text));
+                assert_eq!(is_allowed, is_valid, "{schema}: {text}");
+            }
+        }
+    }
+    assert!(counts_by_validity.iter().all(|&count| count > 1000), "{counts_by_validity:?}");
+}
+
+#[test]
+fn valid_arguments_reach_the_client_unchanged_in_every_format() {
+    let fixture = Fixture::new();
+    for format in FORMATS {
+        let mut valid_count = 0;
+        for seed in 0..get_seed_count(60) {
+            let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed * 8 + format as u64));
+            let parameters = json!({
+                "type": "object", "properties": {NAMES[1]: generator.generate_schema(2, true)},
+                "additionalProperties": {"type": "array", "items": generator.generate_schema(1, true)},
+            });
+            let call = match StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters) {
+                Err(GrammarError::ToolSchema(cause)) if is_documented_refusal(&cause) => continue,
+                result => result.unwrap_or_else(|error| panic!("{parameters}: {error}")),
+            };
+            let validator = jsonschema::validator_for(&parameters).unwrap();
+            for value in (0..5).map(|_| generator.generate_value(1)) {
+                for arguments in [json!({NAMES[1]: value}), json!({NAMES[3]: [value]})] {
+                    valid_count += usize::from(validator.is_valid(&arguments));
+                    call.assert_validity(&arguments, validator.is_valid(&arguments), &parameters);
+                }
+            }
+        }
+        assert!(valid_count > 40, "{format:?}: {valid_count}");
+    }
+}
+
+#[test]
+fn multiples_formats_and_references_are_exact() {
+    let fixture = Fixture::new();
+    let integer = json!({"type": "integer", "$anchor": "count"});
+    for (schema, valid_texts, invalid_texts) in [
+        (json!({"type": "integer"}), "15 15.00 1.5e1 15E3 1e+21 -0", "1.5 1.25e1 1e-1 01"),
+        (json!({"multipleOf": 0.01}), "19.99 19.990 1.5 3 1e-2 1.234e1 1e21", "19.991 1e-3 1.2345e1"),
+        (json!({"multipleOf": 0.25}), "1.5 1.50 -0.75 2.5e-1 5e-1 3 0", "1.3 0.125 2.5e-2 1e-1"),
+        (json!({"multipleOf": 0.07}), "0.07 0.7 14 1.4e-1 7e300", "0.08 1 7e-3"),
+        (json!({"multipleOf": 15}), "15 -45 30.0 3e1 1.5e22 123456789012345678901230", "5 3 20 1e21 1.5"),
+        (json!({"multipleOf": 1024}), "1024 3072 1e10 1.024e3", "512 1e9 1025"),
+        (json!({"multipleOf": 2000}), "2000 10000 2e3 1e4", "1000 200 3e3"),
+        (json!({"exclusiveMinimum": 0, "maximum": 1}), "5e-324 1 100e-2 0.001e3", "0 1e-999 101e-2 0.002e3"),
+        (json!({"minimum": 1, "exclusiveMinimum": true}), "1.1", "1 1.0"),
+        (
+            json!({"format": "date"}),
+            r#""2024-02-29" "2000-02-29" "2023-12-31""#,
+            r#""2023-02-29" "1900-02-29" "2023-04-31""#,
+        ),
+        (json!({"format": "date-time"}), r#""2024-02-01T23:59:60.5\u002B01:00""#, r#""2024-02-01T24:00:00Z""#),
+        (json!({"format": "duration"}), r#""P20Y" "P1DT2H3S" "P3W""#, r#""P" "PT" "P1H""#),
+        (json!({"format": "email"}), r#""a.b+c@example.com" "a@[10.0.0.1]""#, r#""a@" "a..b@c" "a@-b""#),
+        (
+            json!({"format": "ipv6"}),
+            r#""::" "::1" "1::" "1:2:3:4:5:6:7:8" "::f:1.2.3.4""#,
+            r#""1:2" "1::2::3" "::1.2.3.256""#,
+        ),
+        (json!({"format": "uri"}), r#""https:\/\/u@example.com:80\/a%20b?c=d#e" "urn:a:b""#, r#""/a" "a:%" "a://[b]""#),
+        (json!({"format": "uuid"}), r#""123e4567-E89b-12d3-a456-426614174000""#, r#""123e4567""#),
+        (json!({"$ref": "#/$defs/a%20~1b", "$defs": {"a /b": integer}}), "1", "true"),
+        (json!({"$id": "urn:chart", "$ref": "urn:chart#count", "$defs": {"a": integer}}), "1", "true"),
+        (json!({"items": [integer], "additionalItems": false}), "[] [1]", "[true] [1,1]"),
+    ] {
+        let definition = fixture.define_content(&schema).unwrap_or_else(|error| panic!("{schema}: {error}"));
+        let constraint = fixture.compiler.start_constraint(&definition);
+        for (texts, is_valid) in [(valid_texts, true), (invalid_texts, false)] {
+            texts
+                .split(' ')
+                .for_each(|text| assert_eq!(is_text_allowed(&constraint, text), is_valid, "{schema}: {text}"));
+        }
+    }
+}
+
+#[test]
+fn integers_that_the_parser_rounds_are_refused() {
+    for schema in [r#"{"const": 123456789012345678901}"#, r#"{"type": "integer", "minimum": 123456789012345678901}"#] {
+        let error = Fixture::new().define_content(&schema.parse().unwrap()).unwrap_err();
+        assert!(error.to_string().contains("64 bits"), "{error}");
+    }
+}

@@ -1,0 +1,50 @@
+//! The formats that tag each argument, and write strings without quotes.
+
+use super::spellings::StrictCall;
+use super::*;
+
+const TAGGED_FORMATS: [ToolCallFormat; 3] = [ToolCallFormat::Glm, ToolCallFormat::QwenCoder, ToolCallFormat::Dsml];
+
+fn assert_arguments(parameters: Value, valid_arguments: Value, invalid_arguments: Value) {
+    let fixture = Fixture::new();
+    for format in TAGGED_FORMATS {
+        let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
+        call.assert_validity(&valid_arguments, true, &parameters);
+        call.assert_validity(&invalid_arguments, false, &parameters);
+    }
+}
+
+#[test]
+fn a_reference_to_the_root_means_all_arguments() {
+    let properties = json!({"text": {"type": "string"}, "children": {"type": "array", "items": {"$ref": "#"}}});
+    let parameters = json!({"type": "object", "properties": properties});
+    assert_arguments(parameters, json!({"text": "a", "children": [{"text": "b"}]}), json!({"children": [[]]}));
+}
+
+#[test]
+fn a_function_may_take_a_map() {
+    let parameters = json!({"type": "object", "additionalProperties": {"type": "integer"}, "required": ["US"]});
+    assert_arguments(parameters.clone(), json!({"US": 1, "USA": 2, "EP": 3}), json!({}));
+    assert_arguments(parameters, json!({"US": 1}), json!({"US": 1, "EP": "none"}));
+}
+
+#[test]
+fn a_string_constant_that_would_be_decoded_as_a_number_is_refused() {
+    let (fixture, parameters) = (Fixture::new(), json!({"properties": {"claim": {"enum": ["1", 2]}}}));
+    for format in TAGGED_FORMATS {
+        let result = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters);
+        assert_eq!(result.is_ok(), format == ToolCallFormat::Dsml);
+    }
+}
+
+#[test]
+fn a_template_without_line_feeds_around_values_gets_none() {
+    let (fixture, properties) =
+        (Fixture::new(), json!({"a": {"enum": ["x"]}, "b": {"type": "integer"}, "c": {"type": "string"}}));
+    let chat =
+        ChatOutputOptions { has_unpadded_values: true, ..create_chat_options(Some(ToolCallFormat::QwenCoder), 0) };
+    let call = StrictCall::new(&fixture, chat, &json!({"properties": properties})).unwrap();
+    let reply = "<tool_call>\n<function=chart>\n<parameter=a>x</parameter>\n<parameter=b>1</parameter>\n\
+                 <parameter=c>y</parameter>\n</function>\n</tool_call>";
+    assert_eq!(call.decode_arguments(reply), Some(json!({"a": "x", "b": 1, "c": "y"})));
+}
