@@ -3,8 +3,9 @@
 
     python3 examples/resume.py "Write a claim for a bicycle bell." http://127.0.0.1:8081 http://127.0.0.1:8082
 
-Kill the first node while it runs. It uses only the standard library. If the group needs a key, set CALDERA_API_KEY;
-for a private certificate authority, set SSL_CERT_FILE.
+Kill the first node while it runs. The reply goes to standard output, and its reasoning to standard error. It uses only
+the standard library. If the group needs a key, set CALDERA_API_KEY; for a private certificate authority, set
+SSL_CERT_FILE.
 """
 
 import argparse
@@ -20,13 +21,14 @@ import uuid
 from collections.abc import Iterator
 from typing import Any
 
-# Keep-alives arrive every 2 s, so a longer silence means that the node is unreachable.
-READ_TIMEOUT_S = 10
+# `keep_alive_s` is at most 20, so a longer silence means that the node is unreachable.
+READ_TIMEOUT_S = 30
 RETRY_DELAY_S = 0.5
 MAX_OUTAGE_S = 600
 
 
-def stream_reply(urls: list[str], body: dict[str, Any]) -> Iterator[str]:
+def stream_reply(urls: list[str], body: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    """Yields the `delta` of each token once."""
     # With an idempotency key, repeating a POST whose acknowledgement was lost joins the saved request.
     headers = {
         "Authorization": f"Bearer {os.environ.get('CALDERA_API_KEY', 'none')}",
@@ -57,14 +59,23 @@ def stream_reply(urls: list[str], body: dict[str, Any]) -> Iterator[str]:
                     choice = event["choices"][0]
                     last_index = choice.get("token_index", last_index)
                     deadline = time.monotonic() + MAX_OUTAGE_S
-                    yield choice["delta"]["content"]
+                    yield choice["delta"]
         except urllib.error.HTTPError as error:
-            exit_unless_retryable(json.load(error)["error"])
+            exit_unless_retryable(read_error(error))
         except (OSError, http.client.HTTPException) as error:
             print(f"\n[{url} failed after index {last_index}: {error}]", file=sys.stderr)
         if time.monotonic() > deadline:
             sys.exit(f"no token for {MAX_OUTAGE_S} s; resume {request_id} after index {last_index} later")
         time.sleep(RETRY_DELAY_S)
+
+
+def read_error(response: urllib.error.HTTPError) -> dict[str, Any]:
+    try:
+        error = json.load(response)["error"]
+        return {"message": error["message"], "retryable": error["retryable"]}
+    except (ValueError, LookupError, TypeError, OSError, http.client.HTTPException):
+        # A proxy has answered, or the connection broke inside the body.
+        return {"message": str(response), "retryable": response.code in (408, 429, 502, 503, 504)}
 
 
 def exit_unless_retryable(error: dict[str, Any]) -> None:
@@ -80,8 +91,9 @@ def main() -> None:
     args = parser.parse_args()
     messages = [{"role": "user", "content": args.prompt}]
     body = {"messages": messages, "temperature": 0, "max_tokens": args.max_tokens, "stream": True}
-    for text in stream_reply([url.rstrip("/") for url in args.urls], body):
-        print(text, end="", flush=True)
+    for delta in stream_reply([url.rstrip("/") for url in args.urls], body):
+        print(delta.get("reasoning_content", ""), end="", file=sys.stderr, flush=True)
+        print(delta["content"], end="", flush=True)
     print()
 
 

@@ -1,8 +1,9 @@
 # Prometheus alert rules for the conditions in docs/operations.md. List this file under `rule_files`, and scrape every
 # node of a group in one job whose name starts with "caldera".
 #
-# Each node reports its own view of the group, and an isolated node sees all others as missing. A rule therefore names a
-# node only if at least half of the scraped nodes agree.
+# Each node reports its own view of the group, and an isolated node sees all others as missing. The rules for a missing,
+# refused, loading or stuck node therefore need at least half of the scraped nodes to agree. For an excluded, full,
+# duplicate, stalling or straggling node, one node's view is enough.
 groups:
   - name: caldera
     rules:

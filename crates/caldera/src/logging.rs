@@ -1,5 +1,6 @@
 //! Logs on standard error.
 
+use std::any::Any;
 use std::backtrace::{Backtrace, BacktraceStatus};
 
 use clap::{Args, ValueEnum};
@@ -40,7 +41,9 @@ impl LogArguments {
         // The default hook would block on a full pipe, before the panic can end the process.
         std::panic::set_hook(Box::new(|panic| {
             let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
-            queue_line(&format!("thread '{}' {panic}", thread.name().unwrap_or("unnamed")));
+            let (name, message) = (thread.name().unwrap_or("unnamed"), get_panic_message(panic.payload()));
+            let location = panic.location().map(ToString::to_string).unwrap_or_default();
+            queue_line(&format!("thread '{name}' panicked at {location}: {message}"));
             if backtrace.status() == BacktraceStatus::Captured {
                 queue_line(&backtrace.to_string());
             }
@@ -60,5 +63,26 @@ impl LogArguments {
             (LogFormat::Json, Some(fields)) => format!("{{\"node\":\"{node_name}\",{fields}"),
             _ => format!("{node_name} | {line}"),
         }
+    }
+}
+
+/// Only a literal is certain to hold no client data. A failed slice quotes its string, and an assertion its values.
+fn get_panic_message(payload: &(dyn Any + Send)) -> &str {
+    payload.downcast_ref::<&str>().unwrap_or(&"the message is omitted, because it may quote client data")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+    use std::panic::catch_unwind;
+
+    use super::*;
+
+    #[test]
+    fn panic_message_is_logged_only_if_it_is_a_literal() {
+        let payload = catch_unwind(|| &black_box("é canary")[1..]).unwrap_err();
+        assert!(payload.downcast_ref::<String>().unwrap().contains('é'));
+        assert!(!get_panic_message(&*payload).contains('é'));
+        assert_eq!(get_panic_message(&*catch_unwind(|| panic!("no page is free")).unwrap_err()), "no page is free");
     }
 }
