@@ -33,8 +33,9 @@ impl FromStr for RequestId {
     type Err = RequestError;
 
     /// Returns `NotFound` for a malformed ID, since no request has it. Letter case and surrounding spaces are ignored.
+    /// So is the order that a listing's cursor has after a dot.
     fn from_str(text: &str) -> Result<Self, RequestError> {
-        let text = text.trim().to_ascii_lowercase();
+        let text = text.split_once('.').map_or(text, |(id, _)| id).trim().to_ascii_lowercase();
         let digits = text.strip_prefix("req-").filter(|digits| digits.len() == 32).ok_or(RequestError::NotFound)?;
         u128::from_str_radix(digits, 16).map(|value| Self(value.to_be_bytes())).map_err(|_| RequestError::NotFound)
     }
@@ -102,6 +103,7 @@ pub struct NewRequest {
     /// Continue when the client closes its connection.
     pub is_background: bool,
     /// Saved for the server and returned in `RequestInfo`: creation time, endpoint, stream options.
+    #[serde(with = "serde_bytes")]
     pub presentation: Vec<u8>,
     pub metadata: RequestMetadata,
     /// From `caldera_grammar::GrammarCompiler::define_constraint`.
@@ -127,6 +129,7 @@ pub struct RequestInfo {
     pub id: RequestId,
     pub prompt_token_count: u32,
     pub output_options_json: String,
+    #[serde(with = "serde_bytes")]
     pub presentation: Vec<u8>,
 }
 
@@ -190,7 +193,7 @@ pub enum RequestStatus {
     Completed(FinishReason),
     /// `RequestError::Cancelled` for a cancellation.
     Failed(RequestError),
-    /// Cancelled, but tokens that a crash lost are still generated again.
+    /// Cancelled, but tokens that a crash lost are still generated again, or wait for more KV memory.
     Cancelling,
 }
 
@@ -284,11 +287,12 @@ impl RequestError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Admission {
     Open,
-    /// A new request gets `RequestError::Draining`. So does an interrupted one, once no request is running.
+    /// A new request gets `RequestError::Draining`. So does an interrupted one, once the drain has nothing to wait for.
     Draining,
 }
 
-/// Outside an epoch, every method returns `Unavailable`. A write that returns it may still have taken effect.
+/// Outside an epoch, or if the leader does not reply in time, every method returns `Unavailable`.
+/// A write that returns it may still have taken effect.
 #[async_trait]
 pub trait RequestBackend: Send + Sync {
     /// `Ok` is the acknowledgement: every node has synced the request. A known idempotency key opens the stream of

@@ -1,25 +1,62 @@
 //! Selection of saved requests by ID, owner or label.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Owner, RequestBackend, RequestError, RequestId, RequestMetadata, RequestStatus};
+use crate::record::encode_value;
 
 /// Concurrent calls share their disk syncs.
 const CONCURRENT_CALL_COUNT: usize = 16;
+
+/// `RequestMetadata` in a form that is copied without an allocation for each label.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListedMetadata {
+    pub key_name: String,
+    pub created_unix_s: u64,
+    /// For `decode_labels`. Empty if the labels are withheld.
+    pub labels: Bytes,
+    first_choice_id: Option<RequestId>,
+}
+
+impl ListedMetadata {
+    pub(crate) fn new(metadata: &RequestMetadata) -> Self {
+        Self {
+            key_name: metadata.key_name.clone(),
+            created_unix_s: metadata.created_unix_s,
+            labels: encode_value(&metadata.labels).into(),
+            first_choice_id: metadata.get_first_choice_id(),
+        }
+    }
+
+    /// Returns (name, value) of each label, ordered by name.
+    pub fn decode_labels(&self) -> Vec<(&str, &str)> {
+        postcard::from_bytes_exact(&self.labels).unwrap_or_default()
+    }
+
+    /// Returns whether store format 1 or 2 saved the request, which has neither a key name nor a creation time.
+    pub fn is_key_unknown(&self) -> bool {
+        self.created_unix_s == 0 && self.key_name.is_empty()
+    }
+}
 
 /// What a listing says about one request. It has no prompt and no output.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RequestListing {
     pub id: RequestId,
     pub owner: Owner,
-    pub metadata: RequestMetadata,
+    pub metadata: ListedMetadata,
     /// Increases with the time of admission.
     pub order: (u64, u64),
+    /// `Failed(Deleted)` while an expired request awaits its tombstone.
     pub status: RequestStatus,
     pub prompt_token_count: u32,
+    /// The tokens of a scored prompt, which both other counts include.
+    pub forced_token_count: u32,
     pub token_count: u32,
 }
 
@@ -31,20 +68,28 @@ pub struct RequestFilter {
     pub owner: Option<Owner>,
     /// Any of these identities, or any if it is empty. The name of a gateway's key includes all users of the gateway.
     pub identities: Vec<String>,
+    /// If set, `identities` also includes each request with an unknown key whose owner is none of these.
+    pub non_gateway_owners: Option<Vec<Owner>>,
     pub labels: BTreeMap<String, String>,
+    /// Only queued and generating requests. The leader lists these without reading its store.
+    pub is_running_only: bool,
 }
 
 impl RequestFilter {
     pub(crate) fn matches_listing(&self, listing: &RequestListing) -> bool {
-        let RequestMetadata { key_name, labels, .. } = &listing.metadata;
-        // A request of format 1 or 2 has no key name.
+        let RequestListing { id, owner, metadata, .. } = listing;
         let matches_identity =
-            |identity: &String| identity == key_name || Owner::from_identity(identity.as_bytes()) == listing.owner;
-        let is_later_choice = || listing.metadata.get_first_choice_id().is_some_and(|id| self.ids.contains(&id));
-        (self.ids.is_empty() || self.ids.contains(&listing.id) || is_later_choice())
-            && self.owner.is_none_or(|owner| owner == listing.owner)
-            && self.labels.iter().all(|(name, value)| labels.get(name) == Some(value))
-            && (self.identities.is_empty() || self.identities.iter().any(matches_identity))
+            |identity: &String| *identity == metadata.key_name || Owner::from_identity(identity.as_bytes()) == *owner;
+        let is_gateway_user = |owners: &Vec<Owner>| metadata.is_key_unknown() && !owners.contains(owner);
+        let has_labels = |labels: Vec<(&str, &str)>| {
+            self.labels.iter().all(|(name, value)| labels.binary_search(&(name, value)).is_ok())
+        };
+        (self.ids.is_empty() || self.ids.iter().any(|&other| other == *id || Some(other) == metadata.first_choice_id))
+            && self.owner.is_none_or(|other| other == *owner)
+            && (self.identities.is_empty()
+                || self.identities.iter().any(matches_identity)
+                || self.non_gateway_owners.as_ref().is_some_and(is_gateway_user))
+            && (self.labels.is_empty() || has_labels(metadata.decode_labels()))
     }
 }
 
@@ -70,10 +115,29 @@ pub async fn apply_action(
     action: RequestAction,
     filter: RequestFilter,
 ) -> Result<Vec<RequestListing>, RequestError> {
-    let mut listings = backend.list_requests(filter).await?;
-    if action == RequestAction::Cancel {
-        listings.retain(|listing| matches!(listing.status, RequestStatus::Running | RequestStatus::Interrupted { .. }));
+    let mut listings = Vec::new();
+    if action != RequestAction::List {
+        // The first full listing of an epoch reads the whole store, and the running requests must not wait for that.
+        let running_filter = RequestFilter { is_running_only: true, ..filter.clone() };
+        listings = apply_to_listed_requests(backend, action, running_filter).await?;
     }
+    listings.extend(apply_to_listed_requests(backend, action, filter).await?);
+    listings.sort_by_key(|listing| (Reverse(listing.order), listing.id));
+    listings.dedup_by_key(|listing| listing.id);
+    Ok(listings)
+}
+
+async fn apply_to_listed_requests(
+    backend: &dyn RequestBackend,
+    action: RequestAction,
+    filter: RequestFilter,
+) -> Result<Vec<RequestListing>, RequestError> {
+    let mut listings = backend.list_requests(filter).await?;
+    listings.retain(|RequestListing { status, .. }| match action {
+        RequestAction::List => *status != RequestStatus::Failed(RequestError::Deleted),
+        RequestAction::Cancel => matches!(status, RequestStatus::Running | RequestStatus::Interrupted { .. }),
+        RequestAction::Delete => true,
+    });
     let targets: Vec<_> = listings.iter().map(|listing| (listing.owner, listing.id)).collect();
     let apply_to_target = |(owner, id)| async move {
         let result = match action {

@@ -3,11 +3,16 @@
 use axum::Json;
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing, apply_action};
+use serde::Serialize;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use crate::access::Caller;
+use crate::codec::encode_json;
 use crate::error::ApiError;
+use crate::limits::MAX_SMALL_BODY_BYTE_COUNT;
 use crate::routes::SharedState;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
@@ -42,7 +47,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Selection {
     }
 }
 
-pub async fn list_requests(State(state): SharedState, selection: Selection) -> Result<Json<Value>, ApiError> {
+pub async fn list_requests(State(state): SharedState, selection: Selection) -> Result<Response, ApiError> {
     let create_cursor_error = || ApiError::invalid_parameter("after", "the `last_id` of the previous page");
     let (mut page_size, mut after) = (DEFAULT_PAGE_SIZE, None);
     for (name, value) in selection.other_parameters {
@@ -57,7 +62,7 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
             _ => return Err(ApiError::invalid_parameter("query", "made of `metadata[NAME]`, `limit` and `after`")),
         }
     }
-    let listings = state.get_services()?.backend.list_requests(selection.filter).await?;
+    let listings = apply_action(&*state.get_services()?.backend, RequestAction::List, selection.filter).await?;
     let first_index = match after {
         Some(cursor) => {
             let (order, id) = find_cursor_order(&cursor, &listings).ok_or_else(create_cursor_error)?;
@@ -66,18 +71,27 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
         }
         None => 0,
     };
-    let page = &listings[first_index..listings.len().min(first_index + page_size)];
-    let has_more = first_index + page.len() < listings.len();
+    let has_more = first_index + page_size < listings.len();
+    let page = Vec::from_iter(listings.into_iter().skip(first_index).take(page_size));
+    let is_small = page.iter().map(|listing| listing.metadata.labels.len()).sum::<usize>() <= MAX_SMALL_BODY_BYTE_COUNT;
+    Ok(Json(state.run_job(is_small, move |_| Ok(render_page(&page, has_more))).await?).into_response())
+}
+
+fn render_page(page: &[RequestListing], has_more: bool) -> Box<RawValue> {
+    #[derive(Serialize)]
+    struct Page {
+        object: &'static str,
+        /// Encoded one by one, since a `Value` takes many times the memory of its labels.
+        data: Vec<Box<RawValue>>,
+        last_id: Option<String>,
+        has_more: bool,
+    }
     let format_cursor = |&RequestListing { id, order: (epoch_counter, sequence), .. }| match has_more {
         true => format!("{id}.{epoch_counter}.{sequence}"),
         false => id.to_string(),
     };
-    Ok(Json(json!({
-        "object": "list",
-        "data": page.iter().map(render_listing).collect::<Value>(),
-        "last_id": page.last().map(format_cursor),
-        "has_more": has_more,
-    })))
+    let data = page.iter().map(|listing| encode_json(&render_listing(listing))).collect();
+    encode_json(&Page { object: "list", data, last_id: page.last().map(format_cursor), has_more })
 }
 
 /// `cursor` is the ID of one of `listings`, or an ID with its order, which stays valid when that request is erased.
@@ -97,7 +111,7 @@ fn render_listing(listing: &RequestListing) -> Value {
         "object": "request",
         "status": listing.status.get_name(),
         "created": (listing.metadata.created_unix_s > 0).then_some(listing.metadata.created_unix_s),
-        "metadata": listing.metadata.labels,
+        "metadata": Value::from_iter(listing.metadata.decode_labels()),
         "prompt_tokens": listing.prompt_token_count,
         "last_token_index": i64::from(listing.token_count) - 1,
     })

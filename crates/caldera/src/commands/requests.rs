@@ -62,8 +62,12 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
     let has_condition = !ids.is_empty() || owner.is_some() || !labels.is_empty();
     ensure!(has_condition || all || action == RequestAction::List, "select requests by ID, --owner, --label or --all");
     let label_count = labels.len();
-    let filter =
-        RequestFilter { ids, owner: None, identities: Vec::from_iter(owner), labels: labels.into_iter().collect() };
+    let filter = RequestFilter {
+        ids,
+        identities: Vec::from_iter(owner),
+        labels: labels.into_iter().collect(),
+        ..RequestFilter::default()
+    };
     ensure!(filter.labels.len() == label_count, "two --label options have the same name");
     let client = cluster.create_client()?;
     let listings = client.apply_request_action(action, &filter).await?;
@@ -85,7 +89,8 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
 }
 
 fn format_listings(listings: &[RequestListing]) -> String {
-    let create_row = |RequestListing { id, metadata, status, prompt_token_count, token_count, .. }: &RequestListing| {
+    let create_row = |listing: &RequestListing| {
+        let RequestListing { id, metadata, status, prompt_token_count, forced_token_count, token_count, .. } = listing;
         let created = jiff::Timestamp::from_second(metadata.created_unix_s as i64).ok();
         [
             id.to_string(),
@@ -93,7 +98,7 @@ fn format_listings(listings: &[RequestListing]) -> String {
             status.get_name().to_owned(),
             created.filter(|_| metadata.created_unix_s > 0).map_or("-".to_owned(), |time| time.to_string()),
             prompt_token_count.to_string(),
-            token_count.to_string(),
+            token_count.saturating_sub(*forced_token_count).to_string(),
         ]
     };
     format_table(

@@ -1,15 +1,19 @@
 //! Client calls on the leader.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::deletion::EXPIRED;
 use super::entry::Entry;
 use super::subscription::Subscriber;
 use super::{Leader, Pending, RankCall};
 use crate::api::{Admission, Idempotency, NewRequest, RequestError, RequestId};
-use crate::message::{Call, Message, Operation, ProtocolError, Reply, TokenWindow};
+use crate::message::{Call, Message, Operation, ProtocolError, Reply};
 use crate::record::{Body, CrashHistory, Phase, State, Update, Version};
 use crate::store::{ReadRange, StoreCommand};
+
+/// How long a drain waits for the resume of a stream that closes during it. It exceeds the retry delays of the SDKs.
+const DRAIN_RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Leader {
     pub fn handle_call(&mut self, rank: usize, call: Call) -> Result<(), ProtocolError> {
@@ -160,6 +164,13 @@ impl Leader {
     /// Executes or defers the calls in order, then drops the entry if nothing needs it.
     pub(super) fn execute_calls(&mut self, id: RequestId, calls: Vec<RankCall>) {
         for call in calls {
+            let is_retry = call.call.operation.get_idempotency().is_some() && call.call.request_id != id;
+            if self.barrier.is_reply_limit_reached()
+                && (is_retry || matches!(call.call.operation, Operation::Open | Operation::Get))
+            {
+                self.hold_call(call);
+                continue;
+            }
             let entry = self.get_entry(id);
             let is_expiry = matches!(call.call.operation, Operation::Expire(_));
             if !is_expiry && call.call.owner != entry.body.request.owner {
@@ -201,9 +212,11 @@ impl Leader {
         } else if !reads_state || entry.state.version.epoch_counter >= counter {
             return false;
         }
+        let entry = &self.entries[&id];
         let phase = entry.find_reached_end().unwrap_or_else(|| entry.state.phase.clone());
+        let awaits_memory = entry.may_lack_delivered_tokens() && self.check_kv_capacity(entry).is_some();
         match phase {
-            Phase::Interrupted { .. } if entry.state.is_cancelling => self.start_cancellation(id),
+            Phase::Interrupted { .. } if entry.state.is_cancelling && !awaits_memory => self.start_cancellation(id),
             phase => self.write_phase(id, phase),
         }
         true
@@ -215,10 +228,10 @@ impl Leader {
             return Ok(());
         }
         let has_same_tokenizer = self.settings.matches_tokenizer(&self.entries[&id].body);
-        let first_window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
         let shortage_refusal = self.check_kv_capacity(&self.entries[&id]);
         // A drain that still waits for a request also waits for a resumed one. Its count then never rises from 0.
-        let is_drained = self.is_subject_to_drain(call) && self.get_running_count() == 0;
+        let is_drained =
+            self.is_subject_to_drain(call) && self.get_running_count() == 0 && self.resume_deadline.is_none();
         let entry = self.get_entry(id);
         let is_interrupted = matches!(entry.state.phase, Phase::Interrupted { .. });
         // Without the memory to continue, a stream gets the saved tokens and then the refusal.
@@ -233,6 +246,7 @@ impl Leader {
                     entry.state.is_running() && !entry.state.is_cancelling && !entry.body.request.is_background;
                 if was_only_stream && is_interruptible {
                     self.write_phase(id, Phase::Interrupted { last_delivered_index: *last_delivered_index });
+                    self.resume_deadline = self.is_draining.then(|| self.now + DRAIN_RESUME_TIMEOUT);
                 }
             }
             Operation::List { .. } | Operation::ListUsage(_) | Operation::ExtendWindow { .. } => {
@@ -244,7 +258,9 @@ impl Leader {
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
                 self.delay_cancel_reply(id, *rank, call.call_id);
             }
-            Operation::Cancel if entry.state.is_running() || is_interrupted => self.start_cancellation(id),
+            Operation::Cancel if entry.state.is_running() || is_interrupted && !entry.state.is_cancelling => {
+                self.start_cancellation(id)
+            }
             Operation::Submit(..) | Operation::Join(_)
                 if call.operation.get_idempotency() != entry.body.request.idempotency.as_ref() =>
             {
@@ -272,9 +288,9 @@ impl Leader {
                 return self.resume_request(id, skips_admission);
             }
             Operation::Submit(..) | Operation::Join(_) | Operation::Open => {
-                self.open_stream(id, *rank, call.call_id, first_window)
+                self.open_stream(id, *rank, call.call_id, None)
             }
-            Operation::Reattach(window) => self.open_stream(id, *rank, call.call_id, *window),
+            Operation::Reattach(window) => self.open_stream(id, *rank, call.call_id, Some(*window)),
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::ops::Bound;
 use super::entry::get_status;
 use super::{Leader, Pending, RankCall};
 use crate::api::RequestId;
-use crate::listing::{ListingPage, RequestListing};
+use crate::listing::{ListedMetadata, ListingPage, RequestFilter, RequestListing};
 use crate::message::{Message, Operation, ProtocolError};
 use crate::record::{Body, State};
 use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
@@ -18,6 +18,8 @@ const BUCKETS_PER_COMMAND: usize = 8;
 const RECORDS_PER_COMMAND: usize = 8;
 /// A page ends after this many requests, whether or not they match.
 const PAGE_REQUEST_COUNT: usize = 1024;
+/// It also ends once their labels have this size.
+const PAGE_LABEL_BYTE_COUNT: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Directory {
@@ -26,26 +28,45 @@ pub(super) struct Directory {
     next_bucket: usize,
     /// Rows whose bodies were not read yet.
     unread_ids: Vec<RequestId>,
-    /// One store command is pending while this is not empty.
+    has_pending_command: bool,
     waiting_calls: Vec<RankCall>,
+    /// The first of `waiting_calls`, which arrived before the pending command was sent.
+    covered_call_count: usize,
 }
 
 impl Directory {
+    fn create_page(&self, filter: &RequestFilter, after: Option<RequestId>) -> ListingPage {
+        let (mut page, mut label_byte_count) = (ListingPage { listings: Vec::new(), continues_after: None }, 0);
+        let candidates = (self.listings.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)))
+            .filter(|(_, listing)| !filter.is_running_only || listing.status.is_generating());
+        for (scanned_count, (&id, listing)) in (1..).zip(candidates) {
+            page.listings.extend(filter.matches_listing(listing).then(|| listing.clone()));
+            label_byte_count += listing.metadata.labels.len();
+            if scanned_count == PAGE_REQUEST_COUNT || label_byte_count >= PAGE_LABEL_BYTE_COUNT {
+                page.continues_after = Some(id);
+                break;
+            }
+        }
+        page
+    }
+
     pub fn update_listing(&mut self, id: RequestId, body: &Body, state: &State, token_count: u32) {
         if state.is_deleted() {
             self.listings.remove(&id);
             return;
         }
-        let listing = RequestListing {
+        let forced_token_count = body.request.sampling.forced_token_ids.len() as u32;
+        let listing = self.listings.entry(id).or_insert_with(|| RequestListing {
             id,
             owner: body.request.owner,
-            metadata: body.request.metadata.clone(),
+            metadata: ListedMetadata::new(&body.request.metadata),
             order: (body.order.epoch_counter, body.order.sequence),
             status: get_status(state),
-            prompt_token_count: body.request.prompt.len() as u32,
+            prompt_token_count: body.request.prompt.len() as u32 + forced_token_count,
+            forced_token_count,
             token_count,
-        };
-        self.listings.insert(id, listing);
+        });
+        (listing.status, listing.token_count) = (get_status(state), token_count);
     }
 }
 
@@ -53,18 +74,35 @@ impl Leader {
     /// Even a complete directory answers only after a store command, which follows the lookups of the idempotency keys
     /// of earlier submissions. The listing therefore has every request that reached the leader before it.
     pub(super) fn start_listing(&mut self, call: RankCall) {
-        let waiting_calls = &mut self.directory.get_or_insert_default().waiting_calls;
-        waiting_calls.push(call);
-        if waiting_calls.len() == 1 {
+        let directory = self.directory.get_or_insert_default();
+        directory.waiting_calls.push(call);
+        if !directory.has_pending_command {
             self.request_directory_rows();
         }
     }
 
+    /// Keeps `id` listed until its tombstone is confirmed, which the leader's own store has earlier.
+    pub(super) fn retain_listing(&mut self, id: RequestId) {
+        let entry = &self.entries[&id];
+        self.directory.get_or_insert_default().update_listing(
+            id,
+            &entry.body,
+            &entry.state,
+            entry.released_count as u32,
+        );
+    }
+
     fn request_directory_rows(&mut self) {
         let directory = self.directory.get_or_insert_default();
-        let first_bucket = directory.next_bucket;
-        directory.next_bucket = BUCKET_COUNT.min(first_bucket + BUCKETS_PER_COMMAND);
-        let command = StoreCommand::ListBuckets((first_bucket..directory.next_bucket).collect());
+        (directory.has_pending_command, directory.covered_call_count) = (true, directory.waiting_calls.len());
+        let command = if directory.unread_ids.is_empty() {
+            let first_bucket = directory.next_bucket;
+            directory.next_bucket = BUCKET_COUNT.min(first_bucket + BUCKETS_PER_COMMAND);
+            StoreCommand::ListBuckets((first_bucket..directory.next_bucket).collect())
+        } else {
+            let ids = directory.unread_ids.iter().rev().take(RECORDS_PER_COMMAND);
+            StoreCommand::Read(ids.map(|&id| ReadRange { id, includes_body: true, first_index: u32::MAX }).collect())
+        };
         self.query_store(Pending::Directory, command);
     }
 
@@ -88,34 +126,29 @@ impl Leader {
             }
             _ => return Err(ProtocolError),
         }
-        if !directory.unread_ids.is_empty() {
-            let ids = directory.unread_ids.iter().rev().take(RECORDS_PER_COMMAND);
-            let ranges = ids.map(|&id| ReadRange { id, includes_body: true, first_index: u32::MAX }).collect();
-            self.query_store(Pending::Directory, StoreCommand::Read(ranges));
-        } else if directory.next_bucket < BUCKET_COUNT {
+        directory.has_pending_command = false;
+        self.answer_listing_calls();
+        if self.directory.as_ref().is_some_and(|directory| !directory.waiting_calls.is_empty()) {
             self.request_directory_rows();
-        } else {
-            self.answer_listing_calls();
         }
         Ok(())
     }
 
     fn answer_listing_calls(&mut self) {
         let Some(directory) = &mut self.directory else { return };
+        let is_complete = directory.next_bucket == BUCKET_COUNT && directory.unread_ids.is_empty();
+        let is_ready = |call: &mut RankCall| {
+            is_complete || matches!(&call.call.operation, Operation::List { filter, .. } if filter.is_running_only)
+        };
+        let ready_calls = Vec::from_iter(directory.waiting_calls.extract_if(..directory.covered_call_count, is_ready));
         // These may be newer than the store's reply, or not be confirmed yet.
         for entry in self.entries.values().filter(|entry| entry.state.is_running()) {
             directory.update_listing(entry.id, &entry.body, &entry.state, entry.released_count as u32);
         }
-        for RankCall { rank, call } in std::mem::take(&mut directory.waiting_calls) {
+        for RankCall { rank, call } in ready_calls {
             let Operation::List { filter, after } = call.operation else { continue };
-            let mut rest =
-                directory.listings.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-            let scanned: Vec<_> = rest.by_ref().take(PAGE_REQUEST_COUNT).map(|(_, listing)| listing).collect();
-            let page = ListingPage {
-                continues_after: rest.next().and(scanned.last()).map(|listing| listing.id),
-                listings: scanned.into_iter().filter(|listing| filter.matches_listing(listing)).cloned().collect(),
-            };
-            self.outbox.push((rank, Message::Listing { call_id: call.call_id, page }));
+            self.outbox
+                .push((rank, Message::Listing { call_id: call.call_id, page: directory.create_page(&filter, after) }));
         }
     }
 }

@@ -153,15 +153,16 @@ impl Entry {
         get_status(&self.state)
     }
 
-    pub fn create_snapshot(&self) -> RequestSnapshot {
+    /// A stream that `is_reattached` already has the options and the presentation, so they are left empty.
+    pub fn create_snapshot(&self, is_reattached: bool) -> RequestSnapshot {
         let request = &self.body.request;
+        let (output_options_json, presentation) = match is_reattached {
+            true => Default::default(),
+            false => (request.output_options_json.clone(), request.presentation.clone()),
+        };
+        let prompt_token_count = request.prompt.len() as u32;
         RequestSnapshot {
-            info: RequestInfo {
-                id: self.id,
-                prompt_token_count: request.prompt.len() as u32,
-                output_options_json: request.output_options_json.clone(),
-                presentation: request.presentation.clone(),
-            },
+            info: RequestInfo { id: self.id, prompt_token_count, output_options_json, presentation },
             status: self.get_status(),
             token_count: self.released_count as u32,
             tokens: Vec::new(),
@@ -189,7 +190,7 @@ impl Entry {
 
 pub(super) fn get_status(state: &State) -> RequestStatus {
     match state.phase.clone() {
-        Phase::Running(_) if state.is_cancelling => RequestStatus::Cancelling,
+        Phase::Running(_) | Phase::Interrupted { .. } if state.is_cancelling => RequestStatus::Cancelling,
         Phase::Running(_) => RequestStatus::Running,
         Phase::Interrupted { last_delivered_index } => RequestStatus::Interrupted { last_delivered_index },
         Phase::Completed(reason) => RequestStatus::Completed(reason),

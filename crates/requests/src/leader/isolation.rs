@@ -61,13 +61,19 @@ impl Leader {
         // A failed trial explains the end of the epoch, so it says nothing about the other quarantined requests.
         let has_failed_trial =
             self.entries.values().filter_map(Entry::get_crash_history).any(|history| history.is_on_trial);
+        let has_suspect_run = (self.entries.values().filter_map(Entry::get_crash_history))
+            .any(|history| history.is_on_trial || history.stalled_epoch_count > SUSPECT_EPOCH_COUNT);
         let assess_entry = |entry: &Entry| {
             if entry.is_ready_to_cancel() {
                 return Phase::Failed(RequestError::Cancelled);
             }
             let Some(mut history) = entry.get_crash_history() else { return entry.create_phase_without_crashes(0) };
             // Whether it ran is unknown for its first stalled epoch. `record_start` counts the later ones.
-            history.stalled_epoch_count = history.stalled_epoch_count.max(1);
+            history.stalled_epoch_count = history.stalled_epoch_count.clamp(1, SUSPECT_EPOCH_COUNT);
+            if !has_suspect_run {
+                // The group fails without any suspect, so a long control period might never elapse.
+                history.window_exponent = history.window_exponent.saturating_sub(1);
+            }
             if std::mem::take(&mut history.is_on_trial) {
                 history.failed_trial_count += 1;
             } else if !has_failed_trial {
@@ -154,12 +160,20 @@ impl Leader {
             .min_by_key(|(entry, history)| (history.failed_trial_count, entry.body.order));
         if let Some((&Entry { id, .. }, history)) = next {
             self.trial_id = Some(id);
-            self.write_phase(id, Phase::Running(CrashHistory { is_on_trial: true, ..history }));
+            // A node that froze in the control period may not be detected yet. It never confirms this write.
+            self.write_phase(id, Phase::Running(history));
         }
     }
 
-    /// Called when `is_on_trial` is confirmed.
+    /// Called when a write of the selected request is confirmed. The trial starts once `is_on_trial` is.
     pub(super) fn start_trial(&mut self, id: RequestId) {
+        let entry = &self.entries[&id];
+        if let (Isolation::AwaitingTrial, Some(history)) = (entry.isolation, entry.get_crash_history())
+            && !history.is_on_trial
+        {
+            let history = CrashHistory { is_on_trial: true, stalled_epoch_count: SUSPECT_EPOCH_COUNT + 1, ..history };
+            return self.write_phase(id, Phase::Running(history));
+        }
         self.get_entry(id).isolation = Isolation::Started(self.now);
         self.update_generations();
     }

@@ -81,6 +81,8 @@ pub(crate) struct Leader {
     pub now: Duration,
     /// Applies to the calls of every node, in addition to their own `Admission`.
     pub is_draining: bool,
+    /// Until then, the drain waits for the resume of a stream that closed during it.
+    resume_deadline: Option<Duration>,
     /// (destination rank, message).
     outbox: Vec<(usize, Message)>,
     /// By rank, stream events that leave as one message.
@@ -97,7 +99,7 @@ pub(crate) struct Leader {
     /// Submissions that wait for the lookup of their idempotency key.
     key_calls: BTreeMap<[u8; 32], Vec<RankCall>>,
     pending: BTreeMap<u64, Pending>,
-    /// `Some` from the first listing.
+    /// `Some` from the first listing or erasure.
     directory: Option<Directory>,
     /// The source of correlation IDs, generation IDs and admission order.
     last_sequence: u64,
@@ -130,6 +132,7 @@ impl Leader {
             scheduler,
             now,
             is_draining: false,
+            resume_deadline: None,
             outbox: Vec::new(),
             merge: Some(merge),
             serving_since: None,
@@ -168,7 +171,8 @@ impl Leader {
     pub fn get_load(&self) -> Option<LeaderLoad> {
         let entries =
             self.entries.values().filter(|entry| entry.state.is_running() || entry.unconfirmed_write_count > 0);
-        self.serving_since.map(|_| LeaderLoad { running_count: entries.count(), is_draining: self.is_draining })
+        let running_count = entries.count().max(self.resume_deadline.iter().len());
+        self.serving_since.map(|_| LeaderLoad { running_count, is_draining: self.is_draining })
     }
 
     /// Returns the number of records, calls and commands in memory.
@@ -194,7 +198,7 @@ impl Leader {
 
     /// Returns when `handle_timeout` is due.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let is_idle = self.entries.is_empty();
+        let is_idle = self.entries.is_empty() && self.resume_deadline.is_none();
         self.serving_since.map(|_| if is_idle { self.next_expiry_at } else { self.next_backup_at })
     }
 
@@ -204,6 +208,7 @@ impl Leader {
         }
         let now = self.now;
         self.next_backup_at = now + BACKUP_INTERVAL;
+        self.resume_deadline.take_if(|deadline| now >= *deadline);
         self.advance_trials();
         self.interrupt_overdue_requests();
         self.answer_cancel_calls();

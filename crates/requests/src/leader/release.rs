@@ -32,7 +32,7 @@ impl Entry {
         self.tokens.len() as u32
     }
 
-    fn may_lack_delivered_tokens(&self) -> bool {
+    pub(super) fn may_lack_delivered_tokens(&self) -> bool {
         self.get_token_count() < self.inherited_limit
     }
 

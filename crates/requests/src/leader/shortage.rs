@@ -2,6 +2,7 @@
 //!
 //! The memory may return with the next epoch, so a shortage is never a final state. The request waits as it would during
 //! an outage, and then becomes interrupted. Its streams end with the refusal, and a resume continues it once it fits.
+//! A cancellation that has lost tokens to generate again stays pending in the same way.
 
 use caldera_engine::Refusal;
 
@@ -38,7 +39,7 @@ impl Leader {
             entry.shortage_refusal = refusal;
             // The write releases the remaining tokens, and the streams end after them.
             let last_delivered_index = entry.tokens.len() as i64 - 1;
-            let phase = match entry.state.is_cancelling {
+            let phase = match entry.is_ready_to_cancel() {
                 true => Phase::Failed(RequestError::Cancelled),
                 false => Phase::Interrupted { last_delivered_index },
             };

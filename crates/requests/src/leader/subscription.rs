@@ -7,6 +7,7 @@ use super::Leader;
 use super::entry::Entry;
 use crate::api::{RequestError, RequestId, RequestStatus};
 use crate::message::{CallId, Event, Message, TokenWindow};
+use crate::record::Phase;
 
 pub(super) struct Subscriber {
     pub rank: usize,
@@ -28,17 +29,32 @@ impl Leader {
     pub(super) fn send_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
         let snapshot_token_count = Some(self.entries[&id].released_count as u32);
         let window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
-        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count });
+        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count }, false);
     }
 
-    /// Replies with the confirmed state. The tokens from `window.first_index` and the final state follow as events.
-    pub(super) fn open_stream(&mut self, id: RequestId, rank: usize, call_id: CallId, window: TokenWindow) {
-        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count: None });
+    /// Replies with the confirmed state. The tokens and the final state follow as events.
+    /// `reattached_window` is that of a stream of an earlier epoch, and `None` starts at index 0.
+    pub(super) fn open_stream(
+        &mut self,
+        id: RequestId,
+        rank: usize,
+        call_id: CallId,
+        reattached_window: Option<TokenWindow>,
+    ) {
+        let window =
+            reattached_window.unwrap_or(TokenWindow { first_index: 0, end_index: self.settings.window_token_count });
+        self.add_subscriber(
+            id,
+            Subscriber { rank, call_id, window, snapshot_token_count: None },
+            reattached_window.is_some(),
+        );
     }
 
-    fn add_subscriber(&mut self, id: RequestId, mut subscriber: Subscriber) {
+    fn add_subscriber(&mut self, id: RequestId, mut subscriber: Subscriber, is_reattached: bool) {
         let entry = self.entries.get_mut(&id).expect("the caller has the entry");
-        let reply = Message::Reply { call_id: subscriber.call_id, reply: Ok(Some(entry.create_snapshot())) };
+        let snapshot = entry.create_snapshot(is_reattached);
+        self.barrier.reply_byte_count += snapshot.info.presentation.len() + snapshot.info.output_options_json.len();
+        let reply = Message::Reply { call_id: subscriber.call_id, reply: Ok(Some(snapshot)) };
         self.outbox.push((subscriber.rank, reply));
         let progress = entry.last_progress.clone().filter(|_| subscriber.is_stream() && entry.state.is_running());
         self.rank_events[subscriber.rank].extend(progress.map(|event| (subscriber.call_id, event)));
@@ -99,11 +115,9 @@ impl Entry {
         let has_ended = is_complete && !self.state.is_running() && self.unconfirmed_write_count == 0;
         if has_ended {
             let cached_token_count = self.state.cached_token_count.unwrap_or(0);
-            let status = match (self.get_status(), self.shortage_refusal.clone()) {
-                (RequestStatus::Interrupted { .. }, Some(refusal)) => {
-                    RequestStatus::Failed(RequestError::Refused(refusal))
-                }
-                (status, _) => status,
+            let status = match (&self.state.phase, self.shortage_refusal.clone()) {
+                (Phase::Interrupted { .. }, Some(refusal)) => RequestStatus::Failed(RequestError::Refused(refusal)),
+                _ => self.get_status(),
             };
             rank_events[*rank].push((*call_id, Event::Ended { status, cached_token_count }));
         }

@@ -90,6 +90,7 @@ pub struct ScriptedEngine {
     queue: VecDeque<(Generation, bool)>,
     unpermitted_ids: Vec<GenerationId>,
     pub max_running_count: usize,
+    pub kv_token_capacity: usize,
     /// The prompt's first token of each started generation.
     pub started_tags: Vec<u32>,
     /// The requests that have cached pages. The first step reports them.
@@ -107,6 +108,7 @@ impl ScriptedEngine {
             queue: VecDeque::new(),
             unpermitted_ids: Vec::new(),
             max_running_count: usize::MAX,
+            kv_token_capacity: LIMITS.kv_token_capacity,
             started_tags: Vec::new(),
             cached_ids: BTreeSet::new(),
             has_reported_cache: false,
@@ -140,6 +142,11 @@ impl ScriptedEngine {
             && let Some((generation, needs_permit)) = self.queue.pop_front()
         {
             assert_eq!(LIMITS.validate_generation(&generation), Ok(()));
+            let limits = GroupLimits { kv_token_capacity: self.kv_token_capacity, ..LIMITS };
+            if let Err(cause) = limits.validate_generation(&generation) {
+                events.push(GenerationEvent::Failed { id: generation.id, cause });
+                continue;
+            }
             if needs_permit {
                 events.push(GenerationEvent::PermitRequest { id: generation.id });
                 self.unpermitted_ids.push(generation.id);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use caldera_engine::{GenerationEvent, create_scheduler};
+use caldera_engine::{GenerationEvent, GroupLimits, create_scheduler};
 
 use super::create_id;
 use super::engine::{LIMITS, OWNER, ScriptedEngine, create_settings};
@@ -47,6 +47,8 @@ pub struct Group {
     pub options: RequestOptions,
     pub fingerprint: Fingerprint,
     window_token_count: u32,
+    /// Replaces that of `LIMITS` in the next epochs.
+    pub kv_token_capacity: Option<usize>,
     pub now: Duration,
     /// By (source rank, destination rank).
     links: BTreeMap<(usize, usize), VecDeque<Vec<u8>>>,
@@ -158,8 +160,10 @@ impl Group {
         let node_names: Vec<_> = (0..self.machines.len()).map(|rank| format!("node-{rank}")).collect();
         self.epoch_count += 1;
         let epoch = EpochIdentity { counter, id: self.epoch_count, is_full: self.absent_machine.is_none() };
-        let (handle, port) = create_scheduler(LIMITS, drop);
-        self.engine.insert(ScriptedEngine::new(port)).cached_ids = std::mem::take(&mut self.cached_ids);
+        let kv_token_capacity = self.kv_token_capacity.unwrap_or(LIMITS.kv_token_capacity);
+        let (handle, port) = create_scheduler(GroupLimits { kv_token_capacity, ..LIMITS }, drop);
+        let engine = self.engine.insert(ScriptedEngine::new(port));
+        (engine.cached_ids, engine.kv_token_capacity) = (std::mem::take(&mut self.cached_ids), kv_token_capacity);
         for rank in 0..self.machines.len() {
             self.machines[rank].is_in_epoch = true;
             let scheduler = (rank == 0).then(|| handle.clone());

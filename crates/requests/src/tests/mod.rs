@@ -2,6 +2,7 @@
 
 mod absences;
 mod bit_flips;
+mod directory;
 mod engine;
 mod group;
 mod load;
@@ -12,6 +13,7 @@ mod release;
 mod retention;
 mod scenarios;
 mod service;
+mod waiting;
 
 use std::sync::Arc;
 

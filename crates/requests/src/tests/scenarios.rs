@@ -14,13 +14,13 @@ use crate::options::RequestOptions;
 use crate::record::Phase;
 use crate::store::memory::Disk;
 
-const COMPLETED: RequestStatus = RequestStatus::Completed(FinishReason::Length);
+pub(super) const COMPLETED: RequestStatus = RequestStatus::Completed(FinishReason::Length);
 const HOUR: Duration = Duration::from_secs(3600);
 
 type StreamEnd = Option<Result<FinishReason, (RequestError, i64)>>;
 
 /// Returns the tokens that have arrived, and the end if it has.
-fn read_stream(group: &mut Group, call: CallHandle) -> (Vec<Token>, StreamEnd) {
+pub(super) fn read_stream(group: &mut Group, call: CallHandle) -> (Vec<Token>, StreamEnd) {
     let mut tokens = Vec::new();
     let poll_event = |group: &mut Group| {
         group.poll_event(call).or_else(|| {
@@ -42,7 +42,7 @@ fn read_stream(group: &mut Group, call: CallHandle) -> (Vec<Token>, StreamEnd) {
     (tokens, None)
 }
 
-fn get_status(group: &mut Group, id: RequestId) -> Result<RequestStatus, RequestError> {
+pub(super) fn get_status(group: &mut Group, id: RequestId) -> Result<RequestStatus, RequestError> {
     group.get_snapshot(id).map(|snapshot| snapshot.status)
 }
 
@@ -54,7 +54,7 @@ fn count_request_rows(disk: &Disk) -> usize {
     disk.rows.values().filter(|row| !matches!(row.summary.state.phase, Phase::Marker(_))).count()
 }
 
-fn restart_all_nodes(group: &mut Group) {
+pub(super) fn restart_all_nodes(group: &mut Group) {
     (0..group.machines.len()).for_each(|rank| group.restart_node(rank, None));
     group.form_epoch();
 }

@@ -133,6 +133,6 @@ pub fn render_request(output: &Output) -> Box<RawValue> {
     })
 }
 
-fn encode_json(value: &impl Serialize) -> Box<RawValue> {
+pub fn encode_json(value: &impl Serialize) -> Box<RawValue> {
     serde_json::value::to_raw_value(value).expect("a result is valid JSON")
 }

@@ -1,0 +1,92 @@
+//! What listings contain, and the size of the leader's replies.
+
+use std::sync::Arc;
+
+use super::create_id;
+use super::engine::{OWNER, create_request};
+use super::group::{CallHandle, Group};
+use crate::api::*;
+use crate::listing::{ListingPage, RequestFilter};
+use crate::message::Operation;
+use crate::record::encode_value;
+
+fn start_listing(group: &mut Group, filter: RequestFilter, after: Option<RequestId>) -> CallHandle {
+    group.start_call(0, create_id(0), OWNER, Operation::List { filter: Arc::new(filter), after }, None).unwrap()
+}
+
+fn take_page(group: &mut Group, call: CallHandle) -> Option<ListingPage> {
+    group.machines[0].node.clients.take_page(call.call_id)
+}
+
+/// Runs the pending store jobs of both nodes and delivers the replies, but not the jobs that these cause.
+fn run_store_round(group: &mut Group) {
+    while group.deliver_message(0, 1) {}
+    for rank in 0..2 {
+        group.commit_jobs(rank, usize::MAX);
+        while group.deliver_store_reply(rank) {}
+    }
+    while group.deliver_message(1, 0) {}
+}
+
+#[test]
+fn first_listing_has_a_request_whose_tombstone_is_not_confirmed() {
+    let mut group = Group::start(2);
+    let (id, _) = group.submit_request(0, create_request(1, 2)).unwrap();
+    group.run_steps(5);
+    group.start_call(0, id, OWNER, Operation::Delete, None).unwrap();
+    let call = start_listing(&mut group, RequestFilter::default(), None);
+    run_store_round(&mut group);
+    group.deliver_all_except(1);
+    assert_eq!([0, 1].map(|rank| group.get_disk(rank).bodies.len()), [0, 1]);
+    assert_eq!(take_page(&mut group, call).unwrap().listings.len(), 1);
+}
+
+#[test]
+fn page_of_many_labels_is_bounded_by_bytes() {
+    let (mut group, mut request) = (Group::start(1), create_request(1, 1));
+    request.metadata.labels = (0..32).map(|index| (index.to_string(), "v".repeat(500))).collect();
+    for _ in 0..200 {
+        group.submit_request(0, request.clone()).unwrap();
+        group.run_steps(1);
+    }
+    let (mut after, mut listing_count) = (None, 0);
+    while listing_count == 0 || after.is_some() {
+        let call = start_listing(&mut group, RequestFilter::default(), after);
+        group.deliver_all();
+        let page = take_page(&mut group, call).unwrap();
+        assert!(encode_value(&page).len() < 1100 << 10);
+        (after, listing_count) = (page.continues_after, listing_count + page.listings.len());
+    }
+    assert_eq!(listing_count, 200);
+}
+
+#[test]
+fn large_presentation_is_sent_to_few_streams_at_once_and_to_no_reattached_one() {
+    let mut group = Group::start(2);
+    let request = NewRequest { presentation: vec![b' '; 3 << 20], ..create_request(1, 1000) };
+    let (id, _) = group.submit_request(1, request).unwrap();
+    let mut calls: Vec<_> = (0..20).map(|_| group.start_call(0, id, OWNER, Operation::Open, None).unwrap()).collect();
+    for _ in 0..20 {
+        run_store_round(&mut group);
+        assert!(calls.extract_if(.., |call| group.poll_reply(*call).is_some()).count() <= 2);
+    }
+    assert!(calls.is_empty());
+    group.max_message_byte_count = 0;
+    group.form_epoch();
+    assert!((1..1000).contains(&group.max_message_byte_count));
+}
+
+#[test]
+fn running_requests_are_listed_during_the_first_scan() {
+    let mut group = Group::start(2);
+    let ids = [1, 1000].map(|token_count| group.submit_request(0, create_request(1, token_count)).unwrap().0);
+    group.run_steps(5);
+    let [full_call, running_call] = [false, true].map(|is_running_only| {
+        start_listing(&mut group, RequestFilter { is_running_only, ..RequestFilter::default() }, None)
+    });
+    (0..3).for_each(|_| run_store_round(&mut group));
+    assert!(take_page(&mut group, full_call).is_none());
+    assert!(take_page(&mut group, running_call).unwrap().listings.iter().map(|listing| listing.id).eq([ids[1]]));
+    group.deliver_all();
+    assert_eq!(take_page(&mut group, full_call).unwrap().listings.len(), 2);
+}

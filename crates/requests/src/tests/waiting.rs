@@ -1,0 +1,91 @@
+//! Requests that wait: for a trial, for KV memory, or for their client during a drain.
+
+use std::time::Duration;
+
+use super::engine::{compute_reference, create_request};
+use super::group::Group;
+use super::scenarios::{COMPLETED, get_status, read_stream, restart_all_nodes};
+use crate::api::*;
+use crate::message::Operation;
+
+/// Returns a suspect whose prefill takes `step_count` steps, and has been that far before, so that only a token clears it.
+fn create_suspect(group: &mut Group, step_count: u32) -> RequestId {
+    let request = NewRequest { prompt: vec![1; step_count as usize], ..create_request(1, 1) };
+    let (id, _) = group.submit_request(1, request).unwrap();
+    for _ in 0..3 {
+        group.run_steps(step_count - 5);
+        group.form_epoch();
+    }
+    group.run_steps(5);
+    assert!(group.engine.as_ref().unwrap().started_tags.is_empty());
+    id
+}
+
+#[test]
+fn node_that_froze_in_the_control_period_fails_no_trial() {
+    let mut group = Group::start(2);
+    let id = create_suspect(&mut group, 10);
+    for _ in 0..6 {
+        group.advance_clock(Duration::from_secs(30));
+        group.deliver_all_except(1);
+        group.form_epoch();
+    }
+    group.run_steps(200);
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
+}
+
+#[test]
+fn suspect_completes_in_epochs_that_are_shorter_than_its_control_period() {
+    let mut group = Group::start(2);
+    let id = create_suspect(&mut group, 830);
+    // It outlasts its trial by 15 s, which makes the next control period 64 s.
+    group.run_steps(700);
+    for _ in 0..5 {
+        group.form_epoch();
+        group.run_steps(1600);
+    }
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
+}
+
+#[test]
+fn cancellation_waits_for_the_kv_memory_that_its_lost_tokens_need() {
+    let mut group = Group::start(2);
+    let request = NewRequest { prompt: vec![1; 10], ..create_request(1, 5000) };
+    let (id, call) = group.submit_request(0, request.clone()).unwrap();
+    group.run_steps(45);
+    let delivered_tokens = read_stream(&mut group, call).0;
+    group.kv_token_capacity = Some(5);
+    restart_all_nodes(&mut group);
+    group.start_call(0, id, request.owner, Operation::Cancel, None).unwrap();
+    group.run_steps(2);
+    group.advance_clock(group.options.grace_period);
+    let snapshot = group.call_operation(id, Operation::Cancel).unwrap().unwrap();
+    assert!(snapshot.tokens.len() < delivered_tokens.len());
+    assert_eq!(snapshot.status, RequestStatus::Cancelling);
+    let call = group.open_stream(0, id, None).unwrap();
+    assert!(matches!(read_stream(&mut group, call).1, Some(Err((RequestError::Refused(_), _)))));
+    group.kv_token_capacity = None;
+    group.form_epoch();
+    assert_eq!(get_status(&mut group, id), Ok(RequestStatus::Cancelling));
+    group.run_steps(300);
+    let RequestSnapshot { status, tokens, .. } = group.get_snapshot(id).unwrap();
+    assert_eq!(status, RequestStatus::Failed(RequestError::Cancelled));
+    assert!(tokens.starts_with(&delivered_tokens) && compute_reference(&request).starts_with(&tokens));
+}
+
+#[test]
+fn drain_waits_for_the_resume_of_a_broken_stream_and_admits_none_after_its_end() {
+    let mut group = Group::start(2);
+    let get_count = |group: &Group| group.machines[0].node.get_leader().unwrap().get_load().unwrap().running_count;
+    let (id, call) = group.submit_request(1, create_request(1, 5000)).unwrap();
+    group.update_node(0, |node| node.set_draining(true));
+    assert_eq!(group.submit_request(1, create_request(2, 1)).err(), Some(RequestError::Draining));
+    group.close_call(call);
+    group.run_steps(120);
+    assert_eq!(get_count(&group), 1);
+    let call = group.open_stream(1, id, None).unwrap();
+    group.close_call(call);
+    group.run_steps(240);
+    assert_eq!(get_count(&group), 0);
+    assert_eq!(group.open_stream(1, id, None).err(), Some(RequestError::Draining));
+}
