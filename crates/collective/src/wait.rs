@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use caldera_system::{Backoff, WaitPolicy, get_monotonic_ns};
+use caldera_system::{Backoff, WaitPolicy, get_monotonic_ns, record_network_poll};
 use crossbeam_utils::CachePadded;
 
 use crate::connection::Connection;
@@ -108,6 +108,7 @@ impl<'a> Waiter<'a> {
         timeout_ms: i32,
     ) -> Result<(), CollectiveError> {
         self.context.check_running()?;
+        record_network_poll();
         if self.run_idle() {
             return Ok(());
         }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use caldera_model::StepTimes;
-use caldera_system::{NodeId, NodeSet};
+use caldera_system::{NodeId, NodeSet, ThreadPool, WorkCounters};
 use serde::{Deserialize, Serialize};
 
 use crate::api::GenerationId;
@@ -112,29 +112,27 @@ pub struct StandbyStatistics {
 pub struct RankMonitor {
     progress_count: AtomicU64,
     is_in_step: AtomicBool,
-    /// 0 stands for no bound.
-    cpu_time_bound_ns: AtomicU64,
+    work_counters: WorkCounters,
     statistics: Mutex<RankStatistics>,
 }
 
 impl RankMonitor {
-    /// Increases at least once per layer while `is_in_step`, unless this rank or a peer hangs.
+    pub(crate) fn new(pool: &ThreadPool) -> Self {
+        Self { work_counters: WorkCounters::from_pool(pool), ..Self::default() }
+    }
+
+    /// Increases with each matrix tile and each span of attention, and not while the rank waits or hangs.
     pub fn get_progress_count(&self) -> u64 {
-        self.progress_count.load(Ordering::Relaxed)
+        self.progress_count.load(Ordering::Relaxed) + self.work_counters.sum_work_units()
+    }
+
+    /// Increases while the rank waits for another one.
+    pub fn get_network_poll_count(&self) -> u64 {
+        self.work_counters.sum_network_polls()
     }
 
     pub fn is_in_step(&self) -> bool {
         self.is_in_step.load(Ordering::Relaxed)
-    }
-
-    /// Returns the most CPU time that the rank's thread can need until the progress count changes, if that is known.
-    pub fn get_cpu_time_bound(&self) -> Option<u64> {
-        Some(self.cpu_time_bound_ns.load(Ordering::Relaxed)).filter(|&bound_ns| bound_ns > 0)
-    }
-
-    pub(crate) fn set_cpu_time_bound(&self, bound_ns: Option<u64>) {
-        self.record_progress();
-        self.cpu_time_bound_ns.store(bound_ns.unwrap_or(0), Ordering::Relaxed);
     }
 
     /// Returns the state at the end of the last step.

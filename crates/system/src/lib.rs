@@ -15,6 +15,7 @@ pub mod panic_guard;
 mod placement;
 #[allow(unsafe_code)]
 mod pool;
+mod progress;
 #[allow(unsafe_code)]
 mod shared_slice;
 mod sync;
@@ -37,6 +38,7 @@ pub use memory::{
 pub use node_set::{NodeId, NodeSet, NodeSetIterator};
 pub use placement::Placement;
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
+pub use progress::{WorkCounters, record_network_poll, record_work_unit};
 pub use shared_slice::SharedSlice;
 pub use topology::CpuTopology;
 pub use wait::{Backoff, WaitPolicy};

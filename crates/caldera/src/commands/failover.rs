@@ -19,12 +19,18 @@ pub struct FailoverArguments {
     /// The node that is down. All others must be running
     #[arg(long, value_name = "NAME")]
     without: String,
+    /// Form the group even if too few of its request stores are current. Until the absent node returns, acknowledged
+    /// requests may then be missing, and deleted requests and revoked keys may be back
+    #[arg(long)]
+    accept_stale_stores: bool,
     /// Exit with 1 if the group has not formed after this many seconds. It may still form later
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout_s: u64,
 }
 
-pub async fn run(FailoverArguments { cluster, without, timeout_s }: FailoverArguments) -> Result<()> {
+pub async fn run(
+    FailoverArguments { cluster, without, accept_stale_stores, timeout_s }: FailoverArguments,
+) -> Result<()> {
     let client = cluster.create_client()?;
     let (nodes, absent_node) = (&client.get_config().nodes, client.get_config().get_rank(&without)?);
     let absent_name = &nodes[absent_node].name;
@@ -45,7 +51,7 @@ pub async fn run(FailoverArguments { cluster, without, timeout_s }: FailoverArgu
             "{absent_name} is a member of a serving group; stop it first"
         );
     }
-    let waiver = Waiver { absent_node, id: rand::random() };
+    let waiver = Waiver { absent_node, id: rand::random(), accepts_stale_stores: accept_stale_stores };
     try_join_all(members.iter().map(|&node| client.grant_waiver(node, waiver))).await?;
     let start = Instant::now();
     loop {
@@ -54,7 +60,10 @@ pub async fn run(FailoverArguments { cluster, without, timeout_s }: FailoverArgu
             None if statuses[0].excluded_rank.is_none() => {
                 println!("{absent_name} has returned, and the full group serves.")
             }
-            None => println!("The group serves without {absent_name}, which rejoins by itself when it runs again."),
+            None => {
+                println!("The group serves without {absent_name}, which rejoins by itself when it runs again.");
+                statuses[0].warning.iter().for_each(|warning| println!("warning: {warning}"));
+            }
             Some(status) if start.elapsed().as_secs() >= timeout_s => {
                 bail!("no group has formed after {timeout_s} s: {}", status.problem.as_deref().unwrap_or_default())
             }

@@ -171,3 +171,14 @@ fn machines_start_and_fail_over_while_their_cables_to_the_absent_machine_have_no
     let log = std::fs::read_to_string(site.get_path("ws0.log")).unwrap();
     assert!(log.contains("cannot listen on the cable address 192.0.2.1"), "{log}");
 }
+
+#[test]
+fn machine_rejoins_although_it_cannot_dial_the_last_member() {
+    let mut site = start_site(3, "mesh", 1);
+    site.stop_node(0, Signal::KILL);
+    wait_until_reduced(&site, 0);
+    let closed_port = caldera_cluster::PortReservation::new(0).unwrap();
+    site.edit_config(0, |config| config.nodes[2].control_dial = Some(([127, 0, 0, 1], closed_port.port).into()));
+    site.start_node(0);
+    site.wait_until_serving();
+}

@@ -3,6 +3,7 @@
 #![cfg(target_os = "linux")]
 
 mod commands;
+mod divergence;
 mod drain;
 mod failover;
 mod faults;

@@ -7,6 +7,9 @@ use caldera_system::{NodeId, NodeSet};
 
 use super::messages::Announcement;
 
+/// Each epoch lacks at most one node, so one of this many nodes was in the latest.
+const MIN_WITNESS_COUNT: usize = 2;
+
 /// What the cluster file says about groups. Equal on all nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct GroupRules {
@@ -32,6 +35,8 @@ pub enum Obstacle {
     NotPermitted,
     /// Too few members are caught up, and the members do not hold one waiver.
     NotCaughtUp,
+    /// The members' stores are evidently not those with which they last served, and no waiver accepts that.
+    StaleStores,
 }
 
 impl GroupRules {
@@ -85,17 +90,21 @@ impl GroupRules {
             return Err(Obstacle::NotCovering(node));
         }
         let waiver = nodes[0].1.waiver.filter(|waiver| waiver.absent_node == absent_node);
-        if waiver.is_some() && nodes.iter().all(|(_, node)| node.waiver == waiver) {
-            return Ok(());
+        match waiver.filter(|_| nodes.iter().all(|(_, node)| node.waiver == waiver)) {
+            Some(waiver) if waiver.accepts_stale_stores => Ok(()),
+            _ if has_stale_stores(&nodes) => Err(Obstacle::StaleStores),
+            Some(_) => Ok(()),
+            None if self.max_missing_count == 0 => Err(Obstacle::NotPermitted),
+            None if count_caught_up(members, announcements) >= MIN_WITNESS_COUNT => Ok(()),
+            None => Err(Obstacle::NotCaughtUp),
         }
-        if self.max_missing_count == 0 {
-            return Err(Obstacle::NotPermitted);
-        }
-        // The latest epoch that confirmed a write lacked at most `max_missing_count` nodes, so one of these has the write.
-        match count_caught_up(members, announcements) > self.max_missing_count {
-            true => Ok(()),
-            false => Err(Obstacle::NotCaughtUp),
-        }
+    }
+
+    /// Returns `Epoch::may_lack_writes` for `members`. No store proves that it is current, since it may be a restored copy.
+    pub fn may_lack_writes(&self, members: NodeSet, announcements: &[&Announcement]) -> bool {
+        let absent_node = (self.get_all_nodes() - members).first();
+        let witnesses = announcements.iter().filter(|node| node.is_caught_up && node.unmerged_node != absent_node);
+        absent_node.is_some() && witnesses.count() < MIN_WITNESS_COUNT
     }
 
     /// Returns the largest valid list that contains `node`. Among equal sizes, it takes the most members that are
@@ -113,6 +122,16 @@ impl GroupRules {
         let valid_lists = lists.filter(|&members| self.check_members(members, announcements).is_ok());
         valid_lists.max_by_key(|&members| count_caught_up(members, announcements))
     }
+}
+
+/// All of `nodes` but one were in the latest epoch. A power failure can start one more epoch on only some of them.
+fn has_stale_stores(nodes: &[(NodeId, &Announcement)]) -> bool {
+    let intact_nodes = nodes.iter().filter(|(_, node)| node.has_intact_store);
+    let counters: Vec<_> = intact_nodes.map(|(_, node)| (node.last_epoch_counter, node.is_caught_up)).collect();
+    let max_counter = counters.iter().map(|&(counter, _)| counter).max().unwrap_or(0);
+    let recent_count =
+        counters.iter().filter(|&&(counter, is_caught_up)| is_caught_up || counter + 1 >= max_counter).count();
+    counters.len() < MIN_WITNESS_COUNT || recent_count < MIN_WITNESS_COUNT.min(nodes.len() - 1)
 }
 
 fn count_caught_up(members: NodeSet, announcements: &[Option<&Announcement>]) -> usize {

@@ -47,6 +47,8 @@ pub struct Epoch {
     pub members: NodeSet,
     /// In the order of `members`.
     pub nonces: Vec<Nonce>,
+    /// Only a waiver permits this group, and the absent node may hold confirmed writes that no member has.
+    pub may_lack_writes: bool,
 }
 
 impl Epoch {
@@ -70,6 +72,8 @@ pub struct Waiver {
     pub absent_node: NodeId,
     /// Drawn at random for each command.
     pub id: u64,
+    /// Also permits a group with `Obstacle::StaleStores`.
+    pub accepts_stale_stores: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -96,8 +100,13 @@ pub enum EndCause {
     FrameMissing {
         peer_rank: usize,
     },
+    DataConnectionFailed {
+        peer_rank: usize,
+        message: String,
+    },
     ComputeStalled,
     StoreStalled,
+    SpaceCheckStalled,
     Shutdown,
     /// The leader ended a reduced epoch, so that the excluded node can join the next.
     Readmitting {
@@ -118,10 +127,15 @@ impl EndCause {
     pub(super) fn get_specificity(&self) -> u8 {
         match self {
             Self::PeerLeft { .. } => 0,
-            Self::LinkFailed(_) => 1,
+            Self::LinkFailed(_) | Self::DataConnectionFailed { .. } => 1,
             Self::ComputeStalled | Self::FrameMissing { .. } => 2,
             Self::Closed(_) | Self::Silent(_) | Self::NotEchoed(_) => 3,
-            Self::StoreStalled | Self::Shutdown | Self::Readmitting { .. } | Self::Failed(_) | Self::Paused { .. } => 4,
+            Self::StoreStalled
+            | Self::SpaceCheckStalled
+            | Self::Shutdown
+            | Self::Readmitting { .. }
+            | Self::Failed(_)
+            | Self::Paused { .. } => 4,
         }
     }
 }
@@ -161,6 +175,12 @@ pub struct Announcement {
     pub covered_absences: NodeSet,
     /// See `StoreState::is_caught_up`.
     pub is_caught_up: bool,
+    /// False if the store has been in no epoch, or if this process has lost data since its last merge.
+    pub has_intact_store: bool,
+    /// The node that was absent from an epoch with `may_lack_writes`, until this process serves in one without it.
+    pub unmerged_node: Option<NodeId>,
+    /// The peers for which `KnownProcesses::is_superseded` holds. Each must withdraw its claim to be caught up.
+    pub superseded_peers: NodeSet,
     pub waiver: Option<Waiver>,
     /// The counter of the epoch from which this excluded node has recently copied the saved requests.
     pub copied_epoch_counter: Option<u64>,

@@ -6,10 +6,12 @@
 //! clock, and are never compared between nodes.
 
 mod channel;
+mod data_faults;
 mod member_choice;
 mod messages;
 mod readmission;
 mod stall;
+mod supersession;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +23,9 @@ pub use messages::*;
 pub use stall::{Activity, StallDetector};
 
 use self::channel::PeerChannel;
+use self::data_faults::DataFaults;
 use self::readmission::Readmission;
+use self::supersession::KnownProcesses;
 
 pub const HEARTBEAT_INTERVAL_NS: u64 = 200_000_000;
 /// A channel that receives nothing for this long is closed.
@@ -60,6 +64,10 @@ pub struct Formation {
     actions: Vec<Action>,
     store_loss_count: u64,
     readmission: Readmission,
+    data_faults: DataFaults,
+    known_processes: KnownProcesses,
+    /// A peer has served with a successor of this process, which has not served since.
+    is_superseded: bool,
     /// The members of the epoch that ended last, and the time of its end.
     last_members: NodeSet,
     last_end_ns: u64,
@@ -82,6 +90,9 @@ impl Formation {
             actions: Vec::new(),
             store_loss_count: 0,
             readmission: Readmission::new(rules.get_all_nodes().len()),
+            data_faults: DataFaults::default(),
+            known_processes: KnownProcesses::new(rules.get_all_nodes().len()),
+            is_superseded: false,
             last_members: NodeSet::EMPTY,
             last_end_ns: 0,
             last_run_ns: None,
@@ -119,6 +130,11 @@ impl Formation {
     /// Returns the node that the current epoch lacks.
     pub fn get_excluded_node(&self) -> Option<NodeId> {
         (self.rules.get_all_nodes() - self.own.epoch.as_ref()?.members).first()
+    }
+
+    /// Returns `Epoch::may_lack_writes` of the current epoch.
+    pub fn may_lack_writes(&self) -> bool {
+        self.own.epoch.as_ref().is_some_and(|epoch| epoch.may_lack_writes)
     }
 
     /// Returns the epoch in which a peer serves while this node is in none.
@@ -230,9 +246,13 @@ impl Formation {
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
     pub fn handle_prepared(&mut self, store: StoreState, now_ns: u64) {
         if matches!(self.own.stage, Stage::Loading | Stage::Stopping) {
+            let had_intact_store =
+                if self.own.stage == Stage::Loading { store.epoch_counter > 0 } else { self.own.has_intact_store };
             self.own.stage = Stage::Waiting;
             self.own.last_epoch_counter = self.own.last_epoch_counter.max(store.epoch_counter);
-            self.own.is_caught_up = store.is_caught_up;
+            self.own.is_caught_up = store.is_caught_up && !self.is_superseded;
+            self.own.has_intact_store =
+                store.is_caught_up || (had_intact_store && store.loss_count == self.store_loss_count);
             if std::mem::replace(&mut self.store_loss_count, store.loss_count) != store.loss_count {
                 self.own.waiver = None;
             }
@@ -250,6 +270,8 @@ impl Formation {
     pub fn handle_joined(&mut self, now_ns: u64) {
         if self.own.stage == Stage::Joining {
             (self.own.stage, self.own.is_caught_up) = (Stage::Serving, true);
+            (self.own.has_intact_store, self.is_superseded) = (true, false);
+            self.own.unmerged_node = self.get_excluded_node().filter(|_| self.may_lack_writes());
             self.readmission.record_serving_epoch(self.get_members(), now_ns);
             self.own.waiver = self.own.waiver.filter(|_| self.get_excluded_node().is_some());
         }
@@ -274,6 +296,10 @@ impl Formation {
     /// Ends the current epoch, if there is one.
     pub fn handle_failure(&mut self, cause: EndCause, now_ns: u64) {
         let reason = self.create_end_reason(cause, now_ns);
+        if let EndCause::FrameMissing { peer_rank } | EndCause::DataConnectionFailed { peer_rank, .. } = reason.cause {
+            let is_cable_optional = [self.node, peer_rank].iter().any(|&node| self.check_group_without(node).is_ok());
+            self.data_faults.record_fault(peer_rank, is_cable_optional, now_ns);
+        }
         self.leave_epoch(reason, now_ns);
         self.update_and_announce(now_ns, |_| false);
     }
@@ -354,6 +380,9 @@ impl Formation {
     }
 
     fn apply_announcement(&mut self, peer: NodeId, announcement: Announcement, now_ns: u64) {
+        if announcement.superseded_peers.contains(self.node) && self.own.is_caught_up {
+            (self.own.is_caught_up, self.is_superseded) = (false, true);
+        }
         if self.own.epoch.as_ref().is_some_and(|epoch| self.is_obsolete(epoch)) {
             let reason = self.create_end_reason(EndCause::PeerLeft { peer_rank: peer }, now_ns);
             self.leave_epoch(reason, now_ns);
@@ -367,8 +396,10 @@ impl Formation {
             return;
         }
         // This node has preferred these members under this nonce. It may not now, because of an outdated announcement.
-        if self.own.stage == Stage::Waiting && proposal.members.is_subset(self.find_connected_peers().with(self.node)) {
-            self.join_epoch(proposal);
+        if self.own.stage == Stage::Waiting
+            && proposal.members.is_subset(self.find_connected_peers(now_ns).with(self.node))
+        {
+            self.join_epoch(proposal, now_ns);
         } else {
             // The new nonce tells the members not to wait for this node.
             self.own.nonce.attempt += 1;
@@ -386,17 +417,28 @@ impl Formation {
         epoch.members.iter().zip(&epoch.nonces).any(is_superseded)
     }
 
-    fn find_connected_peers(&self) -> NodeSet {
+    fn is_peer_superseded(&self, peer: NodeId) -> bool {
+        self.get_announcement(peer).is_some_and(|announcement| self.known_processes.is_superseded(peer, announcement))
+    }
+
+    fn find_connected_peers(&self, now_ns: u64) -> NodeSet {
         let is_connected = |&peer: &NodeId| {
             let mut ids = self.list_channels().filter(|id| id.peer_rank == peer);
             self.get_announcement(peer)
                 .is_some_and(|peer| peer.identity.is_some() && peer.identity == self.own.identity)
                 && ids.all(|id| self.get_round_trip_ns(id).is_some())
+                && !self.data_faults.is_suspended(peer, now_ns)
+                && !self.is_peer_superseded(peer)
         };
         self.rules.get_all_nodes().without(self.node).iter().filter(is_connected).collect()
     }
 
-    fn join_epoch(&mut self, epoch: Epoch) {
+    fn join_epoch(&mut self, epoch: Epoch, now_ns: u64) {
+        self.readmission.record_admission(epoch.members, now_ns);
+        self.known_processes.record_joined_epoch(&epoch);
+        if epoch.may_lack_writes {
+            self.own.unmerged_node = (self.rules.get_all_nodes() - epoch.members).first();
+        }
         self.own.stage = Stage::Joining;
         self.own.last_epoch_counter = epoch.counter;
         self.own.epoch = Some(epoch.clone());
@@ -411,7 +453,8 @@ impl Formation {
         let nodes: Vec<_> =
             members.iter().map(|node| self.get_announcement(node).filter(is_ready)).collect::<Option<_>>()?;
         let counter = nodes.iter().map(|node| node.last_epoch_counter).max()? + 1;
-        Some(Epoch { counter, members, nonces: nodes.iter().map(|node| node.nonce).collect() })
+        let may_lack_writes = self.rules.may_lack_writes(members, &nodes);
+        Some(Epoch { counter, members, nonces: nodes.iter().map(|node| node.nonce).collect(), may_lack_writes })
     }
 
     /// The leader of a healthy reduced epoch ends it only for a full group that is ready to form.
@@ -434,7 +477,9 @@ impl Formation {
     }
 
     fn update_own_announcement(&mut self, now_ns: u64) {
-        self.own.connected_peers = self.find_connected_peers();
+        self.own.connected_peers = self.find_connected_peers(now_ns);
+        self.own.superseded_peers =
+            self.rules.get_all_nodes().iter().filter(|&peer| self.is_peer_superseded(peer)).collect();
         self.update_readmission(now_ns);
         self.own.is_available = match self.own.stage {
             Stage::Loading => false,
@@ -450,7 +495,7 @@ impl Formation {
             self.own.leader_nonce = leader.and_then(|leader| self.get_announcement(leader)).map(|leader| leader.nonce);
         }
         if let Some(proposal) = self.create_proposal() {
-            self.join_epoch(proposal);
+            self.join_epoch(proposal, now_ns);
         }
     }
 

@@ -5,7 +5,7 @@ use caldera_system::{NodeId, NodeSet};
 const FIRST_DELAY_NS: u64 = 2_000_000_000;
 const MAX_DELAY_NS: u64 = 300_000_000_000;
 /// A node that was a member for this long before its failure returns without a delay.
-const STABLE_MEMBERSHIP_NS: u64 = 600_000_000_000;
+pub const STABLE_MEMBERSHIP_NS: u64 = 600_000_000_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct FailureHistory {
@@ -19,7 +19,7 @@ struct FailureHistory {
 pub struct Readmission {
     /// By node.
     histories: Vec<FailureHistory>,
-    /// Of the latest epoch in which this node served.
+    /// Of the latest epoch in which this node served, and of each that it has joined since.
     members: NodeSet,
     /// Since when the excluded node has been ready to return, without interruption.
     ready_since_ns: Option<u64>,
@@ -37,8 +37,14 @@ impl Readmission {
             let was_stable = now_ns - history.admitted_ns >= STABLE_MEMBERSHIP_NS;
             history.exclusion_count = if was_stable { 1 } else { history.exclusion_count.saturating_add(1) };
         }
-        (members - self.members).iter().for_each(|node| self.histories[node].admitted_ns = now_ns);
+        self.record_admission(members, now_ns);
         self.members = members;
+    }
+
+    /// A node counts as admitted once its epoch starts, so that a failure while it joins delays its next return too.
+    pub fn record_admission(&mut self, members: NodeSet, now_ns: u64) {
+        (members - self.members).iter().for_each(|node| self.histories[node].admitted_ns = now_ns);
+        self.members = self.members | members;
     }
 
     pub fn record_readiness(&mut self, is_ready: bool, now_ns: u64) {

@@ -59,6 +59,12 @@ impl StallDetector {
         has_expired
     }
 
+    /// Restarts the timeout from the previous tick, because a peer's report of progress can be one tick old. The caller
+    /// then calls `record_activity` for this tick.
+    pub fn record_peer_progress(&mut self) {
+        self.stalled_tick_count = 0;
+    }
+
     /// Returns whether the current work has made no progress for the base timeout.
     pub fn is_slow(&self) -> bool {
         self.stalled_tick_count >= BASE_TIMEOUT_TICK_COUNT

@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use caldera_system::get_monotonic_ns;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::bulk_window::BulkWindow;
 use super::membership::Membership;
 use super::tls::{ConnectError, DialRoute};
-use super::wire::{ChannelMessage, Purpose, read_message};
+use super::wire::{ChannelMessage, Purpose, encode_frame, read_message};
 use crate::formation::{ChannelId, ChannelKind};
 
 /// The retry interval is a twentieth of the outage, within these bounds: a restarted peer is found at once, and a long
@@ -92,10 +94,11 @@ pub async fn run_channel(
         return false;
     }
     let (reader, writer) = tokio::io::split(stream);
+    let (acknowledgement_sender, acknowledgements) = watch::channel(0);
     let result = tokio::select! {
         () = closed.cancelled() => Ok(()),
-        result = read_frames(membership, id, reader, &closed) => result,
-        result = write_frames(writer, urgent_receiver, bulk_receiver) => result,
+        result = read_frames(membership, id, reader, &acknowledgement_sender, &closed) => result,
+        result = write_frames(writer, urgent_receiver, bulk_receiver, acknowledgements) => result,
     };
     let mut state = membership.lock_state();
     // `closed` changes only under the lock. If it is set, `id` may already name a newer connection.
@@ -124,12 +127,21 @@ async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
     mut urgent_frames: mpsc::UnboundedReceiver<Vec<u8>>,
     mut bulk_frames: mpsc::UnboundedReceiver<Vec<u8>>,
+    mut acknowledgements: watch::Receiver<u64>,
 ) -> Result<()> {
+    let mut window = BulkWindow::default();
     loop {
+        let has_capacity = window.check_capacity(*acknowledgements.borrow_and_update(), get_monotonic_ns());
         let frame = tokio::select! {
             biased;
             Some(frame) = urgent_frames.recv() => frame,
-            Some(frame) = bulk_frames.recv() => frame,
+            Some(mut frame) = bulk_frames.recv(), if has_capacity => {
+                if let Some(byte_count) = window.record_frame(frame.len()) {
+                    frame.extend(encode_frame(&ChannelMessage::AcknowledgementRequest(byte_count)));
+                }
+                frame
+            }
+            Ok(()) = acknowledgements.changed() => continue,
             else => return Ok(()),
         };
         writer.write_all(&frame).await?;
@@ -141,6 +153,7 @@ async fn read_frames(
     membership: &Membership,
     id: ChannelId,
     mut reader: impl AsyncRead + Unpin,
+    acknowledgements: &watch::Sender<u64>,
     closed: &CancellationToken,
 ) -> Result<()> {
     let mut partial_message = Vec::new();
@@ -167,6 +180,11 @@ async fn read_frames(
                     state.deliver_message(epoch_id, id.peer_rank, std::mem::take(&mut partial_message));
                 }
             }
+            ChannelMessage::AcknowledgementRequest(byte_count) => {
+                state.channels[&id].send_urgent(encode_frame(&ChannelMessage::Acknowledgement(byte_count)));
+            }
+            ChannelMessage::Acknowledgement(byte_count) => _ = acknowledgements.send_replace(byte_count),
+            ChannelMessage::Diverged => membership.divergence_notice.notify_one(),
             ChannelMessage::StepControl { epoch_id, message } => {
                 let epoch = state.epoch.as_ref().filter(|epoch| epoch.id == epoch_id);
                 let control = epoch.and_then(|epoch| epoch.step_control.clone());

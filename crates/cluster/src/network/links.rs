@@ -3,7 +3,7 @@
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use caldera_system::NodeSet;
 use futures_util::future::try_join_all;
 use tokio::sync::Notify;
@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::membership::Membership;
 use super::tls::{KeyedTcpStream, unwrap_client_tls};
 use super::wire::Purpose;
-use crate::formation::ChannelId;
+use crate::formation::{ChannelId, EndCause};
 
 const LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// By peer. More than one, so that a late connection of an ended epoch does not displace the current one.
@@ -63,13 +63,13 @@ impl LinkInbox {
 
 impl Membership {
     /// Returns one link for each cable of this node to one of `members`, by ascending peer rank.
-    pub async fn connect_links(&self, epoch_id: u64, members: NodeSet) -> Result<Vec<DataLink>> {
+    pub async fn connect_links(&self, epoch_id: u64, members: NodeSet) -> Result<Vec<DataLink>, EndCause> {
         let connect_link = async |peer_rank: usize| {
             let result = timeout(LINK_TIMEOUT, self.open_connection(epoch_id, peer_rank)).await;
             let KeyedTcpStream { stream, send_key, receive_key } = result
                 .unwrap_or_else(|elapsed| Err(elapsed.into()))
-                .with_context(|| format!("no data connection to {}", self.config.nodes[peer_rank].name))?;
-            anyhow::Ok(DataLink { peer_rank, stream, send_key, receive_key })
+                .map_err(|error| EndCause::DataConnectionFailed { peer_rank, message: format!("{error:#}") })?;
+            Ok(DataLink { peer_rank, stream, send_key, receive_key })
         };
         let peers = self.config.list_neighbors(self.rank).into_iter().filter(|&peer| members.contains(peer));
         try_join_all(peers.map(connect_link)).await

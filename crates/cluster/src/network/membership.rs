@@ -19,21 +19,20 @@ use super::api_keys::PeerApiKeys;
 use super::channel::{ChannelHandle, run_dialer};
 use super::links::LinkInbox;
 use super::problem::describe_end;
+use super::stall_watch::{StallWatch, TickView};
 use super::straggler::StragglerDetector;
 use super::tls::Credentials;
 use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, Hello, LinkReport, NodeReport, Purpose, encode_frame};
 use crate::config::ClusterConfig;
 use crate::formation::{
-    Action, Activity, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, SILENCE_TIMEOUT_NS,
-    Stage, StallDetector, StoreState, Waiver, hash_bytes,
+    Action, Activity, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, Obstacle, StoreState,
+    Waiver, hash_bytes,
 };
 use crate::panic_guard::exit_on_panic;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_nanos(HEARTBEAT_INTERVAL_NS);
 /// How long a follower waits past the interval for the leader's heartbeat, before it ticks by its own timer.
 const TICK_ALIGNMENT_SLACK: Duration = Duration::from_millis(15);
-/// While a group forms nothing is served, and a KV copy or a store merge is one long unit of work.
-const JOINING_STALL_TIMEOUT_S: u32 = 20;
 const PROBLEM_LOG_TICK_COUNT: u64 = 10;
 /// Time for the last announcement to reach the peers before the connections close.
 const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(20);
@@ -57,7 +56,10 @@ pub trait LocalNode: Send + Sync {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LocalProgress {
     pub compute: Activity,
+    /// Increases while the rank waits for another one.
+    pub network_poll_count: u64,
     pub store: Activity,
+    pub space_check: Activity,
 }
 
 /// One epoch, for the node that works in it. The node calls `Membership::report_prepared` when that work has returned.
@@ -66,6 +68,8 @@ pub struct EpochSession {
     pub counter: u64,
     /// The first member leads.
     pub members: NodeSet,
+    /// See `Epoch::may_lack_writes`.
+    pub may_lack_writes: bool,
     /// (index of the source in `members`, message), from the first message of the epoch.
     pub receiver: mpsc::UnboundedReceiver<(usize, Vec<u8>)>,
     pub ended: CancellationToken,
@@ -99,8 +103,7 @@ pub(super) struct State {
     end_log_tick_count: Option<u32>,
     ticks_without_epoch: u64,
     logged_problem: String,
-    compute_detector: StallDetector,
-    store_detector: StallDetector,
+    stall_watch: StallWatch,
 }
 
 /// A node's connections to its peers, and its part in forming epochs.
@@ -113,6 +116,7 @@ pub struct Membership {
     pub(super) membership_entries: Vec<String>,
     pub(super) link_inbox: LinkInbox,
     pub(super) leader_tick: Notify,
+    pub(super) divergence_notice: Notify,
     pub(super) received_api_keys: watch::Sender<PeerApiKeys>,
     pub(super) local: Arc<dyn LocalNode>,
     sessions: mpsc::UnboundedSender<EpochSession>,
@@ -160,14 +164,14 @@ impl Membership {
             end_log_tick_count: None,
             ticks_without_epoch: 0,
             logged_problem: String::new(),
-            compute_detector: StallDetector::default(),
-            store_detector: StallDetector::default(),
+            stall_watch: StallWatch::default(),
         };
         let (sessions, session_receiver) = mpsc::unbounded_channel();
         let membership = Arc::new(Self {
             membership_entries: config.list_membership_entries(),
             link_inbox: LinkInbox::new(rank_count),
             leader_tick: Notify::new(),
+            divergence_notice: Notify::new(),
             received_api_keys: watch::Sender::default(),
             state: Mutex::new(state),
             tasks: TaskTracker::new(),
@@ -231,11 +235,22 @@ impl Membership {
         }
     }
 
-    /// Returns false, with no effect, if this node is in a full group.
-    pub(super) fn grant_waiver(&self, waiver: Waiver) -> bool {
-        let Some(node) = self.config.nodes.get(waiver.absent_node) else { return false };
+    /// Returns why `waiver` permits no group.
+    pub(super) fn grant_waiver(&self, waiver: Waiver) -> Result<(), String> {
+        let name = &self.credentials.name;
+        let node =
+            self.config.nodes.get(waiver.absent_node).ok_or_else(|| format!("{name} has another cluster file"))?;
         tracing::warn!("the operator permits a group without {}", node.name);
-        self.apply_event(&mut self.lock_state(), |formation, now_ns| formation.handle_waiver(waiver, now_ns))
+        let mut state = self.lock_state();
+        if !self.apply_event(&mut state, |formation, now_ns| formation.handle_waiver(waiver, now_ns)) {
+            return Err(format!("{name} is in a full group"));
+        }
+        match state.formation.check_group_without(waiver.absent_node) {
+            Err(Obstacle::StaleStores) if !waiver.accepts_stale_stores => {
+                Err(self.describe_stale_stores(&state, waiver.absent_node))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn has_lease(&self, epoch_id: u64) -> bool {
@@ -360,9 +375,9 @@ impl Membership {
         let (id, ended, (inbox, receiver)) = (epoch.compute_id(), CancellationToken::new(), mpsc::unbounded_channel());
         state.epoch =
             Some(CurrentEpoch { id, step_control: None, started_ns: get_monotonic_ns(), inbox, ended: ended.clone() });
+        let Epoch { counter, members, may_lack_writes, .. } = *epoch;
         // The receiver is closed only during shutdown.
-        let _ =
-            self.sessions.send(EpochSession { id, counter: epoch.counter, members: epoch.members, receiver, ended });
+        let _ = self.sessions.send(EpochSession { id, counter, members, may_lack_writes, receiver, ended });
     }
 
     pub(super) fn get_own_report<'a>(&self, state: &'a mut State) -> &'a mut NodeReport {
@@ -394,6 +409,7 @@ impl Membership {
         let State { formation, reports, .. } = &mut *state;
         let report = reports[self.rank].get_or_insert_default();
         let progress = self.local.update_report(report);
+        report.progress_count = progress.compute.progress_count;
         for link in &mut report.links {
             let round_trip_ns = formation.get_round_trip_ns(ChannelId::for_cable(link.peer_rank));
             link.round_trip_us = round_trip_ns.map(|round_trip_ns| round_trip_ns as f64 / 1e3);
@@ -402,10 +418,13 @@ impl Membership {
         state.formation.handle_tick(get_monotonic_ns());
         self.run_actions(&mut state, true);
         self.apply_event(&mut state, |formation, now_ns| formation.handle_coverage(covered_absences, now_ns));
-        if let Some(cause) = state.detect_stall(self.rank, progress) {
+        let State { formation, epoch, reports, stall_watch, .. } = &mut *state;
+        let epoch_id = epoch.as_ref().map(|epoch| epoch.id);
+        let view = TickView { node: self.rank, formation, epoch_id, reports, now_ns: get_monotonic_ns() };
+        if let Some(cause) = stall_watch.detect_stall(&view, progress) {
             self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
         }
-        let is_stalled = state.store_detector.is_slow() || state.compute_detector.is_slow();
+        let is_stalled = state.stall_watch.is_stalled();
         self.apply_event(&mut state, |formation, now_ns| formation.handle_stall_state(is_stalled, now_ns));
         state.update_straggler();
         self.update_drain_state(&mut state);
@@ -458,40 +477,5 @@ impl State {
         let totals = members.iter().map(|node| get_totals(&self.reports[node])).collect::<Option<Vec<_>>>();
         let totals = totals.filter(|totals| !totals.is_empty());
         self.straggler_detector.record_totals(totals, get_monotonic_ns());
-    }
-
-    fn detect_stall(&mut self, rank: usize, progress: LocalProgress) -> Option<EndCause> {
-        let epoch_id = self.epoch.as_ref().map(|epoch| epoch.id);
-        let get_links = |rank: usize| {
-            let report = self.reports[rank].as_ref().filter(|report| report.epoch_id == epoch_id);
-            report.into_iter().flat_map(|report| &report.links)
-        };
-        let is_behind = |link: &&LinkReport| {
-            get_links(link.peer_rank)
-                .any(|peer_link| peer_link.peer_rank == rank && peer_link.sent_byte_count > link.received_byte_count)
-        };
-        let lost_link = get_links(rank).filter(is_behind).find(|link| !link.has_unread_bytes);
-        let mut member_reports = self.formation.get_members().iter().filter_map(|node| self.reports[node].as_ref());
-        let is_any_rank_computing = member_reports.any(|report| report.is_in_long_computation);
-        // A step that waits for a paused member is no hang, however many pauses follow each other.
-        let is_member_overdue = self.formation.is_member_overdue(get_monotonic_ns());
-        let is_waiting = progress.compute.is_busy && !is_any_rank_computing;
-        let compute = Activity {
-            is_busy: epoch_id.is_some() && !is_member_overdue && (is_waiting || lost_link.is_some()),
-            progress_count: progress.compute.progress_count
-                + get_links(rank).map(|link| link.received_byte_count).sum::<u64>(),
-        };
-        let store = Activity { is_busy: epoch_id.is_some() && progress.store.is_busy, ..progress.store };
-        let is_serving = self.formation.get_own_announcement().stage == Stage::Serving;
-        let min_timeout_s = if is_serving { 0 } else { JOINING_STALL_TIMEOUT_S };
-        let has_compute_expired = self.compute_detector.record_activity(compute, min_timeout_s);
-        let has_store_expired = self.store_detector.record_activity(store, min_timeout_s);
-        match lost_link {
-            Some(link) if self.compute_detector.get_stalled_ns() >= SILENCE_TIMEOUT_NS => {
-                Some(EndCause::FrameMissing { peer_rank: link.peer_rank })
-            }
-            _ if has_store_expired => Some(EndCause::StoreStalled),
-            _ => has_compute_expired.then_some(EndCause::ComputeStalled),
-        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod api_keys;
+mod bulk_window;
 mod channel;
 mod drain;
 mod links;
@@ -9,6 +10,7 @@ mod membership;
 pub mod operator;
 mod problem;
 mod saved_requests;
+mod stall_watch;
 mod status_view;
 mod step_control;
 mod store_copy;

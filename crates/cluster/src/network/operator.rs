@@ -110,8 +110,8 @@ impl OperatorClient {
     }
 
     pub async fn grant_waiver(&self, rank: usize, waiver: Waiver) -> Result<()> {
-        let is_accepted: bool = self.send_request(rank, Purpose::GrantWaiver(waiver), STATUS_TIMEOUT).await?;
-        is_accepted.then_some(()).with_context(|| format!("{} is in a full group", self.config.nodes[rank].name))
+        let answer: Result<(), String> = self.send_request(rank, Purpose::GrantWaiver(waiver), STATUS_TIMEOUT).await?;
+        answer.map_err(anyhow::Error::msg)
     }
 
     /// Saturates each cable that the node dials for about 50 ms, one after the other.

@@ -41,7 +41,13 @@ impl Membership {
             None => (self.describe_fault(state, &self.list_node_statuses(state)))
                 .unwrap_or_else(|| describe_copy(state, node)),
         };
-        format!("serving without {}: {cause}", self.config.nodes[node].name)
+        let name = &self.config.nodes[node].name;
+        match state.formation.may_lack_writes() {
+            true => format!(
+                "serving without {name}: {cause}; {name} may hold newer requests, so unknown IDs get status 503"
+            ),
+            false => format!("serving without {name}: {cause}"),
+        }
     }
 
     /// Returns what prevents a full group.
@@ -102,11 +108,28 @@ impl Membership {
             }
             Obstacle::NotPermitted => format!("a node has restarted since the failover; {command} again"),
             Obstacle::NotCaughtUp => format!(
-                "fewer than 2 nodes have run since the last group, so {name} may hold newer requests; if at least 2 of \
-                 the other disks are intact, {command}"
+                "fewer than 2 nodes have run since the last group, so {name} may hold newer requests; {command}"
             ),
+            Obstacle::StaleStores => self.describe_stale_stores(state, absent.rank),
         };
         Some(format!("no group forms without {name}, because {cause}"))
+    }
+
+    pub(super) fn describe_stale_stores(&self, state: &State, absent_node: NodeId) -> String {
+        let describe_store = |node: NodeId| {
+            let (name, announcement) = (&self.config.nodes[node].name, state.formation.get_announcement(node)?);
+            Some(match announcement.has_intact_store {
+                true => format!("{name}: epoch {}", announcement.last_epoch_counter),
+                false => format!("{name}: empty or damaged"),
+            })
+        };
+        let members = (0..self.config.nodes.len()).filter(|&node| node != absent_node);
+        let (stores, name) =
+            (members.filter_map(describe_store).collect::<Vec<_>>().join(", "), &self.config.nodes[absent_node].name);
+        format!(
+            "too few request stores are current ({stores}), so acknowledged requests may be missing and deleted ones may \
+             return; start {name}, or run `caldera failover --without {name} --accept-stale-stores`"
+        )
     }
 }
 
@@ -147,6 +170,10 @@ pub fn describe_end(config: &ClusterConfig, reason: &EndReason) -> String {
         EndCause::FrameMissing { peer_rank } => {
             format!("did not receive a frame that {} sent", describe_node(*peer_rank))
         }
+        EndCause::DataConnectionFailed { peer_rank, message } => {
+            format!("got no data connection to {}: {message}", describe_node(*peer_rank))
+        }
+        EndCause::SpaceCheckStalled => "saw no progress in a check of its free disk space".to_owned(),
         EndCause::ComputeStalled => "saw no progress in a step".to_owned(),
         EndCause::StoreStalled => "saw no progress in a write to its request store".to_owned(),
         EndCause::Paused { duration_ms } => format!("did not run for {duration_ms} ms"),

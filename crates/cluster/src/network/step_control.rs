@@ -1,10 +1,11 @@
-//! Carries the messages of the rank's `EpochControl` on the control channels, ahead of all bulk frames.
+//! Carries the messages of the rank's `EpochControl`, and the notice of a divergence, on
+//! the control channels, ahead of all bulk frames.
 
 use std::sync::Arc;
 
 use caldera_collective::Communicator;
 use caldera_engine::EpochControl;
-use caldera_system::get_monotonic_ns;
+use caldera_system::{NodeSet, get_monotonic_ns};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::membership::Membership;
@@ -13,6 +14,19 @@ use crate::formation::ChannelId;
 use crate::panic_guard::exit_on_panic;
 
 impl Membership {
+    /// Tells `members` to discard their cached KV. Unlike the notice on the cables, this one outlasts the epoch's end.
+    pub fn send_divergence_notice(&self, members: NodeSet) {
+        let state = self.lock_state();
+        for channel in members.iter().filter_map(|node| state.channels.get(&ChannelId::for_control(node))) {
+            channel.send_urgent(encode_frame(&ChannelMessage::Diverged));
+        }
+    }
+
+    /// Also returns for a notice that arrived before this call.
+    pub async fn wait_for_divergence_notice(&self) {
+        self.divergence_notice.notified().await;
+    }
+
     /// Returns the control of the epoch `epoch_id`, and on its leader the task that watches the steps.
     pub fn start_step_control(
         self: &Arc<Self>,

@@ -21,8 +21,6 @@ const COPY_INTERVAL: Duration = Duration::from_secs(2);
 const SHORT_COPY_DURATION: Duration = Duration::from_millis(300);
 const MAX_PASS_COUNT: usize = 3;
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Above the largest record.
-const MAX_MESSAGE_BYTE_COUNT: u32 = 256 << 20;
 
 struct CopyConnection(ClientStream);
 
@@ -48,9 +46,14 @@ impl Membership {
                 sleep(POLL_INTERVAL).await;
                 continue;
             };
-            // The leader's store also answers the clients' reads.
-            let source = epoch.members.iter().last().expect("an epoch has a member");
-            let result = self.copy_store(requests, source, epoch.counter).await;
+            // The leader is the last choice, because its store also answers the clients' reads.
+            let mut result = Ok(());
+            for source in (0..self.config.nodes.len()).rev().filter(|&node| epoch.members.contains(node)) {
+                result = self.copy_store(requests, source, epoch.counter).await;
+                if result.is_ok() {
+                    break;
+                }
+            }
             self.report_store_copy(result.map(|()| epoch.counter));
             last_copy = Some((epoch.counter, Instant::now()));
         }
@@ -107,12 +110,10 @@ async fn write_bytes(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> Re
 async fn read_bytes(stream: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
     let read = async {
         let byte_count = stream.read_u32_le().await?;
-        ensure!(
-            byte_count <= MAX_MESSAGE_BYTE_COUNT,
-            "a message of {byte_count} bytes exceeds {MAX_MESSAGE_BYTE_COUNT}"
-        );
-        let mut bytes = vec![0; byte_count as usize];
-        stream.read_exact(&mut bytes).await?;
+        // Earlier releases saved records of any size, so the buffer grows with the bytes that arrive.
+        let mut bytes = Vec::new();
+        let read_count = stream.take(byte_count.into()).read_to_end(&mut bytes).await?;
+        ensure!(read_count == byte_count as usize, "the connection closed after {read_count} of {byte_count} bytes");
         Ok(bytes)
     };
     timeout(MESSAGE_TIMEOUT, read).await?

@@ -16,7 +16,7 @@ use crate::formation::{ChannelKind, Heartbeat, Waiver};
 pub const PROTOCOL_VERSION: u32 = 6;
 const MAX_FRAME_BYTE_COUNT: usize = 4 << 20;
 /// A request message is sent in fragments of this size, so that heartbeats can pass it.
-pub const FRAGMENT_BYTE_COUNT: usize = 64 << 10;
+pub const FRAGMENT_BYTE_COUNT: usize = 16 << 10;
 
 /// The dialer's first message. The acceptor answers with a `Welcome`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub enum Purpose {
     SavedRequests,
     /// Likewise.
     Usage,
-    /// Answered with whether the node accepts it.
+    /// Answered with a `Result<(), String>`.
     GrantWaiver(Waiver),
     /// Answered with the digest of the API keys that all members have saved, if they have saved the same.
     GetConfirmedApiKeys,
@@ -73,6 +73,10 @@ pub enum ChannelMessage {
         bytes: Bytes,
         is_last: bool,
     },
+    /// Answered with `Acknowledgement` of the same count, which is that of all bulk bytes before this message.
+    AcknowledgementRequest(u64),
+    Acknowledgement(u64),
+    Diverged,
     StepControl {
         epoch_id: u64,
         message: ControlMessage,
@@ -99,8 +103,8 @@ pub struct NodeReport {
     pub load_progress: f64,
     /// The nodes for whose absence this node has loaded its standby copies.
     pub covered_absences: NodeSet,
-    /// The rank is busy in one long unit of work, so neither it nor the ranks that wait for it are stalled.
-    pub is_in_long_computation: bool,
+    /// Increases with each unit of the rank's work.
+    pub progress_count: u64,
     pub compute_ms_per_step: Option<f64>,
     pub wait_ms_per_step: Option<f64>,
     pub statistics: Option<RankStatistics>,

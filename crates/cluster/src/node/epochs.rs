@@ -8,6 +8,7 @@ use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation,
 use caldera_engine::EpochError;
 use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService};
 use caldera_system::NodeSet;
+use futures_util::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -49,7 +50,16 @@ impl EpochRunner {
         let mut retry_delay = Duration::ZERO;
         loop {
             self.membership.report_prepared(self.requests.announce_store_state());
-            let Some(Some(session)) = stopped.run_until_cancelled(self.copy_store_until(sessions.recv())).await else {
+            let next_session = async {
+                loop {
+                    tokio::select! {
+                        biased;
+                        () = self.membership.wait_for_divergence_notice() => rank_thread.discard_cached_kv(),
+                        session = sessions.recv() => return session,
+                    }
+                }
+            };
+            let Some(Some(session)) = stopped.run_until_cancelled(self.copy_store_until(next_session)).await else {
                 return Ok(());
             };
             let start = Instant::now();
@@ -78,18 +88,23 @@ impl EpochRunner {
     async fn run_epoch(&self, rank_thread: &RankThread, session: EpochSession) -> Result<bool> {
         let (epoch_id, members, ended) = (session.id, session.members, session.ended.clone());
         let end_epoch = |cause: EndCause| self.membership.end_epoch(epoch_id, cause);
-        let communicator = match ended.run_until_cancelled(self.create_communicator(epoch_id, members)).await {
+        let connection = async {
+            let data_links = self.membership.connect_links(epoch_id, members).await?;
+            self.create_communicator(epoch_id, members, data_links)
+                .map_err(|error| EndCause::LinkFailed(format!("{error:#}")))
+        };
+        let communicator = match ended.run_until_cancelled(connection).await {
             Some(Ok(communicator)) => communicator,
-            Some(Err(error)) => {
-                end_epoch(EndCause::LinkFailed(format!("{error:#}")));
+            Some(Err(cause)) => {
+                end_epoch(cause);
                 return Ok(false);
             }
             None => return Ok(false),
         };
         let link_monitor = communicator.get_monitor();
         let (control, _step_watcher) = self.membership.start_step_control(epoch_id, &communicator);
-        let (joined, rank_ended) =
-            rank_thread.start_epoch(communicator, control, members.first() == Some(self.plan.rank_options.rank));
+        let is_leader = members.first() == Some(self.plan.rank_options.rank);
+        let (joined, rank_ended) = rank_thread.start_epoch(communicator, control, is_leader);
         let run_requests = async {
             let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await else { return false };
             self.observer.set_rank_joined();
@@ -102,7 +117,11 @@ impl EpochRunner {
             matches!(end, RequestEpochEnd::Store(_))
         };
         let supervise_rank = async {
-            let mut rank_ended = std::pin::pin!(rank_ended);
+            let mut rank_ended = std::pin::pin!(rank_ended.inspect(|error| {
+                if is_leader && matches!(error, Ok(EpochError::Diverged { .. })) {
+                    self.membership.send_divergence_notice(members);
+                }
+            }));
             if let Some(error) = ended.run_until_cancelled(&mut rank_ended).await {
                 end_epoch(match error? {
                     error @ (EpochError::Collective(_) | EpochError::Ended) => EndCause::LinkFailed(error.to_string()),
@@ -121,8 +140,7 @@ impl EpochRunner {
         rank_result.map(|()| has_store_failed)
     }
 
-    async fn create_communicator(&self, epoch_id: u64, members: NodeSet) -> Result<Communicator> {
-        let data_links = self.membership.connect_links(epoch_id, members).await?;
+    fn create_communicator(&self, epoch_id: u64, members: NodeSet, data_links: Vec<DataLink>) -> Result<Communicator> {
         let sockets =
             data_links.iter().map(|link| Ok((link.peer_rank, link.stream.try_clone()?))).collect::<Result<_>>()?;
         let create_link = |DataLink { peer_rank, stream, send_key, receive_key }| Link {
@@ -146,7 +164,7 @@ impl EpochRunner {
 
     /// Returns why the request service left the epoch.
     async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
-        let EpochSession { id, counter, members, receiver, ended } = session;
+        let EpochSession { id, counter, members, receiver, ended, .. } = session;
         let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
         // The request service numbers the members from 0.
         let nodes: Vec<_> = members.iter().collect();
@@ -175,11 +193,12 @@ impl EpochRunner {
 
     /// Keeps a node with a stuck disk out of the next epoch, so that the status names it.
     async fn wait_for_store(&self) {
-        let first_progress = self.requests.get_store_progress();
-        let mut interval = POLL_INTERVAL;
-        while first_progress.is_busy && self.requests.get_store_progress() == first_progress {
-            sleep(interval).await;
-            interval = (2 * interval).min(STORE_POLL_INTERVAL);
+        for get_progress in [RequestService::get_store_progress, RequestService::get_space_check_progress] {
+            let (first_progress, mut interval) = (get_progress(&self.requests), POLL_INTERVAL);
+            while first_progress.is_busy && get_progress(&self.requests) == first_progress {
+                sleep(interval).await;
+                interval = (2 * interval).min(STORE_POLL_INTERVAL);
+            }
         }
     }
 }

@@ -1,6 +1,5 @@
 //! One node: its rank, its request service and its membership, joined for one epoch after another.
 
-mod compute_meter;
 mod draft_plan;
 mod epochs;
 mod memory_plan;

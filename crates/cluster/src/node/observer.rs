@@ -7,7 +7,6 @@ use caldera_collective::LinkMonitor;
 use caldera_engine::{RankMonitor, RankOptions, RankStatistics};
 use caldera_requests::RequestService;
 
-use super::compute_meter::ComputeMeter;
 use super::plan::NodePlan;
 use crate::formation::Activity;
 use crate::network::{LocalNode, LocalProgress, NodeReport};
@@ -36,7 +35,7 @@ struct StepAverages {
 #[derive(Default)]
 struct Sources {
     load_progress: f64,
-    rank_monitor: Option<(Arc<RankMonitor>, ComputeMeter)>,
+    rank_monitor: Option<Arc<RankMonitor>>,
     requests: Option<RequestService>,
     links: Option<EpochLinks>,
     averages: StepAverages,
@@ -61,9 +60,8 @@ impl Observer {
         self.lock_sources().load_progress = loaded_byte_count as f64 / total_byte_count.max(1) as f64;
     }
 
-    /// Must be called on the rank's thread.
     pub fn set_rank_monitor(&self, monitor: Arc<RankMonitor>) {
-        self.lock_sources().rank_monitor = Some((monitor, ComputeMeter::for_current_thread()));
+        self.lock_sources().rank_monitor = Some(monitor);
     }
 
     pub fn set_requests(&self, requests: RequestService) {
@@ -109,11 +107,10 @@ impl LocalNode for Observer {
             links.update_report(report);
             progress.compute.is_busy = links.is_rank_joining;
         }
-        if let Some((monitor, meter)) = rank_monitor {
+        if let Some(monitor) = rank_monitor {
             progress.compute.is_busy |= monitor.is_in_step();
             progress.compute.progress_count = monitor.get_progress_count();
-            report.is_in_long_computation =
-                meter.detect_long_computation(progress.compute.progress_count, monitor.get_cpu_time_bound());
+            progress.network_poll_count = monitor.get_network_poll_count();
             let statistics = monitor.get_statistics();
             averages.add_steps(&report.statistics.take().unwrap_or_default(), &statistics);
             let get_ms_per_step =
@@ -123,8 +120,10 @@ impl LocalNode for Observer {
             report.covered_absences = statistics.standby.covered_absences;
             report.statistics = Some(statistics);
         }
-        if let Some(store) = requests.as_ref().map(RequestService::get_store_progress) {
-            progress.store = Activity { is_busy: store.is_busy, progress_count: store.progress_count };
+        if let Some(requests) = requests {
+            [progress.store, progress.space_check] =
+                [requests.get_store_progress(), requests.get_space_check_progress()]
+                    .map(|thread| Activity { is_busy: thread.is_busy, progress_count: thread.progress_count });
         }
         progress
     }

@@ -16,6 +16,11 @@ use crate::panic_guard::PanicGuard;
 /// Standby copies load with one thread for this many compute threads.
 const THREADS_PER_STANDBY_THREAD: usize = 16;
 
+enum Job {
+    RunEpoch(Box<EpochJob>),
+    DiscardCachedKv,
+}
+
 struct EpochJob {
     communicator: Communicator,
     control: Arc<EpochControl>,
@@ -26,7 +31,7 @@ struct EpochJob {
 
 /// The thread ends when this is dropped and its epoch has ended.
 pub struct RankThread {
-    jobs: mpsc::Sender<EpochJob>,
+    jobs: mpsc::Sender<Job>,
     loaded: oneshot::Receiver<Result<(), LoadError>>,
 }
 
@@ -57,7 +62,10 @@ impl RankThread {
                     let _ = loaded_sender.send(Ok(()));
                     let _ = standby_sender.send(rank.create_standby_loader());
                     job_receiver.into_iter().for_each(|job| {
-                        run_job(&mut rank, job);
+                        match job {
+                            Job::RunEpoch(job) => run_job(&mut rank, *job),
+                            Job::DiscardCachedKv => rank.discard_cached_kv(),
+                        }
                         // Each epoch's link buffers take other addresses, so the heap's resident size would creep upwards.
                         caldera_system::release_free_memory();
                     });
@@ -83,8 +91,13 @@ impl RankThread {
     ) -> (oneshot::Receiver<Option<LeaderScheduler>>, oneshot::Receiver<EpochError>) {
         let ((joined, joined_receiver), (ended, ended_receiver)) = (oneshot::channel(), oneshot::channel());
         // The thread outlives `self.jobs`.
-        let _ = self.jobs.send(EpochJob { communicator, control, is_leader, joined, ended });
+        let _ = self.jobs.send(Job::RunEpoch(Box::new(EpochJob { communicator, control, is_leader, joined, ended })));
         (joined_receiver, ended_receiver)
+    }
+
+    /// Takes effect before any epoch that starts later.
+    pub fn discard_cached_kv(&self) {
+        let _ = self.jobs.send(Job::DiscardCachedKv);
     }
 }
 

@@ -7,7 +7,7 @@ use stateright::{Checker, Model, Property};
 use crate::world::{CaughtUpRule, Event, IDENTITY, LOST_WRITE, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Step {
+pub enum Step {
     /// Cuts the connections from `node` to `peers`, and repairs all others.
     Cut {
         node: usize,
@@ -18,8 +18,8 @@ enum Step {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct History {
-    world: World,
+pub struct History {
+    pub world: World,
     /// By connection.
     is_cut: Vec<bool>,
     step_count: usize,
@@ -28,14 +28,14 @@ struct History {
 }
 
 impl History {
-    fn start(node_count: usize, max_missing_count: usize, rule: CaughtUpRule) -> Self {
+    pub fn start(node_count: usize, max_missing_count: usize, rule: CaughtUpRule) -> Self {
         let mut world = World::with_mesh_cables(node_count, max_missing_count);
         world.caught_up_rule = rule;
         let is_cut = vec![false; world.connections.len()];
         Self { world, is_cut, step_count: 0, is_settled: false, has_livelock: false }
     }
 
-    fn apply_step(&mut self, step: Step) -> &mut Self {
+    pub fn apply_step(&mut self, step: Step) -> &mut Self {
         self.step_count += 1;
         match step {
             Step::Cut { node, peers, .. } => {
@@ -73,24 +73,24 @@ impl History {
         self.has_livelock = true;
     }
 
-    fn isolate_node(&mut self, node: usize) -> &mut Self {
+    pub fn isolate_node(&mut self, node: usize) -> &mut Self {
         let peers = self.world.get_all_nodes();
         self.apply_step(Step::Cut { node, peers, stops_at_first_join: false })
     }
 
-    fn repair_cuts(&mut self, stops_at_first_join: bool) -> &mut Self {
+    pub fn repair_cuts(&mut self, stops_at_first_join: bool) -> &mut Self {
         self.apply_step(Step::Cut { node: 0, peers: NodeSet::EMPTY, stops_at_first_join })
     }
 
-    fn restart_node(&mut self, rank: usize, has_empty_disk: bool) -> &mut Self {
+    pub fn restart_node(&mut self, rank: usize, has_empty_disk: bool) -> &mut Self {
         self.apply_step(Step::Inject(Event::Restart { rank, has_empty_disk, identity: IDENTITY }))
     }
 
-    fn run_failover(&mut self, absent_node: usize) -> &mut Self {
+    pub fn run_failover(&mut self, absent_node: usize) -> &mut Self {
         self.apply_step(Step::Inject(Event::Failover { absent_node }))
     }
 
-    fn list_serving_nodes(&self) -> Vec<usize> {
+    pub fn list_serving_nodes(&self) -> Vec<usize> {
         assert_eq!((self.world.violation, self.has_livelock), (None, false));
         self.world.find_serving_members().into_iter().flatten().collect()
     }
@@ -182,7 +182,7 @@ fn no_history_of_five_faults_loses_a_write_or_blocks_a_group() {
 
 #[test]
 fn without_the_caught_up_rule_a_write_is_lost() {
-    check_histories(1, CaughtUpRule::Always, 3).assert_any_discovery(LOST_WRITE);
+    check_histories(1, CaughtUpRule::Always, 4).assert_any_discovery(LOST_WRITE);
 }
 
 #[test]

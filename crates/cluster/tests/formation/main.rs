@@ -2,6 +2,7 @@
 
 mod histories;
 mod model;
+mod replacement;
 mod shared;
 mod simulation;
 mod stalls;

@@ -1,7 +1,7 @@
 //! Seeded schedules of crashes, pauses and cuts on groups of up to 8 nodes, with virtual time.
 
-use caldera_cluster::formation::EndCause;
 use caldera_cluster::formation::HEARTBEAT_INTERVAL_NS;
+use caldera_cluster::formation::{ChannelId, EndCause};
 use caldera_system::NodeSet;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -374,4 +374,46 @@ fn simulation_finds_a_lost_write_without_the_caught_up_rule() {
         simulation.world.violation == Some(LOST_WRITE)
     };
     println!("first seed: {}", (0..1500).find(|&seed| loses_write(seed)).expect("no seed loses a write"));
+}
+
+impl Simulation {
+    /// Ends each full epoch with `cause` on node 1, before any node serves in it. Returns the number of such epochs, and
+    /// the share of the time in which a group served.
+    fn run_with_failing_full_epochs(&mut self, cause: &EndCause, duration_ms: u64) -> (u32, f64) {
+        let (all_nodes, end_ms) = (self.world.get_all_nodes(), self.now_ms + duration_ms);
+        let (mut failure_count, mut serving_ms) = (0, 0);
+        self.events.retain(|event| !matches!(event, Event::Join { .. }));
+        while self.now_ms < end_ms {
+            if all_nodes.iter().all(|rank| self.world.processes[rank].formation.get_members() == all_nodes) {
+                failure_count += 1;
+                self.world.run_handler(1, |formation, now_ns| formation.handle_failure(cause.clone(), now_ns));
+                if matches!(cause, EndCause::Silent(_)) {
+                    let kind = FaultKind::Partition { side: NodeSet::from_node(1) };
+                    self.faults.push(Fault { kind, start_ms: self.now_ms, end_ms: self.now_ms + 1500 });
+                }
+            }
+            for rank in all_nodes {
+                if self.world.processes[rank].formation.get_members() != all_nodes {
+                    self.apply_if_possible(Event::Join { rank });
+                }
+            }
+            serving_ms += STEP_MS * u64::from(self.world.find_serving_members().is_some());
+            self.run_until(self.now_ms + STEP_MS);
+        }
+        self.events = self.world.list_progress_events();
+        (failure_count, serving_ms as f64 / duration_ms as f64)
+    }
+}
+
+#[test]
+fn node_that_fails_while_joining_and_cable_that_loses_data_are_retried_ever_later() {
+    for cause in [EndCause::Silent(ChannelId::for_cable(0)), EndCause::FrameMissing { peer_rank: 0 }] {
+        run_seeds(4, |seed| {
+            let mut simulation = Simulation::start_tolerant_group(seed);
+            let (failure_count, serving_share) = simulation.run_with_failing_full_epochs(&cause, 60_000);
+            assert!(failure_count <= 8 && serving_share > 0.8, "{cause:?}: {failure_count} failures, {serving_share}");
+            simulation.run_until(simulation.now_ms + 70_000);
+            assert!(simulation.world.is_group_serving(), "seed {seed}: {cause:?}");
+        });
+    }
 }

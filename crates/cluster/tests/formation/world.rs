@@ -299,24 +299,28 @@ impl World {
             }
             Event::Failover { absent_node } => {
                 self.next_incarnation += 1;
-                let waiver = Waiver { absent_node, id: self.next_incarnation };
+                let waiver = Waiver { absent_node, id: self.next_incarnation, accepts_stale_stores: true };
                 for rank in self.get_all_nodes().without(absent_node) {
                     self.run_handler(rank, |formation, now_ns| _ = formation.handle_waiver(waiver, now_ns));
                 }
             }
             Event::Restart { rank, has_empty_disk, identity } => {
-                for connection in &mut self.connections {
-                    if let Some(side) = connection.ranks.iter().position(|&end| end == rank) {
-                        connection.is_open[side] = false;
-                        connection.inboxes[side].clear();
-                    }
-                }
                 let stored_counter = if has_empty_disk { 0 } else { self.processes[rank].stored_counter };
                 let is_disk_replaced = has_empty_disk || self.processes[rank].is_disk_replaced;
-                self.processes[rank] =
-                    Process { is_disk_replaced, ..self.create_process(rank, stored_counter, identity) }.into();
+                let process = Process { is_disk_replaced, ..self.create_process(rank, stored_counter, identity) };
+                self.replace_process(rank, process.into());
             }
         }
+    }
+
+    pub fn replace_process(&mut self, rank: usize, process: Shared<Process>) {
+        for connection in &mut self.connections {
+            if let Some(side) = connection.ranks.iter().position(|&end| end == rank) {
+                connection.is_open[side] = false;
+                connection.inboxes[side].clear();
+            }
+        }
+        self.processes[rank] = process;
     }
 
     fn check_property(&mut self, is_satisfied: bool, name: &'static str) {

@@ -78,12 +78,14 @@ async fn restarted_nodes_need_the_operator_to_form_a_group_without_another() {
     config.settings.max_missing_nodes = Some(1);
     let nodes = [TestNode::start(&config, 0).await, TestNode::start(&config, 1).await];
     wait_until(TIMEOUT, "the problem names the command", || {
-        nodes[0].get_problem().ends_with("run `caldera failover --without node-2`")
+        nodes[0].get_problem().ends_with("run `caldera failover --without node-2 --accept-stale-stores`")
     })
     .await;
     let client = OperatorClient::new(config).unwrap();
     for rank in 0..2 {
-        client.grant_waiver(rank, Waiver { absent_node: 2, id: 1 }).await.unwrap();
+        let waiver = Waiver { absent_node: 2, id: 1, accepts_stale_stores: false };
+        assert!(client.grant_waiver(rank, waiver).await.unwrap_err().to_string().contains("node-1: empty"));
+        client.grant_waiver(rank, Waiver { accepts_stale_stores: true, ..waiver }).await.unwrap();
     }
     wait_until_reduced(&nodes, 2).await;
 }

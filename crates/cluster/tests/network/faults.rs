@@ -65,9 +65,10 @@ async fn short_interruption_ends_no_epoch() {
 #[tokio::test]
 async fn work_without_progress_halts_every_node() {
     const STUCK: Activity = Activity { is_busy: true, progress_count: 5 };
-    let cases: [Case; 3] = [
+    let cases: [Case; 4] = [
         (|rank| rank.progress.compute = STUCK, "node-2 (rank 2) saw no progress in a step"),
         (|rank| rank.progress.store = STUCK, "node-2 (rank 2) saw no progress in a write to its request store"),
+        (|rank| rank.progress.space_check = STUCK, "node-2 (rank 2) saw no progress in a check of its free disk space"),
         (|rank| rank.sent_byte_count = 1, "node-1 (rank 1) did not receive a frame that node-2 (rank 2) sent"),
     ];
     let run_case = async |(inject_fault, expected_reason): Case| {
@@ -110,8 +111,12 @@ async fn busy_rank_and_slow_disk_end_no_epoch() {
     let nodes = start_group(&config).await;
     for progress_count in 0..5 {
         let activity = Activity { is_busy: true, progress_count };
-        nodes[1].rank.0.lock().unwrap().progress =
-            caldera_cluster::network::LocalProgress { compute: activity, store: activity };
+        nodes[1].rank.0.lock().unwrap().progress = caldera_cluster::network::LocalProgress {
+            compute: activity,
+            store: activity,
+            space_check: activity,
+            network_poll_count: 0,
+        };
         tokio::time::sleep(Duration::from_millis(700)).await;
     }
     assert!(nodes.iter().all(|node| node.get_status().ended_epoch_count == 0));

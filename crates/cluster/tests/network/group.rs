@@ -2,7 +2,7 @@ use std::io::{Read, Write};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use caldera_cluster::formation::{EndCause, StoreState};
+use caldera_cluster::formation::StoreState;
 use caldera_cluster::network::{Credentials, DataLink, EpochSession, LocalNode, LocalProgress, Membership, NodeReport};
 use caldera_cluster::{ClusterConfig, ClusterStatus, GroupState, LocalClusterOptions, Settings, write_local_cluster};
 use caldera_system::{MAX_RANK_COUNT, NodeSet};
@@ -37,8 +37,12 @@ pub fn load_credentials(config: &ClusterConfig, rank: usize) -> Credentials {
 #[derive(Default)]
 pub struct ScriptedRank {
     pub progress: LocalProgress,
+    pub is_waiting: bool,
     pub epoch_id: Option<u64>,
     pub sent_byte_count: u64,
+    pub received_byte_count: u64,
+    /// The member that the steps do without, as the leader reports it.
+    pub excluded_node: Option<usize>,
     pub links: Vec<DataLink>,
     pub messages: Vec<(usize, Vec<u8>)>,
 }
@@ -48,10 +52,14 @@ pub struct SharedRank(pub Mutex<ScriptedRank>);
 
 impl LocalNode for SharedRank {
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
-        let rank = self.0.lock().unwrap();
+        let mut rank = self.0.lock().unwrap();
+        rank.progress.network_poll_count += u64::from(rank.is_waiting);
         report.epoch_id = rank.epoch_id;
         report.covered_absences = NodeSet::from_count(MAX_RANK_COUNT);
-        report.links.iter_mut().for_each(|link| link.sent_byte_count = rank.sent_byte_count);
+        for link in &mut report.links {
+            (link.sent_byte_count, link.received_byte_count) = (rank.sent_byte_count, rank.received_byte_count);
+        }
+        report.statistics.get_or_insert_default().scheduler.get_or_insert_default().excluded_node = rank.excluded_node;
         rank.progress
     }
 }
@@ -98,7 +106,7 @@ async fn run_epochs(
     rank: Arc<SharedRank>,
     mut sessions: mpsc::UnboundedReceiver<EpochSession>,
 ) {
-    while let Some(EpochSession { id, counter, members, mut receiver, ended }) = sessions.recv().await {
+    while let Some(EpochSession { id, counter, members, mut receiver, ended, .. }) = sessions.recv().await {
         let work = async {
             match membership.connect_links(id, members).await {
                 Ok(links) => {
@@ -106,7 +114,7 @@ async fn run_epochs(
                     *rank.0.lock().unwrap() = ScriptedRank { epoch_id: Some(id), links, ..ScriptedRank::default() };
                     membership.report_joined(id);
                 }
-                Err(error) => membership.end_epoch(id, EndCause::LinkFailed(format!("{error:#}"))),
+                Err(cause) => membership.end_epoch(id, cause),
             }
             while let Some(message) = receiver.recv().await {
                 rank.0.lock().unwrap().messages.push(message);

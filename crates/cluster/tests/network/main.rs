@@ -6,3 +6,4 @@ mod forming;
 mod group;
 mod proxy;
 mod refusals;
+mod slow_work;

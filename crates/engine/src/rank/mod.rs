@@ -13,7 +13,6 @@ mod run_delay;
 mod sampling;
 mod standby;
 mod step;
-mod step_bound;
 mod step_loop;
 mod transfer;
 
@@ -37,7 +36,6 @@ use self::prefaulter::KvPrefaulter;
 use self::run_delay::RunDelayMeter;
 use self::sampling::SamplingWorker;
 pub use self::standby::StandbyLoader;
-use self::step_bound::StepBound;
 use crate::control::EpochControl;
 use crate::draft::{DraftModel, DraftModelOptions};
 use crate::monitor::{RankMonitor, SchedulerStatistics};
@@ -117,7 +115,6 @@ pub struct Rank {
     incoming: Vec<Vec<u8>>,
     timer: StepTimer,
     run_delay_meter: RunDelayMeter,
-    step_bound: StepBound,
     monitor: Arc<RankMonitor>,
     control: Option<Arc<EpochControl>>,
     /// `Some` while this rank is excluded from the steps.
@@ -173,7 +170,8 @@ impl Rank {
         let kv_cache = KvCache::new(kv_shape.clone(), page_count)
             .map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
 
-        let monitor = Arc::new(RankMonitor::default());
+        let pool = ThreadPool::new(&options.pool);
+        let monitor = Arc::new(RankMonitor::new(&pool));
         {
             let mut statistics = monitor.lock_statistics();
             statistics.weight_byte_count = shard.weights.get_byte_count();
@@ -195,7 +193,6 @@ impl Rank {
             }
             other => other.map(|(_, result)| result).transpose()?,
         };
-        let pool = ThreadPool::new(&options.pool);
         pool.pin_driver_thread();
         let mut rank = Self {
             run_delay_meter: RunDelayMeter::new(&pool),
@@ -212,7 +209,6 @@ impl Rank {
             outgoing: vec![Vec::new(); partition.get_rank_count()],
             incoming: vec![Vec::new(); partition.get_rank_count()],
             timer: StepTimer::default(),
-            step_bound: StepBound::default(),
             monitor,
             link_model: None,
             control: None,

@@ -30,7 +30,6 @@ impl Rank {
         }
         let Some(&last_page) = plan.segments.iter().flat_map(|segment| &segment.pages).max() else { return Ok(()) };
         let is_decoding = self.kv_prefaulter.record_step(plan.is_decoding(), plan.chunk_stages.is_some());
-        self.monitor.set_cpu_time_bound(None);
         self.kv_prefaulter.extend_headroom(&self.kv_cache, &self.pool, last_page as usize + 1, is_decoding);
         self.page_table.begin_segments(&plan.segments);
         Ok(())

@@ -55,6 +55,7 @@ impl KvPrefaulter {
             for arena in (self.next_arena + thread_index..end_arena).step_by(thread_count) {
                 // After an error, the pages are committed on first access.
                 let _ = committer.commit_pages(arena, self.committed_page_count..self.target_page_count);
+                caldera_system::record_work_unit();
             }
         });
         self.next_arena = end_arena;

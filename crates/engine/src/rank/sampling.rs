@@ -122,6 +122,7 @@ impl Rank {
                     }
                 }
                 tokens.push(sampler.sample_token(logits, own_rows[row], &own_sets[row]));
+                caldera_system::record_work_unit();
             }
         });
         self.timer.record_part(|times| &mut times.sampling_ns);

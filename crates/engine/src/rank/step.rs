@@ -2,7 +2,7 @@
 
 use caldera_collective::Communicator;
 use caldera_model::{BackgroundWork, Executor, Segment, StepTimer, StepTimes, count_stages};
-use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
+use caldera_system::{NodeId, NodeSet};
 
 use super::{EpochError, Rank, decode_message, encode_message};
 use crate::plan::{NodeLoad, StepOutcome, StepPlan, StepReport};
@@ -87,14 +87,6 @@ impl Rank {
         }
         communicator.gather(&self.pool, &report, &mut self.incoming)?;
         self.timer.record_part(|times| &mut times.wait_ns);
-        if self.is_participant(plan)
-            && plan
-                .chunk_stages
-                .as_ref()
-                .is_none_or(|stages| stages.len() == count_stages(self.shard.config.layer_count))
-        {
-            self.step_bound.finish_step(get_monotonic_ns());
-        }
         if self.is_leader() { self.collect_outcomes(plan, &sampling_ranks) } else { Ok(StepOutcome::default()) }
     }
 
@@ -104,8 +96,6 @@ impl Rank {
         plan: &StepPlan,
         sampling_ranks: &[usize],
     ) -> Result<StepReport, EpochError> {
-        let bound_ns = self.step_bound.start_step(plan, self.shard.config.layer_count, get_monotonic_ns());
-        self.monitor.set_cpu_time_bound(bound_ns);
         self.timer.times.add_collective_times(communicator.take_times());
         let previous_times = self.timer.times;
         let segments = plan.segments.iter().map(|planned| Segment {

@@ -42,14 +42,19 @@ impl Rank {
             self.scheduler_totals = statistics.clone();
         }
         if matches!(error, EpochError::Diverged { .. }) {
-            self.has_diverged = true;
-            self.clear_disk();
+            self.discard_cached_kv();
             if self.is_leader() {
                 // If this fails, the leader's own report discards the KV at the next formation.
                 let _ = communicator.broadcast(&self.pool, &mut encode_message(&LeaderMessage::Diverged));
             }
         }
         error
+    }
+
+    /// Erases this rank's KV on disk, and makes all members of its next epoch discard theirs.
+    pub fn discard_cached_kv(&mut self) {
+        self.has_diverged = true;
+        self.clear_disk();
     }
 
     fn run_follower(&mut self, communicator: &mut Communicator) -> Result<Infallible, EpochError> {

@@ -212,6 +212,7 @@ impl<'a, S: Simd> Worker<'a, S> {
         groups: &SpanGroups,
         next_groups: Option<&SpanGroups>,
     ) {
+        caldera_system::record_work_unit();
         let queries = &self.schedule.queries[node.queries.clone()];
         let mut query_index = self.count_skipped_queries(node, span_index);
         let ThreadScratch { tile: tile_scratch, queries: heads, .. } = self.scratch;

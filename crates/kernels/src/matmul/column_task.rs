@@ -42,6 +42,7 @@ pub(super) fn multiply_tasks<'a, S: Simd, const N: usize>(
         share_end,
         #[inline(always)]
         |task, next_task| {
+            caldera_system::record_work_unit();
             let rows = &task.job.rows[task.rows.clone()];
             for (index, products) in products[..N].iter_mut().enumerate() {
                 let next_panel = match next_task {

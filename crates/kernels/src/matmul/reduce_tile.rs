@@ -154,6 +154,7 @@ impl ReducedProduct<'_> {
     /// Meanwhile prefetches the first weights and inputs of `next_job`. `is_streaming` is that of the `JobSizes`.
     #[inline(always)]
     pub(super) fn compute_tiles<S: Simd>(self, simd: S, next_job: Option<&ReducedJob>, is_streaming: bool) {
+        caldera_system::record_work_unit();
         let (job, input) = (self.job, self.input);
         let (row_count, height) = (job.input_rows.len(), get_tile_height::<S>(job.panels));
         let part_offsets = input.list_part_offsets(job.panels.weight_type);

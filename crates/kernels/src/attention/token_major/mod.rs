@@ -74,6 +74,7 @@ fn run_jobs<S: Default + Send>(
     pool.run_with(scratches.iter_mut(), |mut index, scratch| {
         while index < job_count {
             run_job(scratch, index);
+            caldera_system::record_work_unit();
             index = next_index.fetch_add(1, Ordering::Relaxed);
         }
     });

@@ -1,0 +1,54 @@
+//! The notice of a divergence needs neither a cable nor a leader that survives.
+
+use std::sync::Arc;
+
+use caldera_cluster::network::{Credentials, LocalNode, LocalProgress, Membership, NodeReport};
+use caldera_system::NodeSet;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::site::*;
+
+struct IdleNode;
+
+impl LocalNode for IdleNode {
+    fn update_report(&self, _: &mut NodeReport) -> LocalProgress {
+        LocalProgress::default()
+    }
+}
+
+/// Takes the place of ws0, since only a memory error makes a real leader send this notice.
+fn send_notice_as_leader(site: &Site) {
+    let (config, runtime) = (site.load_config(0), tokio::runtime::Runtime::new().unwrap());
+    let credentials = Credentials::load(&config.get_certificate_directory(0), "ws0").unwrap();
+    let start = Membership::start(config, 0, credentials, String::new(), Arc::new(IdleNode));
+    let (membership, _sessions) = runtime.block_on(start).unwrap();
+    wait_until(TIMEOUT, "ws1 is connected", || membership.get_status().nodes[1].pid.is_some());
+    membership.send_divergence_notice(NodeSet::from_count(2));
+    membership.set_disk_nearly_full(true);
+    wait_until(TIMEOUT, "ws1 has read a later message", || site.get_status(1).nodes[0].is_disk_nearly_full);
+    runtime.block_on(membership.shutdown());
+}
+
+#[test]
+fn follower_discards_cached_kv_if_the_leader_dies_after_a_divergence() {
+    let mut site = Site::install(2, "mesh", "");
+    std::fs::remove_file(site.get_path("model.gguf")).unwrap();
+    get_text(site.run_command("generate-model model.gguf --shape tiny --kv-heads 1"), true);
+    (0..2).for_each(|index| site.start_node(index));
+    let count_cached_tokens = |site: &Site| {
+        site.wait_until_serving();
+        let body = json!({"prompt": (300..940).collect::<Vec<_>>(), "max_tokens": 1});
+        site.send_completion(1, &body).json::<Value>().unwrap()["usage"]["prompt_tokens_details"]["cached_tokens"]
+            .as_u64()
+    };
+    assert_eq!(count_cached_tokens(&site), Some(0));
+    for has_diverged in [false, true] {
+        site.stop_node(0, Signal::KILL);
+        if has_diverged {
+            send_notice_as_leader(&site);
+        }
+        site.start_node(0);
+        assert_eq!(count_cached_tokens(&site).unwrap() == 0, has_diverged);
+    }
+}

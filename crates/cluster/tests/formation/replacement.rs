@@ -1,0 +1,36 @@
+//! Groups whose members may lack confirmed writes, because a machine or a disk was replaced.
+
+use crate::histories::History;
+use crate::world::{CaughtUpRule, Event, IDENTITY};
+
+#[test]
+fn replaced_process_forms_no_reduced_group_until_it_has_caught_up_again() {
+    for restarts_witness in [false, true] {
+        let mut history = History::start(3, 1, CaughtUpRule::AtSync);
+        let replaced_process = history.repair_cuts(false).isolate_node(2).world.processes[2].clone();
+        assert_eq!(history.restart_node(2, true).repair_cuts(false).list_serving_nodes(), [0, 1, 2]);
+        if restarts_witness {
+            assert_eq!(history.restart_node(0, false).list_serving_nodes(), [0, 1, 2]);
+        }
+        assert_eq!(history.isolate_node(0).list_serving_nodes(), [1, 2]);
+        history.world.replace_process(2, replaced_process);
+        assert!(history.isolate_node(1).list_serving_nodes().is_empty());
+        assert!(history.repair_cuts(false).list_serving_nodes().starts_with(&[0, 1]));
+        assert!(history.world.processes[0].formation.get_own_announcement().connected_peers.contains(2));
+    }
+}
+
+#[test]
+fn group_of_restarted_nodes_may_lack_writes_until_the_absent_node_has_merged() {
+    let may_lack_writes = |history: &mut History| history.world.get_epoch(1).unwrap().may_lack_writes;
+    let mut history = History::start(4, 1, CaughtUpRule::AtSync);
+    assert!(!may_lack_writes(history.repair_cuts(false).isolate_node(0)));
+    for rank in 1..4 {
+        history.world.apply_event(Event::Restart { rank, has_empty_disk: false, identity: IDENTITY });
+    }
+    assert!(may_lack_writes(history.isolate_node(0).run_failover(0)));
+    // This group needs no waiver, because two members are caught up with the previous one.
+    assert!(may_lack_writes(history.restart_node(1, false)));
+    assert!(!may_lack_writes(history.repair_cuts(false)));
+    assert!(!may_lack_writes(history.isolate_node(0)));
+}

@@ -1,0 +1,65 @@
+//! Slow work ends no epoch, and does not hide a hang.
+
+use std::time::Duration;
+
+use crate::group::*;
+use crate::proxy::Proxy;
+
+fn enter_step(node: &TestNode, is_waiting: bool) {
+    let mut rank = node.rank.0.lock().unwrap();
+    (rank.progress.compute.is_busy, rank.is_waiting) = (true, is_waiting);
+}
+
+/// Calls `advance` for 3 s, which is twice the stall timeout.
+async fn advance_rank(node: &TestNode, advance: fn(&mut ScriptedRank)) {
+    for _ in 0..30 {
+        advance(&mut node.rank.0.lock().unwrap());
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn rank_may_wait_while_another_computes_or_receives_and_no_longer() {
+    let cases: [fn(&mut ScriptedRank); 2] =
+        [|rank| rank.progress.compute.progress_count += 1, |rank| rank.received_byte_count += 1];
+    let run_case = async |advance| {
+        let (config, _directory) = create_config(3);
+        let nodes = start_group(&config).await;
+        enter_step(&nodes[0], true);
+        advance_rank(&nodes[2], advance).await;
+        assert_eq!(nodes[0].get_status().last_epoch_end, None);
+        assert_eq!(wait_until_halted(&nodes).await, "node-0 (rank 0) saw no progress in a step");
+    };
+    futures_util::future::join_all(cases.map(run_case)).await;
+}
+
+#[tokio::test]
+async fn progress_for_which_a_rank_does_not_wait_hides_no_hang() {
+    let run_case = async |(hung_rank, is_waiting, advancing_rank): (usize, bool, usize)| {
+        let (config, _directory) = create_config(3);
+        let nodes = start_group(&config).await;
+        nodes[0].rank.0.lock().unwrap().excluded_node = Some(2);
+        enter_step(&nodes[hung_rank], is_waiting);
+        let progress = advance_rank(&nodes[advancing_rank], |rank| rank.progress.compute.progress_count += 1);
+        assert!(tokio::join!(wait_until_halted(&nodes), progress).0.ends_with("saw no progress in a step"));
+    };
+    futures_util::future::join_all([(1, true, 2), (2, true, 1), (1, false, 0)].map(run_case)).await;
+}
+
+#[tokio::test]
+async fn heartbeats_pass_bulk_data_on_a_slow_control_link() {
+    let (mut config, _directory) = create_config(2);
+    let proxy = Proxy::start(config.nodes[0].control).await;
+    config.nodes[0].control_dial = Some(proxy.address);
+    let nodes = start_group(&config).await;
+    // At most 10 Mbit/s.
+    proxy.conditions.send_modify(|conditions| conditions.delay = Duration::from_millis(50));
+    let message: Vec<_> = (0..3_000_000).map(|index| (index % 251) as u8).collect();
+    nodes[0].membership.send_message(nodes[0].get_epoch_id(), 1, message.clone());
+    wait_until(2 * TIMEOUT, "the message arrives", || {
+        assert_eq!(nodes[1].get_status().last_epoch_end, None);
+        !nodes[1].rank.0.lock().unwrap().messages.is_empty()
+    })
+    .await;
+    assert!(nodes[1].rank.0.lock().unwrap().messages == [(0, message)]);
+}

@@ -1,0 +1,17 @@
+# A cable that carried only heartbeats stopped a group with failover
+
+**Found by** a model that reproduced the documented limits.
+
+**Symptom.** With an MTU black hole on one cable and `max_missing_nodes = 1`, no request succeeded, although cutting
+that cable restored service.
+
+**Cause.** Formation judged a cable only by its heartbeats, so it tried the full group again and again.
+
+**Fix.** After two lost frames or failed data connections within 10 minutes, a node reports that peer as disconnected
+for 2 s, if a group can form without one of the two. The existing member choice forms that group, and the backoff of
+readmission spaces the further attempts.
+
+**Cost.** Each attempt pauses the streams until the fault is detected again, finally once in 5 minutes.
+
+**Test.** `node_that_fails_while_joining_and_cable_that_loses_data_are_retried_ever_later` in
+`crates/cluster/tests/formation/simulation.rs`.
