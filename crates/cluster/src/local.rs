@@ -2,14 +2,15 @@
 
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use caldera_requests::import_store;
 use caldera_system::WaitPolicy;
 
 use crate::certificates::{Authority, CertificateUse};
-use crate::config::{CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
+use crate::config::{CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
 use crate::port::PortReservation;
 use crate::resources::{
     check_directory_unlocked, get_available_memory, get_core_count, get_default_kv_disk, get_default_thread_count,
@@ -41,7 +42,19 @@ pub struct LocalCluster {
     pub ports: Vec<PortReservation>,
 }
 
-/// Replaces the cluster file and the certificates in `options.directory`, and keeps the data directories.
+/// Returns `None` if the cluster file is missing or has no content, as after a crash during its write.
+fn load_previous_config(directory: &Path) -> Result<Option<ClusterConfig>> {
+    let path = directory.join(CLUSTER_FILE_NAME);
+    if !path.exists() || std::fs::read(&path).is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)) {
+        return Ok(None);
+    }
+    let advice =
+        "`caldera up` would replace a cluster file that it cannot read; remove it, or choose another --data-dir";
+    ClusterConfig::load(&path).map(Some).context(advice)
+}
+
+/// Replaces the cluster file and the certificates in `options.directory`, and keeps the data directories. The first node
+/// gets the saved requests of the nodes that the group no longer has.
 pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster> {
     let LocalClusterOptions { directory, rank_count, first_api_port, cables, mut settings, api } = options;
     ensure!((1..=MAX_NODE_COUNT).contains(&rank_count), "the rank count is {rank_count}; use 1 to {MAX_NODE_COUNT}");
@@ -53,14 +66,22 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
     let lock = lock_directory(&directory)?;
     let names: Vec<_> = (0..MAX_NODE_COUNT).map(|rank| format!("node-{rank}")).collect();
     names.iter().try_for_each(|name| check_directory_unlocked(&directory.join(name)))?;
-    // An unreadable cluster file, as after a crash during the write, is replaced.
-    if let Ok(previous) = ClusterConfig::load(&directory) {
+    let mut previous_rank_count = MAX_NODE_COUNT;
+    if let Some(previous) = load_previous_config(&directory)? {
+        previous_rank_count = previous.nodes.len();
         (0..previous.nodes.len()).try_for_each(|rank| check_directory_unlocked(&previous.get_data_directory(rank)))?;
         ensure!(
             previous.nodes.iter().all(|node| names.contains(&node.name) && node.control.ip().is_loopback()),
             "the cluster file in {} was not written by `caldera up`, which would replace it; choose another --data-dir",
             directory.display()
         );
+    }
+    // A remaining node may have been absent when a removed one confirmed a request or a deletion.
+    for source in names.iter().take(previous_rank_count).skip(rank_count).map(|name| directory.join(name)) {
+        if source.is_dir() {
+            import_store(&source, &directory.join(&names[0]))
+                .with_context(|| format!("cannot copy the saved requests of {} to {}", source.display(), names[0]))?;
+        }
     }
     let mut ports = Vec::new();
     let mut reserve_port = || {

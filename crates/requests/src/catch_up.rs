@@ -85,7 +85,7 @@ async fn send_query(source: &mut impl CopySource, query: CatchUpQuery) -> Result
     postcard::from_bytes_exact(&answer).map_err(|_| create_protocol_error())
 }
 
-fn list_missing_ranges(own_summaries: Vec<Summary>, summaries: Vec<Summary>) -> Vec<ReadRange> {
+pub(crate) fn list_missing_ranges(own_summaries: Vec<Summary>, summaries: Vec<Summary>) -> Vec<ReadRange> {
     let own_summaries: BTreeMap<_, _> = own_summaries.into_iter().map(|summary| (summary.id, summary)).collect();
     let get_range = |summary: Summary| match own_summaries.get(&summary.id) {
         Some(own) if own.includes(&summary) => None,

@@ -28,5 +28,6 @@ pub use listing::{RequestAction, RequestFilter, RequestListing, apply_action};
 pub use options::RequestOptions;
 pub use service::RequestService;
 pub use store::StoreError;
+pub use store::import::import_store;
 pub use store::worker::repair_store;
 pub use usage::{UnixDay, Usage, UsageAccount, UsageCounts, UsageFilter, format_day, parse_day};

@@ -47,6 +47,7 @@ impl Server {
         started_node: oneshot::Receiver<Node>,
         shutdown: CancellationToken,
     ) -> Result<(), ServeError> {
+        self.keys.set_membership(Arc::clone(&membership));
         self.keys.set_stale(membership.get_peer_count() > 0);
         let replication = tokio::spawn(replicate_keys(Arc::clone(&membership), Arc::clone(&self.keys)));
         let (view, services) = (Arc::new(NodeView { membership, node: OnceLock::new() }), Arc::new(OnceLock::new()));
@@ -86,12 +87,17 @@ async fn replicate_keys(membership: Arc<Membership>, ring: Arc<KeyRing>) {
     tokio::join!(merge_peer_keys(&membership, &ring), publish_keys(&membership, &ring), save_keys(&membership, &ring));
 }
 
-async fn merge_peer_keys(membership: &Membership, ring: &KeyRing) {
+/// A long list takes too long to decode or encode for the threads that send heartbeats.
+async fn merge_peer_keys(membership: &Membership, ring: &Arc<KeyRing>) {
     let (mut receiver, mut merged_lists) = (membership.subscribe_api_keys(), BTreeMap::new());
     loop {
         let PeerApiKeys { lists, has_agreed } = receiver.borrow_and_update().clone();
-        let new_lists = lists.iter().filter(|&(rank, json)| merged_lists.get(rank) != Some(json));
-        new_lists.for_each(|(_, json)| ring.merge_peer_keys(json));
+        for (rank, json) in &lists {
+            if merged_lists.get(rank) != Some(json) {
+                let (ring, json) = (Arc::clone(ring), json.clone());
+                let Ok(()) = spawn_blocking(move || ring.merge_peer_keys(&json)).await else { return };
+            }
+        }
         ring.set_stale(!has_agreed && lists.len() < membership.get_peer_count());
         merged_lists = lists;
         let Ok(()) = receiver.changed().await else { return };
@@ -102,7 +108,8 @@ async fn publish_keys(membership: &Membership, ring: &KeyRing) {
     let mut receiver = ring.subscribe_keys();
     loop {
         let keys = Arc::clone(&receiver.borrow_and_update());
-        membership.publish_api_keys(keys.to_json(), keys.compute_digest());
+        let Ok((json, digest)) = spawn_blocking(move || (keys.to_json(), keys.compute_digest())).await else { return };
+        membership.publish_api_keys(json, digest);
         let Ok(()) = receiver.changed().await else { return };
     }
 }

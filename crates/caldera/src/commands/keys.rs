@@ -1,14 +1,15 @@
-//! `caldera keys`: edits one node's key list, which the node then sends to its peers.
+//! `caldera keys`: edits the key list of this machine's node, which the node then sends to its peers.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use caldera_cluster::ClusterConfig;
+use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::network::operator::OperatorClient;
-use caldera_server::{KeyFile, KeyLimits, KeyList};
+use caldera_server::{KeyError, KeyFile, KeyLimits, KeyList};
 use clap::{Args, Subcommand};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 
 use super::status::ClusterArguments;
 use crate::runtime::block_on;
@@ -23,14 +24,14 @@ pub struct KeysArguments {
     command: KeysCommand,
     #[command(flatten)]
     cluster: ClusterArguments,
-    /// This machine's node [default: the first node whose data directory exists here]
+    /// This machine's node [default: each node whose data directory exists here]
     #[arg(long, global = true)]
     name: Option<String>,
 }
 
 #[derive(Subcommand)]
 enum KeysCommand {
-    /// Create a key and print it. It cannot be shown again
+    /// Create a key and print it. It cannot be shown again. Exits with 1 if nodes run and no group confirms it
     Create {
         /// Keys of one owner share their requests and their prefix cache
         owner: String,
@@ -52,61 +53,135 @@ enum KeysCommand {
     },
     /// List all keys, without their secrets
     List,
-    /// Revoke one key, or all keys of an owner, permanently. Exits with 1 unless a running group confirms it
+    /// Revoke one key, or all keys of an owner, permanently. Exits with 1 if nodes run and no group confirms it
     Revoke { id_or_owner: String },
 }
 
 pub fn run(arguments: KeysArguments) -> Result<()> {
     let config = arguments.cluster.load_config()?;
-    let rank = match &arguments.name {
-        Some(name) => Some(config.get_rank(name)?),
-        None => (0..config.nodes.len()).find(|&rank| config.get_data_directory(rank).is_dir()),
+    let ranks = match &arguments.name {
+        Some(name) => config.get_rank(name).map(|rank| rank..rank + 1)?,
+        // A machine may still have the directory of an earlier node beside its own.
+        None => 0..config.nodes.len(),
     };
+    let directories = ranks.map(|rank| config.get_data_directory(rank)).filter(|directory| directory.is_dir());
+    let files: Vec<_> = directories.map(|directory| KeyFile::new(&directory)).collect();
     // A list in a directory that no node uses would have no effect, and a revocation there would mislead.
-    let Some(rank) = rank.filter(|&rank| config.get_data_directory(rank).is_dir()) else {
-        bail!("the node's data directory does not exist on this machine; run this on a node that has been started");
-    };
-    let file = KeyFile::new(&config.get_data_directory(rank));
-    let scope = format!("on {} now, and on each other node once the two are connected", config.nodes[rank].name);
+    ensure!(
+        !files.is_empty(),
+        "the node's data directory does not exist on this machine; run this on a node that has been started"
+    );
     match arguments.command {
         KeysCommand::Create { owner, identity_header, batch, max_running, max_waiting, monitoring } => {
             let [max_running_count, max_waiting_count] = [max_running, max_waiting].map(|count| count.map(u32::from));
             let limits =
                 KeyLimits { is_batch: batch, max_running_count, max_waiting_count, is_monitoring_only: monitoring };
-            let key = file.update(|keys| keys.create_limited_key(&owner, identity_header.as_deref(), limits))?;
-            writeln!(std::io::stdout(), "{key}")?;
+            let mut new_keys = KeyList::default();
+            let key = new_keys.create_limited_key(&owner, identity_header.as_deref(), limits)?;
+            let scope = block_on(add_key(&OperatorClient::new(config)?, &files, new_keys, &owner))?;
+            writeln!(io::stdout(), "{key}")?;
             eprintln!("The key is valid {scope}. Every request now needs a key.");
         }
-        KeysCommand::List => write!(std::io::stdout(), "{}", format_keys(&file.read()?)?)?,
+        KeysCommand::List => {
+            let mut keys = KeyList::default();
+            files.iter().try_for_each(|file| file.read().map(|list| keys.merge(&list)))?;
+            write!(io::stdout(), "{}", format_keys(&keys)?)?;
+        }
         KeysCommand::Revoke { id_or_owner } => {
-            let revoked_count = file.update(|keys| keys.revoke_keys(&id_or_owner))?;
-            match block_on(confirm_revocation(config, &file))? {
-                true => eprintln!("Revoked {revoked_count} key(s) on every node of the group."),
-                false => eprintln!("No node answers. Revoked {revoked_count} key(s) {scope}."),
-            }
+            let (revoked_count, scope) = block_on(revoke_keys(&OperatorClient::new(config)?, &files, &id_or_owner))?;
+            eprintln!("Revoked {revoked_count} key(s) {scope}.");
         }
     }
     Ok(())
 }
 
-/// Returns true once all members of a group have saved the list in `file`, and false if no node runs.
-async fn confirm_revocation(config: ClusterConfig, file: &KeyFile) -> Result<bool> {
-    let (client, start) = (OperatorClient::new(config)?, Instant::now());
-    let Ok(status) = client.get_any_status().await else { return Ok(false) };
-    let rank = client.get_config().get_rank(&status.reporting_node)?;
-    while client.get_confirmed_api_key_digest(rank).await.ok().flatten() != Some(file.read()?.compute_digest()) {
+/// `new_keys` has one key, of `owner`. No operator may get it before every member has it: a revocation of the owner's
+/// previous key would then cancel the owner's requests.
+async fn add_key(
+    client: &OperatorClient,
+    files: &[KeyFile],
+    mut new_keys: KeyList,
+    owner: &str,
+) -> Result<&'static str> {
+    const FAILURE: &str =
+        "no key was created, because no group can confirm it; repeat this command on a node that serves";
+    wait_for_confirmation(client, |_| Ok(true)).await.context(FAILURE)?;
+    let save_keys = |new_keys: &KeyList| -> Result<Vec<u64>, KeyError> {
+        let add_keys = |keys: &mut KeyList| keys.add_new_keys(new_keys).map(|()| keys.compute_digest());
+        files.iter().map(|file| file.update(add_keys)).collect()
+    };
+    // An unused directory may accept a key that the node's own list refuses.
+    files.iter().try_for_each(|file| file.read()?.add_new_keys(&new_keys))?;
+    save_keys(&new_keys)?;
+    let result = wait_for_confirmation(client, |digest| Ok(save_keys(&new_keys)?.contains(&digest))).await;
+    if result.is_err() {
+        new_keys.revoke_keys(owner)?;
+        save_keys(&new_keys)?;
+    }
+    result.context(FAILURE)
+}
+
+/// Returns the number of keys that were active, and where the revocation is in effect.
+async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &str) -> Result<(usize, &'static str)> {
+    let mut revoked_counts = vec![0; files.len()];
+    let mut save_revocation = || {
+        let mut digests = Vec::new();
+        for (file, revoked_count) in files.iter().zip(&mut revoked_counts) {
+            let revoke_in_list = |keys: &mut KeyList| {
+                *revoked_count += keys.revoke_keys(id_or_owner)?;
+                Ok(keys.compute_digest())
+            };
+            match file.update(revoke_in_list) {
+                Err(KeyError::NotFound) => {}
+                result => digests.push(result?),
+            }
+        }
+        if digests.is_empty() { Err(KeyError::NotFound) } else { Ok(digests) }
+    };
+    save_revocation()?;
+    // The node may receive further keys of the owner meanwhile.
+    let scope = wait_for_confirmation(client, |digest| Ok(save_revocation()?.contains(&digest))).await.context(
+        "the revocation is saved on this machine, but no group has confirmed it, so other nodes may still accept the \
+         key; repeat this command on a node that serves",
+    )?;
+    Ok((revoked_counts.into_iter().max().unwrap_or(0), scope))
+}
+
+/// Waits until all members of a group have saved a list whose digest `is_expected`, or returns at once if no node runs.
+/// Returns where the list is in effect.
+async fn wait_for_confirmation(
+    client: &OperatorClient,
+    mut is_expected: impl FnMut(u64) -> Result<bool>,
+) -> Result<&'static str> {
+    // After any other error, such as a timeout or a failed handshake, the node may be running.
+    let is_stopped = |error: &anyhow::Error| {
+        error
+            .root_cause()
+            .downcast_ref::<io::Error>()
+            .is_some_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+    };
+    let start = Instant::now();
+    loop {
+        let ranks = 0..client.get_config().nodes.len();
+        let mut replies: FuturesUnordered<_> = ranks.map(|rank| client.get_confirmed_api_key_digest(rank)).collect();
+        let mut are_all_stopped = true;
+        while let Some(reply) = replies.next().await {
+            are_all_stopped &= reply.as_ref().is_err_and(is_stopped);
+            match reply {
+                Ok(Some(digest)) if is_expected(digest)? => return Ok("on every node of the group"),
+                Ok(Some(_)) => break,
+                _ => {}
+            }
+        }
+        if are_all_stopped {
+            return Ok("on this machine, and on each other node once the two are connected. No node is running");
+        }
         if start.elapsed() >= CONFIRMATION_TIMEOUT {
-            let cause = client.get_any_status().await.ok().and_then(|status| status.problem.or(status.warning));
-            bail!(
-                "the revocation is saved in {}, but no group has confirmed it ({}), so other nodes may still accept the \
-                 key; repeat this command on a node that serves",
-                file.get_path().display(),
-                cause.as_deref().unwrap_or("a node cannot save its keys")
-            );
+            let status = client.get_any_status().await?;
+            bail!(status.problem.or(status.warning).unwrap_or("a node cannot save its keys".into()));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(true)
 }
 
 fn format_keys(keys: &KeyList) -> Result<String> {

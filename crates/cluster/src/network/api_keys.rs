@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use caldera_system::NodeId;
+use caldera_system::{NodeId, NodeSet};
 use tokio::sync::watch;
 
 use super::membership::{Membership, State};
@@ -52,7 +52,15 @@ impl Membership {
         self.received_api_keys.send_if_modified(|keys| !std::mem::replace(&mut keys.has_agreed, true));
     }
 
-    /// Returns the digest of the list that all members of the current epoch have in effect and on disk.
+    /// Returns whether a group can serve without this node, and without sending it its keys. A group lacks at most one
+    /// node and is a majority, so every peer is in a group that lacks this one.
+    pub fn may_miss_api_keys(&self) -> bool {
+        let (state, peers) = (self.lock_state(), NodeSet::from_count(self.config.nodes.len()).without(self.rank));
+        peers.len() >= 2 && peers.iter().all(|peer| state.formation.get_announcement(peer).is_none())
+    }
+
+    /// Returns the digest of the list that all members of the current epoch have in effect and on disk. Outside an
+    /// epoch, as while the model loads, all nodes must have it.
     pub(super) fn get_confirmed_api_key_digest(&self) -> Option<u64> {
         let get_digest =
             |report: &NodeReport| report.api_key_digest.filter(|&digest| report.saved_api_key_digest == Some(digest));
@@ -62,7 +70,9 @@ impl Membership {
 
 impl State {
     fn find_common_digest(&self, get_digest: impl Fn(&NodeReport) -> Option<u64>) -> Option<u64> {
-        let mut digests = self.formation.get_members().iter().map(|node| get_digest(self.reports[node].as_ref()?));
+        let members = Some(self.formation.get_members()).filter(|&members| members != NodeSet::EMPTY);
+        let members = members.unwrap_or(NodeSet::from_count(self.reports.len()));
+        let mut digests = members.iter().map(|node| get_digest(self.reports[node].as_ref()?));
         let first_digest = digests.next()??;
         digests.all(|digest| digest == Some(first_digest)).then_some(first_digest)
     }

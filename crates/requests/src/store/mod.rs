@@ -2,6 +2,7 @@
 
 pub(crate) mod files;
 mod frame;
+pub(crate) mod import;
 mod join;
 mod legacy;
 mod lookup;

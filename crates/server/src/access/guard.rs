@@ -36,7 +36,13 @@ fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap) -> R
     // After a start on an empty or old disk, an unknown key may be valid and a known one revoked. No group is serving
     // this node then, so only the routes that answer during an outage use the keys that it has.
     let are_keys_stale = access.keys.is_stale();
-    match access.authenticate(headers) {
+    // A monitoring key may still find out why the node is isolated.
+    let caller = match access.authenticate(headers) {
+        Ok(caller) if caller.0.is_none() || caller.get_limits().is_monitoring_only => Ok(caller),
+        _ if extract_key(headers).is_some() && access.keys.is_isolated() => Err(RequestError::Unavailable.into()),
+        caller => caller,
+    };
+    match caller {
         caller if route == HEALTH_PATH || is_public_page(route) => Ok(caller.ok()),
         _ if are_keys_stale && !is_status_route => Err(RequestError::Unavailable.into()),
         Err(_) if are_keys_stale && extract_key(headers).is_some() => Err(RequestError::Unavailable.into()),

@@ -2,9 +2,10 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::SystemTime;
 
+use caldera_cluster::network::Membership;
 use tokio::sync::watch;
 
 use super::keys::{KeyError, KeyFile, KeyList};
@@ -14,10 +15,13 @@ type FileVersion = Option<(u64, u64, Option<SystemTime>)>;
 
 pub struct KeyRing {
     file: KeyFile,
-    file_version: Mutex<FileVersion>,
+    /// The version that was last seen, and whether it could be read.
+    file_version: Mutex<(FileVersion, bool)>,
     keys: watch::Sender<Arc<KeyList>>,
     is_stale: AtomicBool,
     was_file_damaged: bool,
+    /// Unset for a server without a node.
+    membership: OnceLock<Arc<Membership>>,
 }
 
 impl KeyRing {
@@ -31,8 +35,15 @@ impl KeyRing {
             }
             result => (result?, false),
         };
-        let (file_version, keys) = (Mutex::new(version), watch::Sender::new(Arc::new(keys)));
-        Ok(Self { file, file_version, keys, is_stale: AtomicBool::new(false), was_file_damaged })
+        let (file_version, keys) = (Mutex::new((version, !was_file_damaged)), watch::Sender::new(Arc::new(keys)));
+        Ok(Self {
+            file,
+            file_version,
+            keys,
+            is_stale: AtomicBool::new(false),
+            was_file_damaged,
+            membership: OnceLock::new(),
+        })
     }
 
     /// Returns whether a key has ever been created. The file exists only then, so a damaged one counts.
@@ -49,6 +60,15 @@ impl KeyRing {
         self.is_stale.store(is_stale, Ordering::Release);
     }
 
+    /// Returns whether a group may have revoked a key without this node learning of it.
+    pub fn is_isolated(&self) -> bool {
+        self.membership.get().is_some_and(|membership| membership.may_miss_api_keys())
+    }
+
+    pub fn set_membership(&self, membership: Arc<Membership>) {
+        self.membership.get_or_init(|| membership);
+    }
+
     pub fn get_keys(&self) -> Arc<KeyList> {
         Arc::clone(&self.keys.borrow())
     }
@@ -61,11 +81,16 @@ impl KeyRing {
     pub fn reload_file(&self) {
         let known_version = &mut *self.file_version.lock().unwrap_or_else(PoisonError::into_inner);
         let version = get_file_version(&self.file);
-        if std::mem::replace(known_version, version) != version {
-            match self.file.read() {
-                Ok(list) => self.add_keys(&list),
-                Err(error) => tracing::warn!(%error, "keeping the previous API keys"),
-            }
+        if *known_version == (version, true) {
+            return;
+        }
+        let result = self.file.read().map(|list| self.add_keys(&list));
+        if std::mem::replace(known_version, (version, result.is_ok())) != *known_version
+            && let Err(error) = result
+        {
+            tracing::warn!(%error, "keeping the previous API keys");
+            // This makes the node save its keys, which replaces a damaged file.
+            self.keys.send_modify(|_| {});
         }
     }
 

@@ -18,18 +18,25 @@ const FILE_NAME: &str = "api-keys.json";
 const LOCK_FILE_NAME: &str = "api-keys.lock";
 const KEY_PREFIX: &str = "sk-caldera-";
 const KEY_ID_LENGTH: usize = 12;
+const CHECKSUM_LENGTH: usize = 16;
 const MAX_NAME_LENGTH: usize = 64;
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyError {
     #[error("cannot access {}: {source}", path.display())]
     Io { path: PathBuf, source: io::Error },
-    #[error("{} is not a key list (line {line}); the node replaces it with a peer's list, and if no peer has one, delete it and create the keys again", path.display())]
+    #[error("{} is not an intact key list{}; the node replaces it with a peer's list, and if no peer has one, delete it and create the keys again", path.display(), if *line > 0 { format!(" (line {line})") } else { String::new() })]
     Corrupt { path: PathBuf, line: usize },
     #[error("a key name must have 1 to {MAX_NAME_LENGTH} ASCII letters, digits or characters of `._@-`")]
     InvalidName,
     #[error("the identity header is not a valid HTTP header name")]
     InvalidHeader,
+    #[error(
+        "an active key of this name was created {} --identity-header, so the two keys would reach different owners' \
+         requests; create this key in the same way, or use another name",
+        if *is_gateway { "with" } else { "without" }
+    )]
+    GatewayMismatch { is_gateway: bool },
     #[error("no key has this name or ID; `caldera keys list` shows them")]
     NotFound,
 }
@@ -60,9 +67,61 @@ pub struct KeyLimits {
     pub is_monitoring_only: bool,
 }
 
+impl KeyRecord {
+    /// Files keep this value, so a new field must leave it unchanged while that field has its default.
+    fn compute_checksum(&self, key_hash: &str) -> String {
+        let Self { name, identity_header, created_unix_s, is_revoked, limits } = self;
+        let KeyLimits { is_batch, max_running_count, max_waiting_count, is_monitoring_only } = limits;
+        let limits = (is_batch, max_running_count, max_waiting_count, is_monitoring_only);
+        let fields = serde_json::json!([key_hash, name, identity_header, created_unix_s, is_revoked, limits]);
+        blake3::hash(fields.to_string().as_bytes()).to_hex()[..CHECKSUM_LENGTH].into()
+    }
+
+    /// Commutative, and permits no more than either copy. Version 0.4.0 passed records on without their limits.
+    fn merge_copy(&mut self, other: &Self) {
+        // One copy was damaged before it had a checksum, and would reach another owner's requests.
+        let has_two_owners = (&self.name, &self.identity_header) != (&other.name, &other.identity_header);
+        let [own_limits, other_limits] = [self.limits, other.limits];
+        let get_minimum = |own: Option<u32>, other| own.into_iter().chain(other).min();
+        *self = Self {
+            name: (&self.name).min(&other.name).clone(),
+            identity_header: (&self.identity_header).min(&other.identity_header).clone(),
+            created_unix_s: self.created_unix_s.min(other.created_unix_s),
+            is_revoked: self.is_revoked || other.is_revoked || has_two_owners,
+            limits: KeyLimits {
+                is_batch: own_limits.is_batch || other_limits.is_batch,
+                max_running_count: get_minimum(own_limits.max_running_count, other_limits.max_running_count),
+                max_waiting_count: get_minimum(own_limits.max_waiting_count, other_limits.max_waiting_count),
+                is_monitoring_only: own_limits.is_monitoring_only || other_limits.is_monitoring_only,
+            },
+        };
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredKeyRecord {
+    #[serde(flatten)]
+    record: KeyRecord,
+    /// Absent in the files of versions before 0.6.0.
+    checksum: Option<String>,
+}
+
 /// Records by the hexadecimal BLAKE3 hash of their key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "BTreeMap<String, StoredKeyRecord>")]
 pub struct KeyList(BTreeMap<String, KeyRecord>);
+
+impl TryFrom<BTreeMap<String, StoredKeyRecord>> for KeyList {
+    type Error = &'static str;
+
+    fn try_from(records: BTreeMap<String, StoredKeyRecord>) -> Result<Self, Self::Error> {
+        let verify_record = |(hash, StoredKeyRecord { record, checksum }): (String, _)| {
+            let is_intact = checksum.is_none_or(|checksum| checksum == record.compute_checksum(&hash));
+            is_intact.then_some((hash, record)).ok_or("a record does not match its checksum")
+        };
+        records.into_iter().map(verify_record).collect::<Result<_, _>>().map(Self)
+    }
+}
 
 impl KeyList {
     pub fn create_key(&mut self, name: &str, identity_header: Option<&str>) -> Result<String, KeyError> {
@@ -98,10 +157,10 @@ impl KeyList {
         active_counts.reduce(|sum, count| sum + count).ok_or(KeyError::NotFound)
     }
 
-    /// Returns a hash of what `merge` changes, which is equal for two lists that have merged each other.
+    /// Returns a hash of all records, which is equal for two lists that have merged each other.
     pub fn compute_digest(&self) -> u64 {
         let mut hasher = blake3::Hasher::new();
-        self.0.iter().for_each(|(hash, record)| _ = hasher.update(hash.as_bytes()).update(&[record.is_revoked.into()]));
+        self.0.iter().for_each(|(hash, record)| _ = hasher.update(record.compute_checksum(hash).as_bytes()));
         u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes hold 8"))
     }
 
@@ -132,14 +191,30 @@ impl KeyList {
         are_revoked.into_iter().filter(|&(_, is_revoked)| is_revoked).map(|(name, _)| name.clone()).collect()
     }
 
+    /// Like `merge`, but refuses a new record that is a gateway's while an active key of its name is not, or the reverse.
+    pub fn add_new_keys(&mut self, new_keys: &Self) -> Result<(), KeyError> {
+        for (_, new_record) in new_keys.0.iter().filter(|(hash, _)| !self.0.contains_key(*hash)) {
+            let is_gateway = new_record.identity_header.is_none();
+            let mut records = self.0.values().filter(|record| !record.is_revoked && record.name == new_record.name);
+            if records.any(|record| record.identity_header.is_some() == is_gateway) {
+                return Err(KeyError::GatewayMismatch { is_gateway });
+            }
+        }
+        self.merge(new_keys);
+        Ok(())
+    }
+
     pub fn merge(&mut self, other: &Self) {
         for (hash, record) in &other.0 {
-            self.0.entry(hash.clone()).or_insert_with(|| record.clone()).is_revoked |= record.is_revoked;
+            self.0.entry(hash.clone()).or_insert_with(|| record.clone()).merge_copy(record);
         }
     }
 
     pub fn to_json(&self) -> Vec<u8> {
-        serde_json::to_vec_pretty(self).expect("a map with string keys is valid JSON")
+        let records = self.0.iter().map(|(hash, record)| {
+            (hash, StoredKeyRecord { record: record.clone(), checksum: Some(record.compute_checksum(hash)) })
+        });
+        serde_json::to_vec_pretty(&BTreeMap::from_iter(records)).expect("a map with string keys is valid JSON")
     }
 }
 
@@ -188,18 +263,18 @@ impl KeyFile {
     ) -> Result<T, KeyError> {
         let create_error = |source| KeyError::Io { path: self.get_path(), source };
         let _lock = self.lock().map_err(create_error)?;
-        let old_list = read_list()?;
-        let mut list = old_list.clone();
-        let result = change(&mut list)?;
-        if list != old_list {
-            self.write(&list).map_err(create_error)?;
+        let mut list = read_list()?;
+        let (result, json) = (change(&mut list)?, list.to_json());
+        // Comparing the bytes also adds the checksums to the file of an earlier version.
+        if !list.is_empty() && !std::fs::read(self.get_path()).is_ok_and(|saved_json| saved_json == json) {
+            self.write(&json).map_err(create_error)?;
         }
         Ok(result)
     }
 
     /// Adds `keys` to the file. A damaged file is replaced, but never by an empty list, with which a node on loopback
     /// would require no key after its next start.
-    pub(super) fn merge_keys(&self, keys: &KeyList) -> Result<(), KeyError> {
+    pub fn merge_keys(&self, keys: &KeyList) -> Result<(), KeyError> {
         let read_list = || match self.read() {
             Err(KeyError::Corrupt { .. }) => Ok(KeyList::default()),
             result => result,
@@ -220,9 +295,9 @@ impl KeyFile {
         Ok(file)
     }
 
-    fn write(&self, list: &KeyList) -> io::Result<()> {
+    fn write(&self, json: &[u8]) -> io::Result<()> {
         let mut file = self.create_temporary_file()?;
-        file.write_all(&list.to_json())?;
+        file.write_all(json)?;
         file.as_file().sync_all()?;
         file.persist(self.get_path())?;
         File::open(&self.directory)?.sync_all()

@@ -2,6 +2,8 @@
 
 pub mod guard;
 pub mod key_ring;
+#[cfg(test)]
+mod key_tests;
 pub mod keys;
 pub mod node_origins;
 pub mod revocation;

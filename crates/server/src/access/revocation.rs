@@ -6,6 +6,7 @@ use std::time::Duration;
 use caldera_requests::{RequestAction, RequestFilter, apply_action};
 use tokio::time::sleep;
 
+use super::key_ring::KeyRing;
 use crate::routes::ServerState;
 
 /// How soon a change to this node's key file takes effect without a request, and a failed cancellation is repeated.
@@ -30,7 +31,8 @@ pub async fn enforce_revocations(state: Arc<ServerState>) {
         }
         let Ok(services) = state.get_services() else { continue };
         let filter = RequestFilter { identities: revoked_names.clone(), ..RequestFilter::default() };
-        if let Ok(listings) = apply_action(&*services.backend, RequestAction::Cancel, filter).await {
+        let cancellation = apply_action(&*services.backend, RequestAction::Cancel, filter);
+        if let Some(Ok(listings)) = run_while_revoked(keys, &revoked_names, cancellation).await {
             remaining_pass_count -= 1;
             if !listings.is_empty() {
                 tracing::info!(
@@ -39,5 +41,24 @@ pub async fn enforce_revocations(state: Arc<ServerState>) {
                 );
             }
         }
+    }
+}
+
+/// Drops `action` as soon as one of `names` has an active key again. A listing can take seconds, and includes the
+/// requests that arrive meanwhile.
+pub(super) async fn run_while_revoked<T>(
+    keys: &KeyRing,
+    names: &[String],
+    action: impl Future<Output = T>,
+) -> Option<T> {
+    let mut receiver = keys.subscribe_keys();
+    let new_key = receiver.wait_for(|keys| {
+        let revoked_names = keys.list_revoked_names();
+        names.iter().any(|name| revoked_names.binary_search(name).is_err())
+    });
+    tokio::select! {
+        biased;
+        _ = new_key => None,
+        result = action => Some(result),
     }
 }

@@ -1,0 +1,55 @@
+//! What `caldera up` does with the files of an earlier group.
+
+mod support;
+
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use support::*;
+
+#[test]
+fn smaller_group_has_the_requests_deletions_and_keys_that_its_node_missed() {
+    let mut group = TestGroup::start(3, &["--max-missing-nodes", "1", "--no-restart"]);
+    let run_keys = |group: &TestGroup, action: &str| {
+        let mut command = create_command();
+        command.args(["keys", action, "alice", "--name", "node-1", "--config"]).arg(group.get_data_directory());
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    };
+    let submit_request = |group: &TestGroup, key: &str| {
+        let request = group.client.post(group.get_url(1) + "/v1/completions").bearer_auth(key);
+        let completion: Value = request.json(&json!({"prompt": [5], "max_tokens": 2})).send().unwrap().json().unwrap();
+        format!("/v1/requests/{}", completion["id"].as_str().unwrap())
+    };
+    wait_until("any node can be lost", || group.get_cluster_status(1)["covered_ranks"] == json!([0, 1, 2]));
+    let process_id = group.get_process_id(0);
+    let revoked_key = run_keys(&group, "create");
+    let deleted_path = submit_request(&group, &revoked_key);
+    send_signal(process_id, rustix::process::Signal::KILL);
+    wait_until("the others serve", || group.read_log().contains("serving without node-0") && group.is_healthy(1));
+    run_keys(&group, "revoke");
+    let key = run_keys(&group, "create");
+    let saved_path = submit_request(&group, &key);
+    assert_eq!(group.client.delete(group.get_url(1) + &deleted_path).bearer_auth(&key).send().unwrap().status(), 200);
+
+    group.restart(1, &[]);
+    let statuses = [(&saved_path, &key), (&deleted_path, &key), (&saved_path, &revoked_key)]
+        .map(|(path, key)| group.client.get(group.get_url(0) + path).bearer_auth(key).send().unwrap().status());
+    assert_eq!(statuses, [200, 404, 401]);
+}
+
+#[test]
+fn cluster_file_with_an_error_is_not_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, text) = (directory.path().join("cluster.toml"), "[settings]\nqueue_limt = 64\n");
+    std::fs::write(&path, text).unwrap();
+    let mut command = create_command();
+    command.args(["up", "--ranks", "1", "--port", "0", "--model"]).arg(generate_model(directory.path(), "tiny"));
+    let mut process = command.arg("--data-dir").arg(directory.path()).stderr(Stdio::piped()).spawn().unwrap();
+    let is_unchanged = || std::fs::read_to_string(&path).unwrap() == text;
+    wait_until("the command exits or replaces the file", || process.try_wait().unwrap().is_some() || !is_unchanged());
+    process.kill().unwrap();
+    let message = String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap();
+    assert!(is_unchanged() && message.contains("queue_limt"), "{message}");
+}

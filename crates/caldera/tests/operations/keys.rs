@@ -1,0 +1,105 @@
+//! What the success of `caldera keys` says about the whole group.
+
+use std::process::Stdio;
+
+use caldera_server::KeyFile;
+use rustix::process::Signal;
+
+use crate::failover::start_site;
+use crate::site::*;
+
+fn create_key(site: &Site, index: usize, arguments: &str) -> String {
+    let output = site.run_on_machine(index, &format!("keys create {arguments}"));
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+fn get_key_file(site: &Site, index: usize) -> KeyFile {
+    KeyFile::new(&site.get_path(&format!("data/ws{index}")))
+}
+
+/// Returns 0 if the node does not answer.
+fn get_status_code(site: &Site, index: usize, path: &str, key: &str) -> u16 {
+    site.http.get(site.get_url(index, path)).bearer_auth(key).send().map_or(0, |response| response.status().as_u16())
+}
+
+fn wait_for_status_code(site: &Site, index: usize, path: &str, key: &str, expected: u16) {
+    wait_until(TIMEOUT, &format!("{path} gets {expected}"), || get_status_code(site, index, path, key) == expected);
+}
+
+#[test]
+fn created_key_is_on_every_disk_when_the_command_returns() {
+    let site = Site::start(3, "mesh", "");
+    for index in 0..3 {
+        let key = create_key(&site, index, &format!("alice --name ws{index}"));
+        assert!((0..3).all(|index| get_key_file(&site, index).read().unwrap().find_active_record(&key).is_some()));
+    }
+}
+
+#[test]
+fn refused_handshake_is_no_stopped_group() {
+    let mut site = Site::start(2, "mesh", "");
+    create_key(&site, 0, "alice --name ws0");
+    site.stop_node(0, Signal::TERM);
+    get_text(site.run_command("init --output site --rotate"), true);
+    assert!(get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), false).contains("no group has confirmed"));
+    assert!(!get_text(site.run_on_machine(0, "keys create bob --name ws0"), false).contains("sk-caldera"));
+    assert_eq!(get_key_file(&site, 0).read().unwrap().list_records().count(), 1);
+}
+
+#[test]
+fn revocation_by_name_covers_a_key_that_the_node_receives_meanwhile() {
+    let mut site = Site::install(2, "mesh", "");
+    let [old_key, new_key] =
+        [0, 1].map(|index| get_key_file(&site, index).update(|keys| keys.create_key("alice", None)).unwrap());
+    site.start_node(1);
+    wait_for_status_code(&site, 1, "/v1/cluster", &new_key, 200);
+    let mut command = site.create_command("keys revoke alice --name ws0 --config site/bundles/ws0");
+    let mut revocation = command.stderr(Stdio::null()).spawn().unwrap();
+    wait_until(TIMEOUT, "the old key is revoked", || {
+        get_key_file(&site, 0).read().unwrap().find_active_record(&old_key).is_none()
+    });
+    site.start_node(0);
+    let is_confirmed = revocation.wait().unwrap().success();
+    site.wait_until_serving();
+    // On a busy machine, the command can time out before the node has started.
+    assert!(is_confirmed || command.status().unwrap().success());
+    assert_eq!(get_status_code(&site, 1, "/v1/cluster", &new_key), 401);
+}
+
+#[test]
+fn command_without_a_name_reaches_the_running_node_beside_an_old_directory() {
+    let mut site = start_site(3, "mesh", 1);
+    site.stop_node(0, Signal::KILL);
+    crate::failover::wait_until_reduced(&site, 0);
+    let key = create_key(&site, 1, "alice");
+    assert_eq!(get_status_code(&site, 2, "/v1/requests", &key), 200);
+    get_text(site.run_on_machine(1, "keys revoke alice"), true);
+    assert_eq!(get_status_code(&site, 2, "/v1/requests", &key), 401);
+}
+
+#[test]
+fn isolated_node_answers_only_monitoring_keys() {
+    let mut site = Site::start(3, "mesh", "");
+    let [key, monitoring_key] = ["alice", "prometheus --monitoring"].map(|arguments| create_key(&site, 0, arguments));
+    site.stop_node(1, Signal::KILL);
+    wait_for_status_code(&site, 0, "/v1/requests", &key, 503);
+    assert_eq!(get_status_code(&site, 0, "/v1/cluster", &key), 200);
+    site.stop_node(2, Signal::KILL);
+    for path in ["/v1/cluster", "/metrics", "/v1/models"] {
+        wait_for_status_code(&site, 0, path, &key, 503);
+        assert_eq!(get_status_code(&site, 0, path, &monitoring_key), 200);
+    }
+}
+
+#[test]
+fn rotation_cannot_drop_or_add_the_identity_header() {
+    let site = Site::install(1, "mesh", "");
+    std::fs::create_dir_all(site.get_path("data/ws0")).unwrap();
+    for [arguments, other_arguments] in [["portal --identity-header x-user", "portal"], ["bob", "bob --identity-header x"]] {
+        (0..2).for_each(|_| drop(create_key(&site, 0, arguments)));
+        let message = get_text(site.run_on_machine(0, &format!("keys create {other_arguments}")), false);
+        assert!(message.contains("--identity-header"), "{message}");
+    }
+    assert_eq!(get_key_file(&site, 0).read().unwrap().list_records().count(), 4);
+}

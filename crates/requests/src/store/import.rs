@@ -1,0 +1,36 @@
+//! Joins two stores of stopped nodes, as a merge does for those of running ones.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use super::files::StoreFiles;
+use super::worker::StoreWorker;
+use super::{BUCKET_COUNT, StoreCommand, StoreReply, StoreResult};
+use crate::catch_up::list_missing_ranges;
+
+/// Adds what the store in `source_directory` has to the one in `target_directory`. No process may use either.
+pub fn import_store(source_directory: &Path, target_directory: &Path) -> StoreResult<()> {
+    let [source_files, target_files] = [source_directory, target_directory]
+        .map(|directory| StoreFiles { directory: directory.to_owned(), min_free_byte_count: 0 });
+    let mut source = StoreWorker::open(source_files, Arc::default())?;
+    let mut target = StoreWorker::open(target_files, Arc::default())?;
+    // This also moves the token logs into the stores.
+    let begin = [StoreCommand::BeginEpoch { counter: source.get_epoch_counter() }];
+    source.execute_batch(&begin)?;
+    target.execute_batch(&begin)?;
+    for bucket in 0..BUCKET_COUNT {
+        let list_summaries = |worker: &mut StoreWorker| {
+            let reply = worker.execute_batch(&[StoreCommand::ListBuckets(vec![bucket])])?.pop();
+            let Some(StoreReply::Summaries(summaries)) = reply else { unreachable!("ListBuckets returns Summaries") };
+            StoreResult::Ok(summaries)
+        };
+        let mut ranges = list_missing_ranges(list_summaries(&mut target)?, list_summaries(&mut source)?);
+        while !ranges.is_empty() {
+            let reply = source.execute_batch(&[StoreCommand::Read(ranges.clone())])?.pop();
+            let Some(StoreReply::Records(records)) = reply else { unreachable!("Read returns Records") };
+            ranges.drain(..records.len());
+            target.execute_batch(&[StoreCommand::Write(records)])?;
+        }
+    }
+    Ok(())
+}

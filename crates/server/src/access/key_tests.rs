@@ -1,0 +1,81 @@
+//! Key lists with damaged or unreadable files, and from other versions.
+
+use serde_json::{Value, json};
+
+use super::key_ring::KeyRing;
+use super::keys::{KeyError, KeyFile, KeyLimits, KeyList};
+use super::revocation::run_while_revoked;
+
+/// Returns `keys` without checksums, as earlier versions saved them, after `edit` of each record.
+fn edit_old_list(keys: &KeyList, edit: impl Fn(&mut Value)) -> KeyList {
+    let mut records: Value = serde_json::from_slice(&keys.to_json()).unwrap();
+    for record in records.as_object_mut().unwrap().values_mut() {
+        record.as_object_mut().unwrap().remove("checksum");
+        edit(record);
+    }
+    serde_json::from_value(records).unwrap()
+}
+
+#[test]
+fn flipped_bit_in_the_file_changes_no_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = KeyFile::new(directory.path());
+    file.update(|keys| keys.create_key("user1", Some("x-user"))).unwrap();
+    let (expected, json) = (file.read().unwrap(), std::fs::read(file.get_path()).unwrap());
+    for bit_index in 0..json.len() * 8 {
+        let mut json = json.clone();
+        json[bit_index / 8] ^= 1 << (bit_index % 8);
+        if let Ok(keys) = serde_json::from_slice::<KeyList>(&json) {
+            assert_eq!(keys, expected, "bit {bit_index}");
+        }
+    }
+}
+
+#[test]
+fn merge_keeps_the_limits_that_one_copy_lacks_and_revokes_a_key_with_two_owners() {
+    let (mut keys, limits) = (KeyList::default(), KeyLimits { is_monitoring_only: true, ..KeyLimits::default() });
+    let key = keys.create_limited_key("user1", None, limits).unwrap();
+    for (field, value, expected) in [("limits", json!({}), Some(limits)), ("name", json!("user3"), None)] {
+        let mut other = edit_old_list(&keys, |record| record[field] = value.clone());
+        assert_ne!(other.compute_digest(), keys.compute_digest());
+        let mut merged = keys.clone();
+        merged.merge(&other);
+        other.merge(&keys);
+        assert_eq!(merged, other);
+        assert_eq!(merged.find_active_record(&key).map(|record| record.limits), expected);
+    }
+}
+
+/// The file is unreadable once, and has the same inode, size and modification time afterwards.
+#[test]
+fn failed_read_of_the_file_is_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = KeyFile::new(directory.path());
+    let key = file.update(|keys| keys.create_key("alice", None)).unwrap();
+    let ring = KeyRing::open(file.clone()).unwrap();
+    file.update(|keys| keys.revoke_keys("alice")).unwrap();
+    let json = std::fs::read(file.get_path()).unwrap();
+    for (content, is_readable) in [(vec![0; json.len()], false), (json, true)] {
+        std::fs::write(file.get_path(), content).unwrap();
+        std::fs::File::open(file.get_path()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert_eq!(matches!(file.read(), Err(KeyError::Corrupt { .. })), !is_readable);
+        ring.reload_file();
+        assert_eq!(ring.get_keys().find_active_record(&key).is_none(), is_readable);
+    }
+}
+
+#[tokio::test]
+async fn cancellation_of_a_revoked_owner_stops_when_that_owner_gets_a_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = KeyFile::new(directory.path());
+    file.update(|keys| keys.create_key("alice", None).and(keys.revoke_keys("alice"))).unwrap();
+    let ring = KeyRing::open(file.clone()).unwrap();
+    for (name, expected) in [("bob", Some(())), ("alice", None)] {
+        let listing = async {
+            file.update(|keys| keys.create_key(name, None)).unwrap();
+            ring.reload_file();
+            tokio::task::yield_now().await;
+        };
+        assert_eq!(run_while_revoked(&ring, &["alice".into()], listing).await, expected);
+    }
+}
