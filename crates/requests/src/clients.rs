@@ -321,6 +321,12 @@ impl Clients {
         }
     }
 
+    pub fn end_waiting_streams(&mut self) {
+        if !self.is_serving() {
+            self.clients.values_mut().for_each(|client| client.fail_call(RequestError::Unavailable));
+        }
+    }
+
     /// Ends every call and stream without telling the leader, so their requests keep running.
     pub fn shut_down(&mut self) {
         self.is_shut_down = true;

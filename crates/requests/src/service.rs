@@ -16,7 +16,7 @@ use caldera_system::panic_guard::PanicGuard;
 use caldera_text::{OutputDecoder, OutputOptions, TextModel};
 use futures_util::Stream;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 use crate::api::*;
 use crate::epoch::{LeaderLoad, LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState};
@@ -27,12 +27,17 @@ use crate::node::{Output, RequestNode};
 use crate::options::{RequestOptions, ServiceSettings, StopDetector, WINDOW_TOKEN_COUNT};
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
+use crate::store::token_log::SharedTokenLog;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
 use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
 use crate::usage::{Usage, UsageFilter};
 
 /// The `ReplyAddress::epoch_index` of a store command that belongs to no epoch.
 const NO_EPOCH_INDEX: u64 = u64::MAX;
+
+/// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+const LISTING_TIMEOUT: Duration = Duration::from_secs(240);
 
 type DirectReplySender = oneshot::Sender<Result<StoreReply, String>>;
 
@@ -57,6 +62,9 @@ struct Shared {
     /// `CheckSpace` has its own thread, so that a submission does not wait for a slow disk's syncs twice.
     space_checks: mpsc::Sender<ReplyAddress>,
     space_check_counters: StoreCounters,
+    /// So has `LogTokens`, so that delivered tokens reach a file during those syncs.
+    token_log: Arc<SharedTokenLog>,
+    token_log_wakeups: mpsc::Sender<()>,
     is_draining: AtomicBool,
     /// No other lock is acquired while this one is held.
     leader_load: Mutex<Option<LeaderLoad>>,
@@ -91,6 +99,10 @@ impl Shared {
                 (Output::Store(job), _) => {
                     let is_queued = match (&job.command, job.address) {
                         (StoreCommand::CheckSpace, Some(address)) => self.space_checks.send(address).is_ok(),
+                        (StoreCommand::LogTokens(runs), _) => {
+                            self.token_log.queue_runs(runs);
+                            self.token_log_wakeups.send(()).is_ok()
+                        }
                         _ => self.store_jobs.send(Some(job)).is_ok(),
                     };
                     if !is_queued {
@@ -214,12 +226,19 @@ impl RequestService {
         let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count };
         let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
         let ((jobs, job_receiver), (space_checks, space_check_receiver)) = (mpsc::channel(), mpsc::channel());
+        let (token_log, (token_log_wakeups, wakeup_receiver)) = (Arc::clone(&worker.token_log), mpsc::channel());
+        std::thread::Builder::new().name("token-log".into()).spawn(move || {
+            let _guard = PanicGuard::new();
+            wakeup_receiver.iter().for_each(|()| token_log.append_queued_runs());
+        })?;
         let shared = Arc::new(Shared {
             locked: Mutex::new(Locked { node: RequestNode::new(settings), connections: None }),
             started_at: Instant::now(),
             store_jobs: jobs.clone(),
             store_counters,
             space_checks,
+            token_log: Arc::clone(&worker.token_log),
+            token_log_wakeups,
             space_check_counters: StoreCounters::default(),
             is_draining: AtomicBool::new(false),
             leader_load: Mutex::default(),
@@ -286,6 +305,12 @@ impl RequestService {
         }
     }
 
+    /// Ends the streams that wait for an epoch with `RequestError::Unavailable`, so that their clients resume on another
+    /// node. Call it when a group serves without this node. It takes the node's lock.
+    pub fn end_waiting_streams(&self) {
+        self.shared.update_node(|node| node.clients.end_waiting_streams());
+    }
+
     /// Ends this node's calls and streams with `RequestError::Unavailable`, and refuses later ones. No request is
     /// interrupted. Call it before the HTTP server closes its connections.
     pub fn shutdown(&self) {
@@ -350,6 +375,15 @@ impl RequestService {
         self.shared.update_node(|_| panic!("injected in the coordinator"))
     }
 
+    /// Blocks the store thread after its next batch, until the result is dropped.
+    #[cfg(test)]
+    pub(crate) async fn block_store_thread(&self) -> mpsc::Sender<()> {
+        let (shared, (release, released), (block, blocked)) =
+            (Arc::clone(&self.shared), mpsc::channel(), oneshot::channel());
+        std::thread::spawn(move || drop((shared.direct_replies.lock(), block.send(()), released.recv())));
+        blocked.await.map(|()| release).unwrap()
+    }
+
     async fn call_leader(
         &self,
         id: RequestId,
@@ -361,10 +395,13 @@ impl RequestService {
         if !self.is_serving() {
             return Err(RequestError::Unavailable);
         }
+        // The first listing of an epoch reads the whole store.
+        let reply_timeout = if matches!(operation, Operation::List { .. }) { LISTING_TIMEOUT } else { REPLY_TIMEOUT };
         let call_id =
             self.shared.update_node(|node| node.clients.start_call(id, owner, operation, starting_after, admission))?;
         let call = OpenCall { shared: Arc::clone(&self.shared), call_id, grace_timer: None, is_ended: false };
-        let reply = poll_fn(|context| self.shared.lock_node().node.clients.poll_reply(call_id, context.waker())).await;
+        let reply = poll_fn(|context| self.shared.lock_node().node.clients.poll_reply(call_id, context.waker()));
+        let reply = timeout(reply_timeout, reply).await.unwrap_or(Err(RequestError::Unavailable));
         Ok((call, reply?))
     }
 

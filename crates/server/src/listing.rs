@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing, apply_action};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -74,7 +74,7 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
     let has_more = first_index + page_size < listings.len();
     let page = Vec::from_iter(listings.into_iter().skip(first_index).take(page_size));
     let is_small = page.iter().map(|listing| listing.metadata.labels.len()).sum::<usize>() <= MAX_SMALL_BODY_BYTE_COUNT;
-    Ok(Json(state.run_job(is_small, move |_| Ok(render_page(&page, has_more))).await?).into_response())
+    state.render_json(is_small, move |_| Ok(render_page(&page, has_more))).await
 }
 
 fn render_page(page: &[RequestListing], has_more: bool) -> Box<RawValue> {

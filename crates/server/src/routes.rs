@@ -138,12 +138,21 @@ impl ServerState {
         token_count: usize,
         render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        let is_small = token_count <= MAX_SMALL_TOKEN_COUNT;
+        Ok((create_id_headers(id), self.render_json(token_count <= MAX_SMALL_TOKEN_COUNT, render).await?)
+            .into_response())
+    }
+
+    /// Like `run_job`, for a response whose size depends on saved requests.
+    pub async fn render_json(
+        &self,
+        is_small: bool,
+        render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
+    ) -> Result<Response, ApiError> {
         let _permit = self.render_slots[usize::from(is_small)].acquire().await;
         let json: Box<str> = self.run_job(is_small, render).await?.into();
         let length_header = [(CONTENT_LENGTH, json.len())];
         let body = self.unsent_results.create_body(json.into()).await;
-        Ok((create_id_headers(id), [(CONTENT_TYPE, "application/json")], length_header, body).into_response())
+        Ok(([(CONTENT_TYPE, "application/json")], length_header, body).into_response())
     }
 
     pub async fn render_snapshot(

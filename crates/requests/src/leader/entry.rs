@@ -44,7 +44,7 @@ pub(super) struct Entry {
     pub saved_count: usize,
     /// Tokens that were sent to the stores or as a backup.
     pub backup_count: usize,
-    /// Tokens that were sent to the token logs.
+    /// Tokens that the record had, or that were sent to the token logs. A write may stall, so it replaces no log entry.
     pub logged_count: usize,
     /// The state that was last sent to the stores or as a backup.
     pub backup_version: Version,
@@ -90,7 +90,7 @@ impl Entry {
             state: record.state,
             saved_count: record.tokens.len(),
             backup_count: record.tokens.len(),
-            logged_count: 0,
+            logged_count: record.tokens.len(),
             tokens: record.tokens,
             is_first_prefill: false,
             last_progress: None,

@@ -153,8 +153,8 @@ impl Leader {
                 }
             }
         }
-        self.raise_release_limits();
         self.log_tokens();
+        self.raise_release_limits();
     }
 
     /// A token itself needs no write before it leaves, since it can be recomputed from the confirmed body. Streams subscribe

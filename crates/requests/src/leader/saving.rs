@@ -25,7 +25,7 @@ impl Leader {
     pub(super) fn log_tokens(&mut self) {
         let mut runs = Vec::new();
         for entry in self.entries.values_mut().filter(|entry| entry.generation_id.is_some()) {
-            let first_index = std::mem::replace(&mut entry.logged_count, entry.tokens.len()).max(entry.saved_count);
+            let first_index = std::mem::replace(&mut entry.logged_count, entry.tokens.len());
             let tokens = entry.tokens.iter().skip(first_index).take_while(|token| token.finish.is_none());
             let run = TokenRun { id: entry.id, first_index: first_index as u32, tokens: tokens.cloned().collect() };
             runs.extend((!run.tokens.is_empty()).then_some(run));

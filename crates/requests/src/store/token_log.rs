@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,38 @@ impl TokenRun {
     fn is_superseded_by(&self, update: &Update) -> bool {
         let end_index = self.first_index + self.tokens.len() as u32;
         update.id == self.id && (!update.state.is_running() || update.get_end_index() >= end_index)
+    }
+}
+
+/// Lets another thread append while the store's thread waits for a sync of the database.
+pub(crate) struct SharedTokenLog {
+    log: Mutex<TokenLog>,
+    /// It is never held during I/O.
+    queued_runs: Mutex<Vec<TokenRun>>,
+}
+
+impl SharedTokenLog {
+    pub(super) fn open(path: PathBuf) -> io::Result<Self> {
+        Ok(Self { log: Mutex::new(TokenLog::open(path)?), queued_runs: Mutex::default() })
+    }
+
+    /// It does not block.
+    pub fn queue_runs(&self, runs: &[TokenRun]) {
+        self.queued_runs.lock().unwrap_or_else(PoisonError::into_inner).extend_from_slice(runs);
+    }
+
+    pub fn append_queued_runs(&self) {
+        drop(self.lock_log());
+    }
+
+    /// The log then has every queued run, so none is appended after the erasure of its request.
+    pub(super) fn lock_log(&self) -> MutexGuard<'_, TokenLog> {
+        let mut log = self.log.lock().unwrap_or_else(PoisonError::into_inner);
+        let runs = std::mem::take(&mut *self.queued_runs.lock().unwrap_or_else(PoisonError::into_inner));
+        if !runs.is_empty() {
+            log.append_runs(&runs);
+        }
+        log
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use super::files::StoreFiles;
 use super::salvage::{SalvageReport, erase_salvaged_frames, salvage_records};
 use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
-use super::token_log::TokenLog;
+use super::token_log::SharedTokenLog;
 use super::verification::Verification;
 use super::{IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult};
 
@@ -43,7 +43,7 @@ pub(crate) struct StoreWorker {
     counters: Arc<StoreCounters>,
     /// `None` after an error, until the files can be opened again.
     store: Option<Store<SqliteDatabase>>,
-    token_log: TokenLog,
+    pub token_log: Arc<SharedTokenLog>,
     clock_advanced_at: Instant,
     clock_saved_at: Instant,
     /// The bytes of the image that were written without an error or a gap.
@@ -66,6 +66,7 @@ pub fn repair_store(directory: &Path) -> StoreResult<()> {
 
 impl Drop for StoreWorker {
     fn drop(&mut self) {
+        self.token_log.append_queued_runs();
         if self.has_ended_requests()
             && let Err(error) = self.attempt_batch(&[StoreCommand::SaveClock])
         {
@@ -80,7 +81,7 @@ impl Drop for StoreWorker {
 impl StoreWorker {
     pub fn open(files: StoreFiles, counters: Arc<StoreCounters>) -> StoreResult<Self> {
         let mut worker = Self {
-            token_log: TokenLog::open(files.get_token_log_path())?,
+            token_log: Arc::new(SharedTokenLog::open(files.get_token_log_path())?),
             files,
             counters,
             store: None,
@@ -187,11 +188,11 @@ impl StoreWorker {
                 StoreCommand::Image(ImageCommand::Write { offset, bytes, .. }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
                 StoreCommand::FinishMerge => self.erase_unused_files(&mut store)?,
-                StoreCommand::LogTokens(runs) => self.token_log.append_runs(runs),
+                StoreCommand::LogTokens(runs) => self.token_log.lock_log().append_runs(runs),
                 StoreCommand::BeginEpoch { .. } => {
-                    self.token_log.replay_runs(&mut store)?;
+                    self.token_log.lock_log().replay_runs(&mut store)?;
                     self.commit_store(&mut store)?;
-                    self.token_log.erase_runs()?;
+                    self.token_log.lock_log().erase_runs()?;
                     self.unmerged_id_checksum.get_or_insert(store.metadata.id_checksum);
                     reply = store.execute_command(command)?;
                 }
@@ -207,7 +208,7 @@ impl StoreWorker {
         }
         for command in commands {
             if let StoreCommand::Write(updates) = command {
-                self.token_log.erase_saved_runs(updates)?;
+                self.token_log.lock_log().erase_saved_runs(updates)?;
             }
         }
         self.store = Some(store);

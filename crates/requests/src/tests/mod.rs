@@ -13,6 +13,7 @@ mod release;
 mod retention;
 mod scenarios;
 mod service;
+mod stalls;
 mod waiting;
 
 use std::sync::Arc;

@@ -117,7 +117,11 @@ impl RunningEpoch {
 }
 
 /// Reads until the stream ends or has given `max_token_count` tokens. Returns the last event.
-async fn read_tokens(stream: &mut RequestStream, tokens: &mut Vec<Token>, max_token_count: usize) -> StreamEvent {
+pub(super) async fn read_tokens(
+    stream: &mut RequestStream,
+    tokens: &mut Vec<Token>,
+    max_token_count: usize,
+) -> StreamEvent {
     loop {
         let event = tokio::time::timeout(TIMEOUT, stream.events.next()).await.unwrap().unwrap();
         if let StreamEvent::Token { token, .. } = &event {
