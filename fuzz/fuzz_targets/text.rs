@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use caldera_text::ToolCallFormat::{Glm, Granite, Hermes, Llama3, QwenCoder};
+use caldera_text::ToolCallFormat::{DeepSeek, Dsml, Glm, Granite, Hermes, Kimi, Llama3, QwenCoder};
 use caldera_text::*;
 
 const MARKUP: &[&str] = &[
@@ -26,6 +26,23 @@ const MARKUP: &[&str] = &[
     "</s>",
     r#"{"name":"f","arguments":"#,
     "{}}",
+    "<|tool_calls_section_begin|>",
+    "<|tool_calls_section_end|>",
+    KIMI_MARKERS.start,
+    KIMI_MARKERS.separator,
+    KIMI_MARKERS.end,
+    "<｜tool▁calls▁begin｜>",
+    "<｜tool▁calls▁end｜>",
+    DEEPSEEK_MARKERS.start,
+    DEEPSEEK_MARKERS.separator,
+    DEEPSEEK_MARKERS.end,
+    "<｜DSML｜function_calls>",
+    "</｜DSML｜function_calls>",
+    DSML_INVOKE_START,
+    DSML_INVOKE_END,
+    DSML_PARAMETER_START,
+    DSML_PARAMETER_END,
+    "\" string=\"true\">",
     "\u{FDD0}",
     "\u{FDD1}",
 ];
@@ -35,10 +52,13 @@ static MODEL: LazyLock<TextModel> = LazyLock::new(|| {
     TextModel::from_plain_vocabulary(&pieces, Some("{{ messages[0].content }}"))
 });
 
-fn decode_reply(token_ids: &[u32], options: &OutputOptions) -> OutputDelta {
+fn decode_reply(token_ids: &[u32], options: &OutputOptions, is_cut: bool) -> OutputDelta {
     let (mut decoder, mut reply) = (OutputDecoder::new(&MODEL, options), OutputDelta::default());
-    for &token_id in token_ids.iter().chain(&[PLAIN_EOS_ID]) {
-        let delta = decoder.push(token_id, token_id == PLAIN_EOS_ID);
+    // An ID beyond the vocabulary has no text.
+    let final_token_id = if is_cut { u32::MAX } else { PLAIN_EOS_ID };
+    for &token_id in token_ids.iter().chain(&[final_token_id]) {
+        let mut delta = decoder.push(token_id, token_id == final_token_id);
+        delta.tool_calls.iter_mut().for_each(|call| call.text_offset += reply.text.len());
         reply.text += &delta.text;
         reply.reasoning += &delta.reasoning;
         reply.tool_calls.extend(delta.tool_calls);
@@ -49,7 +69,7 @@ fn decode_reply(token_ids: &[u32], options: &OutputOptions) -> OutputDelta {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&selector, input)) = input.split_first() else { return };
     let select_token = |&byte: &u8| match u32::from(byte) {
-        index if index < MARKUP.len() as u32 && byte != b'\n' => PLAIN_FIRST_PIECE_ID + index,
+        id @ 0x80.. if id - 0x80 < MARKUP.len() as u32 => PLAIN_FIRST_PIECE_ID + id - 0x80,
         id => id,
     };
     let token_ids: Vec<u32> = input.iter().map(select_token).collect();
@@ -59,11 +79,17 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let chat = ChatOutputOptions {
         parses_reasoning: true,
         starts_in_reasoning: selector >= 128,
-        tool_call_format: Some([Hermes, Glm, QwenCoder, Granite, Llama3][usize::from(selector) % 5]),
+        tool_call_format: Some(
+            [Hermes, Glm, QwenCoder, Granite, Llama3, Kimi, DeepSeek, Dsml][usize::from(selector) % 8],
+        ),
+        has_json_content: selector & 8 != 0,
         ..ChatOutputOptions::default()
     };
-    let options = OutputOptions { chat: Some(chat), ..OutputOptions::default() };
-    assert!(decode_reply(&token_ids, &options) == decode_reply(&byte_ids, &options));
+    let stop_strings = if selector & 16 == 0 { Vec::new() } else { vec![".\n".into(), "é<t".into()] };
+    let (options, is_cut) =
+        (OutputOptions { chat: Some(chat), stop_strings, ..OutputOptions::default() }, selector & 32 != 0);
+    assert!(decode_reply(&token_ids, &options, is_cut) == decode_reply(&byte_ids, &options, is_cut));
+    decode_reply(&token_ids, &OutputOptions { version: DecodingVersion::V2, ..options }, is_cut);
 
     if let Ok(text) = String::from_utf8(bytes) {
         let messages = [serde_json::json!({"role": "user", "content": text})];

@@ -2,12 +2,15 @@
 //!
 //! The output of token `i` is a function of the saved request and tokens `0..=i`, so every node renders the same one.
 
+mod echo;
+
 use std::sync::Arc;
 
 use caldera_engine::FinishReason;
 use caldera_requests::{RequestSnapshot, RequestStatus, Token};
-use caldera_text::{OutputDecoder, OutputDelta, OutputOptions, TextModel};
+use caldera_text::{DecodingVersion, OutputDecoder, OutputDelta, OutputOptions, TextModel};
 
+use self::echo::EchoCursor;
 use crate::error::ApiError;
 use crate::presentation::RequestView;
 use crate::trace::Timings;
@@ -70,8 +73,9 @@ impl Output {
 pub struct TokenDecoder {
     pub request: Arc<RequestView>,
     decoder: OutputDecoder,
-    /// Decodes an echoed prompt, in which stop strings have no effect.
+    /// Decodes an echoed prompt whose text is not saved. Stop strings have no effect in it.
     echo_decoder: OutputDecoder,
+    echo_cursor: EchoCursor,
     token_count: u32,
     reasoning_token_count: u32,
     character_count: usize,
@@ -84,6 +88,7 @@ impl TokenDecoder {
         Self {
             decoder: OutputDecoder::new(&request.text_model, &request.output_options),
             echo_decoder: OutputDecoder::new(&request.text_model, &echo_options),
+            echo_cursor: EchoCursor::default(),
             request,
             token_count: 0,
             reasoning_token_count: 0,
@@ -95,20 +100,38 @@ impl TokenDecoder {
     pub fn decode_token(&mut self, token: Token) -> OutputToken {
         let index = self.token_count;
         self.token_count += 1;
-        let echo = self.request.presentation.echo.as_ref().filter(|_| index == 0);
+        let request = Arc::clone(&self.request);
+        let echo = request.presentation.echo.as_ref().filter(|_| index == 0);
         let leading_token_ids = echo.iter().flat_map(|echo| &echo.leading_token_ids);
-        let leading_text: String =
-            leading_token_ids.map(|&token_id| self.echo_decoder.push(token_id, false).text).collect();
-        let decoder =
-            if index < self.request.get_forced_token_count() { &mut self.echo_decoder } else { &mut self.decoder };
-        let mut delta = decoder.push(token.id, token.finish.is_some());
+        let leading_text: String = leading_token_ids.map(|&token_id| self.echo_token(token_id, false)).collect();
+        let (is_echo, is_last) = (index < request.get_forced_token_count(), token.finish.is_some());
+        let earlier_character_count = self.decoder.get_character_count();
+        let mut delta = match is_echo {
+            true => OutputDelta { text: self.echo_token(token.id, is_last), ..OutputDelta::default() },
+            false => self.decoder.push(token.id, is_last),
+        };
         let text_offset = self.character_count + leading_text.chars().count();
-        self.character_count = text_offset + delta.text.chars().count();
+        self.character_count = match !is_echo && request.output_options.version >= DecodingVersion::V3 {
+            true => text_offset + self.decoder.get_character_count() - earlier_character_count,
+            false => text_offset + delta.text.chars().count(),
+        };
         delta.text.insert_str(0, &leading_text);
         if !delta.reasoning.is_empty() {
             self.reasoning_token_count = self.token_count;
         }
         OutputToken { index, token, delta, text_offset }
+    }
+
+    /// Returns the text of the next token of an echoed prompt. `is_last` says that the token ends the request.
+    fn echo_token(&mut self, token_id: u32, is_last: bool) -> String {
+        let RequestView { presentation, text_model, prompt_token_count, .. } = &*self.request;
+        match presentation.echo.as_ref().and_then(|echo| echo.text.as_deref()) {
+            Some(prompt) => self
+                .echo_cursor
+                .take_text(prompt, text_model.get_token_bytes(token_id), *prompt_token_count as usize)
+                .into(),
+            None => self.echo_decoder.push(token_id, is_last).text,
+        }
     }
 
     pub fn create_summary(&self, status: RequestStatus, cached_token_count: u32) -> OutputSummary {

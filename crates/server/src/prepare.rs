@@ -19,6 +19,7 @@ use crate::next_turn::PendingConversation;
 use crate::overflow::refuse_certain_overflow;
 use crate::parse::{CompletionRequest, Endpoint, Prompt};
 use crate::presentation::{ChoicePosition, Presentation, PromptEcho};
+use crate::tokenize::join_token_texts;
 use crate::{KeyLimits, Services};
 
 /// How long a request with `store: false` can be resumed after it stops running.
@@ -132,8 +133,17 @@ impl CompletionRequest {
             };
             ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
         })?;
-        if let Some(chat) = output_options.chat.as_mut().filter(|_| self.rules.tool_choice == ToolChoice::None) {
-            chat.tool_call_format = None;
+        match (&mut output_options.chat, &self.rules.tool_choice) {
+            (Some(chat), ToolChoice::None) => chat.tool_call_format = None,
+            (Some(chat), ToolChoice::Auto) if self.rules.json_schema.is_some() => {
+                chat.has_json_content = true;
+                // The grammar takes a call without a marker for content, so it has not enforced a strict tool's schema.
+                let is_strict = |name: &str| {
+                    tools.iter().any(|tool| tool["function"]["name"] == name && tool["function"]["strict"] == true)
+                };
+                chat.bare_call_names.iter_mut().for_each(|names| names.retain(|name| !is_strict(name)));
+            }
+            _ => {}
         }
         output_options.stop_strings = self.stop_strings.clone();
         Ok(EncodedPrompt { token_ids, output_options, constraint_json })
@@ -206,7 +216,7 @@ pub fn prepare_call(
         choice.presentation.retained_messages =
             retainable_messages.take().map(|messages| limit_retained_messages(services, messages)).transpose()?;
         if parsed.echoes_prompt {
-            choice.echo_prompt();
+            choice.echo_prompt(&services.text, prompt);
         }
         for (sample_index, mut choice) in std::iter::repeat_n(choice, parsed.choices_per_prompt as usize).enumerate() {
             let seed =
@@ -271,14 +281,23 @@ fn encode_within_context(
 
 impl PreparedChoice {
     /// For log-probabilities, the prompt after its first token becomes forced output, which no cache may skip.
-    fn echo_prompt(&mut self) {
+    fn echo_prompt(&mut self, text_model: &TextModel, prompt: &Prompt) {
         let request = &mut self.request;
+        let text = Some(match prompt {
+            Prompt::Text { text, .. } => text.clone(),
+            _ => join_token_texts(text_model, &request.prompt),
+        });
         if request.sampling.top_logprob_count.is_some() && !request.prompt.is_empty() {
             request.sampling.forced_token_ids = request.prompt.split_off(1);
         }
+        let mut leading_token_ids = request.prompt.clone();
+        // A request ends with a token. If it only scores a prompt of one token, that token is its output.
+        if request.sampling.forced_token_ids.is_empty() && request.max_token_count == Some(0) {
+            request.sampling.forced_token_ids = std::mem::take(&mut leading_token_ids);
+        }
         let forced_token_count = request.sampling.forced_token_ids.len() as u32;
         request.max_token_count = request.max_token_count.map(|count| count.saturating_add(forced_token_count));
-        self.presentation.echo = Some(PromptEcho { leading_token_ids: request.prompt.clone(), forced_token_count });
+        self.presentation.echo = Some(PromptEcho { leading_token_ids, forced_token_count, text });
     }
 }
 

@@ -48,10 +48,13 @@ pub struct ChoicePosition {
 /// The output starts with the prompt.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PromptEcho {
-    /// The start of the prompt, which has no log-probabilities.
+    /// The start of the prompt, which has no log-probabilities. If it is empty, the first forced token has none.
     pub leading_token_ids: Vec<u32>,
     /// The rest of the prompt is generated as this many forced tokens.
     pub forced_token_count: u32,
+    /// The prompt as the client sent it. `None` in a request of version 0.5.0.
+    #[serde(default)]
+    pub text: Option<String>,
 }
 
 /// A saved request, as far as rendering needs it.
@@ -66,13 +69,18 @@ pub struct RequestView {
 impl RequestView {
     pub fn new(text_model: &Arc<TextModel>, info: &RequestInfo) -> Result<Arc<Self>, ApiError> {
         let create_error = |_| ApiError::internal("the request was saved by an incompatible version");
-        let presentation: Presentation = serde_json::from_slice(&info.presentation).map_err(create_error)?;
+        let mut presentation: Presentation = serde_json::from_slice(&info.presentation).map_err(create_error)?;
+        let output_options: OutputOptions = serde_json::from_str(&info.output_options_json).map_err(create_error)?;
+        let time_hash = output_options.chat.as_ref().and_then(|chat| chat.printed_time_hash.as_ref());
+        if let (Some(fingerprint), Some(time_hash)) = (&mut presentation.system_fingerprint, time_hash) {
+            fingerprint.extend(["_", time_hash]);
+        }
         Ok(Arc::new(Self {
             id: info.id,
-            prompt_token_count: info.prompt_token_count
-                + presentation.echo.as_ref().map_or(0, |echo| echo.forced_token_count),
+            prompt_token_count: (presentation.echo.as_ref())
+                .map_or(info.prompt_token_count, |echo| echo.leading_token_ids.len() as u32 + echo.forced_token_count),
             presentation,
-            output_options: serde_json::from_str(&info.output_options_json).map_err(create_error)?,
+            output_options,
             text_model: Arc::clone(text_model),
         }))
     }

@@ -56,7 +56,7 @@ pub async fn detokenize_tokens(State(state): SharedState, request: Request) -> R
 }
 
 /// A control token is written as its spelling.
-fn join_token_texts(text_model: &TextModel, token_ids: &[u32]) -> String {
+pub fn join_token_texts(text_model: &TextModel, token_ids: &[u32]) -> String {
     let bytes: Vec<u8> = token_ids.iter().flat_map(|&token_id| text_model.get_token_bytes(token_id)).copied().collect();
     String::from_utf8_lossy(&bytes).into_owned()
 }

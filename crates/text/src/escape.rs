@@ -5,7 +5,7 @@
 //!
 //! A template can also complete a fragment of a spelling, as by writing `<` and `>` around a key. A fragment at an edge
 //! of a text is always escaped. A text that is all fragment, such as `name`, may be one that the template looks up, so
-//! `ChatTemplate::render` decides about it.
+//! `ChatTemplate::break_fragments` decides about it.
 
 use std::collections::HashSet;
 
@@ -15,12 +15,26 @@ use aho_corasick::{AhoCorasick, BuildError};
 const BREAK: char = '\u{FDD0}';
 const QUOTE: char = '\u{FDD1}';
 const QUOTED_BREAK: char = '\u{FDD2}';
+pub(crate) const KEY_MARKER: char = '\u{FDD3}';
 
 pub(crate) fn is_escape_character(character: char) -> bool {
     matches!(character, BREAK | QUOTE | QUOTED_BREAK)
 }
 
+/// What one rendering escapes, besides the spellings and the fragments at the edges of a text.
+#[derive(Clone, Default)]
+pub(crate) struct EscapeRules<'a> {
+    /// Whole texts to break.
+    pub broken_fragments: HashSet<&'a str>,
+    /// An object with one of these keys gets a copy of that member, with `KEY_MARKER` before the key.
+    pub marked_keys: Vec<&'a str>,
+    /// `Some` puts a break after every first character of a spelling, unless it starts one of these tags.
+    pub intact_tags: Option<&'a HashSet<String>>,
+}
+
 pub(crate) struct Escaper {
+    /// The first characters of the spellings.
+    initial_characters: Vec<char>,
     /// Ignores case, because a template may change it.
     matcher: AhoCorasick,
     /// In lower case, as are `sorted_suffixes`.
@@ -40,24 +54,36 @@ impl Escaper {
             .collect();
         sorted_suffixes.sort();
         sorted_suffixes.dedup();
-        Ok(Self { matcher, sorted_spellings: spellings, sorted_suffixes })
+        let mut initial_characters: Vec<char> =
+            spellings.iter().filter_map(|spelling| spelling.chars().next()).collect();
+        initial_characters.dedup();
+        Ok(Self { initial_characters, matcher, sorted_spellings: spellings, sorted_suffixes })
     }
 
-    /// Breaks every spelling in `text`, except those in `exempt_spellings`, and every fragment at its edges. Also breaks
-    /// `text` if it is one of `broken_fragments`.
-    pub(crate) fn escape_text(
-        &self,
-        text: &str,
-        exempt_spellings: &[&str],
-        broken_fragments: &HashSet<&str>,
-    ) -> String {
+    pub(crate) fn get_initial_characters(&self) -> &[char] {
+        &self.initial_characters
+    }
+
+    /// Returns the number of intact spellings in `text`.
+    pub(crate) fn count_spellings(&self, text: &str) -> usize {
+        self.matcher.find_overlapping_iter(text).count()
+    }
+
+    /// Breaks every spelling in `text`, except those in `exempt_spellings`, and every fragment at its edges.
+    pub(crate) fn escape_text(&self, text: &str, exempt_spellings: &[&str], rules: &EscapeRules) -> String {
         let trimmed = text.trim();
-        let is_fragment = self.starts_with_suffix(trimmed) || broken_fragments.contains(trimmed);
+        let is_fragment = self.starts_with_suffix(trimmed) || rules.broken_fragments.contains(trimmed);
         let mut starts: Vec<usize> = (self.matcher.find_overlapping_iter(text))
             .filter(|found| !exempt_spellings.contains(&&text[found.range()]))
             .map(|found| found.start())
             .chain(self.find_unfinished_spellings(text.trim_end()))
             .collect();
+        if let Some(tags) = rules.intact_tags {
+            let is_intact = |&(_, tag): &(usize, &str)| tags.contains(tag) || exempt_spellings.contains(&tag);
+            let intact_offsets: HashSet<usize> = list_tags(text).filter(is_intact).map(|(offset, _)| offset).collect();
+            let offsets = text.match_indices(self.get_initial_characters()).map(|(offset, _)| offset);
+            starts.extend(offsets.filter(|offset| !intact_offsets.contains(offset)));
+        }
         // The break of a word follows its first character, which keeps the order of sorted keys.
         let mut fragment_start = is_fragment.then(|| text.len() - text.trim_start().len());
         if is_word(trimmed) {
@@ -128,6 +154,20 @@ pub(crate) fn is_word_character(character: char) -> bool {
 
 fn is_word(text: &str) -> bool {
     !text.is_empty() && text.chars().all(is_word_character)
+}
+
+/// Returns the offset and the text of each innermost `<...>` and `[...]` in `text`.
+pub(crate) fn list_tags(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    text.match_indices(['<', '[']).filter_map(|(start, _)| {
+        let end = start + 1 + text[start + 1..].find(['<', '[', '>', ']'])?;
+        Some((start, &text[start..=end])).filter(|(_, tag)| tag.ends_with(['>', ']']))
+    })
+}
+
+pub(crate) fn remove_escapes(escaped: &str) -> String {
+    let mut text = String::with_capacity(escaped.len());
+    unescape_text(escaped, &mut text);
+    text
 }
 
 /// Appends `escaped` to `output` without the escapes.

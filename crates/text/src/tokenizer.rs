@@ -4,7 +4,7 @@
 //! ordinary text, yet applies its own rules (stripping, prefix spaces) around the aliases that this module inserts.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use aho_corasick::{AhoCorasick, MatchKind};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,9 @@ use tokenizers::pipeline::normalize_all;
 use crate::error::{TextError, TextLoadError};
 use crate::escape::{Escaper, unescape_text};
 use crate::pipeline::encode_text;
+
+/// A noncharacter, so that no other added token matches across the edge of an alias.
+const ALIAS_DELIMITER: char = '\u{FDD4}';
 
 /// An element of `added_tokens` in `tokenizer.json`.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -34,6 +37,18 @@ impl AddedToken {
     pub(crate) fn is_control_token(&self, template_source: &str) -> bool {
         let is_markup = self.content.starts_with(['<', '[']) && template_source.contains(&self.content);
         (self.special || is_markup) && self.content.chars().nth(1).is_some()
+    }
+
+    /// Returns whether client text must not become this token. Besides the control tokens, which also select the stop
+    /// tokens of saved requests, these are markup with other delimiters, and tags that a template may assemble.
+    fn is_reserved(&self, template_source: &str) -> bool {
+        let content = self.content.as_str();
+        let is_delimiter = |character: char| !character.is_alphanumeric() && !character.is_whitespace();
+        let is_delimited_word = content.starts_with(is_delimiter)
+            && content.ends_with(is_delimiter)
+            && content.contains(char::is_alphabetic);
+        let has_bars = content.starts_with("<|") || content.starts_with("<｜");
+        self.is_control_token(template_source) || is_delimited_word && (has_bars || template_source.contains(content))
     }
 }
 
@@ -63,11 +78,12 @@ impl Tokenizer {
     ) -> Result<Self, TextLoadError> {
         let nonce: u128 = rand::random();
         let (mut spellings, mut control_aliases) = (Vec::new(), Vec::new());
-        for token in added_tokens.iter_mut().filter(|token| token.is_control_token(template_source)) {
-            let alias = format!("<{nonce:032x}:{}>", token.id);
+        for token in added_tokens.iter_mut().filter(|token| token.is_reserved(template_source)) {
+            let alias = format!("{ALIAS_DELIMITER}{nonce:032x}:{}{ALIAS_DELIMITER}", token.id);
             spellings.push(std::mem::replace(&mut token.content, alias.clone()));
             control_aliases.push(alias);
         }
+        fill_vocabulary_gaps(&mut json, nonce);
         json["added_tokens"] = serde_json::to_value(&added_tokens).map_err(describe_failure)?;
         for stage in ["post_processor", "truncation", "padding"] {
             json[stage] = Value::Null;
@@ -132,6 +148,15 @@ impl Tokenizer {
             false => piece.into(),
         }
     }
+}
+
+/// Gives each unused ID a piece that no text has. The library numbers the aliases from the count of pieces, which would
+/// otherwise be the ID of a word.
+fn fill_vocabulary_gaps(json: &mut Value, nonce: u128) {
+    let Some(vocabulary) = json["model"]["vocab"].as_object_mut() else { return };
+    let used_ids: HashSet<u64> = vocabulary.values().filter_map(Value::as_u64).collect();
+    let unused_ids = (0..used_ids.iter().copied().max().unwrap_or(0)).filter(|id| !used_ids.contains(id));
+    vocabulary.extend(unused_ids.map(|id| (format!("{nonce:032x}-{id}"), id.into())));
 }
 
 /// Returns the normalized form of `text` inside a longer text, where the normalizer adds no prefix.

@@ -102,3 +102,39 @@ fn tiktoken_model_of_kimi_merges_by_token_id() {
     write_file("tiktoken.model", lines.replace(" 257\n", " 300\n"));
     assert!(load_directory().err().unwrap().to_string().contains("line 258"));
 }
+
+fn encode_message(tokenizer: Value, template: &str, content: &str) -> Vec<u32> {
+    let model = load_model(&[("tokenizer.json", tokenizer), ("chat_template.jinja", template.into())]);
+    let messages = [json!({"role": "user", "content": content})];
+    model.encode_chat(&ChatInput { messages: &messages, ..ChatInput::default() }).unwrap().token_ids
+}
+
+fn add_token(content: &str) -> Value {
+    let mut tokenizer = create_tokenizer("a b");
+    tokenizer["added_tokens"].as_array_mut().unwrap().push(json!({"id": 5, "content": content}));
+    tokenizer
+}
+
+#[test]
+fn markup_that_is_not_special_never_comes_from_client_text() {
+    for (spelling, markup) in [("｜DSML｜", "｜DSML｜"), ("◁think▷", "◁think▷"), ("<|user|>", "<|{{ 'user' }}|>")]
+    {
+        let template = format!("{markup}{{{{ messages[0].content }}}}");
+        assert_eq!(encode_message(add_token(spelling), &template, &format!("{spelling}a")), [5, 0], "{spelling}");
+    }
+    assert_eq!(encode_message(add_token("```"), "```{{ messages[0].content }}", "```a"), [5, 5, 0]);
+}
+
+#[test]
+fn added_token_does_not_take_a_part_of_an_adjacent_control_token() {
+    for content in ["a<", ">a"] {
+        assert_eq!(encode_message(add_token(content), "{{ messages[0].content }}b{{ 'a' }}<s>a", ""), [1, 0, 4, 0]);
+    }
+}
+
+#[test]
+fn gap_in_the_ids_of_the_vocabulary_changes_no_token() {
+    let mut tokenizer = create_tokenizer("a b");
+    tokenizer["model"]["vocab"] = json!({"a": 0, "b": 1, "ab": 5, "ba": 3, "<s>": 4});
+    assert_eq!(encode_message(tokenizer, "<s>{{ messages[0].content }}", "ab"), [4, 5]);
+}

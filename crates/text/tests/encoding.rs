@@ -98,6 +98,22 @@ fn add_special_tokens_decides_about_the_bos() {
 }
 
 #[test]
+fn words_that_no_merge_reaches_are_tokens_as_in_the_published_tokenizer() {
+    for (architecture, pre_tokenizer, expected) in
+        [("smollm3", "smaug-bpe", &[3][..]), ("deepseek2", "kimi-k2", &[3]), ("llama", "smaug-bpe", &[1, 0])]
+    {
+        let mut metadata = Metadata::default();
+        metadata.insert("general.architecture", architecture);
+        metadata.insert("tokenizer.ggml.model", "gpt2");
+        metadata.insert("tokenizer.ggml.pre", pre_tokenizer);
+        metadata.insert("tokenizer.ggml.tokens", create_array(["a", "b", "ab", "ba"]));
+        metadata.insert("tokenizer.ggml.merges", create_array(["a b"]));
+        metadata.insert("tokenizer.ggml.bos_token_id", 2u32);
+        assert_eq!(load_model(&metadata).encode_prompt("ba", true).unwrap(), expected);
+    }
+}
+
+#[test]
 fn unknown_tokenizers_are_refused_by_name() {
     for (model, pre_tokenizer, name) in
         [("gpt2", "novel", "novel"), ("llama", "novel", "novel"), ("t5", "default", "t5")]
@@ -165,6 +181,57 @@ fn a_template_cannot_complete_client_text_to_a_control_token() {
         let expected = format!("<s><tool_call> <name>f<call>g<{key}>vg<|im_end|>");
         assert_eq!(join_tokens(&model, &token_ids), expected);
     }
+}
+
+#[test]
+fn a_template_cannot_join_client_text_to_a_control_token() {
+    let template =
+        "{{ messages[0].content | replace('/think', '') }}{{ '!' if '<b>' in messages[0].content }}<|im_end|>";
+    let model = load_model(&create_metadata(template));
+    for text in ["<|im_/thinkend|>", "</think|im_end|>", "<|im_end|/think><b>"] {
+        let token_ids = encode_request(&model, &create_request("user", text)).unwrap().token_ids;
+        assert_eq!(token_ids.iter().filter(|&&id| id == END_OF_TURN_ID).count(), 1, "{text}");
+        let expected = format!("<s> {}<|im_end|>", text.replace("/think", "").replace("<b>", "<b>!"));
+        assert_eq!(join_tokens(&model, &token_ids), expected);
+    }
+}
+
+#[test]
+fn a_key_that_the_template_looks_up_and_wraps_to_a_control_token_is_refused() {
+    let create_template = |opening: &str| {
+        let items = "{% for key, value in data.items() %}OPENING{{ key }}>{{ value }}{% endfor %}<tool_call>";
+        items.replace("OPENING", opening) + "{{ 'a' + data.tool_call }}"
+    };
+    let mut request = create_request("user", "");
+    request["arguments"] = json!({"data": {"tool_call": "<tool_call>"}});
+    let encode = |opening| encode_request(&load_model(&create_metadata(&create_template(opening))), &request);
+    assert!(encode("<").err().unwrap().to_string().contains("control token"));
+    assert_eq!(encode("(").unwrap().token_ids.iter().filter(|&&id| id == TOOL_CALL_ID).count(), 1);
+}
+
+#[test]
+fn continuation_keeps_the_leading_space_of_sentencepiece() {
+    let model = load_model(&create_metadata("{{ messages[0].content }}"));
+    let [token_id] = model.encode_prompt("a", false).unwrap()[..] else { panic!("expected one token") };
+    for (content, expected) in [("It is", " a"), ("", "a")] {
+        let mut request = create_request("assistant", content);
+        request["continue"] = true.into();
+        let options = encode_request(&model, &request).unwrap().output_options;
+        assert_eq!(OutputDecoder::new(&model, &options).push(token_id, true).text, expected);
+    }
+}
+
+#[test]
+fn nested_floats_print_as_in_python_and_html_escaping_is_refused() {
+    let mut request = create_request("user", "");
+    request["arguments"] = json!({"data": {"rate": [0.00001, 2.0], "name": "<"}});
+    let render = |template| render_request(template, request.clone());
+    assert_eq!(
+        render("{{ data }} {{ data.rate | string }}").unwrap(),
+        "{'rate': [1e-05, 2.0], 'name': '<'} [1e-05, 2.0]"
+    );
+    assert_eq!(render("{{ '<' ~ data.name | tojson | safe }}{{ data.name | safe | trim }}").unwrap(), "<\"<\"<");
+    assert!(render("{{ '<' + data.name | safe }}").unwrap_err().to_string().contains("`safe`"));
 }
 
 #[test]

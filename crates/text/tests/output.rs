@@ -170,6 +170,84 @@ fn complete_calls_are_found_in_unusual_forms() {
     }
 }
 
+/// Asserts the content and the count of calls of `reply`.
+fn assert_parsed(reply: &str, final_token_id: Option<u32>, format: ToolCallFormat, expected: (&str, usize)) {
+    let (text, calls) = parse_reply(reply, final_token_id, format);
+    assert_eq!((text.as_str(), calls.len()), expected, "{reply}");
+}
+
+#[test]
+fn complete_calls_survive_a_cut_or_malformed_sibling() {
+    let json_call = r#"{"name": "f", "arguments": {"k": [true, "\u00fc"]}}"#;
+    let create_call = |CallMarkers { start, separator, end }| format!(r#"{start}f{separator}{{"k": "v"}}{end}"#);
+    let dsml_call = format!(
+        r#"{DSML_INVOKE_START}f">{DSML_PARAMETER_START}k" string="true">v{DSML_PARAMETER_END}{DSML_INVOKE_END}"#
+    );
+    for (format, call, [opening, separator, closing]) in [
+        (ToolCallFormat::Kimi, create_call(KIMI_MARKERS), [""; 3]),
+        (ToolCallFormat::DeepSeek, create_call(DEEPSEEK_MARKERS), [""; 3]),
+        (ToolCallFormat::Dsml, dsml_call, ["\n"; 3]),
+        (ToolCallFormat::Hermes, json_call.into(), ["[", ", ", "]"]),
+        (ToolCallFormat::Llama3, json_call.into(), ["", "; ", ""]),
+    ] {
+        let start = format!("{}{opening}", format.get_start_markers()[0]);
+        let end = format!("{closing}{}", format.get_end_marker().unwrap_or_default());
+        let reply = format!("{start}{call}{separator}{call}{end}");
+        for prefix in (start.len()..=reply.len()).filter_map(|length| reply.get(..length)) {
+            assert_parsed(prefix, None, format, ("", prefix.matches(&call).count()));
+        }
+        let malformed_call = call.replace("k\"", "k\",");
+        let reply = format!("{start}{call}{separator}{malformed_call}{separator}{call}{end}");
+        assert_parsed(&reply, Some(PLAIN_EOS_ID), format, (&malformed_call, 2));
+    }
+}
+
+#[test]
+fn the_limit_drops_nothing_but_the_call_that_it_cuts() {
+    let call = r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#;
+    let malformed_call = r#"<tool_call>{"name": "f", "arguments": {"k": "5" disk"}}</tool_call>"#;
+    let expected_text = format!("{malformed_call} Done.");
+    assert_parsed(&format!("{malformed_call}{call} Done."), None, ToolCallFormat::Hermes, (&expected_text, 1));
+    for format in [ToolCallFormat::Hermes, ToolCallFormat::Glm, ToolCallFormat::QwenCoder, ToolCallFormat::Kimi] {
+        let prose = format!("The tag {} opens a call.", format.get_start_markers()[0]);
+        assert_parsed(&prose, None, format, (&prose, 0));
+        // It is not held until the end of the turn either, so stop strings apply to it.
+        assert_eq!(
+            decode_strings(&[&prose], Some(PLAIN_EOS_ID), &create_chat_options(false, Some(format)))[0].text,
+            prose
+        );
+    }
+    assert_parsed("<tool_call>fi", None, ToolCallFormat::Glm, ("", 0));
+    for (format, quoted_call) in [
+        (
+            ToolCallFormat::Hermes,
+            r#"<tool_call>{"name": "f", "arguments": {"k": "<tool_call>{'name': 'g'}</tool_call> is"#,
+        ),
+        (ToolCallFormat::Glm, "<tool_call>f<arg_key>k</arg_key><arg_value><tool_call>g</tool_call> is"),
+    ] {
+        assert_parsed(quoted_call, None, format, (quoted_call, 0));
+    }
+}
+
+#[test]
+fn a_call_is_never_delivered_without_a_part_of_its_arguments() {
+    let [first, second] = ["a", "b"].map(|value| format!("<arg_key>k</arg_key><arg_value>{value}</arg_value>"));
+    for (format, body) in [
+        (ToolCallFormat::Glm, format!("f{first}{second}")),
+        (ToolCallFormat::Glm, format!("f<arg_key>other</arg_key>7{second}")),
+        (
+            ToolCallFormat::QwenCoder,
+            "<function=f><parameter=k>a</parameter><parameter=k>b</parameter></function>".into(),
+        ),
+        (ToolCallFormat::Hermes, r#"{"name": "f", "arguments": {"a": 1}}, "b": 2}}"#.into()),
+    ] {
+        let reply = format!("<tool_call>{body}</tool_call>");
+        assert_parsed(&reply, Some(PLAIN_EOS_ID), format, (&reply, 0));
+    }
+    let reply = "<tool_call>f<arg_key>k</arg_key><arg_value></tool_call> follows <arg_key></arg_value></tool_call>";
+    assert_eq!(parse_reply(reply, None, ToolCallFormat::Glm).1, [r#"0 f {"k":"</tool_call> follows <arg_key>"}"#]);
+}
+
 #[test]
 fn an_unclosed_value_does_not_absorb_the_next_call() {
     let call = "<tool_call><function=f><parameter=k>v</parameter></function></tool_call>";
@@ -226,19 +304,59 @@ proptest! {
         let deltas = decode_pieces(&pieces, None, &OutputOptions { stop_strings, ..OutputOptions::default() });
         prop_assert_eq!(list_texts(&deltas).concat(), expected);
     }
+}
 
+const FORMATS: [ToolCallFormat; 8] = {
+    use ToolCallFormat::*;
+    [Hermes, Glm, QwenCoder, Granite, Llama3, Kimi, DeepSeek, Dsml]
+};
+
+/// Generates a format, and a reply from its markup.
+fn generate_reply() -> impl Strategy<Value = (ToolCallFormat, String)> {
+    prop::sample::select(&FORMATS).prop_flat_map(|format| {
+        let list_markers = |CallMarkers { start, separator, end }| vec![start, separator, end, "{}"];
+        let mut fragments = match format {
+            ToolCallFormat::Glm => vec!["<arg_key>k</arg_key>", "<arg_value>", "</arg_value>"],
+            ToolCallFormat::QwenCoder => vec!["<function=f>", "</function>", "<parameter=k>", "</parameter>"],
+            ToolCallFormat::Kimi => list_markers(KIMI_MARKERS),
+            ToolCallFormat::DeepSeek => list_markers(DEEPSEEK_MARKERS),
+            ToolCallFormat::Dsml => {
+                vec![
+                    DSML_INVOKE_START,
+                    "f\">",
+                    DSML_INVOKE_END,
+                    DSML_PARAMETER_START,
+                    "\" string=\"",
+                    DSML_PARAMETER_END,
+                ]
+            }
+            _ => vec![r#"{"name":"f","arguments":{}}"#, "[", "]", ",", "}", "\\"],
+        };
+        fragments.extend(format.get_start_markers().repeat(3));
+        fragments.extend(format.get_end_marker());
+        fragments.extend(["<think>", "</think>", "<", "{", "\n", "é", "\"", "find"]);
+        prop::collection::vec(prop::sample::select(fragments), 1..14).prop_map(move |parts| (format, parts.concat()))
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 1500, failure_persistence: None, ..ProptestConfig::default() })]
+
+    /// The leader runs the decoder of each request that has stop strings, so a panic would also end the epoch.
     #[test]
     fn parsing_does_not_depend_on_token_boundaries(
-        fragments in prop::collection::vec(prop::sample::select(vec![
-            "<think>", "</think>", "<tool_call>", "</tool_call>", "<|tool_call|>", "<|python_tag|>", "<", "{", "\n", "é",
-            "\"", "find", "<arg_key>k</arg_key>", "<arg_value>", "</arg_value>", r#"{"name":"f","arguments":{}}"#,
-        ]), 1..8),
-        format in prop::sample::select(vec![
-            ToolCallFormat::Hermes, ToolCallFormat::Glm, ToolCallFormat::QwenCoder, ToolCallFormat::Granite,
-            ToolCallFormat::Llama3,
-        ]),
+        (format, reply) in generate_reply(),
+        stop_strings in prop::collection::vec("[<é\n\"d]{1,2}", 0..2),
         has_stop_token: bool,
+        starts_in_reasoning in prop::bool::weighted(0.1),
     ) {
-        parse_reply(&fragments.concat(), has_stop_token.then_some(PLAIN_EOS_ID), format);
+        let options = OutputOptions { stop_strings, ..create_chat_options(starts_in_reasoning, Some(format)) };
+        let model = TextModel::from_plain_vocabulary(&[reply.as_bytes()], None);
+        let [split, whole] = [reply.bytes().map(u32::from).collect(), vec![PLAIN_FIRST_PIECE_ID]].map(|mut token_ids| {
+            token_ids.extend(has_stop_token.then_some(PLAIN_EOS_ID));
+            let mut decoder = OutputDecoder::new(&model, &options);
+            join_deltas(&Vec::from_iter((1..).zip(&token_ids).map(|(count, &id)| decoder.push(id, count == token_ids.len()))))
+        });
+        prop_assert_eq!(split, whole);
     }
 }

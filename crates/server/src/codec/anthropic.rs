@@ -91,7 +91,7 @@ impl BlockProtocol for MessagesFormat {
                 };
                 json!({"type": "content_block_delta", "index": block.index, "delta": delta})
             }
-            BlockEvent::Stop => json!({"type": "content_block_stop", "index": block.index}),
+            BlockEvent::Stop | BlockEvent::Cut => json!({"type": "content_block_stop", "index": block.index}),
         }]
     }
 

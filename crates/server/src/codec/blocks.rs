@@ -6,12 +6,13 @@
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+use caldera_text::{DecodingVersion, OutputDelta};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::{Codec, ResumePoint, SseEvent};
 use crate::error::ApiError;
-use crate::output::{Output, OutputSummary, OutputToken};
+use crate::output::{Output, OutputSummary, OutputToken, StopCause};
 use crate::presentation::RequestView;
 
 #[derive(Clone, PartialEq)]
@@ -34,6 +35,8 @@ pub enum BlockEvent<'a> {
     Start,
     Delta(&'a str),
     Stop,
+    /// Like `Stop`, for a block that the token limit ends.
+    Cut,
 }
 
 /// Renders the events of one API. Each has a `type`, which is also its name.
@@ -58,14 +61,15 @@ impl Blocks {
         token: &OutputToken,
         mut on_event: impl FnMut(&Block, BlockEvent),
     ) {
-        let texts = [(BlockKind::Reasoning, &token.delta.reasoning), (BlockKind::Text, &token.delta.text)];
-        let calls = token.delta.tool_calls.iter().map(|call| {
-            (
-                BlockKind::ToolCall { id: request.derive_id("call", call.index), name: call.name.clone() },
-                &call.arguments,
-            )
-        });
-        for (kind, text) in texts.into_iter().chain(calls).filter(|(_, text)| !text.is_empty()) {
+        let OutputDelta { reasoning, text, tool_calls, .. } = &token.delta;
+        let (mut pieces, mut offset) = (vec![(BlockKind::Reasoning, reasoning.as_str())], 0);
+        for call in tool_calls {
+            let kind = BlockKind::ToolCall { id: request.derive_id("call", call.index), name: call.name.clone() };
+            pieces.extend([(BlockKind::Text, &text[offset..call.text_offset]), (kind, &call.arguments)]);
+            offset = call.text_offset;
+        }
+        pieces.push((BlockKind::Text, &text[offset..]));
+        for (kind, text) in pieces.into_iter().filter(|(_, text)| !text.is_empty()) {
             if self.get_open_block().is_none_or(|block| block.kind != kind) {
                 self.get_open_block().into_iter().for_each(|block| on_event(block, BlockEvent::Stop));
                 let block = Block { index: self.0.len(), kind, text: String::new() };
@@ -192,9 +196,12 @@ impl<F: BlockProtocol> Codec for BlockCodec<F> {
     }
 
     fn encode_end(&mut self, summary: &OutputSummary) -> Vec<SseEvent> {
+        let is_cut = matches!(summary.stop_cause, Some(StopCause::Length))
+            && self.request.output_options.version >= DecodingVersion::V3;
+        let last_event = if is_cut { BlockEvent::Cut } else { BlockEvent::Stop };
         let open_block = self.blocks.get_open_block().into_iter();
         let mut events: Vec<_> =
-            open_block.flat_map(|block| F::render_block_event(&self.request, block, BlockEvent::Stop)).collect();
+            open_block.flat_map(|block| F::render_block_event(&self.request, block, last_event)).collect();
         events.extend(F::render_end(&self.blocks.0, summary));
         events.last_mut().into_iter().for_each(|event| add_timings(event, summary));
         self.encode_events(events, false)

@@ -95,8 +95,11 @@ impl Serialize for Logprobs<'_> {
         let echo = presentation.echo.as_ref().filter(|_| self.tokens[0].index == 0);
         let leading_ids = echo.iter().flat_map(|echo| &echo.leading_token_ids).copied();
         let token_ids = leading_ids.clone().chain(entries.clone().map(|(token_id, _)| token_id));
-        let logprobs = entries.clone().map(|(_, logprobs)| Some(convert_logprob(logprobs.logprob)));
-        let top_logprobs = entries.map(|(token_id, logprobs)| {
+        let first_scored_index = usize::from(echo.is_some_and(|echo| echo.leading_token_ids.is_empty()));
+        let entries = entries.enumerate().map(|(index, entry)| (index >= first_scored_index).then_some(entry));
+        let logprobs = entries.clone().map(|entry| Some(convert_logprob(entry?.1.logprob)));
+        let top_logprobs = entries.map(|entry| {
+            let (token_id, logprobs) = entry?;
             Some(TopLogprobs { text_model, sampled_token_id: is_current.then_some(token_id), logprobs })
         });
         let offsets = self.tokens.iter().map(|output| output.text_offset);

@@ -98,10 +98,13 @@ impl BlockProtocol for ResponsesFormat {
             BlockEvent::Delta(text) => {
                 vec![Some(create_event(format!("response.{prefix}.delta"), "delta", text.into()))]
             }
-            BlockEvent::Stop => vec![
+            BlockEvent::Stop | BlockEvent::Cut => vec![
                 Some(create_event(format!("response.{prefix}.done"), text_member, block.text.as_str().into())),
                 create_part_event("done"),
-                Some(create_item_event("done", "completed")),
+                Some(create_item_event(
+                    "done",
+                    if matches!(event, BlockEvent::Cut) { "incomplete" } else { "completed" },
+                )),
             ],
         };
         events.into_iter().flatten().collect()

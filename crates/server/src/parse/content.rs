@@ -49,9 +49,12 @@ pub fn convert_content(content: Value, path: &str, is_earlier_turn: bool) -> Res
 /// Returns the text parts that stand for `part`.
 pub fn convert_part(mut part: Value, path: &str, is_earlier_turn: bool) -> Result<Vec<Value>, ApiError> {
     let create_error = || ApiError::invalid_parameter(path, "a text part; images, audio and files are not supported");
+    if !part.is_object() {
+        return Err(create_error());
+    }
     normalize_object(&mut part, path)?;
     let (content, content_member) = match part["type"].as_str() {
-        Some("text" | "input_text" | "output_text" | "reasoning_text" | "summary_text") => {
+        None | Some("text" | "input_text" | "output_text" | "reasoning_text" | "summary_text") => {
             (part["text"].take(), "text")
         }
         Some("refusal") => (part["refusal"].take(), "refusal"),

@@ -1,5 +1,6 @@
 //! The Responses and Messages APIs.
 
+mod decoding;
 mod errors;
 mod input;
 

@@ -5,11 +5,12 @@ use std::io;
 
 use minijinja::{Error, ErrorKind, Value as TemplateValue};
 
+use super::clock::RequestTime;
 use super::messages::{CallConvention, Message, convert_messages, describe_tools, parse_messages};
 use super::values::ValueConverter;
 use super::{ChatInput, ChatTemplate, TEMPLATE_NAME};
 use crate::error::TextError;
-use crate::escape::Escaper;
+use crate::escape::{EscapeRules, Escaper};
 
 /// One fuel pays for one instruction of the template, or for 64 bytes that it allocates. The base lets a template
 /// that is quadratic in the message count render 500 messages.
@@ -27,11 +28,14 @@ const CONTINUATION_MARKER: &str = "73914860255107394826";
 pub(super) struct Conversation<'a> {
     template: &'a ChatTemplate,
     messages: Vec<Message<'a>>,
+    continues_final_message: bool,
     tools: Vec<TemplateValue>,
     /// All variables except `messages` and the tools. Of two with one name, the later counts.
     variables: Vec<(&'a str, TemplateValue)>,
     /// The client's short strings and keys.
     pub short_texts: HashSet<String>,
+    /// Whether client text has the first character of a control token's spelling.
+    pub has_initial_character: bool,
     fuel: usize,
     max_output_byte_count: usize,
 }
@@ -69,17 +73,17 @@ pub(super) fn cut_at_continuation(mut text: String) -> Result<String, TextError>
 }
 
 impl<'a> Conversation<'a> {
-    /// See `Escaper::escape_text` for `broken_fragments`.
     pub(super) fn new(
         template: &'a ChatTemplate,
         input: &ChatInput<'a>,
         escaper: &Escaper,
-        broken_fragments: &HashSet<&str>,
+        rules: &EscapeRules,
+        time: &RequestTime,
     ) -> Result<Self, TextError> {
-        let converter = ValueConverter::new(escaper, broken_fragments);
+        let converter = ValueConverter::new(escaper, rules);
         let mut variables =
             vec![("documents", ().into()), ("add_generation_prompt", (!input.continues_final_message).into())];
-        variables.push((template.tool_variable, ().into()));
+        variables.extend([(template.tool_variable, ().into()), ("strftime_now", time.create_function())]);
         variables.extend(template.token_spellings.iter().map(|(name, text)| (name.as_str(), text.as_str().into())));
         for (name, value) in input.template_arguments.into_iter().flatten().filter(|(_, value)| !value.is_null()) {
             if ["messages", "tools", "bos_token", "eos_token"].contains(&name.as_str()) {
@@ -107,14 +111,22 @@ impl<'a> Conversation<'a> {
         Ok(Self {
             template,
             messages,
+            continues_final_message: input.continues_final_message,
             tools,
             variables,
+            has_initial_character: converter.has_initial_character.get(),
             short_texts: converter.short_texts.into_inner(),
             fuel: BASE_FUEL + FUEL_PER_VALUE * value_count + FUEL_PER_BYTE * byte_count,
             max_output_byte_count: BASE_OUTPUT_BYTE_COUNT
                 + OUTPUT_BYTES_PER_VALUE * value_count
                 + OUTPUT_BYTES_PER_BYTE * byte_count,
         })
+    }
+
+    /// Returns the content of the final message if the reply continues it, or else no text.
+    pub(super) fn get_continued_text(&self) -> &str {
+        let message = self.messages.last().filter(|_| self.continues_final_message);
+        message.and_then(|message| message.content.strip_suffix(CONTINUATION_MARKER)).unwrap_or_default()
     }
 
     pub(super) fn render_text(&self, convention: CallConvention) -> Result<String, Error> {

@@ -10,7 +10,7 @@ use super::values::ExactNumber;
 use crate::escape::is_escape_character;
 
 /// Above the depth of any request. A template can build a deeper value, which would overflow the stack.
-const MAX_DEPTH: usize = 128;
+pub(super) const MAX_DEPTH: usize = 128;
 /// MiniJinja charges 1 fuel for this many bytes of its own serialized output.
 const BYTES_PER_FUEL: usize = 4;
 

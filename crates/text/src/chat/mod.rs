@@ -2,6 +2,7 @@
 
 mod clock;
 mod conversation;
+mod fragments;
 mod json;
 mod messages;
 mod python;
@@ -15,8 +16,9 @@ use minijinja::{Environment, Error, ErrorKind};
 use serde_json::{Map, Value, json};
 
 use crate::error::TextError;
-use crate::escape::{Escaper, is_word_character, unescape_text};
+use crate::escape::{EscapeRules, Escaper, is_word_character, list_tags, remove_escapes};
 use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_START, ToolCallFormat, ToolTypes};
+use clock::RequestTime;
 pub use clock::TemplateClock;
 use conversation::{Conversation, cut_at_continuation, is_limit_error};
 use messages::{CallConvention, SystemMerge, validate_tools};
@@ -44,9 +46,12 @@ pub struct ChatPrompt {
 
 pub(crate) struct ChatTemplate {
     environment: Environment<'static>,
+    clock: TemplateClock,
     source: String,
     /// The words of `source`, in lower case.
     source_words: HashSet<String>,
+    /// The tags of `source`, such as `<tool_response>`, for which it may search a message.
+    source_tags: HashSet<String>,
     /// Variables such as `bos_token`.
     token_spellings: BTreeMap<String, String>,
     call_convention: CallConvention,
@@ -59,6 +64,8 @@ pub(crate) struct ChatTemplate {
     /// The template renders calls, but not the tools.
     needs_tool_description: bool,
     tool_call_format: Option<ToolCallFormat>,
+    /// See `ChatOutputOptions::has_unpadded_values`.
+    has_unpadded_values: bool,
 }
 
 impl ChatTemplate {
@@ -79,19 +86,15 @@ impl ChatTemplate {
         environment.add_function("raise_exception", |message: String| -> Result<String, Error> {
             Err(Error::new(ErrorKind::InvalidOperation, message))
         });
-        environment.add_function("strftime_now", move |format: &str| {
-            clock
-                .get_time()
-                .and_then(|time| jiff::fmt::strtime::format(format, &time))
-                .map_err(|_| Error::new(ErrorKind::InvalidOperation, "invalid date format"))
-        });
         environment.add_template_owned(TEMPLATE_NAME, source.clone()).map_err(|error| error.to_string())?;
         let variables =
             environment.get_template(TEMPLATE_NAME).map_err(|error| error.to_string())?.undeclared_variables(false);
         let tool_call_format = ToolCallFormat::detect(&source);
         let mut template = Self {
             environment,
+            clock,
             source_words: source.split(|next| !is_word_character(next)).map(str::to_ascii_lowercase).collect(),
+            source_tags: list_tags(&source).map(|(_, tag)| tag.to_owned()).collect(),
             token_spellings: token_spellings.clone(),
             call_convention: CallConvention::default(),
             system_merge: SystemMerge::None,
@@ -105,9 +108,12 @@ impl ChatTemplate {
             },
             needs_tool_description: tool_call_format == Some(ToolCallFormat::DeepSeek) && !variables.contains("tools"),
             tool_call_format,
+            has_unpadded_values: false,
             source,
         };
-        template.call_convention = template.detect_call_convention(escaper).unwrap_or_default();
+        let (convention, sample_call) = template.detect_call_convention(escaper).unwrap_or_default();
+        (template.call_convention, template.has_unpadded_values) =
+            (convention, sample_call.contains(">sample_value</parameter>"));
         template.renders_developer_role = template.detect_developer_role(escaper);
         let named_message = json!({"role": "user", "name": "sample_name", "content": "Question"});
         template.renders_names =
@@ -118,7 +124,10 @@ impl ChatTemplate {
 
     fn render_sample(&self, messages: &[Value], escaper: &Escaper) -> Option<String> {
         let input = ChatInput { messages, ..ChatInput::default() };
-        Conversation::new(self, &input, escaper, &HashSet::new()).ok()?.render_text(self.call_convention).ok()
+        Conversation::new(self, &input, escaper, &EscapeRules::default(), &RequestTime::new(&self.clock))
+            .ok()?
+            .render_text(self.call_convention)
+            .ok()
     }
 
     /// Returns whether the template renders a message of each of `roles`, or `None` if it fails.
@@ -153,8 +162,8 @@ impl ChatTemplate {
         }
     }
 
-    /// Returns the first convention with which the template renders a sample tool call.
-    fn detect_call_convention(&self, escaper: &Escaper) -> Option<CallConvention> {
+    /// Returns the first convention with which the template renders a sample tool call, and that rendering.
+    fn detect_call_convention(&self, escaper: &Escaper) -> Option<(CallConvention, String)> {
         let function = json!({"name": "sample_function", "arguments": {"key": "sample_value"}});
         let messages = [
             json!({"role": "user", "content": "Question"}),
@@ -162,7 +171,8 @@ impl ChatTemplate {
             json!({"role": "tool", "tool_call_id": "call00000", "content": "Result"}),
         ];
         let input = ChatInput { messages: &messages, ..ChatInput::default() };
-        let conversation = Conversation::new(self, &input, escaper, &HashSet::new()).ok()?;
+        let conversation =
+            Conversation::new(self, &input, escaper, &EscapeRules::default(), &RequestTime::new(&self.clock)).ok()?;
         let conventions = [(false, false), (false, true), (true, false), (true, true)].map(
             |(needs_null_content, needs_encoded_arguments)| CallConvention {
                 needs_null_content,
@@ -171,8 +181,10 @@ impl ChatTemplate {
             },
         );
         // A template that prints the arguments unchanged writes an object with Python's quotes.
-        let is_rendered = |text: String| text.contains("sample_value") && !text.contains("{'key': 'sample_value'}");
-        conventions.into_iter().find(|&convention| conversation.render_text(convention).is_ok_and(is_rendered))
+        let is_rendered = |text: &String| text.contains("sample_value") && !text.contains("{'key': 'sample_value'}");
+        conventions
+            .into_iter()
+            .find_map(|convention| Some((convention, conversation.render_text(convention).ok().filter(is_rendered)?)))
     }
 
     /// Returns the prompt, with client text still escaped, and how to parse the reply.
@@ -187,7 +199,8 @@ impl ChatTemplate {
             return Err(TextError::for_parameter("tools", "is not supported by the model's chat template"));
         }
         let describe_failure = |error| self.describe_failure(&error);
-        let conversation = Conversation::new(self, input, escaper, &HashSet::new())?;
+        let time = RequestTime::new(&self.clock);
+        let conversation = Conversation::new(self, input, escaper, &EscapeRules::default(), &time)?;
         let text = conversation.render_text(self.call_convention).map_err(describe_failure)?;
         if let Some(path) = conversation.find_omitted_part(self.call_convention).map_err(describe_failure)? {
             let problem = match path.starts_with("tools") {
@@ -196,15 +209,30 @@ impl ChatTemplate {
             };
             return Err(TextError::for_parameter(path, problem));
         }
-        let fragments = escaper.find_fragments(conversation.short_texts.iter().map(String::as_str).collect(), &text);
-        let text = self.break_fragments(input, escaper, fragments, text)?;
+        let text = self.break_fragments(input, escaper, &time, &conversation, text)?;
         let text = if input.continues_final_message { cut_at_continuation(text)? } else { text };
         let tool_call_format = self.tool_call_format.filter(|_| has_tools).map(ToolCallFormat::get_reply_format);
         let needs_types = tool_call_format.is_some_and(ToolCallFormat::has_unquoted_values);
+        let continued_text = conversation.get_continued_text().trim();
+        let is_opened = |text: &str| text.trim_end().ends_with(REASONING_START);
+        // Either the message or the template has opened the reasoning.
+        let continues_reasoning = !continued_text.is_empty()
+            && !continued_text.contains(REASONING_END)
+            && (continued_text.starts_with(REASONING_START)
+                || remove_escapes(&text)
+                    .trim_end()
+                    .strip_suffix(&remove_escapes(continued_text))
+                    .is_some_and(is_opened));
+        let list_names =
+            || input.tools.iter().filter_map(|tool| Some(tool["function"]["name"].as_str()?.to_owned())).collect();
         let options = ChatOutputOptions {
-            parses_reasoning: !input.continues_final_message
+            parses_reasoning: continued_text.is_empty()
                 && (self.source.contains(REASONING_START) || self.source.contains(REASONING_END)),
-            starts_in_reasoning: text.trim_end().ends_with(REASONING_START),
+            starts_in_reasoning: is_opened(&text) || continues_reasoning,
+            continues_text: !continued_text.is_empty() && !is_opened(&text),
+            printed_time_hash: time.hash_printed_texts(),
+            has_unpadded_values: self.has_unpadded_values,
+            bare_call_names: (tool_call_format == Some(ToolCallFormat::Llama3)).then(list_names),
             tool_call_format,
             tool_types: if needs_types { ToolTypes::from_tools(input.tools) } else { ToolTypes::default() },
             ..ChatOutputOptions::default()
@@ -212,55 +240,15 @@ impl ChatTemplate {
         Ok((text, options))
     }
 
-    /// Renders `text` again with `fragments` broken, since the template may have completed one to a spelling, as
-    /// `'<' ~ key ~ '>'` does with the key `tool_call`.
-    ///
-    /// A fragment that is a word or a string literal of the template, such as `name`, may be one that it looks up. It is
-    /// broken only if the text stays the same. The template bounds the number of these, and thus of renderings.
-    fn break_fragments(
-        &self,
-        input: &ChatInput,
-        escaper: &Escaper,
-        fragments: Vec<&str>,
-        mut text: String,
-    ) -> Result<String, TextError> {
-        let remove_escapes = |escaped: &str| {
-            let mut output = String::new();
-            unescape_text(escaped, &mut output);
-            output
-        };
-        let render_with = |broken_fragments: &HashSet<&str>| {
-            Conversation::new(self, input, escaper, broken_fragments)
-                .map(|broken| broken.render_text(self.call_convention))
-        };
-        let (mut broken_fragments, mut variants_by_fragment) = (HashSet::new(), BTreeMap::<String, Vec<&str>>::new());
-        for fragment in fragments {
-            let lowercase = fragment.to_ascii_lowercase();
-            if self.source_words.contains(&lowercase) || self.has_string_literal(&lowercase) {
-                variants_by_fragment.entry(lowercase).or_default().push(fragment);
-            } else {
-                broken_fragments.insert(fragment);
-            }
-        }
-        if !broken_fragments.is_empty() {
-            text = render_with(&broken_fragments)?.map_err(|error| self.describe_failure(&error))?;
-        }
-        for variants in variants_by_fragment.into_values() {
-            let candidate_fragments = broken_fragments.iter().copied().chain(variants).collect();
-            match render_with(&candidate_fragments)? {
-                Ok(candidate) if remove_escapes(&candidate) == remove_escapes(&text) => {
-                    (broken_fragments, text) = (candidate_fragments, candidate);
-                }
-                _ => {}
-            }
-        }
-        Ok(text)
-    }
-
     /// An error's detail may quote client text, so it is reported only if it is a literal of the template.
     fn describe_failure(&self, error: &Error) -> TextError {
         if is_limit_error(error) {
             return TextError::TemplateFailed("rendering exceeded the limit on its work or its output".into());
+        }
+        if python::is_markup_addition(error) {
+            let cause = "it applies `+` to the result of `safe`, which makes Jinja2 escape the other text as HTML; \
+                         set a `chat_template` without that filter";
+            return TextError::TemplateFailed(cause.into());
         }
         TextError::TemplateFailed(match error.detail().filter(|detail| self.source.contains(detail)) {
             Some(literal) => literal.to_owned(),

@@ -12,7 +12,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::python::format_float;
-use crate::escape::Escaper;
+use crate::escape::{EscapeRules, Escaper, KEY_MARKER};
 
 /// The limits of a request body, applied to all encoded `arguments` of a request together.
 const MAX_ARGUMENT_DEPTH: usize = 64;
@@ -39,7 +39,8 @@ impl Object for ExactNumber {
 /// Converts the values of one rendering, and measures them.
 pub(super) struct ValueConverter<'a> {
     escaper: &'a Escaper,
-    broken_fragments: &'a HashSet<&'a str>,
+    rules: &'a EscapeRules<'a>,
+    pub has_initial_character: Cell<bool>,
     argument_value_count: Cell<usize>,
     pub value_count: Cell<usize>,
     pub byte_count: Cell<usize>,
@@ -48,11 +49,12 @@ pub(super) struct ValueConverter<'a> {
 }
 
 impl<'a> ValueConverter<'a> {
-    pub(super) fn new(escaper: &'a Escaper, broken_fragments: &'a HashSet<&'a str>) -> Self {
+    pub(super) fn new(escaper: &'a Escaper, rules: &'a EscapeRules) -> Self {
         let [argument_value_count, value_count, byte_count] = [0; 3].map(Cell::new);
         Self {
             escaper,
-            broken_fragments,
+            rules,
+            has_initial_character: Cell::default(),
             argument_value_count,
             value_count,
             byte_count,
@@ -66,7 +68,16 @@ impl<'a> ValueConverter<'a> {
         if text.trim().len() <= MAX_RECORDED_TEXT_LENGTH {
             self.short_texts.borrow_mut().insert(text.trim().to_owned());
         }
-        self.escaper.escape_text(text, exempt_spellings, self.broken_fragments)
+        self.has_initial_character.update(|is_found| is_found || text.contains(self.escaper.get_initial_characters()));
+        self.escaper.escape_text(text, exempt_spellings, self.rules)
+    }
+
+    fn convert_object<'k>(&self, members: impl IntoIterator<Item = (&'k String, TemplateValue)>) -> TemplateValue {
+        TemplateValue::from_pairs(members.into_iter().flat_map(|(key, value)| {
+            let is_marked = self.rules.marked_keys.contains(&key.trim());
+            let marked_copy = is_marked.then(|| (format!("{KEY_MARKER}{}", key.trim()), value.clone()));
+            [(self.escape_text(key, &[]), value)].into_iter().chain(marked_copy)
+        }))
     }
 
     pub(super) fn convert_value(&self, value: &Value) -> TemplateValue {
@@ -77,9 +88,9 @@ impl<'a> ValueConverter<'a> {
             Value::Number(number) => number.as_i128().map_or_else(|| number.as_f64().into(), convert_integer),
             Value::String(text) => self.escape_text(text, &[]).into(),
             Value::Array(items) => items.iter().map(|item| self.convert_value(item)).collect::<Vec<_>>().into(),
-            Value::Object(fields) => TemplateValue::from_pairs(
-                fields.iter().map(|(key, item)| (self.escape_text(key, &[]), self.convert_value(item))),
-            ),
+            Value::Object(fields) => {
+                self.convert_object(fields.iter().map(|(key, item)| (key, self.convert_value(item))))
+            }
         }
     }
 
@@ -102,9 +113,8 @@ impl<'a> ValueConverter<'a> {
             }
             b'{' => {
                 let fields: IndexMap<String, &RawValue> = serde_json::from_str(json).ok()?;
-                let pairs = (fields.iter())
-                    .map(|(key, item)| Some((self.escape_text(key, &[]), self.convert_raw_value(item, depth + 1)?)));
-                TemplateValue::from_pairs(pairs.collect::<Option<Vec<_>>>()?)
+                let pairs = (fields.iter()).map(|(key, item)| Some((key, self.convert_raw_value(item, depth + 1)?)));
+                self.convert_object(pairs.collect::<Option<Vec<_>>>()?)
             }
             b'-' | b'0'..=b'9' => {
                 self.byte_count.update(|count| count + json.len());

@@ -38,10 +38,13 @@ pub(crate) fn read_metadata(metadata: &Metadata) -> Result<TextDefinition, TextL
     });
     let is_sentencepiece = model == "llama";
     let adds_space_prefix = is_sentencepiece && metadata.get_bool("tokenizer.ggml.add_space_prefix")?.unwrap_or(true);
-    let is_granite = metadata.get_string("general.architecture")?.is_some_and(|name| name.starts_with("granite"));
-    let pre_tokenizer = match metadata.get_string("tokenizer.ggml.pre")? {
+    let architecture = metadata.get_string("general.architecture")?.unwrap_or_default();
+    let declared_pre_tokenizer = metadata.get_string("tokenizer.ggml.pre")?;
+    let pre_tokenizer = match declared_pre_tokenizer {
         // Granite files carry this name, but Granite's published tokenizer has no separate stage for digits.
-        Some("refact") if is_granite => Some("gpt-2"),
+        Some("refact") if architecture.starts_with("granite") => Some("gpt-2"),
+        // This name does not record `ignore_merges`, which SmolLM3's published tokenizer has, like that of Llama 3.
+        Some("smaug-bpe") if architecture == "smollm3" => Some("llama-bpe"),
         name => name,
     };
     let scores = metadata.get_floats("tokenizer.ggml.scores")?.unwrap_or_default();
@@ -56,7 +59,8 @@ pub(crate) fn read_metadata(metadata: &Metadata) -> Result<TextDefinition, TextL
     let read_id = |role: &str| -> Result<Option<u32>, TextLoadError> {
         Ok(metadata.get_integer(&format!("tokenizer.ggml.{role}_token_id"))?.and_then(|id| id.try_into().ok()))
     };
-    let adds_bos_by_default = is_sentencepiece || pre_tokenizer.is_some_and(|name| LLAMA3_NAMES.contains(&name));
+    let adds_bos_by_default =
+        is_sentencepiece || declared_pre_tokenizer.is_some_and(|name| LLAMA3_NAMES.contains(&name));
     let adds_bos = metadata.get_bool("tokenizer.ggml.add_bos_token")?.unwrap_or(adds_bos_by_default);
     let mut token_ids = BTreeMap::new();
     for (variable, role) in TOKEN_ROLES {

@@ -43,7 +43,7 @@ const PRE_TOKENIZERS: &[PreTokenizer] = &[
     PreTokenizer::new(&["gpt-2"], Splitting::Gpt2),
     PreTokenizer::new(&["smollm", "starcoder", "refact"], Splitting::DigitsThenGpt2),
     PreTokenizer::new(&["dbrx", "smaug-bpe"], Splitting::Pattern(CL100K)),
-    PreTokenizer::new(&["kimi-k2"], Splitting::Pattern(KIMI_K2)),
+    PreTokenizer { ignores_merges: true, ..PreTokenizer::new(&["kimi-k2"], Splitting::Pattern(KIMI_K2)) },
     PreTokenizer::new(&["deepseek-v3"], Splitting::Patterns(DEEPSEEK)),
     PreTokenizer { ignores_merges: true, ..PreTokenizer::new(LLAMA3_NAMES, Splitting::Pattern(CL100K)) },
     PreTokenizer {

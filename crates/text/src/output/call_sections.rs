@@ -4,7 +4,7 @@ use indexmap::IndexMap;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::literal::{QuoteTracker, normalize_literal};
-use super::tool_call::ParsedCall;
+use super::tool_call::{CallSyntax, ParsedCall, ToolCallFormat};
 
 /// The markers of a call whose arguments are JSON.
 pub struct CallMarkers {
@@ -31,39 +31,57 @@ fn validate_name(name: &str) -> Option<String> {
     (!name.is_empty() && !name.contains(char::is_whitespace)).then(|| name.to_owned())
 }
 
-/// Returns `None` unless all of `body` is one or more valid calls. `split_call` receives the texts before and after the
-/// separator, and returns the name and the arguments.
-fn parse_json_section(
-    body: &str,
-    markers: &CallMarkers,
-    split_call: for<'a> fn(&'a str, &'a str) -> Option<(&'a str, &'a str)>,
-) -> Option<Vec<ParsedCall>> {
-    let (mut calls, mut remainder) = (Vec::new(), body.trim_start());
-    while !remainder.is_empty() {
-        let (head, rest) = remainder.strip_prefix(markers.start)?.split_once(markers.separator)?;
-        let mut quotes = QuoteTracker::default();
-        let (length, _) =
-            rest.match_indices(markers.end).find(|&(offset, _)| !quotes.ends_inside_string(&rest[..offset]))?;
-        let (name, arguments) = split_call(head.trim(), rest[..length].trim())?;
-        let arguments = normalize_literal(if arguments.is_empty() { "{}" } else { arguments }, true)?;
-        let arguments = RawValue::from_string(arguments).ok().filter(|value| value.get().starts_with('{'))?;
-        calls.push((validate_name(name)?, arguments.get().to_owned()));
-        remainder = rest[length + markers.end.len()..].trim_start();
+impl ToolCallFormat {
+    /// Returns `None` unless all of `body` is one or more valid calls.
+    pub(super) fn parse_section(self, body: &str, syntax: CallSyntax) -> Option<Vec<ParsedCall>> {
+        let (mut calls, mut remainder) = (Vec::new(), body.trim_start());
+        while !remainder.is_empty() {
+            let (call, rest) = self.parse_section_call(remainder, syntax)?;
+            calls.push(call);
+            remainder = rest.trim_start();
+        }
+        (!calls.is_empty()).then_some(calls)
     }
-    (!calls.is_empty()).then_some(calls)
+
+    /// Returns the call with which `text` starts, and the text after it.
+    pub(super) fn parse_section_call<'a>(self, text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall, &'a str)> {
+        let parsed = match self {
+            Self::Kimi => parse_kimi_call(text),
+            Self::DeepSeek => parse_deepseek_call(text),
+            _ => parse_dsml_call(text, syntax),
+        };
+        // A name with a marker has run into the next call.
+        parsed.filter(|((name, _), _)| !(syntax.is_strict && name.contains('<')))
+    }
+}
+
+/// `split_call` receives the texts before and after the separator, and returns the name and the arguments.
+fn parse_marked_call<'a>(
+    text: &'a str,
+    markers: &CallMarkers,
+    split_call: fn(&'a str, &'a str) -> Option<(&'a str, &'a str)>,
+) -> Option<(ParsedCall, &'a str)> {
+    let (head, rest) = text.strip_prefix(markers.start)?.split_once(markers.separator)?;
+    let mut quotes = QuoteTracker::default();
+    let (length, _) =
+        rest.match_indices(markers.end).find(|&(offset, _)| !quotes.ends_inside_string(&rest[..offset]))?;
+    let (name, arguments) = split_call(head.trim(), rest[..length].trim())?;
+    let arguments = normalize_literal(if arguments.is_empty() { "{}" } else { arguments }, true)?;
+    let arguments = RawValue::from_string(arguments).ok().filter(|value| value.get().starts_with('{'))?;
+    Some(((validate_name(name)?, arguments.get().to_owned()), &rest[length + markers.end.len()..]))
 }
 
 /// A call starts with its ID, `functions.NAME:INDEX`.
-pub(super) fn parse_kimi_calls(body: &str) -> Option<Vec<ParsedCall>> {
-    parse_json_section(body, &KIMI_MARKERS, |id, arguments| {
+fn parse_kimi_call(text: &str) -> Option<(ParsedCall, &str)> {
+    parse_marked_call(text, &KIMI_MARKERS, |id, arguments| {
         let name = id.rsplit_once(':').filter(|(_, index)| index.parse::<u64>().is_ok()).map_or(id, |(name, _)| name);
         Some((name.strip_prefix("functions.").unwrap_or(name), arguments))
     })
 }
 
 /// A call starts with its name. Before V3.1 it starts with `function`, and the name and a code block follow the separator.
-pub(super) fn parse_deepseek_calls(body: &str) -> Option<Vec<ParsedCall>> {
-    parse_json_section(body, &DEEPSEEK_MARKERS, |head, rest| match head == "function" && !rest.starts_with('{') {
+fn parse_deepseek_call(text: &str) -> Option<(ParsedCall, &str)> {
+    parse_marked_call(text, &DEEPSEEK_MARKERS, |head, rest| match head == "function" && !rest.starts_with('{') {
         true => {
             rest.strip_suffix("```")?.split_once("```json").map(|(name, arguments)| (name.trim(), arguments.trim()))
         }
@@ -76,28 +94,25 @@ pub(super) fn ends_inside_dsml_value(body: &str) -> bool {
 }
 
 /// Each parameter says itself whether its value is a string or JSON.
-pub(super) fn parse_dsml_calls(body: &str) -> Option<Vec<ParsedCall>> {
-    let (mut calls, mut remainder) = (Vec::new(), body.trim_start());
-    while !remainder.is_empty() {
-        let (name, rest) = remainder.strip_prefix(DSML_INVOKE_START)?.split_once("\">")?;
-        let mut fields = IndexMap::new();
-        remainder = rest.trim_start();
-        while let Some(parameter) = remainder.strip_prefix(DSML_PARAMETER_START) {
-            let (key, rest) = parameter.split_once("\" string=\"")?;
-            let (is_string, rest) = rest.split_once("\">")?;
-            // A value may contain its end tag, so the tag counts only before the next parameter or the end of the call.
-            let text;
-            (text, remainder) = (rest.match_indices(DSML_PARAMETER_END))
-                .map(|(offset, tag)| (&rest[..offset], rest[offset + tag.len()..].trim_start()))
-                .find(|(_, rest)| rest.starts_with(DSML_PARAMETER_START) || rest.starts_with(DSML_INVOKE_END))?;
-            let json = normalize_literal(text, true).filter(|_| is_string != "true");
-            fields.insert(
-                key,
-                json.and_then(|json| RawValue::from_string(json).ok()).or_else(|| to_raw_value(text).ok())?,
-            );
+fn parse_dsml_call<'a>(text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall, &'a str)> {
+    let (name, rest) = text.strip_prefix(DSML_INVOKE_START)?.split_once("\">")?;
+    let (mut fields, mut remainder) = (IndexMap::new(), rest.trim_start());
+    while let Some(parameter) = remainder.strip_prefix(DSML_PARAMETER_START) {
+        let (key, rest) = parameter.split_once("\" string=\"")?;
+        let (is_string, rest) = rest.split_once("\">")?;
+        // A value may contain its end tag, so the tag counts only before the next parameter or the end of the call.
+        let text;
+        (text, remainder) = (rest.match_indices(DSML_PARAMETER_END))
+            .map(|(offset, tag)| (&rest[..offset], rest[offset + tag.len()..].trim_start()))
+            .find(|(_, rest)| rest.starts_with(DSML_PARAMETER_START) || rest.starts_with(DSML_INVOKE_END))?;
+        if syntax.is_strict
+            && (key.contains(DSML_TOKEN) || is_string.contains(DSML_TOKEN) || text.contains(DSML_PARAMETER_START))
+        {
+            return None;
         }
-        remainder = remainder.strip_prefix(DSML_INVOKE_END)?.trim_start();
-        calls.push((validate_name(name)?, serde_json::to_string(&fields).ok()?));
+        let json = normalize_literal(text, true).filter(|_| is_string != "true");
+        let value = json.and_then(|json| RawValue::from_string(json).ok()).or_else(|| to_raw_value(text).ok())?;
+        syntax.insert_argument(&mut fields, key, value)?;
     }
-    (!calls.is_empty()).then_some(calls)
+    Some(((validate_name(name)?, serde_json::to_string(&fields).ok()?), remainder.strip_prefix(DSML_INVOKE_END)?))
 }

@@ -10,23 +10,30 @@ const PUNCTUATION: &str = "{}[],:;";
 pub(super) struct QuoteTracker {
     scanned_length: usize,
     open_quote: Option<u8>,
+    /// The offset of `open_quote`.
+    string_start: usize,
     is_escaped: bool,
 }
 
 impl QuoteTracker {
     /// `text` must start with the text of the previous call.
     pub(super) fn ends_inside_string(&mut self, text: &str) -> bool {
-        for &byte in &text.as_bytes()[self.scanned_length..] {
+        self.find_open_string(text).is_some()
+    }
+
+    /// Like `ends_inside_string`, and returns the offset of that string's opening quote.
+    pub(super) fn find_open_string(&mut self, text: &str) -> Option<usize> {
+        for (offset, &byte) in (self.scanned_length..).zip(&text.as_bytes()[self.scanned_length..]) {
             match (self.open_quote, byte) {
                 _ if std::mem::take(&mut self.is_escaped) => {}
                 (Some(_), b'\\') => self.is_escaped = true,
                 (Some(quote), _) if byte == quote => self.open_quote = None,
-                (None, b'"' | b'\'') => self.open_quote = Some(byte),
+                (None, b'"' | b'\'') => (self.open_quote, self.string_start) = (Some(byte), offset),
                 _ => {}
             }
         }
         self.scanned_length = text.len();
-        self.open_quote.is_some()
+        self.open_quote.map(|_| self.string_start)
     }
 }
 

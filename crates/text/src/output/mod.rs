@@ -2,6 +2,7 @@
 
 mod call_sections;
 mod literal;
+mod recovery;
 mod reply;
 mod scanner;
 mod schema;
@@ -34,7 +35,8 @@ pub enum DecodingVersion {
     /// Knows the tokens of `tokenizer_config.json`, types arguments by `ToolTypes`, keeps the digits of numbers, and
     /// finds calls that contain markers or that end the turn inside reasoning.
     V2,
-    /// Requests saved by version 0.6.0 or later.
+    /// From version 0.6.0. Keeps the calls and the prose beside a cut or malformed call, keeps text and calls in order,
+    /// and marks a partial character before a stop token.
     #[default]
     V3,
 }
@@ -67,6 +69,18 @@ pub struct ChatOutputOptions {
     /// `ToolCallFormat::QwenCoder` only: the template writes no line feeds around a value, as MiMo's does.
     #[serde(default)]
     pub has_unpadded_values: bool,
+    /// The reply continues the text of a message, so its leading whitespace counts.
+    #[serde(default)]
+    pub continues_text: bool,
+    /// A grammar makes the reply either calls or one JSON value, in which a start marker is text.
+    #[serde(default)]
+    pub has_json_content: bool,
+    /// `ToolCallFormat::Llama3` only: the names that make an object without a marker a call. `None` allows any.
+    #[serde(default)]
+    pub bare_call_names: Option<Vec<String>>,
+    /// Stands for the date or time that the template has printed into the prompt. It enters `system_fingerprint`.
+    #[serde(default)]
+    pub printed_time_hash: Option<String>,
     /// `DecodingVersion::V1` only: the (function, parameter) pairs of type string.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub string_parameters: Vec<(String, String)>,
@@ -93,6 +107,8 @@ pub struct ToolCall {
     pub name: String,
     /// A JSON object.
     pub arguments: String,
+    /// The bytes of its delta's `text` that precede it.
+    pub text_offset: usize,
 }
 
 /// How the token stream ends.
@@ -105,6 +121,9 @@ enum Ending {
 #[derive(Clone)]
 pub struct OutputDecoder {
     table: Arc<TokenTable>,
+    version: DecodingVersion,
+    character_count: usize,
+    tool_call_count: u32,
     /// The start of a character that later tokens may complete.
     pending_bytes: Vec<u8>,
     strips_leading_space: bool,
@@ -119,8 +138,12 @@ impl OutputDecoder {
     pub fn new(model: &TextModel, options: &OutputOptions) -> Self {
         Self {
             table: Arc::clone(model.get_table(options.version)),
+            version: options.version,
+            character_count: 0,
+            tool_call_count: 0,
             pending_bytes: Vec::new(),
-            strips_leading_space: options.chat.is_some() && model.get_table(options.version).adds_space_prefix,
+            strips_leading_space: options.chat.as_ref().is_some_and(|chat| !chat.continues_text)
+                && model.get_table(options.version).adds_space_prefix,
             reply_parser: options.chat.clone().map(|chat| ReplyParser::new(chat, options.version)),
             stop_strings: options.stop_strings.iter().filter(|text| !text.is_empty()).cloned().collect(),
             stop_scanner: MarkerScanner::default(),
@@ -128,23 +151,49 @@ impl OutputDecoder {
         }
     }
 
-    /// Decodes the next token. With `is_last`, all held text is released, except an incomplete character.
+    /// Decodes the next token. With `is_last`, all held text is released, except a character that the limit cuts.
     pub fn push(&mut self, token_id: u32, is_last: bool) -> OutputDelta {
         let mut delta = OutputDelta::default();
         if self.stop_string_index.is_none() {
             let is_stop_token = self.table.stop_token_ids.contains(&token_id);
             let mut text = if is_stop_token { String::new() } else { self.decode_token(token_id) };
+            if is_stop_token && self.version >= DecodingVersion::V3 {
+                text = String::from_utf8_lossy(&std::mem::take(&mut self.pending_bytes)).into_owned();
+            }
+            self.character_count += text.chars().count();
             if let Some(parser) = &mut self.reply_parser {
                 let ending = is_last.then_some(if is_stop_token { Ending::StopToken } else { Ending::Limit });
                 parser.parse_text(text, ending, &mut delta);
                 text = std::mem::take(&mut delta.text);
             }
-            let scan = self.stop_scanner.scan_text(&text, &self.stop_strings, is_last);
-            delta.text = scan.before;
-            self.stop_string_index = scan.marker_index;
+            self.apply_stop_strings(&text, is_last, &mut delta);
+            self.tool_call_count += delta.tool_calls.len() as u32;
         }
         delta.is_stopped = self.stop_string_index.is_some();
         delta
+    }
+
+    /// Writes `text` up to any stop string to `delta`. A call ends the text before it, so no stop string spans a call.
+    fn apply_stop_strings(&mut self, text: &str, is_last: bool, delta: &mut OutputDelta) {
+        let (keeps_order, mut offset) = (self.version >= DecodingVersion::V3, 0);
+        for index in 0.. {
+            let next_call = delta.tool_calls.get_mut(index).filter(|_| keeps_order);
+            let end = next_call.as_ref().map_or(text.len(), |call| call.text_offset);
+            let scan =
+                self.stop_scanner.scan_text(&text[offset..end], &self.stop_strings, is_last || next_call.is_some());
+            delta.text.push_str(&scan.before);
+            self.stop_string_index = scan.marker_index;
+            match next_call.filter(|_| scan.marker_index.is_none()) {
+                Some(call) => (call.text_offset, offset) = (delta.text.len(), end),
+                None if keeps_order => return delta.tool_calls.truncate(index),
+                None => return delta.tool_calls.iter_mut().for_each(|call| call.text_offset = delta.text.len()),
+            }
+        }
+    }
+
+    /// Returns the number of characters in the tokens so far, including those that are held back.
+    pub fn get_character_count(&self) -> usize {
+        self.character_count
     }
 
     /// Returns the stop string that ended the text.
@@ -154,7 +203,7 @@ impl OutputDecoder {
 
     /// Returns the number of complete tool calls so far.
     pub fn get_tool_call_count(&self) -> u32 {
-        self.reply_parser.as_ref().map_or(0, ReplyParser::get_tool_call_count)
+        self.tool_call_count
     }
 
     /// Returns the characters that the token completes. Bytes that cannot be part of one become U+FFFD.

@@ -2,7 +2,7 @@
 
 use super::literal::QuoteTracker;
 use super::scanner::{MarkerScanner, WhitespaceTrimmer};
-use super::tool_call::{CallBlock, ParsedCall, ToolCallFormat};
+use super::tool_call::{CallBlock, CallSyntax, ParsedCall, ToolCallFormat};
 use super::{ChatOutputOptions, DecodingVersion, Ending, OutputDelta, REASONING_END, REASONING_START, ToolCall};
 
 #[derive(Clone, Copy)]
@@ -37,7 +37,9 @@ impl ReplyParser {
     pub(super) fn new(options: ChatOutputOptions, version: DecodingVersion) -> Self {
         let mut trimmer = WhitespaceTrimmer::default();
         let section = if options.starts_in_reasoning {
-            trimmer.trim_here();
+            if !options.continues_text {
+                trimmer.trim_here();
+            }
             Section::Reasoning
         } else if options.parses_reasoning || options.tool_call_format == Some(ToolCallFormat::Llama3) {
             Section::Opening
@@ -48,8 +50,12 @@ impl ReplyParser {
         Self { options, version, section, scanner, trimmer, buffer, quotes, tool_call_count: 0 }
     }
 
-    pub(super) fn get_tool_call_count(&self) -> u32 {
-        self.tool_call_count
+    fn get_syntax(&self) -> CallSyntax<'_> {
+        CallSyntax {
+            types: &self.options.tool_types,
+            has_unpadded_values: self.options.has_unpadded_values,
+            is_strict: self.version >= DecodingVersion::V3,
+        }
     }
 
     /// Returns whether a special token with these bytes is markup that the parser must see.
@@ -149,7 +155,7 @@ impl ReplyParser {
         }
         let held_text = std::mem::take(&mut self.buffer);
         let mut blocks = match (&scan.after, ending) {
-            (None, Some(Ending::StopToken)) => format.find_calls(&held_text, &self.options.tool_types),
+            (None, Some(Ending::StopToken)) => format.find_calls(&held_text, self.get_syntax()),
             _ => Vec::new(),
         };
         let (mut reasoning, mut final_blocks) = (held_text.as_str(), Vec::new());
@@ -164,6 +170,13 @@ impl ReplyParser {
     }
 
     fn parse_content(&mut self, text: &str, is_last: bool, delta: &mut OutputDelta) -> Option<String> {
+        // Every start marker has this first character, and no JSON value does.
+        if !text.trim().is_empty()
+            && std::mem::take(&mut self.options.has_json_content)
+            && !text.trim_start().starts_with('<')
+        {
+            self.options.tool_call_format = None;
+        }
         let markers = self.get_start_markers();
         let scan = self.scanner.scan_text(text, markers, is_last);
         self.trimmer.write_text(&scan.before, &mut delta.text);
@@ -187,11 +200,17 @@ impl ReplyParser {
         let scan = self.scanner.scan_text(text, end_marker.as_slice(), ending.is_some());
         self.buffer.push_str(&scan.before);
         let is_closed = scan.after.is_some();
+        let (is_v1, is_v3) = (self.version == DecodingVersion::V1, self.version >= DecodingVersion::V3);
+        let end_marker = end_marker.filter(|_| is_closed).unwrap_or_default();
+        if is_v3 && !format.can_start_call(&self.buffer) {
+            self.trimmer.write_text(start_marker, &mut delta.text);
+            (self.section, self.quotes) = (Section::Content, QuoteTracker::default());
+            let body = std::mem::take(&mut self.buffer) + &self.scanner.take_held_text();
+            return Some(body + end_marker + &scan.after.unwrap_or_default());
+        }
         if !is_closed && ending.is_none() {
             return None;
         }
-        let is_v1 = self.version == DecodingVersion::V1;
-        let end_marker = end_marker.filter(|_| is_closed).unwrap_or_default();
         if is_closed && !is_v1 && format.ends_inside_value(&self.buffer, &mut self.quotes) {
             self.buffer.push_str(end_marker);
             return scan.after;
@@ -200,13 +219,17 @@ impl ReplyParser {
         let block_text = format!("{start_marker}{body}{end_marker}");
         let is_cut_short = !is_closed && ending == Some(Ending::Limit);
         let create_block = |calls| CallBlock { range: 0..block_text.len(), calls };
-        let types = &self.options.tool_types;
-        let blocks = match (is_cut_short, is_v1, start_marker) {
+        let syntax = self.get_syntax();
+        let mut blocks = match (is_cut_short, is_v1, start_marker) {
+            _ if is_v3 => format.recover_calls(&block_text, syntax, is_cut_short),
             (true, ..) => Vec::new(),
             (_, true, _) => format.parse_v1_calls(&body, &self.options).map(create_block).into_iter().collect(),
-            (_, _, "") => format.parse_calls(&body, false, types).map(create_block).into_iter().collect(),
-            _ => format.find_calls(&block_text, types),
+            (_, _, "") => format.parse_calls(&body, false, syntax).map(create_block).into_iter().collect(),
+            _ => format.find_calls(&block_text, syntax),
         };
+        if start_marker.is_empty() && !blocks.first().is_some_and(|block| self.is_bare_call(block)) {
+            blocks.clear();
+        }
         // Text that is not a valid call is delivered as the model wrote it.
         let mut offset = 0;
         for CallBlock { range, calls } in blocks {
@@ -214,18 +237,34 @@ impl ReplyParser {
             self.emit_calls(calls, delta);
             offset = range.end;
         }
-        // The finish reason reports the limit, and half a call is of no use to a client.
-        if !is_cut_short || start_marker.is_empty() {
+        // The finish reason reports the limit, and half a call is of no use to a client. `recover_calls` has removed it.
+        if is_v3 || !is_cut_short || start_marker.is_empty() {
             self.trimmer.write_text(&block_text[offset..], &mut delta.text);
         }
         (self.section, self.quotes) = (Section::Content, QuoteTracker::default());
         Some(scan.after.unwrap_or_default())
     }
 
+    /// Returns whether the reply that has `block` first, and no marker, is a call rather than JSON content.
+    fn is_bare_call(&self, block: &CallBlock) -> bool {
+        let names = self.options.bare_call_names.as_ref();
+        block.range.start == 0
+            && block.calls.first().is_some_and(|(name, _)| names.is_none_or(|names| names.contains(name)))
+    }
+
     fn emit_calls(&mut self, calls: Vec<ParsedCall>, delta: &mut OutputDelta) {
-        self.trimmer.trim_here();
+        if self.version >= DecodingVersion::V3 {
+            self.trimmer.trim_to_separator()
+        } else {
+            self.trimmer.trim_here()
+        }
         for (name, arguments) in calls {
-            delta.tool_calls.push(ToolCall { index: self.tool_call_count, name, arguments });
+            delta.tool_calls.push(ToolCall {
+                index: self.tool_call_count,
+                name,
+                arguments,
+                text_offset: delta.text.len(),
+            });
             self.tool_call_count += 1;
         }
     }

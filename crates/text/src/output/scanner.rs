@@ -39,6 +39,10 @@ impl MarkerScanner {
         }
         Scan { before, after: None, marker_index: None }
     }
+
+    pub(super) fn take_held_text(&mut self) -> String {
+        std::mem::take(&mut self.held_text)
+    }
 }
 
 /// Holds whitespace until other text follows, so that whitespace beside markup can be discarded.
@@ -46,20 +50,31 @@ impl MarkerScanner {
 pub(super) struct WhitespaceTrimmer {
     held_whitespace: String,
     skips_whitespace: bool,
+    /// Whether other text than whitespace was written since `trim_here`.
+    has_text: bool,
+    /// `held_whitespace` is written only if other text follows.
+    holds_separator: bool,
 }
 
 impl WhitespaceTrimmer {
     /// Discards the whitespace on both sides of the current position.
     pub(super) fn trim_here(&mut self) {
-        self.held_whitespace.clear();
-        self.skips_whitespace = true;
+        *self = Self { skips_whitespace: true, ..Self::default() };
+    }
+
+    /// Like `trim_here`, but keeps the whitespace of one side if both sides have text, so that no two words are joined.
+    pub(super) fn trim_to_separator(&mut self) {
+        match self.has_text {
+            true => (self.skips_whitespace, self.holds_separator) = (!self.held_whitespace.is_empty(), true),
+            false => self.trim_here(),
+        }
     }
 
     pub(super) fn write_text(&mut self, text: &str, output: &mut String) {
         let text = if self.skips_whitespace { text.trim_start() } else { text };
         let (body, trailing_whitespace) = text.split_at(text.trim_end().len());
         if !body.is_empty() {
-            self.skips_whitespace = false;
+            (self.skips_whitespace, self.holds_separator, self.has_text) = (false, false, true);
             self.flush_whitespace(output);
             output.push_str(body);
         }
@@ -67,7 +82,9 @@ impl WhitespaceTrimmer {
     }
 
     pub(super) fn flush_whitespace(&mut self, output: &mut String) {
-        output.push_str(&self.held_whitespace);
-        self.held_whitespace.clear();
+        if !self.holds_separator {
+            output.push_str(&self.held_whitespace);
+            self.held_whitespace.clear();
+        }
     }
 }

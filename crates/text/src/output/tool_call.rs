@@ -6,14 +6,12 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::call_sections::{
-    DSML_TOKEN, ends_inside_dsml_value, parse_deepseek_calls, parse_dsml_calls, parse_kimi_calls,
-};
+use super::call_sections::{DSML_TOKEN, ends_inside_dsml_value};
 use super::literal::{QuoteTracker, normalize_literal};
 use super::schema::ToolTypes;
 
 /// Each invalid call can cost one pass over the text, so this keeps `find_calls` linear.
-const MAX_INVALID_CALL_COUNT: usize = 16;
+pub(super) const MAX_INVALID_CALL_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToolCallFormat {
@@ -47,6 +45,28 @@ pub(super) struct CallBlock {
     pub calls: Vec<ParsedCall>,
 }
 
+/// What parsing needs to know about a request, besides its format.
+#[derive(Clone, Copy)]
+pub(super) struct CallSyntax<'a> {
+    pub types: &'a ToolTypes,
+    pub has_unpadded_values: bool,
+    /// From `DecodingVersion::V3`: a call is malformed if its arguments would lack a part of its text.
+    pub is_strict: bool,
+}
+
+impl CallSyntax<'_> {
+    /// Returns `None` if the call is malformed, because it has given `key` another value.
+    pub(super) fn insert_argument<'a>(
+        self,
+        arguments: &mut IndexMap<&'a str, Box<RawValue>>,
+        key: &'a str,
+        value: Box<RawValue>,
+    ) -> Option<()> {
+        let is_lost = arguments.insert(key, value).is_some_and(|earlier| earlier.get() != arguments[key].get());
+        (!(is_lost && self.is_strict)).then_some(())
+    }
+}
+
 /// The delimiters of a format that writes each argument as a tagged key and an unquoted value.
 struct ArgumentTags {
     key_start: &'static str,
@@ -63,8 +83,8 @@ const GLM_TAGS: ArgumentTags = ArgumentTags {
 };
 const QWEN_CODER_TAGS: ArgumentTags =
     ArgumentTags { key_start: "<parameter=", key_end: ">", value_start: "", value_end: "</parameter>" };
-const FUNCTION_START: &str = "<function=";
-const FUNCTION_END: &str = "</function>";
+pub(super) const FUNCTION_START: &str = "<function=";
+pub(super) const FUNCTION_END: &str = "</function>";
 
 impl ToolCallFormat {
     /// Recognizes the format by the markup that a chat template teaches the model.
@@ -138,7 +158,7 @@ impl ToolCallFormat {
     }
 
     /// Returns the valid calls in `text`. The last one may lack its end marker.
-    pub(super) fn find_calls(self, text: &str, types: &ToolTypes) -> Vec<CallBlock> {
+    pub(super) fn find_calls(self, text: &str, syntax: CallSyntax) -> Vec<CallBlock> {
         let mut markers: Vec<(usize, &str)> =
             self.get_start_markers().iter().flat_map(|marker| text.match_indices(marker)).collect();
         markers.sort_unstable();
@@ -153,7 +173,7 @@ impl ToolCallFormat {
                 .find(|&(offset, _)| !self.ends_inside_value(&rest[..offset], &mut quotes))
                 .unwrap_or((rest.len(), ""));
             let range = start..start + marker.len() + body_length + end_marker.len();
-            match self.parse_calls(&rest[..body_length], true, types) {
+            match self.parse_calls(&rest[..body_length], true, syntax) {
                 Some(calls) => blocks.push(CallBlock { range, calls }),
                 None => invalid_count += 1,
             }
@@ -162,13 +182,11 @@ impl ToolCallFormat {
     }
 
     /// Parses the text between the markers. Returns `None` unless all of it is one or more valid calls.
-    pub(super) fn parse_calls(self, body: &str, has_marker: bool, types: &ToolTypes) -> Option<Vec<ParsedCall>> {
+    pub(super) fn parse_calls(self, body: &str, has_marker: bool, syntax: CallSyntax) -> Option<Vec<ParsedCall>> {
         let body = body.trim();
         let ((name, arguments), tags) = match self {
             Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(body, has_marker),
-            Self::Kimi => return parse_kimi_calls(body),
-            Self::DeepSeek => return parse_deepseek_calls(body),
-            Self::Dsml => return parse_dsml_calls(body),
+            Self::Kimi | Self::DeepSeek | Self::Dsml => return self.parse_section(body, syntax),
             Self::Glm => (body.split_at(body.find('<').unwrap_or(body.len())), GLM_TAGS),
             Self::QwenCoder => {
                 (body.strip_prefix(FUNCTION_START)?.strip_suffix(FUNCTION_END)?.split_once('>')?, QWEN_CODER_TAGS)
@@ -181,7 +199,8 @@ impl ToolCallFormat {
         let (mut fields, mut remainder) = (IndexMap::new(), arguments.trim_start());
         while !remainder.is_empty() {
             let (key, after_key) = remainder.strip_prefix(tags.key_start)?.split_once(tags.key_end)?;
-            let value_and_rest = after_key.split_once(tags.value_start)?.1;
+            let (_, value_and_rest) =
+                after_key.split_once(tags.value_start).filter(|(gap, _)| !syntax.is_strict || gap.trim().is_empty())?;
             // A value may contain its end tag, so the tag counts only before the next key or the end of the call.
             let mut text;
             (text, remainder) = (value_and_rest.match_indices(tags.value_end))
@@ -190,14 +209,17 @@ impl ToolCallFormat {
                     rest.is_empty() || rest.starts_with(tags.key_start) || self.starts_next_function(rest)
                 })?;
             // This value lacks its end tag, and has run into the arguments of the next call.
-            if text.split_once(self.get_end_marker()?).is_some_and(|(_, rest)| rest.contains(tags.key_start)) {
+            let start_marker = if syntax.is_strict { self.get_start_markers()[0] } else { "" };
+            let next_call = text.split_once(self.get_end_marker()?).and_then(|(_, rest)| rest.split_once(start_marker));
+            if next_call.is_some_and(|(_, rest)| rest.contains(tags.key_start)) {
                 return None;
             }
-            if self == Self::QwenCoder {
+            if self == Self::QwenCoder && !syntax.has_unpadded_values {
                 text = text.strip_prefix('\n').unwrap_or(text);
                 text = text.strip_suffix('\n').unwrap_or(text);
             }
-            fields.insert(key, types.convert_argument(name, key, text, self == Self::QwenCoder));
+            let value = syntax.types.convert_argument(name, key, text, self == Self::QwenCoder);
+            syntax.insert_argument(&mut fields, key, value)?;
         }
         Some(vec![(name.to_owned(), serde_json::to_string(&fields).ok()?)])
     }
@@ -211,7 +233,7 @@ impl ToolCallFormat {
 
 /// Accepts one call, an array of calls, or calls separated by whitespace or semicolons. Without `has_marker`, an object
 /// that has only a name is ordinary JSON content.
-fn parse_json_calls(body: &str, has_marker: bool) -> Option<Vec<ParsedCall>> {
+pub(super) fn parse_json_calls(body: &str, has_marker: bool) -> Option<Vec<ParsedCall>> {
     let json = normalize_literal(body, true)?;
     let (mut remainder, mut calls) = (json.as_str(), Vec::new());
     while !remainder.is_empty() {

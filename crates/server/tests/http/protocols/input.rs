@@ -61,6 +61,7 @@ async fn text_of_every_content_type_reaches_the_prompt() {
             json!([{"role": "system", "content": [{"type": "input_text", "text": "rule"}]}, question]),
             "system:|rule;user:|Why?;",
         ),
+        (RESPONSES, json!([{"type": "reasoning", "content": [{"text": "One."}]}]), "assistant:One.|;"),
         (CHAT, json!([{"role": "assistant", "refusal": "No."}, question]), "assistant:|No.;user:|Why?;"),
         (CHAT, json!([{"role": "user", "name": "examiner", "content": "No."}]), "user:|examiner: No.;"),
         (
@@ -112,6 +113,7 @@ async fn input_that_cannot_reach_the_prompt_is_refused_by_its_path() {
         (RESPONSES, json!({"input": [create_output(&file)]}), "input[0].output[0]"),
         (RESPONSES, json!({"input": [create_output(&image), create_output(&text)]}), "input[0].output[0]"),
         (RESPONSES, json!({"input": [create_user_message(&file), question]}), "input[0].content[0]"),
+        (CHAT, json!({"messages": [create_user_message(&json!(7))]}), "messages[0].content[0]"),
         (RESPONSES, json!({"input": "Hi", "messages": [question]}), "messages"),
         (MESSAGES, json!({"messages": [create_user_message(&pdf), question]}), "messages[0].content[0]"),
         (MESSAGES, json!({"messages": [question], "system": [{"type": "unknown", "text": "rule"}]}), "system[0]"),
@@ -186,4 +188,17 @@ async fn user_identifiers_are_not_saved_as_text() {
     let bytes: Vec<u8> = files.filter(|path| path.is_file()).flat_map(|path| std::fs::read(path).unwrap()).collect();
     let is_saved = |text: &str| memchr::memmem::find(&bytes, text.as_bytes()).is_some();
     assert_eq!((is_saved("label-P-1042"), is_saved(user_name)), (true, false));
+}
+
+#[tokio::test]
+async fn system_fingerprint_changes_with_the_time_that_the_prompt_has() {
+    let template = "{{ strftime_now(format) if format }}{{ messages[0].content }}";
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;
+    let fetch_fingerprint = async |format: &str| {
+        let members = json!({"chat_template_kwargs": {"format": format}});
+        fetch_json(server.post(CHAT, members), 200).await["system_fingerprint"].take()
+    };
+    assert_eq!(fetch_fingerprint("").await, "fp_scripted");
+    assert_eq!(fetch_fingerprint("%z").await, fetch_fingerprint("%z").await);
+    assert_ne!(fetch_fingerprint("%s%N").await, fetch_fingerprint("%s%N").await);
 }

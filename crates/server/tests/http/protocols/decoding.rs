@@ -1,0 +1,125 @@
+//! A reply keeps all its text and calls, in the order in which the model wrote them.
+
+use caldera_text::PLAIN_END_OF_TURN_ID;
+use serde_json::{Value, json};
+
+use super::{MESSAGES, RESPONSES};
+use crate::harness::*;
+
+const CALL: &str = r#"<tool_call>{"name":"f","arguments":{}}</tool_call>"#;
+
+/// `markup` selects the format of calls, and may use each argument's `key` and `value`.
+async fn start_server(markup: &str, pieces: &[&'static str]) -> TestServer {
+    let template = "{{ tools if tools }}{% for m in messages %}{{ m.content }}{% for call in m.tool_calls or [] %}\
+        {% for key, value in call.function.arguments | items %}MARKUP{% endfor %}{% endfor %}{% endfor %}";
+    TestServer::start(Setup { template: Some(template.replace("MARKUP", markup)), ..Setup::new(pieces) }).await
+}
+
+async fn fetch_message(server: &TestServer, mut members: Value) -> Value {
+    members["tools"] = json!([{"function": {"name": "f", "parameters": {"properties": {"k": {"type": "string"}}}}}]);
+    fetch_json(server.post(CHAT, members), 200).await["choices"][0]["message"].take()
+}
+
+#[tokio::test]
+async fn json_content_is_not_searched_for_calls() {
+    for (markup, reply) in [
+        ("<arg_key>", r#"{"answer":"It starts with <tool_call>"}"#),
+        ("<tool_call>", r#"{"answer":"Write <tool_call>{'name':'f','arguments':{}}</tool_call>."}"#),
+        ("ipython", r#"{"name":"Appeal brief","arguments":{"novelty":"D1 has no bell."}}"#),
+    ] {
+        let server = start_server(markup, &[reply]).await;
+        let message = fetch_message(&server, json!({"response_format": {"type": "json_object"}})).await;
+        assert_eq!((&message["content"], &message["tool_calls"]), (&json!(reply), &Value::Null));
+    }
+    let server = start_server("<tool_call>", &["\n", CALL, CALL]).await;
+    let message = fetch_message(&server, json!({"response_format": {"type": "json_object"}})).await;
+    assert_eq!(message["tool_calls"].as_array().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn line_feeds_around_a_value_are_removed_only_if_the_template_adds_them() {
+    let reply = "<tool_call><function=f><parameter=k>\nclaim\n</parameter></function></tool_call>";
+    for (value_markup, expected_value) in [("{{ value }}", "\nclaim\n"), ("\n{{ value }}\n", "claim")] {
+        let server = start_server(&format!("<parameter={{{{ key }}}}>{value_markup}</parameter>"), &[reply]).await;
+        let message = fetch_message(&server, json!({})).await;
+        assert_eq!(message["tool_calls"][0]["function"]["arguments"], json!({"k": expected_value}).to_string());
+    }
+}
+
+#[tokio::test]
+async fn text_and_calls_keep_their_order_beside_a_stop_string() {
+    let joined_reply = r#"A.<tool_call>{"name":"f","arguments":{}}</tool_call>B"#;
+    for (pieces, stop_string, expected) in [
+        (&["A.", CALL][..], ".\n", json!(["A.", null, "tool_use"])),
+        (&["A.", CALL, "B"], ".B", json!(["A.", null, "B", "tool_use"])),
+        (&[joined_reply], "none", json!(["A.", null, "B", "tool_use"])),
+        (&[joined_reply], ".", json!(["A", "stop_sequence"])),
+    ] {
+        let server = start_server("<tool_call>", pieces).await;
+        let members = json!({"tools": [{"name": "f", "input_schema": {}}], "stop_sequences": [stop_string]});
+        let message = fetch_json(server.post(MESSAGES, members), 200).await;
+        let texts = message["content"].as_array().unwrap().iter().map(|block| &block["text"]);
+        assert_eq!(Value::from_iter(texts.chain([&message["stop_reason"]]).cloned()), expected);
+    }
+}
+
+#[tokio::test]
+async fn continued_message_separates_its_reasoning() {
+    for (prefix, pieces, expected) in [
+        ("", &["<think>", "plan", "</think>", "Yes"][..], json!(["plan", "Yes"])),
+        ("<think>First,", &[" plan", "</think>", "Yes"], json!([" plan", "Yes"])),
+        ("<think>plan</think>The tag", &[" <think>", "."], json!([null, " <think>."])),
+    ] {
+        let server = start_server("<tool_call><think>", pieces).await;
+        let members = json!({"messages": [{"role": "assistant", "content": prefix}], "continue_final_message": true, "stop": "plan"});
+        let message = fetch_message(&server, members).await;
+        assert_eq!(json!([message["reasoning_content"], message["content"]]), expected);
+    }
+}
+
+#[tokio::test]
+async fn partial_character_before_the_end_of_the_turn_is_replaced() {
+    let server = TestServer::start(Setup { pieces: vec![b"5 \xe2\x82"], ..Setup::new(&[]) }).await;
+    assert_eq!(fetch_json(server.post(COMPLETIONS, json!({})), 200).await["choices"][0]["text"], "5 \u{fffd}");
+}
+
+#[tokio::test]
+async fn text_offset_counts_text_that_is_held_back() {
+    let server = TestServer::start(Setup::new(&["Sée", " Fig", ".", " 1", " above"])).await;
+    let completion = fetch_json(server.post(COMPLETIONS, json!({"logprobs": 0, "stop": " Fig. 9"})), 200).await;
+    assert_eq!(completion["choices"][0]["logprobs"]["text_offset"], json!([0, 3, 7, 8, 10, 16]));
+}
+
+#[tokio::test]
+async fn echo_starts_with_the_prompt_as_it_was_sent() {
+    let server = TestServer::start(Setup::new(&["!"])).await;
+    for prompt in [json!("é<|im_end|>a"), json!([0xc3, 0xa9, PLAIN_END_OF_TURN_ID, 97])] {
+        for (logprobs, expected_offsets) in [(Value::Null, Value::Null), (json!(0), json!([0, 0, 1, 11, 12, 13]))] {
+            let members = json!({"prompt": prompt, "echo": true, "logprobs": logprobs});
+            let choice = fetch_json(server.post(COMPLETIONS, members), 200).await["choices"][0].take();
+            assert_eq!(choice["text"], "é<|im_end|>a!");
+            assert_eq!(choice["logprobs"]["text_offset"], expected_offsets);
+        }
+    }
+}
+
+#[tokio::test]
+async fn prompt_of_one_token_can_be_scored() {
+    let server = TestServer::start(Setup::new(&["!"])).await;
+    let members = json!({"prompt": ["a", "bc"], "echo": true, "logprobs": 1, "max_tokens": 0});
+    let completion = fetch_json(server.post(COMPLETIONS, members), 200).await;
+    let expected = json!({"tokens": ["a"], "token_logprobs": [null], "top_logprobs": [null], "text_offset": [0]});
+    assert_eq!((&completion["choices"][0]["text"], &completion["choices"][0]["logprobs"]), (&json!("a"), &expected));
+    assert_eq!([&completion["usage"]["prompt_tokens"], &completion["usage"]["completion_tokens"]], [3, 0]);
+}
+
+#[tokio::test]
+async fn item_that_the_limit_cuts_is_incomplete_in_its_last_event() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    for (token_limit, expected_status) in [(1, "incomplete"), (9, "completed")] {
+        let body = json!({"input": "Hi", "stream": true, "max_output_tokens": token_limit});
+        let events = EventStream::open(server.post_exactly(RESPONSES, body)).await.read_to_end().await;
+        let event = events.iter().find(|event| event["type"] == "response.output_item.done").unwrap();
+        assert_eq!(event["item"]["status"], expected_status);
+    }
+}

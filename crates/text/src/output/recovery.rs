@@ -1,0 +1,203 @@
+//! Separates the complete calls of a block from those that are malformed or cut, and from prose after a start marker.
+
+use serde::de::IgnoredAny;
+
+use super::call_sections::{DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, KIMI_MARKERS};
+use super::literal::{QuoteTracker, normalize_literal};
+use super::tool_call::{
+    CallBlock, CallSyntax, FUNCTION_END, FUNCTION_START, MAX_INVALID_CALL_COUNT, ParsedCall, ToolCallFormat,
+    parse_json_calls,
+};
+
+/// The length of text that decides whether a start marker opens a call. It bounds the work for each token.
+const OPENING_BYTE_COUNT: usize = 256;
+
+/// The markers, separators and whitespace before a call, as lengths from their start.
+struct Markup {
+    /// The part that closes the previous call.
+    closing_length: usize,
+    length: usize,
+    /// Its last marker is an end marker, so no call can follow.
+    is_closed: bool,
+}
+
+impl ToolCallFormat {
+    /// Returns whether a call can start with `body`, the text after a start marker. If not, no longer `body` can.
+    pub(super) fn can_start_call(self, body: &str) -> bool {
+        let opening = body[..body.floor_char_boundary(OPENING_BYTE_COUNT)].trim_start();
+        let matches_tag = |tag: &str| opening.starts_with(tag) || tag.starts_with(opening);
+        match (self, self.get_call_markers()) {
+            (_, Some([start, _])) => matches_tag(start),
+            (Self::QwenCoder, _) => matches_tag(FUNCTION_START),
+            (Self::Glm, _) => {
+                let name = opening.split('<').next().unwrap_or_default();
+                !opening.starts_with('<') && !name.trim_end().contains(char::is_whitespace)
+            }
+            _ => matches_tag("{") || matches_tag("["),
+        }
+    }
+
+    /// Returns the start and the end of each call, for a format that has sections.
+    fn get_call_markers(self) -> Option<[&'static str; 2]> {
+        match self {
+            Self::Kimi => Some([KIMI_MARKERS.start, KIMI_MARKERS.end]),
+            Self::DeepSeek => Some([DEEPSEEK_MARKERS.start, DEEPSEEK_MARKERS.end]),
+            Self::Dsml => Some([DSML_INVOKE_START, DSML_INVOKE_END]),
+            _ => None,
+        }
+    }
+
+    /// Returns the parts of `text` that are no content: each valid call, and without calls, markup and the call that the
+    /// token limit cuts. `text` starts with a start marker or a bare call, and `is_cut` says that the limit ends it.
+    pub(super) fn recover_calls(self, text: &str, syntax: CallSyntax, is_cut: bool) -> Vec<CallBlock> {
+        let create_markup_block = |range| CallBlock { range, calls: Vec::new() };
+        let (full_length, has_marker) = (text.len(), !text.starts_with('{'));
+        let text = if is_cut { self.strip_partial_marker(text) } else { text };
+        if self.has_unquoted_values() {
+            return match is_cut {
+                true => Vec::from_iter((!self.may_have_prose(text)).then(|| create_markup_block(0..full_length))),
+                false => self.find_calls(text, syntax),
+            };
+        }
+        let (mut blocks, mut offset, mut invalid_count) = (Vec::<CallBlock>::new(), 0, 0);
+        while invalid_count < MAX_INVALID_CALL_COUNT {
+            let markup = self.measure_markup(&text[offset..]);
+            let (call_start, follows_call) =
+                (offset + markup.length, blocks.last().is_some_and(|block| block.range.end == offset));
+            let rest = &text[call_start..];
+            if !markup.is_closed
+                && let Some((call, remainder)) = self.parse_first_call(rest, syntax, has_marker)
+            {
+                let call_end = text.len() - remainder.len();
+                blocks.push(CallBlock { range: offset..call_end, calls: vec![call] });
+                offset = call_end;
+                continue;
+            }
+            if follows_call {
+                blocks.push(create_markup_block(offset..offset + markup.closing_length));
+                offset += markup.closing_length;
+            }
+            // What looks like a call inside the cut call is text of one of its values.
+            if is_cut && !markup.is_closed && self.is_call_prefix(rest) {
+                blocks.extend((!self.may_have_prose(rest)).then(|| create_markup_block(offset..full_length)));
+                break;
+            }
+            let Some(distance) = self.find_next_call(rest, markup.is_closed) else { break };
+            (offset, invalid_count) = (call_start + distance, invalid_count + 1);
+        }
+        blocks
+    }
+
+    fn list_section_markers(self) -> impl Iterator<Item = &'static str> {
+        self.get_start_markers().iter().copied().chain(self.get_end_marker())
+    }
+
+    fn strip_partial_marker(self, text: &str) -> &str {
+        let mut markers = self.list_section_markers().chain(self.get_call_markers().into_iter().flatten());
+        let tail = text.rfind('<').map_or("", |offset| &text[offset..]);
+        match markers.any(|marker| marker != tail && marker.starts_with(tail)) {
+            true => &text[..text.len() - tail.len()],
+            false => text,
+        }
+    }
+
+    fn measure_markup(self, text: &str) -> Markup {
+        let separators: &[&str] = if self.get_call_markers().is_some() { &[] } else { &["[", "]", ",", ";"] };
+        let (mut markup, mut has_opening) = (Markup { closing_length: 0, length: 0, is_closed: false }, false);
+        loop {
+            let rest = text[markup.length..].trim_start();
+            markup.length = text.len() - rest.len();
+            let mut pieces =
+                self.list_section_markers().chain(separators.iter().copied().filter(|_| !markup.is_closed));
+            let Some(piece) = pieces.find(|piece| rest.starts_with(piece)) else { return markup };
+            markup.length += piece.len();
+            markup.is_closed = Some(piece) == self.get_end_marker();
+            has_opening |= piece == "[" || self.get_start_markers().contains(&piece);
+            if !has_opening {
+                markup.closing_length = markup.length;
+            }
+        }
+    }
+
+    /// Returns the call with which `text` starts, and the text after it.
+    fn parse_first_call<'a>(
+        self,
+        text: &'a str,
+        syntax: CallSyntax,
+        has_marker: bool,
+    ) -> Option<(ParsedCall, &'a str)> {
+        if self.get_call_markers().is_some() {
+            return self.parse_section_call(text, syntax);
+        }
+        let (object, remainder) = text.split_at(measure_object(text)?);
+        // After a surplus brace, the remaining arguments would follow.
+        let next = skip_separators(remainder);
+        let is_complete =
+            next.is_empty() || self.list_section_markers().chain(["{", "[", "]"]).any(|tag| next.starts_with(tag));
+        Some((parse_json_calls(object, has_marker).filter(|_| is_complete)?.pop()?, remainder))
+    }
+
+    /// Returns whether further text could complete `text` to a call.
+    fn is_call_prefix(self, text: &str) -> bool {
+        let Some([start, end]) = self.get_call_markers().filter(|_| !text.is_empty()) else {
+            return is_object_prefix(text);
+        };
+        let is_inside_arguments =
+            || self != Self::Dsml && text.find('{').is_some_and(|offset| is_object_prefix(&text[offset..]));
+        text.starts_with(start) && (!text.contains(end) || is_inside_arguments())
+    }
+
+    /// An end marker in an unfinished call may be text of a value, or the end of a malformed call that prose follows.
+    fn may_have_prose(self, call: &str) -> bool {
+        let mut end_markers = self.get_end_marker().into_iter().chain(self.get_call_markers().map(|[_, end]| end));
+        end_markers.any(|marker| call.contains(marker))
+            || self == Self::QwenCoder && call.split_once(FUNCTION_END).is_some_and(|(_, rest)| !rest.trim().is_empty())
+    }
+
+    /// Returns the offset, above 0, of the next text that may be a call. `text` starts with one that is not.
+    fn find_next_call(self, text: &str, is_closed: bool) -> Option<usize> {
+        if !is_closed
+            && self.get_call_markers().is_none()
+            && let Some(length) = measure_object(text)
+            && skip_separators(&text[length..]).starts_with('{')
+        {
+            return Some(length);
+        }
+        let call_start = self.get_call_markers().filter(|_| !is_closed).map(|[start, _]| start);
+        let markers = self.get_start_markers().iter().copied().chain(call_start);
+        markers
+            .filter_map(|marker| text.match_indices(marker).map(|(offset, _)| offset).find(|&offset| offset > 0))
+            .min()
+    }
+}
+
+fn skip_separators(text: &str) -> &str {
+    text.trim_start_matches(|next: char| next == ',' || next == ';' || next.is_whitespace())
+}
+
+/// Returns the length of the object with which `text` starts, by its braces outside strings.
+fn measure_object(text: &str) -> Option<usize> {
+    text.strip_prefix('{')?;
+    let (mut quotes, mut depth) = (QuoteTracker::default(), 0);
+    for (offset, brace) in
+        text.match_indices(['{', '}']).filter(|&(offset, _)| !quotes.ends_inside_string(&text[..offset]))
+    {
+        depth += if brace == "{" { 1 } else { -1 };
+        if depth == 0 {
+            return Some(offset + 1);
+        }
+    }
+    None
+}
+
+/// Returns whether `text` is empty, or the valid start of an object without its end.
+fn is_object_prefix(text: &str) -> bool {
+    // The last string or word may be unfinished.
+    let finished_text = match QuoteTracker::default().find_open_string(text) {
+        Some(offset) => &text[..offset],
+        None => text.trim_end_matches(|last: char| last.is_ascii_alphanumeric() || "+-.".contains(last)),
+    };
+    let lacks_only_its_end =
+        |json: String| serde_json::from_str::<IgnoredAny>(&json).is_err_and(|error| error.is_eof());
+    text.is_empty() || text.starts_with('{') && normalize_literal(finished_text, true).is_some_and(lacks_only_its_end)
+}

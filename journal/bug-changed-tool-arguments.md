@@ -1,0 +1,30 @@
+# The parser changed unquoted tool arguments
+
+## Symptom
+
+Found by three models that tested templates and clients. MiMo's strings lost a line feed at each end. The members `"1"`
+and `"None"` of an `enum` became `1` and `null`. A string with an embedded end tag and key was split, and a repeated key
+then replaced its first part.
+
+## Cause
+
+MiMo was taken for Qwen3-Coder, which pads values. Only the types of a schema were saved, not its constants. The formats
+have no escapes.
+
+## Fix
+
+A sample call shows whether the template pads values. `ToolTypes` saves the string constants that spell another allowed
+type, and reads `patternProperties`. A call is malformed if a key has two values, or if text lies between a key and its
+value. A value may now contain the call's end marker and a key tag.
+
+## Alternatives and costs
+
+No parser can fix the embedded end tag in general: `{a: "x</arg_value><arg_key>b</arg_key><arg_value>y"}` and `{a: "x",
+b: "y"}` are the same text. Token IDs do not decide either, since Qwen3-Coder's tags are ordinary tokens. The second
+reading is kept.
+
+## Test
+
+`line_feeds_around_a_value_are_removed_only_if_the_template_adds_them`,
+`a_call_is_never_delivered_without_a_part_of_its_arguments` and the new cases of
+`unquoted_values_are_typed_by_the_resolved_schema` failed before the fix.

@@ -1,0 +1,32 @@
+# Client text became a control token, and random text entered a prompt
+
+## Symptom
+
+Found by two models that tested tokenizers and templates. DeepSeek's `｜DSML｜` in a message became its token. SmolLM3's
+template joined `<|im_/thinkend|>` by removing `/think`. With a gap in a vocabulary's IDs, a word became a control
+token. An added token that ends in `<` put a random alias into the prompt. The journal also knew that a key that a
+template both looks up and wraps was not escaped.
+
+## Cause
+
+Markup was recognized by a first character of `<` or `[`. Only contiguous spellings were broken. The library numbers
+aliases from the count of pieces. An alias started with an ordinary character.
+
+## Fix
+
+The encoder reserves every delimited word that the template has, and every `<|...|>` tag; the stop tokens stay as they
+were. One more rendering breaks every first character of a spelling, and replaces the first if their texts are equal. A
+marked copy of a key shows whether the template wraps it, and such a request gets 400. Gaps are filled with unreachable
+pieces, and a noncharacter delimits each alias.
+
+## Alternatives and costs
+
+Breaking every `<` from the start would change templates that search a message for a tag, so their tags stay intact. A
+chat that has such a character is rendered once more, which was not timed. Templates that assemble a token in other
+ways, such as by filtering a key and then wrapping it, are not covered.
+
+## Test
+
+`a_template_cannot_join_client_text_to_a_control_token`,
+`a_key_that_the_template_looks_up_and_wraps_to_a_control_token_is_refused`, and the last three tests of
+`crates/text/tests/directory.rs`. All failed before the fix.

@@ -1,0 +1,23 @@
+# A prompt of one token could not be scored
+
+## Symptom
+
+Found by a model that followed open leads. With `echo`, `logprobs` and `max_tokens: 0`, such a prompt got 400, and so
+did its whole array.
+
+## Cause
+
+The tokens after the first are generated as forced output. There were none, and a request must end with a token.
+
+## Fix
+
+The request forces the prompt's own token as its output, and shows it without a log-probability.
+
+## Alternatives and costs
+
+A request without tokens would need a new final state in the store. The usage of the reply is exact, but the daily
+totals and the listing count that token twice.
+
+## Test
+
+`prompt_of_one_token_can_be_scored` failed before the fix.
