@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use caldera_server::KeyFile;
+use caldera_server::{KeyFile, KeyList};
 use rustix::process::Signal;
 
 use crate::failover::start_site;
@@ -102,4 +102,14 @@ fn rotation_cannot_drop_or_add_the_identity_header() {
         assert!(message.contains("--identity-header"), "{message}");
     }
     assert_eq!(get_key_file(&site, 0).read().unwrap().list_records().count(), 4);
+}
+
+#[test]
+fn key_list_larger_than_a_control_message_reaches_the_peers() {
+    let mut site = Site::install(2, "mesh", "");
+    let create_keys = |keys: &mut KeyList| (0..13_000).try_fold(String::new(), |_, _| keys.create_key(&"a".repeat(64), None));
+    let key = get_key_file(&site, 0).update(create_keys).unwrap();
+    assert!(get_key_file(&site, 0).get_path().metadata().unwrap().len() > 4 << 20);
+    (0..2).for_each(|index| site.start_node(index));
+    wait_for_status_code(&site, 1, "/v1/requests", &key, 200);
 }

@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use caldera_system::{NodeId, NodeSet};
 use tokio::sync::watch;
 
 use super::membership::{Membership, State};
-use super::wire::{ChannelMessage, NodeReport, encode_frame};
+use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, NodeReport, encode_frame};
 use crate::formation::ChannelKind;
 
 /// The lists differ at formation only if a key has changed since the last heartbeat.
@@ -27,11 +28,16 @@ pub struct PeerApiKeys {
 impl Membership {
     /// Sends `api_keys`, which are in effect on this node, to every peer now and to each peer that connects later.
     pub fn publish_api_keys(&self, api_keys: Vec<u8>, digest: u64) {
-        let frame = encode_frame(&ChannelMessage::ApiKeys(api_keys));
+        let fragments = api_keys.chunks(FRAGMENT_BYTE_COUNT).map(Bytes::copy_from_slice);
+        let frames: Vec<_> = ((0..fragments.len()).rev().zip(fragments))
+            .map(|(remaining_count, bytes)| {
+                encode_frame(&ChannelMessage::ApiKeys { bytes, is_last: remaining_count == 0 })
+            })
+            .collect();
         let mut state = self.lock_state();
         let control_channels = state.channels.iter().filter(|(id, _)| id.kind == ChannelKind::Control);
-        control_channels.for_each(|(_, channel)| channel.send_bulk(frame.clone()));
-        state.api_key_frame = Some(frame);
+        control_channels.for_each(|(_, channel)| frames.iter().for_each(|frame| channel.send_bulk(frame.clone())));
+        state.api_key_frames = frames;
         self.get_own_report(&mut state).api_key_digest = Some(digest);
     }
 

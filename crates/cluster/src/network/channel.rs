@@ -114,7 +114,7 @@ fn register_channel(membership: &Membership, id: ChannelId, peer_incarnation: u6
     if !state.formation.is_acceptable(id, peer_incarnation) {
         return false;
     }
-    if let Some(frame) = state.api_key_frame.as_ref().filter(|_| id.kind == ChannelKind::Control) {
+    for frame in state.api_key_frames.iter().filter(|_| id.kind == ChannelKind::Control) {
         handle.send_bulk(frame.clone());
     }
     state.channels.insert(id, handle);
@@ -156,7 +156,7 @@ async fn read_frames(
     acknowledgements: &watch::Sender<u64>,
     closed: &CancellationToken,
 ) -> Result<()> {
-    let mut partial_message = Vec::new();
+    let (mut partial_message, mut partial_api_keys) = (Vec::new(), Vec::new());
     loop {
         let message = read_message(&mut reader).await?;
         let mut state = membership.lock_state();
@@ -192,8 +192,12 @@ async fn read_frames(
                 drop(state);
                 control.inspect(|control| control.handle_message(id.peer_rank, message));
             }
-            ChannelMessage::ApiKeys(api_keys) => {
-                membership.received_api_keys.send_modify(|keys| drop(keys.lists.insert(id.peer_rank, api_keys)));
+            ChannelMessage::ApiKeys { bytes, is_last } => {
+                partial_api_keys.extend_from_slice(&bytes);
+                if is_last {
+                    let api_keys = std::mem::take(&mut partial_api_keys);
+                    membership.received_api_keys.send_modify(|keys| drop(keys.lists.insert(id.peer_rank, api_keys)));
+                }
             }
         }
     }

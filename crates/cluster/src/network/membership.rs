@@ -96,7 +96,7 @@ pub(super) struct State {
     pub ended_epoch_count: u64,
     pub last_formation_ns: Option<u64>,
     /// The latest published keys, encoded.
-    pub api_key_frame: Option<Vec<u8>>,
+    pub api_key_frames: Vec<Vec<u8>>,
     pub straggler_detector: StragglerDetector,
     is_shutting_down: bool,
     /// The ticks until the end of the last epoch is logged. Its reason can become more specific meanwhile.
@@ -158,7 +158,7 @@ impl Membership {
             dial_errors: BTreeMap::new(),
             ended_epoch_count: 0,
             last_formation_ns: None,
-            api_key_frame: None,
+            api_key_frames: Vec::new(),
             straggler_detector: StragglerDetector::default(),
             is_shutting_down: false,
             end_log_tick_count: None,

@@ -81,7 +81,11 @@ pub enum ChannelMessage {
         epoch_id: u64,
         message: ControlMessage,
     },
-    ApiKeys(Vec<u8>),
+    /// Part of the sender's API key list.
+    ApiKeys {
+        bytes: Bytes,
+        is_last: bool,
+    },
 }
 
 /// What a node tells its peers for their status, and for their detection of lost frames.
