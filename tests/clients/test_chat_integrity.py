@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 from local_group import BINARY, Group, fetch_status_code, run_keys_command, start_group, wait_for_key_status, wait_until
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Page, Route, expect
 from test_pages import click_button, copy_reply, delete_conversation, send_prompt, sign_in, wait_for_tokens
 
 # Below the page's 30 s timeout for a silent stream.
@@ -181,6 +181,33 @@ def test_next_user_gets_nothing_of_a_revoked_user(group: Group, page: Page, sign
     expect(page.get_by_role("status")).to_contain_text(re.compile("Complete|Cut off"))
     state = f"{sent_bodies} {page.content()} {page.evaluate('JSON.stringify(sessionStorage)')}"
     assert "Hello." in str(sent_bodies) and PROMPT not in state and key not in state
+
+
+def test_deletion_names_an_absent_node(group: Group, page: Page) -> None:
+    open_conversation(page, group)
+    page.route(
+        re.compile(r"/v1/requests\?"),
+        lambda route: route.fulfill(json=route.fetch().json() | {"absent_nodes": ["ws5"]}),
+    )
+    delete_conversation(page)
+    expect(page.locator("#notice")).to_contain_text("ws5 is absent, and keeps its copy")
+
+
+def test_other_program_at_the_address_of_a_node_gets_no_key(group: Group, page: Page) -> None:
+    key = create_key(group, "alice")
+    open_conversation(page, group, key)
+    received_headers = []
+
+    def answer_as_other_program(route: Route) -> None:
+        received_headers.append(route.request.all_headers())
+        route.fulfill(json="other", headers={"access-control-allow-origin": "*"})
+
+    page.route(f"{group.get_url(1)}/**", answer_as_other_program)
+    page.route(f"{group.get_url(0)}/**", lambda route: route.abort())
+    click_button(page, "Delete conversation")
+    click_button(page, "Delete")
+    expect(page.locator("#notice")).to_contain_text("the group is unavailable")
+    assert received_headers and key not in str(received_headers)
 
 
 def test_oversized_draft_keeps_the_conversation(group: Group, page: Page) -> None:

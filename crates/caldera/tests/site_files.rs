@@ -151,10 +151,10 @@ fn api_authority_is_valid_only_for_the_names_of_the_group() {
         assert!(!is_trusted(&first_pem, &root.join("other.api.crt"), host_name), "{host_name}");
     }
 
-    run_command(root, "init --output site --rotate").unwrap();
+    run_command(root, "init --output site").unwrap();
     assert!(read_authority() == first_pem, "the names did not change");
     run_command(root, "init --output site --api-name new.example").unwrap();
-    assert!(is_trusted(&read_authority(), &certificate_path, "new.example"));
+    assert!(is_trusted(&read_authority(), &certificate_path.with_extension("added.crt"), "new.example"));
 }
 
 #[cfg(target_os = "linux")]

@@ -10,14 +10,20 @@ use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, NameConstraints,
+    KeyPair, KeyUsagePurpose, NameConstraints, SerialNumber,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use x509_parser::extensions::GeneralName;
 use x509_parser::oid_registry::OID_X509_EXT_NAME_CONSTRAINTS;
 
-const COMMON_NAME_PREFIX: &str = "Caldera ";
+use crate::durable_file::replace_file;
+
+/// Of the common name of an API authority that this program has created.
+const API_AUTHORITY_PREFIX: &str = "Caldera api authority ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CertificateUse {
@@ -33,6 +39,20 @@ pub struct CertificatePaths {
     pub authority: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,
+}
+
+impl CertificatePaths {
+    /// Returns the file with one certificate for `key` and each name of `Authority::list_added_names`.
+    pub fn get_added_certificates_path(&self) -> PathBuf {
+        self.certificate.with_extension("added.crt")
+    }
+
+    /// Returns whether `authority` is one of `caldera init`, and is the issuer of `certificate`.
+    pub fn is_issued_by_init(&self) -> Result<bool> {
+        let issuer_name = parse_certificate(&read_file(&self.certificate)?)?.issuer_name;
+        Ok(issuer_name.starts_with(API_AUTHORITY_PREFIX)
+            && issuer_name == parse_certificate(&read_file(&self.authority)?)?.issuer_name)
+    }
 }
 
 impl CertificateUse {
@@ -71,8 +91,7 @@ pub struct Authority {
 impl Authority {
     /// Returns a new authority whose key exists only in memory.
     pub fn generate(certificate_use: CertificateUse) -> Result<Self> {
-        let common_name =
-            format!("{COMMON_NAME_PREFIX}{} authority {:08x}", certificate_use.get_name(), rand::random::<u32>());
+        let common_name = format!("Caldera {} authority {:08x}", certificate_use.get_name(), rand::random::<u32>());
         let parameters = create_authority_parameters(common_name);
         let key = KeyPair::generate()?;
         let certificate_pem = parameters.self_signed(&key)?.pem();
@@ -84,39 +103,84 @@ impl Authority {
         let certificate_path = certificate_use.get_authority_path(directory);
         let key_path = certificate_path.with_extension("key");
         if !certificate_path.exists() {
-            let authority = Self::generate(certificate_use)?;
-            create_private_directory(directory)?;
-            write_file(&key_path, &authority.issuer.key().serialize_pem(), 0o600)?;
-            write_file(&certificate_path, &authority.certificate_pem, 0o644)?;
-            return Ok(authority);
+            ensure!(
+                !key_path.exists(),
+                "{} is missing beside its key; copy it from the certificates directory of any node, or delete {} to create \
+                 a new authority",
+                certificate_path.display(),
+                key_path.display()
+            );
+            return Self::create_files(certificate_use, directory);
         }
-        let read_file =
-            |path: &Path| std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
         let key = KeyPair::from_pem(&read_file(&key_path)?).with_context(|| key_path.display().to_string())?;
         let certificate_pem = read_file(&certificate_path)?;
+        let fields = parse_certificate(&certificate_pem).with_context(|| certificate_path.display().to_string())?;
+        ensure!(
+            fields.public_key == key.public_key_raw(),
+            "{} is not the key of {}; restore both from one backup, or delete both to create a new authority",
+            key_path.display(),
+            certificate_path.display()
+        );
         let issuer =
             Issuer::from_ca_cert_pem(&certificate_pem, key).with_context(|| certificate_path.display().to_string())?;
         Ok(Self { certificate_use, certificate_pem, issuer })
+    }
+
+    /// Writes a new authority to `directory`, in place of any earlier one.
+    pub fn create_files(certificate_use: CertificateUse, directory: &Path) -> Result<Self> {
+        let (authority, path) = (Self::generate(certificate_use)?, certificate_use.get_authority_path(directory));
+        create_private_directory(directory)?;
+        replace_file(&path.with_extension("key"), &authority.issuer.key().serialize_pem(), 0o600)?;
+        replace_file(&path, &authority.certificate_pem, 0o644)?;
+        Ok(authority)
+    }
+
+    /// Returns whether another program created this API authority.
+    pub fn is_external(&self) -> Result<bool> {
+        Ok(!parse_certificate(&self.certificate_pem)?.issuer_name.starts_with(API_AUTHORITY_PREFIX))
+    }
+
+    /// Returns those of `names` that some earlier certificate of this authority does not permit. A client with that
+    /// certificate refuses every server certificate that has one of them.
+    pub fn list_added_names(&self, directory: &Path, names: &[String]) -> Result<Vec<String>> {
+        let Some(permitted_names) = parse_certificate(&self.certificate_pem)?.permitted_names else {
+            return Ok(Vec::new());
+        };
+        let path = self.get_added_names_path(directory);
+        let earlier_names = if path.exists() { read_file(&path)? } else { String::new() };
+        let is_added = |name: &&String| {
+            let name = get_constraint_name(name);
+            !permitted_names.contains(&name) || earlier_names.lines().any(|line| get_constraint_name(line) == name)
+        };
+        Ok(names.iter().filter(is_added).cloned().collect())
+    }
+
+    /// Must precede `constrain_names`, after which the certificate no longer shows that `added_names` are new.
+    pub fn save_added_names(&self, directory: &Path, added_names: &[String]) -> Result<()> {
+        replace_file(&self.get_added_names_path(directory), &added_names.join("\n"), 0o644)
+    }
+
+    fn get_added_names_path(&self, directory: &Path) -> PathBuf {
+        self.certificate_use.get_authority_path(directory).with_extension("added-names.txt")
     }
 
     /// Makes the certificate of this authority in `directory` valid only for TLS servers with `host_names`. Returns
     /// whether it changed. The key and the subject stay, so clients that trust an earlier certificate keep working for
     /// the names that it permits. An authority that another program created is left as it is.
     pub fn constrain_names(&mut self, directory: &Path, host_names: &[String]) -> Result<bool> {
-        let (common_name, constraints) = read_name_and_constraints(&self.certificate_pem)?;
-        if !common_name.starts_with(COMMON_NAME_PREFIX) {
+        if self.is_external()? {
             return Ok(false);
         }
-        let mut parameters = create_authority_parameters(common_name);
+        let CertificateFields { issuer_name, encoded_constraints, .. } = parse_certificate(&self.certificate_pem)?;
+        let mut parameters = create_authority_parameters(issuer_name);
         parameters.name_constraints = Some(create_name_constraints(host_names));
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-        // Browsers refuse two certificates with one issuer and serial number, and the default depends only on the key.
-        parameters.serial_number = Some(rand::random::<u64>().into());
+        parameters.serial_number = Some(create_serial_number());
         let certificate_pem = parameters.self_signed(self.issuer.key())?.pem();
-        if read_name_and_constraints(&certificate_pem)?.1 == constraints {
+        if parse_certificate(&certificate_pem)?.encoded_constraints == encoded_constraints {
             return Ok(false);
         }
-        write_file(&self.certificate_use.get_authority_path(directory), &certificate_pem, 0o644)?;
+        replace_file(&self.certificate_use.get_authority_path(directory), &certificate_pem, 0o644)?;
         self.certificate_pem = certificate_pem;
         Ok(true)
     }
@@ -124,6 +188,22 @@ impl Authority {
     /// Writes a new key and certificate for the node, and this authority's certificate, to `directory`.
     /// `host_names` are the DNS names and IP addresses that clients use. A cluster certificate needs none.
     pub fn issue_certificate(&self, directory: &Path, node_name: &str, host_names: &[String]) -> Result<()> {
+        let (key, paths) = (KeyPair::generate()?, self.certificate_use.get_paths(directory, node_name));
+        create_private_directory(directory)?;
+        write_file(&paths.authority, &self.certificate_pem, 0o644)?;
+        write_file(&paths.certificate, &self.sign_key(&key, node_name, host_names)?, 0o644)?;
+        write_file(&paths.key, &key.serialize_pem(), 0o600)
+    }
+
+    /// Writes one certificate for each of `added_names`, with the key that `issue_certificate` wrote.
+    pub fn issue_added_certificates(&self, directory: &Path, node_name: &str, added_names: &[String]) -> Result<()> {
+        let paths = self.certificate_use.get_paths(directory, node_name);
+        let key = KeyPair::from_pem(&read_file(&paths.key)?)?;
+        let certificates = added_names.chunks(1).map(|names| self.sign_key(&key, node_name, names));
+        write_file(&paths.get_added_certificates_path(), &certificates.collect::<Result<String>>()?, 0o644)
+    }
+
+    fn sign_key(&self, key: &KeyPair, node_name: &str, host_names: &[String]) -> Result<String> {
         let mut names = host_names.to_vec();
         let mut usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         if self.certificate_use == CertificateUse::Cluster {
@@ -135,14 +215,20 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = usages;
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
-        let certificate = parameters.signed_by(&key, &self.issuer)?;
-        let paths = self.certificate_use.get_paths(directory, node_name);
-        create_private_directory(directory)?;
-        write_file(&paths.authority, &self.certificate_pem, 0o644)?;
-        write_file(&paths.certificate, &certificate.pem(), 0o644)?;
-        write_file(&paths.key, &key.serialize_pem(), 0o600)
+        parameters.serial_number = Some(create_serial_number());
+        Ok(parameters.signed_by(key, &self.issuer)?.pem())
     }
+}
+
+/// Browsers refuse two certificates with one issuer and serial number, and the default depends only on the key.
+fn create_serial_number() -> SerialNumber {
+    rand::random::<u64>().into()
+}
+
+fn get_constraint_name(host_name: &str) -> String {
+    host_name
+        .parse::<IpAddr>()
+        .map_or_else(|_| host_name.trim_start_matches("*.").to_ascii_lowercase(), |ip| ip.to_string())
 }
 
 fn create_authority_parameters(common_name: String) -> CertificateParams {
@@ -155,7 +241,7 @@ fn create_authority_parameters(common_name: String) -> CertificateParams {
 
 /// `host_names` must have a DNS name and an IP address, because a kind of name without a constraint is unrestricted.
 fn create_name_constraints(host_names: &[String]) -> NameConstraints {
-    let names: BTreeSet<_> = host_names.iter().map(|name| name.trim_start_matches("*.").to_ascii_lowercase()).collect();
+    let names: BTreeSet<_> = host_names.iter().map(|name| get_constraint_name(name)).collect();
     let create_subtree = |name: &String| match name.parse::<IpAddr>() {
         Ok(ip) => GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(ip, if ip.is_ipv4() { 32 } else { 128 })),
         Err(_) => GeneralSubtree::DnsName(name.clone()),
@@ -169,19 +255,45 @@ fn create_name_constraints(host_names: &[String]) -> NameConstraints {
     }
 }
 
-/// Returns the common name of a certificate, and its encoded name constraints.
-fn read_name_and_constraints(certificate_pem: &str) -> Result<(String, Option<Vec<u8>>)> {
-    let (_, pem) = x509_parser::pem::parse_x509_pem(certificate_pem.as_bytes())?;
-    let certificate = pem.parse_x509()?;
-    let common_name = certificate.subject().iter_common_name().next().map(|name| name.as_str()).transpose()?;
+struct CertificateFields {
+    /// The issuer's common name, which in a self-signed certificate is also the subject's.
+    issuer_name: String,
+    public_key: Vec<u8>,
+    encoded_constraints: Option<Vec<u8>>,
+    /// In the form of `get_constraint_name`. `None` permits all names.
+    permitted_names: Option<Vec<String>>,
+}
+
+fn parse_certificate(certificate_pem: &str) -> Result<CertificateFields> {
+    let der = CertificateDer::from_pem_slice(certificate_pem.as_bytes())?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&der)?;
+    let issuer_name = certificate.issuer().iter_common_name().find_map(|name| name.as_str().ok());
     let constraints = certificate.get_extension_unique(&OID_X509_EXT_NAME_CONSTRAINTS)?;
-    Ok((common_name.unwrap_or_default().to_owned(), constraints.map(|extension| extension.value.to_vec())))
+    let subtrees = certificate.name_constraints()?.and_then(|extension| extension.value.permitted_subtrees.as_ref());
+    let format_name = |name: &GeneralName| match *name {
+        GeneralName::DNSName(name) => Some(name.to_owned()),
+        // An address, followed by a mask of the same length.
+        GeneralName::IPAddress(bytes) if bytes.len() == 8 => Some(IpAddr::from(*bytes.first_chunk::<4>()?).to_string()),
+        GeneralName::IPAddress(bytes) => Some(IpAddr::from(*bytes.first_chunk::<16>()?).to_string()),
+        _ => None,
+    };
+    Ok(CertificateFields {
+        issuer_name: issuer_name.unwrap_or_default().to_owned(),
+        public_key: certificate.public_key().subject_public_key.data.to_vec(),
+        encoded_constraints: constraints.map(|extension| extension.value.to_vec()),
+        permitted_names: subtrees
+            .map(|subtrees| subtrees.iter().filter_map(|subtree| format_name(&subtree.base)).collect()),
+    })
 }
 
 /// Creates `directory` and its missing parents, accessible only to the owner.
 pub fn create_private_directory(directory: &Path) -> Result<()> {
     let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
     result.with_context(|| format!("cannot create the directory {}", directory.display()))
+}
+
+pub(crate) fn read_file(path: &Path) -> Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {

@@ -155,7 +155,7 @@ impl ClusterConfig {
             text += &format!("\n[[cable]]\na = {a}\nb = {b}\n");
         }
         let path = directory.join(CLUSTER_FILE_NAME);
-        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        crate::durable_file::replace_file(&path, &text, 0o644)?;
         Ok(path)
     }
 

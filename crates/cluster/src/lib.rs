@@ -2,10 +2,12 @@
 
 mod certificates;
 mod config;
+mod durable_file;
 pub mod formation;
 mod local;
 pub mod network;
 mod node;
+mod own_certificate;
 mod port;
 pub mod resources;
 mod settings;
@@ -17,10 +19,12 @@ pub use config::{
     CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, MIN_FAILOVER_NODE_COUNT, NodeConfig,
     normalize_name,
 };
+pub use durable_file::replace_file;
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
 pub use node::{
     DEFAULT_MAX_OUTPUT_TOKEN_COUNT, MemoryDemand, MemoryPlan, ModelInfo, Node, NodeOptions, NodePlan, open_draft_model,
 };
+pub use own_certificate::OwnCertificate;
 pub use port::PortReservation;
 pub use settings::{ByteSize, Settings};
 pub use status::*;

@@ -14,6 +14,8 @@ pub struct RequestEpoch {
     pub node_names: Vec<String>,
     /// Every node of the cluster file is a member.
     pub is_full: bool,
+    /// An absent node may hold confirmed writes that no member has, so an unknown ID gets `Unavailable`.
+    pub may_lack_writes: bool,
     /// Queues (destination rank, message) without blocking. Delivery is in order until the epoch ends.
     pub send: Box<dyn Fn(usize, Vec<u8>) + Send + Sync>,
     /// (source rank, message). It must also hold the messages that arrived before `run_epoch` was called.

@@ -320,13 +320,14 @@ impl RequestService {
     /// Merges the stores, then serves. The epoch must end when this returns. `scheduler` is `Some` on rank 0.
     /// Dropping the future also stops serving. Calls must not overlap.
     pub async fn run_epoch(&self, epoch: RequestEpoch, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
-        let RequestEpoch { counter, rank, node_names, is_full, send, mut receiver, lease, ended } = epoch;
+        let RequestEpoch { counter, rank, node_names, is_full, may_lack_writes, send, mut receiver, lease, ended } =
+            epoch;
         let (handle, mut events) = scheduler.map(|scheduler| (scheduler.handle, scheduler.events)).unzip();
         let (shared, rank_count) = (&*self.shared, node_names.len());
         shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
         let _guard = EpochGuard(shared);
         shared.lock_node().connections = Some(Connections { counter, send, lease });
-        let identity = EpochIdentity { counter, id: rand::random(), is_full };
+        let identity = EpochIdentity { counter, id: rand::random(), is_full, may_lack_writes };
         shared.update_node(|node| node.start_epoch(identity, rank, node_names, handle));
         loop {
             let deadline = {

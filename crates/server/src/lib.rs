@@ -30,6 +30,7 @@ mod saved;
 mod source;
 mod stream;
 mod submit;
+mod tls;
 mod tokenize;
 mod trace;
 mod unsent_results;
@@ -54,10 +55,10 @@ pub use crate::access::keys::{KeyError, KeyFile, KeyLimits, KeyList, KeyRecord};
 pub use crate::access::node_origins::NodeOrigin;
 use crate::access::revocation::enforce_revocations;
 pub use crate::error::ApiError;
-pub use crate::listener::TlsFiles;
 pub use crate::options::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, ServerOptions};
 pub use crate::parse::{CompletionRequest, Endpoint, Prompt, extract_prompt, parse_request};
 pub use crate::prepare::{EncodedPrompt, encode_prompt};
+pub use crate::tls::TlsFiles;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {

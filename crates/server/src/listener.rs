@@ -1,7 +1,6 @@
 //! Accepts connections and serves HTTP/1.1 on them, with or without TLS.
 
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,12 +18,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ServerConfig, crypto};
 use tokio_util::sync::CancellationToken;
 
-use crate::ServeError;
 use crate::idle::{ConnectionActivity, IdleConnections, MIN_IDLE_DURATION, TrackedStream};
 use crate::limits::{HEADER_TIMEOUT, MAX_CONNECTION_COUNT, TLS_HANDSHAKE_TIMEOUT};
 
@@ -35,31 +30,6 @@ const MAX_BUFFER_BYTE_COUNT: usize = 64 << 10;
 /// How long open responses get to send their last event.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// PEM files.
-#[derive(Clone, Debug)]
-pub struct TlsFiles {
-    pub certificate_chain: PathBuf,
-    pub private_key: PathBuf,
-}
-
-impl TlsFiles {
-    pub(crate) fn create_acceptor(&self) -> Result<TlsAcceptor, ServeError> {
-        let create_error =
-            |path: &Path, cause: &dyn ToString| ServeError::Tls { path: path.into(), cause: cause.to_string() };
-        let chain = CertificateDer::pem_file_iter(&self.certificate_chain)
-            .and_then(Iterator::collect)
-            .map_err(|error| create_error(&self.certificate_chain, &error))?;
-        let key =
-            PrivateKeyDer::from_pem_file(&self.private_key).map_err(|error| create_error(&self.private_key, &error))?;
-        let mut config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-            .map_err(|error| create_error(&self.certificate_chain, &error))?;
-        config.alpn_protocols = vec![b"http/1.1".to_vec()];
-        Ok(Arc::new(config).into())
-    }
-}
 
 /// Returns once `shutdown` is cancelled and the open responses have ended.
 pub async fn accept_connections(

@@ -9,7 +9,8 @@ pub use caldera_cluster::DEFAULT_MAX_OUTPUT_TOKEN_COUNT;
 use caldera_cluster::{CertificateUse, ClusterConfig, NodeConfig};
 use serde::Deserialize;
 
-use crate::listener::{TlsFiles, compute_connection_limit};
+use crate::listener::compute_connection_limit;
+use crate::tls::TlsFiles;
 use crate::{NodeOrigin, ServeError};
 
 const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -28,6 +29,8 @@ pub struct ServerOptions {
     pub allowed_hosts: Vec<String>,
     /// The other nodes, on which the chat page can resume.
     pub peers: Vec<NodeOrigin>,
+    /// Equal on all nodes, and public. A page compares it before it sends its key to one of `peers`.
+    pub group_id: String,
     /// The longest silence in a stream. The chat page reconnects after 30 s of it.
     pub keep_alive_interval: Duration,
     /// After this time, a call without `stream` gets its response headers before its result.
@@ -60,6 +63,7 @@ impl ServerOptions {
             tls: None,
             allowed_hosts: Vec::new(),
             peers: Vec::new(),
+            group_id: String::new(),
             keep_alive_interval: DEFAULT_KEEP_ALIVE_INTERVAL,
             max_header_delay: MAX_HEADER_DELAY,
             connection_limit: compute_connection_limit(),
@@ -89,7 +93,9 @@ impl ServerOptions {
                 "allowed_hosts has {host:?}; write a host name without a scheme or port"
             )));
         }
-        let paths = CertificateUse::Api.get_paths(&config.get_certificate_directory(rank), &node.name);
+        // A node that cannot read this file does not start.
+        let authority =
+            std::fs::read(CertificateUse::Cluster.get_authority_path(&config.get_certificate_directory(rank)));
         let uses_tls = |node: &NodeConfig| settings.tls.unwrap_or(!node.api.ip().is_loopback());
         // To a browser on another machine, a loopback address means that machine.
         let is_page_local = node.api.ip().is_loopback() && allowed_hosts.is_empty();
@@ -99,7 +105,8 @@ impl ServerOptions {
         let peers = config.nodes.iter().filter(is_reachable).map(|peer| NodeOrigin::from_config(peer, uses_tls(peer)));
         Ok(Self {
             peers: peers.collect(),
-            tls: uses_tls(node).then_some(TlsFiles { certificate_chain: paths.certificate, private_key: paths.key }),
+            tls: uses_tls(node).then(|| TlsFiles::from_config(config, rank)),
+            group_id: blake3::hash(&authority.unwrap_or_default()).to_string(),
             allowed_hosts,
             keep_alive_interval: Duration::from_secs_f64(keep_alive_s),
             max_output_token_count: settings.max_output_tokens.map_or(DEFAULT_MAX_OUTPUT_TOKEN_COUNT, u32::from),

@@ -11,6 +11,7 @@ use crate::error::ApiError;
 
 pub const OPENAPI_DOCUMENT: &str = include_str!("../openapi.json");
 
+const GROUP_ID_PATH: &str = "/group.json";
 const HTML: &str = "text/html; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -33,7 +34,8 @@ const ASSETS: [(&str, &str, &str); 10] = [
 
 /// The pages hold no data, so they need no key. They ask for one.
 pub fn is_public_page(path: &str) -> bool {
-    ASSETS.iter().any(|&(asset_path, content_type, _)| asset_path == path && content_type.starts_with("text/"))
+    path == GROUP_ID_PATH
+        || ASSETS.iter().any(|&(asset_path, content_type, _)| asset_path == path && content_type.starts_with("text/"))
 }
 
 /// By this name, the pages tell a user's rotated key from another user's key.
@@ -42,10 +44,12 @@ async fn get_owner_name(parts: Parts) -> Result<Json<String>, ApiError> {
 }
 
 /// The pages may connect to `peers`, and read their list from `/peers.json`.
-pub fn create_page_routes<S: Clone + Send + Sync + 'static>(peers: &[NodeOrigin]) -> Router<S> {
+pub fn create_page_routes<S: Clone + Send + Sync + 'static>(peers: &[NodeOrigin], group_id: &str) -> Router<S> {
     let policy = peers.iter().fold(format!("{POLICY}; connect-src 'self'"), |policy, peer| policy + " " + &peer.url);
-    let router =
-        Router::new().route("/peers.json", get(Json(peers.to_vec()))).route("/owner.json", get(get_owner_name));
+    let router = Router::new()
+        .route("/peers.json", get(Json(peers.to_vec())))
+        .route("/owner.json", get(get_owner_name))
+        .route(GROUP_ID_PATH, get(Json(group_id.to_owned())));
     ASSETS.into_iter().fold(router, |router, (path, content_type, content)| {
         router.route(
             path,

@@ -220,34 +220,36 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
             post(move |state, caller, request| create_request(state, caller, endpoint, request)),
         )
     };
-    (Endpoint::ALL.into_iter().fold(pages::create_page_routes(&state.access.peers), add_endpoint))
-        .route("/v1/responses/{id}", get(get_response).delete(delete_request))
-        .route("/v1/responses/{id}/cancel", post(cancel_request))
-        .route("/v1/responses/input_tokens", create_counter(Endpoint::Responses))
-        .route("/v1/messages/count_tokens", create_counter(Endpoint::Messages))
-        .route("/tokenize", post(tokenize_prompt))
-        .route("/detokenize", post(detokenize_tokens))
-        .route("/tokenizer_info", get(describe_tokenizer))
-        .route("/v1/usage", get(list_usage))
-        .route("/v1/requests", get(list_requests).delete(delete_requests))
-        .route("/v1/requests/{id}", get(get_request).delete(delete_request))
-        .route("/v1/requests/{id}/stream", get(resume_request))
-        .route("/v1/requests/{id}/cancel", post(cancel_request))
-        .route(
-            "/v1/models",
-            get(async |state: SharedState| {
-                state.describe_model().map(|model| Json(json!({"object": "list", "data": [model]})))
-            }),
-        )
-        .route("/v1/models/{*name}", get(async |state: SharedState| state.describe_model().map(Json)))
-        .route("/v1/cluster", get(async |state: SharedState| Json(state.group.get_status())))
-        .route("/metrics", get(get_metrics))
-        .route(HEALTH_PATH, get(get_health))
-        .fallback(create_refusal(not_found))
-        .method_not_allowed_fallback(create_refusal(wrong_method))
-        .layer(middleware::from_fn_with_state(Arc::clone(&state), guard_request))
-        .layer(cors)
-        .with_state(state)
+    (Endpoint::ALL
+        .into_iter()
+        .fold(pages::create_page_routes(&state.access.peers, &state.access.group_id), add_endpoint))
+    .route("/v1/responses/{id}", get(get_response).delete(delete_request))
+    .route("/v1/responses/{id}/cancel", post(cancel_request))
+    .route("/v1/responses/input_tokens", create_counter(Endpoint::Responses))
+    .route("/v1/messages/count_tokens", create_counter(Endpoint::Messages))
+    .route("/tokenize", post(tokenize_prompt))
+    .route("/detokenize", post(detokenize_tokens))
+    .route("/tokenizer_info", get(describe_tokenizer))
+    .route("/v1/usage", get(list_usage))
+    .route("/v1/requests", get(list_requests).delete(delete_requests))
+    .route("/v1/requests/{id}", get(get_request).delete(delete_request))
+    .route("/v1/requests/{id}/stream", get(resume_request))
+    .route("/v1/requests/{id}/cancel", post(cancel_request))
+    .route(
+        "/v1/models",
+        get(async |state: SharedState| {
+            state.describe_model().map(|model| Json(json!({"object": "list", "data": [model]})))
+        }),
+    )
+    .route("/v1/models/{*name}", get(async |state: SharedState| state.describe_model().map(Json)))
+    .route("/v1/cluster", get(async |state: SharedState| Json(state.group.get_status())))
+    .route("/metrics", get(get_metrics))
+    .route(HEALTH_PATH, get(get_health))
+    .fallback(create_refusal(not_found))
+    .method_not_allowed_fallback(create_refusal(wrong_method))
+    .layer(middleware::from_fn_with_state(Arc::clone(&state), guard_request))
+    .layer(cors)
+    .with_state(state)
 }
 
 /// Names what is missing only to a caller who may read `/v1/cluster`.

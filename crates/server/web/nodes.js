@@ -14,6 +14,7 @@ const ownNode = { url: new URL(".", location.href).href.slice(0, -1) };
 let activeNode = ownNode;
 /** @type {{name: string, url: string}[]} */
 export let otherNodes = [];
+let groupId = null;
 /** @type {Promise<void> | null} Set while the sign-in dialog is open. */
 let pendingSignIn = null;
 const sessionController = new AbortController();
@@ -99,17 +100,25 @@ export async function connectToGroup() {
   button.onclick = async () => {
     if (await confirmAction("This tab forgets your key and its conversation. The group keeps saved requests until they expire.", "Sign out")) signOut();
   };
+  groupId = await fetchGroupId(ownNode).catch(() => null);
   const response = await fetchFromActiveNode("peers.json").catch(() => null);
   if (response?.ok) otherNodes = await response.json();
+}
+
+/** Sends no key. */
+async function fetchGroupId(node, options) {
+  return (await fetchFromNode(node, "group.json", options, null)).json();
 }
 
 /** Activates another node if it reports a group and the page's own node does not. */
 export async function selectNode() {
   const probeNode = async (node) => {
-    const response = await fetchFromNode(node, "v1/cluster", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
+    const options = { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) };
+    // Through a tunnel, another program may have the node's address. It must receive no key and no client text.
+    if (node !== ownNode && (!groupId || groupId !== (await fetchGroupId(node, options)))) throw new Error("no node has this address");
+    const response = await fetchFromNode(node, "v1/cluster", options);
     if (response.status === 401 && node === ownNode) return node;
     const { state, reporting_node: name } = await response.json();
-    // Through a tunnel, another program may have the node's address. It must receive no client text.
     if (!SERVING_STATES.includes(state) || name !== (node.name ?? name)) throw new Error("the node does not serve");
     return node;
   };

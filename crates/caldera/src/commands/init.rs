@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::resources::check_directory_unlocked;
 use caldera_cluster::{
     Authority, CLUSTER_FILE_NAME, CableConfig, CableEnd, CertificateUse, ClusterConfig, NodeConfig, Settings,
-    create_private_directory, normalize_name,
+    create_private_directory, normalize_name, replace_file,
 };
 use caldera_collective::TopologyKind;
 use caldera_server::ServerOptions;
@@ -71,7 +71,8 @@ pub struct InitArguments {
     /// Remove a machine and its cables from the cluster file
     #[arg(long, value_name = "NAME", conflicts_with = "nodes")]
     remove: Vec<String>,
-    /// Replace the cluster's certificate authority, so that a lost machine's certificate is no longer accepted
+    /// Replace both certificate authorities, so that a lost machine's certificates are no longer accepted. Clients then
+    /// need the new api-ca.crt
     #[arg(long, conflicts_with = "nodes")]
     rotate: bool,
 }
@@ -127,10 +128,9 @@ pub fn run(arguments: InitArguments) -> Result<()> {
     }
     let authority_directory = output.join("authority");
     if *rotate {
-        let path = CertificateUse::Cluster.get_authority_path(&authority_directory);
-        std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        rotate_authorities(&authority_directory)?;
     }
-    write_bundles(&config, output, &authority_directory, &update_api_names(output, api_names)?)?;
+    write_bundles(&config, output, &authority_directory, &list_api_names(output, api_names)?)?;
 
     println!("{}", format_cabling_list(&config));
     println!("Copy {}/NAME/ to {BUNDLE_DIRECTORY}/ on each machine.", output.join("bundles").display());
@@ -147,11 +147,23 @@ fn check_nodes_stopped(config: &ClusterConfig) -> Result<()> {
     inner_directories.chain([config.directory.clone()]).try_for_each(|directory| check_directory_unlocked(&directory))
 }
 
-/// Stores `given_names` if there are any, and returns the stored names.
-fn update_api_names(output: &Path, given_names: &[String]) -> Result<Vec<String>> {
+fn rotate_authorities(directory: &Path) -> Result<()> {
+    if Authority::load_or_create(CertificateUse::Api, directory)?.is_external()? {
+        println!("The API authority is this site's own, and stays. Revoke a lost machine's API certificate there.\n");
+    } else {
+        Authority::create_files(CertificateUse::Api, directory)?;
+        println!(
+            "Replace api-ca.crt on every client: the old file trusts a lost machine, and none of the new bundles.\n"
+        );
+    }
+    Authority::create_files(CertificateUse::Cluster, directory).map(drop)
+}
+
+/// Returns `given_names`, or the stored names if none is given.
+fn list_api_names(output: &Path, given_names: &[String]) -> Result<Vec<String>> {
     let path = output.join(API_NAMES_FILE_NAME);
     if !given_names.is_empty() || !path.exists() {
-        std::fs::write(&path, given_names.join("\n")).with_context(|| format!("cannot write {}", path.display()))?;
+        return Ok(given_names.to_vec());
     }
     Ok(read_text_file(&path)?.split_whitespace().map(str::to_owned).collect())
 }
@@ -215,14 +227,25 @@ fn write_bundles(
     api_names: &[String],
 ) -> Result<()> {
     let cluster_authority = Authority::load_or_create(CertificateUse::Cluster, authority_directory)?;
-    let had_api_authority = CertificateUse::Api.get_authority_path(authority_directory).exists();
     let mut api_authority = Authority::load_or_create(CertificateUse::Api, authority_directory)?;
+    let added_names = api_authority.list_added_names(authority_directory, api_names)?;
+    // A client that connects to an IP address sends no server name by which a node could select a certificate.
+    if let Some(ip) = added_names.iter().find(|name| name.parse::<IpAddr>().is_ok()) {
+        bail!(
+            "clients with the current api-ca.crt would refuse every node whose certificate has the address {ip}; use a DNS \
+             name, or delete {}/api-ca.* and give every client the new api-ca.crt",
+            authority_directory.display()
+        );
+    }
+    replace_file(&output.join(API_NAMES_FILE_NAME), &api_names.join("\n"), 0o644)?;
+    api_authority.save_added_names(authority_directory, &added_names)?;
     let list_host_names = |NodeConfig { name, api, control, .. }: &NodeConfig| -> Vec<String> {
         let api_ip = if api.ip().is_unspecified() { control.ip() } else { api.ip() };
         [name.clone(), api_ip.to_string()].into_iter().chain(api_names.iter().cloned()).collect()
     };
     let all_host_names: Vec<_> = config.nodes.iter().flat_map(list_host_names).collect();
-    if api_authority.constrain_names(authority_directory, &all_host_names)? && had_api_authority {
+    let has_added_name = !api_authority.list_added_names(authority_directory, &all_host_names)?.is_empty();
+    if api_authority.constrain_names(authority_directory, &all_host_names)? && has_added_name {
         println!("The host names that api-ca.crt permits have changed. Clients need the new file for added names.\n");
     }
     let bundles_directory = output.join("bundles");
@@ -233,7 +256,9 @@ fn write_bundles(
     for (rank, node) in config.nodes.iter().enumerate() {
         let (name, bundle) = (&node.name, bundles_directory.join(&node.name));
         cluster_authority.issue_certificate(&bundle.join("certificates"), name, &[])?;
-        api_authority.issue_certificate(&bundle.join("certificates"), name, &list_host_names(node))?;
+        let host_names: Vec<_> = list_host_names(node).into_iter().filter(|name| !added_names.contains(name)).collect();
+        api_authority.issue_certificate(&bundle.join("certificates"), name, &host_names)?;
+        api_authority.issue_added_certificates(&bundle.join("certificates"), name, &added_names)?;
         std::fs::copy(output.join(CLUSTER_FILE_NAME), bundle.join(CLUSTER_FILE_NAME))
             .and_then(|_| std::fs::write(bundle.join(SERVICE_FILE_NAME), format_service_file(config, rank)))
             .with_context(|| format!("cannot write the bundle {}", bundle.display()))?;

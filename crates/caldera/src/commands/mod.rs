@@ -65,8 +65,8 @@ pub enum Command {
     Drain(drain::DrainArguments),
     /// Form a group without a node that is down. No process restarts, and the node rejoins by itself
     ///
-    /// At least two of the other nodes must have the disks with which they last served: the command cannot tell an old
-    /// disk from a current one. It holds until one of them restarts or the full group serves again.
+    /// It refuses if too few of the other nodes' request stores are current.
+    /// It holds until one of them restarts or the full group serves again.
     Failover(failover::FailoverArguments),
     /// Write a GGUF model with random weights
     GenerateModel(generate_model::GenerateModelArguments),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use caldera_cluster::{ClusterConfig, Node, NodeOptions};
+use caldera_cluster::{ClusterConfig, Node, NodeOptions, OwnCertificate};
 use caldera_server::{Server, ServerOptions};
 use clap::Args;
 use tokio_util::sync::CancellationToken;
@@ -32,7 +32,13 @@ pub fn run(arguments: NodeArguments) -> Result<()> {
     let rank = config.get_rank(&arguments.name)?;
     block_on(async {
         let termination = watch_termination()?;
-        let server = Server::bind(ServerOptions::from_config(&config, rank)?)?;
+        let options = ServerOptions::from_config(&config, rank)?;
+        let (uses_tls, server) = (options.tls.is_some(), Server::bind(options)?);
+        if uses_tls && let Err(error) = OwnCertificate::new(&config, rank).update_copy() {
+            tracing::error!(
+                "cannot keep a copy of the API certificate, so a rebuilt bundle would replace it: {error:#}"
+            );
+        }
         config.nodes[rank].api = server.get_address();
         let start = Node::start(NodeOptions { config, name: arguments.name });
         let Some((membership, startup)) = termination.run_until_cancelled(start).await.transpose()? else {

@@ -182,3 +182,36 @@ fn machine_rejoins_although_it_cannot_dial_the_last_member() {
     site.start_node(0);
     site.wait_until_serving();
 }
+
+#[test]
+fn failover_refuses_an_empty_store_and_never_denies_a_request_that_the_absent_machine_may_hold() {
+    let mut site = start_site(3, "mesh", 1);
+    let submit_request = |site: &mut Site| {
+        let stream = site.open_stream(1, 10, 2);
+        let path = format!("/v1/requests/{}", stream.id);
+        site.finish_stream(stream);
+        path
+    };
+    let get_code = |site: &Site, path: &str| site.send_get(2, path).unwrap().status();
+    let replicated_path = submit_request(&mut site);
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    let missing_path = submit_request(&mut site);
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    std::fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
+    (1..3).for_each(|index| site.start_node(index));
+    (1..3).for_each(|index| site.wait_for_problem(index, TIMEOUT, "caldera failover --without ws0"));
+    let text = get_text(site.run_on_machine(1, "failover --without ws0"), false);
+    assert!(text.contains("ws1: empty or damaged") && !site.is_healthy(1), "{text}");
+
+    let text = get_text(site.run_on_machine(1, "failover --without ws0 --accept-stale-stores"), true);
+    assert!(text.contains("unknown IDs get status 503"), "{text}");
+    let deleted_path = submit_request(&mut site);
+    assert_eq!(site.http.delete(site.get_url(1, &deleted_path)).send().unwrap().status(), 200);
+    assert_eq!(site.http.delete(site.get_url(1, &missing_path)).send().unwrap().status(), 503);
+    let paths = [replicated_path, missing_path, deleted_path, format!("/v1/requests/req-{:032}", 1)];
+    assert_eq!(paths.each_ref().map(|path| get_code(&site, path)), [200, 503, 404, 503]);
+    site.start_node(0);
+    site.wait_until_serving();
+    assert_eq!(paths.each_ref().map(|path| get_code(&site, path)), [200, 200, 404, 404]);
+}

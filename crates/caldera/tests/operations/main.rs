@@ -2,8 +2,10 @@
 //! Each machine is a loopback address of its own, which only Linux provides without set-up.
 #![cfg(target_os = "linux")]
 
+mod certificates;
 mod commands;
 mod divergence;
+mod doctor;
 mod drain;
 mod failover;
 mod faults;

@@ -164,7 +164,7 @@ impl EpochRunner {
 
     /// Returns why the request service left the epoch.
     async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
-        let EpochSession { id, counter, members, receiver, ended, .. } = session;
+        let EpochSession { id, counter, members, may_lack_writes, receiver, ended } = session;
         let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
         // The request service numbers the members from 0.
         let nodes: Vec<_> = members.iter().collect();
@@ -173,6 +173,7 @@ impl EpochRunner {
             rank: members.find_position(self.plan.rank_options.rank).expect("a node is a member of its epoch"),
             node_names: nodes.iter().map(|&node| self.config.nodes[node].name.clone()).collect(),
             is_full: nodes.len() == self.config.nodes.len(),
+            may_lack_writes,
             send: Box::new(move |peer_rank, message| send_membership.send_message(id, nodes[peer_rank], message)),
             receiver,
             lease: Box::new(move || lease_membership.has_lease(id)),

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use caldera_engine::{KvDisk, KvDiskOptions, compute_fingerprint};
 use caldera_requests::{RequestOptions, RequestService};
-use caldera_text::{RENDERING_VERSION, TextModel, TextOptions};
+use caldera_text::{RENDERING_VERSION, TextModel};
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
@@ -170,23 +170,10 @@ async fn open_services(
     let (hash_plan, text_plan) = (Arc::clone(&plan), Arc::clone(&plan));
     let hash_task = spawn_blocking(move || -> Result<_> {
         let cache_directory = hash_plan.settings.cache_directory.as_deref();
-        if let Some(expected_hashes) = &hash_plan.settings.model_sha256 {
-            let outcome = hash_plan.checkpoint.verify_sha256(expected_hashes, cache_directory);
-            outcome.map_err(|error| anyhow::anyhow!("model_sha256: {error}"))?;
-        }
+        hash_plan.verify_model_sha256(cache_directory)?;
         Ok(hash_plan.checkpoint.get_content_hash(cache_directory)?)
     });
-    let clock = plan.settings.get_template_clock().map_err(anyhow::Error::msg)?;
-    let text_task = spawn_blocking(move || {
-        TextModel::load(
-            &text_plan.checkpoint,
-            TextOptions {
-                chat_template_override: text_plan.settings.chat_template.clone(),
-                sampling_overrides: text_plan.settings.sampling.unwrap_or_default(),
-                clock,
-            },
-        )
-    });
+    let text_task = spawn_blocking(move || text_plan.load_text_model());
     let text_model = Arc::new(text_task.await??);
     for name in text_model.get_unsupported_sampling_names() {
         tracing::warn!("the model's sampling default {name} is not supported, and is not applied");

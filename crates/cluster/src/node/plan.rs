@@ -9,6 +9,7 @@ use caldera_engine::{DraftModelOptions, Numerics, RankOptions, SchedulerOptions}
 use caldera_kernels::{Kernels, KvType, WeightType};
 use caldera_model::{Partition, RankWeights};
 use caldera_system::{CpuTopology, WaitPolicy};
+use caldera_text::{TextModel, TextOptions};
 
 use self::threads::plan_threads;
 use super::draft_plan::plan_draft_model;
@@ -40,6 +41,23 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
+    /// Reads the whole model, unless `cache_directory` has its hashes.
+    pub fn verify_model_sha256(&self, cache_directory: Option<&std::path::Path>) -> Result<()> {
+        let Some(expected_hashes) = &self.settings.model_sha256 else { return Ok(()) };
+        self.checkpoint
+            .verify_sha256(expected_hashes, cache_directory)
+            .map_err(|error| anyhow!("model_sha256: {error}"))
+    }
+
+    pub fn load_text_model(&self) -> Result<TextModel> {
+        let options = TextOptions {
+            chat_template_override: self.settings.chat_template.clone(),
+            sampling_overrides: self.settings.sampling.unwrap_or_default(),
+            clock: self.settings.get_template_clock().map_err(anyhow::Error::msg)?,
+        };
+        Ok(TextModel::load(&self.checkpoint, options)?)
+    }
+
     /// Reads only the model's headers. Returns an error if the model cannot be split or does not fit in memory.
     pub fn new(config: &ClusterConfig, rank: usize) -> Result<Self> {
         let (mut settings, work_shares) = (config.get_settings(rank), config.list_work_shares());

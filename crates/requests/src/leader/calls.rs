@@ -142,22 +142,28 @@ impl Leader {
 
     pub(super) fn finish_load(&mut self, id: RequestId, record: Option<Update>) {
         let calls = self.loading_calls.remove(&id).unwrap_or_default();
+        let error = if record.is_some() { RequestError::NotFound } else { self.get_unknown_id_error() };
         match record.and_then(Entry::from_record) {
             Some(entry) => {
                 self.entries.insert(id, entry);
                 self.execute_calls(id, calls);
             }
-            None => calls.into_iter().for_each(|call| self.reply_not_found(call, false)),
+            None => calls.into_iter().for_each(|call| self.reply_not_found(call, Some(error.clone()))),
         }
     }
 
-    /// `is_just_deleted` says that the call waited for the tombstone's write, after its owner was checked.
-    pub(super) fn reply_not_found(&mut self, call: RankCall, is_just_deleted: bool) {
+    /// Also answers for another owner's request, which must look unknown.
+    fn get_unknown_id_error(&self) -> RequestError {
+        if self.epoch.may_lack_writes { RequestError::Unavailable } else { RequestError::NotFound }
+    }
+
+    /// `error` is `None` if the call waited for the tombstone's write, after its owner was checked.
+    pub(super) fn reply_not_found(&mut self, call: RankCall, error: Option<RequestError>) {
         match call.call.operation {
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
             Operation::Close { .. } | Operation::Expire(_) => {}
-            Operation::Delete if is_just_deleted => self.send_reply(&call, Ok(None)),
-            _ => self.send_reply(&call, Err(RequestError::NotFound)),
+            Operation::Delete if error.is_none() => self.send_reply(&call, Ok(None)),
+            _ => self.send_reply(&call, Err(error.unwrap_or(RequestError::NotFound))),
         }
     }
 
@@ -174,7 +180,7 @@ impl Leader {
             let entry = self.get_entry(id);
             let is_expiry = matches!(call.call.operation, Operation::Expire(_));
             if !is_expiry && call.call.owner != entry.body.request.owner {
-                self.send_reply(&call, Err(RequestError::NotFound));
+                self.send_reply(&call, Err(self.get_unknown_id_error()));
                 continue;
             }
             if entry.unconfirmed_write_count == 0

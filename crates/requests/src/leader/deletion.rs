@@ -50,7 +50,7 @@ impl Leader {
         for call in entry.deferred_calls {
             match duplicate_query.take_if(|_| matches!(call.call.operation, Operation::Delete)) {
                 Some(command) => self.query_store(Pending::FindDuplicate(call), command),
-                None => self.reply_not_found(call, true),
+                None => self.reply_not_found(call, None),
             }
         }
     }

@@ -70,6 +70,7 @@ pub(crate) struct EpochIdentity {
     pub id: EpochId,
     /// No node is absent.
     pub is_full: bool,
+    pub may_lack_writes: bool,
 }
 
 pub(crate) struct Leader {

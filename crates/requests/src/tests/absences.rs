@@ -292,6 +292,11 @@ fn node_is_caught_up_from_the_end_of_the_merge_until_it_restarts_or_loses_its_st
     // Formation has already counted this node.
     let node = &mut group.machines[1].node;
     node.handle_store_error(&StoreError::Corrupt(String::new()));
-    node.start_epoch(EpochIdentity { counter: 2, id: 2, is_full: true }, 1, vec![String::new(); 3], None);
+    node.start_epoch(
+        EpochIdentity { counter: 2, id: 2, may_lack_writes: false, is_full: true },
+        1,
+        vec![String::new(); 3],
+        None,
+    );
     assert!(node.failure.is_some() && !is_caught_up(&mut group, 1));
 }

@@ -159,7 +159,12 @@ impl Group {
         let counter = self.machines.iter().map(|machine| machine.store.get_epoch_counter()).max().unwrap() + 1;
         let node_names: Vec<_> = (0..self.machines.len()).map(|rank| format!("node-{rank}")).collect();
         self.epoch_count += 1;
-        let epoch = EpochIdentity { counter, id: self.epoch_count, is_full: self.absent_machine.is_none() };
+        let epoch = EpochIdentity {
+            counter,
+            id: self.epoch_count,
+            may_lack_writes: false,
+            is_full: self.absent_machine.is_none(),
+        };
         let kv_token_capacity = self.kv_token_capacity.unwrap_or(LIMITS.kv_token_capacity);
         let (handle, port) = create_scheduler(GroupLimits { kv_token_capacity, ..LIMITS }, drop);
         let engine = self.engine.insert(ScriptedEngine::new(port));

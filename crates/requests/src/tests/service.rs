@@ -90,6 +90,7 @@ impl RunningEpoch {
                 counter,
                 rank,
                 node_names: (0..services.len()).map(|rank| format!("node-{rank}")).collect(),
+                may_lack_writes: false,
                 is_full,
                 send: Box::new(move |peer, message| {
                     if byte_count.fetch_add(message.len(), Ordering::Relaxed) + message.len() > max_byte_count {

@@ -36,6 +36,7 @@ pub struct AccessPolicy {
     /// Names of reverse proxies in front of a loopback listener.
     allowed_hosts: Vec<String>,
     pub peers: Vec<NodeOrigin>,
+    pub group_id: String,
     pub keys: Arc<KeyRing>,
     key_file_reader: WorkerPool,
 }
@@ -56,6 +57,7 @@ impl AccessPolicy {
             is_loopback: options.address.ip().is_loopback(),
             allowed_hosts: options.allowed_hosts.clone(),
             peers: options.peers.clone(),
+            group_id: options.group_id.clone(),
             keys,
             key_file_reader: WorkerPool::new("api-keys", 1, Priority::Normal)?,
         })

@@ -216,6 +216,7 @@ async fn tls_serves_streams_and_refuses_plain_text() {
         let files = TlsFiles {
             certificate_chain: options.data_directory.join("api.crt"),
             private_key: options.data_directory.join("api.key"),
+            added_certificates: None,
         };
         fs::write(&files.certificate_chain, generated.cert.pem()).unwrap();
         fs::write(&files.private_key, generated.signing_key.serialize_pem()).unwrap();

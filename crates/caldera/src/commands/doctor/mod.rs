@@ -11,7 +11,8 @@ use caldera_cluster::network::operator::{
     Diagnosis, OperatorClient, describe_file_mismatch, describe_identity_mismatch,
 };
 use caldera_cluster::resources::get_available_disk;
-use caldera_cluster::{ByteSize, ClusterConfig, NodePlan};
+use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, NodePlan, NodeState};
+use caldera_server::ServerOptions;
 use clap::Args;
 use futures_util::future::join_all;
 
@@ -82,7 +83,13 @@ pub async fn run(arguments: DoctorArguments) -> Result<()> {
 /// Checks what a node needs in order to start.
 fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findings) {
     let name = &config.nodes[rank].name;
-    findings.add_success(name, "the cluster file and the certificate are valid");
+    let options = ServerOptions::from_config(config, rank);
+    match options.and_then(|options| options.tls.map(|files| files.create_acceptor()).transpose()) {
+        Ok(_) => findings.add_success(name, "the cluster file and the certificates are valid"),
+        Err(error) => {
+            findings.add_failure(name, error, "copy this machine's bundle again, or correct [api] in the cluster file")
+        }
+    }
     for address in config.list_listen_addresses(rank).into_iter().chain([config.nodes[rank].api]) {
         match TcpListener::bind(address) {
             Ok(_) => findings.add_success(name, format_args!("can listen on {address}")),
@@ -114,7 +121,12 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
     }
     let available_disk = get_available_disk(&data_directory).map_err(|error| format!("{error:#}"));
     check_disk(name, &available_disk, findings);
-    match NodePlan::new(config, rank) {
+    let check_model = |plan: NodePlan| {
+        // Without the cache, in which another user's files could block the node.
+        plan.verify_model_sha256(None)?;
+        plan.load_text_model().map(|_| plan)
+    };
+    match NodePlan::new(config, rank).and_then(check_model) {
         Ok(plan) => findings.add_success(name, plan.describe()),
         Err(error) => findings.add_failure(
             name,
@@ -184,12 +196,25 @@ async fn check_group(client: &OperatorClient, arguments: &DoctorArguments, findi
     for (rank, diagnosis) in &diagnoses {
         check_cables(config, *rank, diagnosis, arguments, findings);
     }
-    match statuses.into_iter().flatten().next().map(|status| status.problem) {
-        Some(None) => findings.add_success("group", "all nodes are in one epoch"),
-        Some(Some(problem)) => {
-            findings.add_warning("group", problem, "correct any failure above, and wait for nodes that are loading")
+    let is_in_no_group = |status: &ClusterStatus| status.state == GroupState::Forming;
+    if let Some(status) = statuses.into_iter().flatten().min_by_key(is_in_no_group) {
+        check_epoch(&status, findings);
+    }
+}
+
+fn check_epoch(status: &ClusterStatus, findings: &mut Findings) {
+    let exclusion = status.excluded_rank.and(status.warning.as_ref());
+    let is_starting = status.nodes.iter().any(|node| matches!(node.state, NodeState::Loading | NodeState::Joining));
+    match status.problem.as_ref().or(exclusion) {
+        None => findings.add_success("group", "all nodes are in one epoch"),
+        Some(problem) if is_starting => {
+            findings.add_warning("group", problem, "run this check again when all nodes have loaded")
         }
-        None => {}
+        Some(problem) => findings.add_failure(
+            "group",
+            problem,
+            "correct any failure above, and check the named machines and their firewalls",
+        ),
     }
 }
 

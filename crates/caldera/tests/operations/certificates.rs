@@ -1,0 +1,102 @@
+//! What clients see after `caldera init` has rebuilt the bundles.
+
+use std::fs;
+
+use reqwest::Certificate;
+use reqwest::blocking::Client;
+use rustix::process::Signal;
+
+use crate::site::*;
+
+const AUTHORITY_PATH: &str = "site/authority/api-ca.crt";
+
+fn install_tls_site() -> Site {
+    let site = Site::install(1, "mesh", "");
+    let path = site.get_path("site/cluster.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap() + "\n[api]\ntls = true\n").unwrap();
+    get_text(site.run_command("init --output site"), true);
+    site
+}
+
+fn restart_node(site: &mut Site) {
+    if site.processes[0].is_some() {
+        site.stop_node(0, Signal::KILL);
+    }
+    site.start_node(0);
+    wait_until(TIMEOUT, "the node serves", || site.run_on_machine(0, "status").status.success());
+}
+
+fn is_trusted(site: &Site, authority_pem: &[u8], host_name: &str) -> bool {
+    let address = site.load_config(0).nodes[0].api;
+    let builder = Client::builder().no_proxy().tls_certs_only([Certificate::from_pem(authority_pem).unwrap()]);
+    let client = builder.resolve(host_name, address).build().unwrap();
+    client.get(format!("https://{host_name}:{}/health", address.port())).send().is_ok()
+}
+
+#[test]
+fn added_api_names_break_no_existing_client() {
+    let mut site = install_tls_site();
+    let ip = site.load_config(0).nodes[0].api.ip().to_string();
+    let mut authorities = Vec::new();
+    for options in ["", " --api-name a.example", " --api-name a.example --api-name *.b.example", ""] {
+        get_text(site.run_command(&format!("init --output site{options}")), true);
+        authorities.push(fs::read(site.get_path(AUTHORITY_PATH)).unwrap());
+    }
+    restart_node(&mut site);
+    for (authority, expected_count) in authorities.iter().zip([2, 3, 4, 4]) {
+        let names = [ip.as_str(), "ws0", "a.example", "llm.b.example"];
+        let trusted_names: Vec<_> = names.into_iter().filter(|name| is_trusted(&site, authority, name)).collect();
+        assert_eq!(trusted_names, names[..expected_count]);
+    }
+    let text = get_text(site.run_command("init --output site --api-name 192.0.2.9"), false);
+    assert!(text.contains("192.0.2.9") && text.contains("api-ca.*"), "{text}");
+    assert_eq!(fs::read_to_string(site.get_path("site/api-names.txt")).unwrap(), "a.example\n*.b.example");
+}
+
+#[test]
+fn rotation_invalidates_the_api_certificate_of_a_lost_machine() {
+    let mut site = install_tls_site();
+    restart_node(&mut site);
+    get_text(site.run_command("init --output site --rotate"), true);
+    let authority = fs::read(site.get_path(AUTHORITY_PATH)).unwrap();
+    assert!(!is_trusted(&site, &authority, "ws0"));
+    restart_node(&mut site);
+    assert!(is_trusted(&site, &authority, "ws0"));
+}
+
+#[test]
+fn own_api_certificate_outlasts_a_rebuilt_bundle() {
+    let mut site = install_tls_site();
+    get_text(site.run_command("init --output issuer --model /model.gguf --node ws0=192.0.2.1"), true);
+    for name in ["ws0.api.crt", "ws0.api.key"] {
+        let [source, target] =
+            ["issuer", "site"].map(|root| site.get_path(&format!("{root}/bundles/ws0/certificates/{name}")));
+        fs::copy(source, target).unwrap();
+    }
+    let own_authority = fs::read(site.get_path("issuer/authority/api-ca.crt")).unwrap();
+    for _ in 0..2 {
+        restart_node(&mut site);
+        assert!(is_trusted(&site, &own_authority, "ws0"));
+        get_text(site.run_command("init --output site --rotate"), true);
+    }
+    fs::remove_file(site.get_path("data/ws0/ws0.own-api.pem")).unwrap();
+    restart_node(&mut site);
+    assert!(is_trusted(&site, &fs::read(site.get_path(AUTHORITY_PATH)).unwrap(), "ws0"));
+}
+
+#[test]
+fn init_keeps_restored_authority_keys_and_names_the_missing_certificate() {
+    let site = Site::install(1, "mesh", "");
+    let get_path = |name: &str| site.get_path(&format!("site/authority/{name}"));
+    let read_keys = || ["cluster-ca.key", "api-ca.key"].map(|name| fs::read(get_path(name)).unwrap());
+    let keys = read_keys();
+    for (name, other_name) in [("cluster-ca.crt", "api-ca.crt"), ("api-ca.crt", "cluster-ca.crt")] {
+        fs::remove_file(get_path(name)).unwrap();
+        assert!(get_text(site.run_command("init --output site"), false).contains(&format!("{name} is missing")));
+        fs::copy(get_path(other_name), get_path(name)).unwrap();
+        assert!(get_text(site.run_command("init --output site"), false).contains("is not the key of"));
+        fs::copy(site.get_path(&format!("site/bundles/ws0/certificates/{name}")), get_path(name)).unwrap();
+        get_text(site.run_command("init --output site"), true);
+    }
+    assert!(read_keys() == keys);
+}

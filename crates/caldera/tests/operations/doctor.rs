@@ -1,0 +1,46 @@
+//! `caldera doctor` passes only a node that can start, and only a full group.
+
+use caldera_cluster::{ClusterConfig, PortReservation};
+use rustix::process::Signal;
+
+use crate::failover::{start_site, wait_until_reduced};
+use crate::site::*;
+
+#[test]
+fn local_check_fails_for_each_file_that_stops_the_node() {
+    let site = Site::install(1, "mesh", "");
+    std::fs::remove_file(site.get_path("site/bundles/ws0/certificates/ws0.api.key")).unwrap();
+    let valid_config = site.load_config(0);
+    let check_failure = |edit: fn(&mut ClusterConfig), expected_part: &str| {
+        site.edit_config(0, edit);
+        let text = get_text(site.run_on_machine(0, "doctor --local"), false);
+        assert!(text.lines().any(|line| line.starts_with("FAIL") && line.contains(expected_part)), "{text}");
+        valid_config.save(&valid_config.directory).unwrap();
+    };
+    check_failure(|config| _ = config.api.insert("tls".into(), true.into()), "ws0.api.key");
+    check_failure(
+        |config| config.settings.model_sha256 = Some([("model.gguf".into(), "0".repeat(64))].into()),
+        "model_sha256",
+    );
+    check_failure(|config| config.settings.chat_template = Some("absent.jinja".into()), "absent.jinja");
+    get_text(site.run_on_machine(0, "doctor --local"), true);
+}
+
+#[test]
+fn group_check_fails_while_two_nodes_are_not_connected() {
+    for max_missing_count in 0..2 {
+        let (mut site, closed_port) = (start_site(3, "mesh", max_missing_count), PortReservation::new(0).unwrap());
+        site.stop_node(2, Signal::KILL);
+        site.edit_config(2, |config| config.nodes[1].control_dial = Some(([127, 0, 0, 1], closed_port.port).into()));
+        site.start_node(2);
+        wait_until(TIMEOUT, "the status names the connection", || {
+            let status = site.get_status(0);
+            status.problem.or(status.warning).is_some_and(|text| text.contains("not connected: ws1 to ws2"))
+        });
+        if max_missing_count == 1 {
+            wait_until_reduced(&site, 2);
+        }
+        let text = get_text(site.run_on_machine(0, "doctor"), false);
+        assert!(text.contains("FAIL  group: ") && !text.contains("all nodes are in one epoch"), "{text}");
+    }
+}

@@ -1,0 +1,75 @@
+//! Loads the server's certificates, and selects one by the name that a client sends.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use caldera_cluster::{CertificateUse, ClusterConfig, OwnCertificate};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::client::verify_server_name;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
+use tokio_rustls::rustls::sign::CertifiedKey;
+use tokio_rustls::rustls::{ServerConfig, crypto};
+
+use crate::ServeError;
+
+/// PEM files.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    pub certificate_chain: PathBuf,
+    pub private_key: PathBuf,
+    /// Further certificates for `private_key`. Each is sent only to a client that asks for its name.
+    pub added_certificates: Option<PathBuf>,
+}
+
+impl TlsFiles {
+    pub(crate) fn from_config(config: &ClusterConfig, rank: usize) -> Self {
+        if let Some(path) = OwnCertificate::new(config, rank).find_active_copy() {
+            return Self { certificate_chain: path.clone(), private_key: path, added_certificates: None };
+        }
+        let paths = CertificateUse::Api.get_paths(&config.get_certificate_directory(rank), &config.nodes[rank].name);
+        let added_certificates = Some(paths.get_added_certificates_path())
+            .filter(|path| path.exists() && paths.is_issued_by_init().unwrap_or(false));
+        Self { certificate_chain: paths.certificate, private_key: paths.key, added_certificates }
+    }
+
+    pub fn create_acceptor(&self) -> Result<TlsAcceptor, ServeError> {
+        let create_error =
+            |path: &Path, cause: &dyn ToString| ServeError::Tls { path: path.into(), cause: cause.to_string() };
+        let read_certificates = |path: &PathBuf| -> Result<Vec<_>, _> {
+            CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|error| create_error(path, &error))
+        };
+        let (chain, provider) = (read_certificates(&self.certificate_chain)?, crypto::aws_lc_rs::default_provider());
+        let key =
+            PrivateKeyDer::from_pem_file(&self.private_key).map_err(|error| create_error(&self.private_key, &error))?;
+        let main = CertifiedKey::from_der(chain, key, &provider)
+            .map_err(|error| create_error(&self.certificate_chain, &error))?;
+        let added = self.added_certificates.as_ref().map(read_certificates).transpose()?.into_iter().flatten();
+        let added =
+            added.map(|certificate| Arc::new(CertifiedKey::new(vec![certificate], Arc::clone(&main.key)))).collect();
+        let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
+            .with_safe_default_protocol_versions()
+            .map_err(|error| create_error(&self.certificate_chain, &error))?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(CertificateResolver { main: Arc::new(main), added }));
+        config.alpn_protocols = vec![b"http/1.1".to_vec()];
+        Ok(Arc::new(config).into())
+    }
+}
+
+#[derive(Debug)]
+struct CertificateResolver {
+    main: Arc<CertifiedKey>,
+    added: Vec<Arc<CertifiedKey>>,
+}
+
+impl ResolvesServerCert for CertificateResolver {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let verify_name = |key: &CertifiedKey| {
+            let name = ServerName::try_from(hello.server_name()?).ok()?;
+            verify_server_name(&ParsedCertificate::try_from(&key.cert[0]).ok()?, &name).ok()
+        };
+        Some(Arc::clone(self.added.iter().find(|key| verify_name(key).is_some()).unwrap_or(&self.main)))
+    }
+}

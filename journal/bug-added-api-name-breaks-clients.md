@@ -1,0 +1,18 @@
+# An added `--api-name` broke every existing client
+
+**Found by** a model that tested the operator's runbooks.
+
+**Symptom.** Clients with the earlier `api-ca.crt` got "permitted subtree violation" for every node and name.
+
+**Cause.** Each node's certificate listed the new name, and a client refuses a whole certificate if one name violates
+the constraints of its authority.
+
+**Fix.** The authority records the names that were added after its creation. Each gets a certificate of its own, which
+the node selects by the TLS server name. A client sends no such name for an IP address, so `init` refuses to add one,
+and names the alternatives.
+
+**Rejected.** One certificate for all added names would break the clients of the first name when the second is added.
+
+**Cost.** One more file in each bundle.
+
+**Test.** `added_api_names_break_no_existing_client` in `crates/caldera/tests/operations/certificates.rs`.

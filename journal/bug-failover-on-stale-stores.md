@@ -1,0 +1,23 @@
+# `failover` on stale stores denied acknowledged requests
+
+**Found by** a model that reproduced the documented limits.
+
+**Symptom.** After a power failure and a replaced disk, `failover` succeeded without a warning. The group answered a
+permanent 404 for an acknowledged request, and served a deleted one.
+
+**Cause.** The waiver replaced the caught-up rule with no check at all, and the resulting group could not be told from
+any other.
+
+**Fix.** Formation refuses a member list with fewer than two intact stores, or with too few stores of the latest epoch,
+unless the waiver has `--accept-stale-stores`. Independently, a reduced epoch without two caught-up members has
+`may_lack_writes`, and its leader answers 503 for an ID without a record. A tombstone still gives 404. Members remember
+whose disk they have not merged, so that the next reduced group does not count them as proof.
+
+**Rejected.** Equal epoch counters as proof: disks that were restored from one snapshot have them too. Refusing unknown
+idempotency keys in such a group would refuse every new request of a careful client.
+
+**Cost.** After a power failure and a failover, expired and mistyped IDs get 503 until the absent node returns or is
+removed. A new installation that lacks a machine needs the option.
+
+**Tests.** `failover_refuses_an_empty_store_and_never_denies_a_request_that_the_absent_machine_may_hold` in
+`crates/caldera/tests/operations/failover.rs`, and `crates/cluster/tests/formation/replacement.rs`.
