@@ -48,7 +48,7 @@ pub fn write_tagged_arguments(
         .enumerate()
         .map(|(index, &marker)| writer.add_marked_rule(if index == 0 { "\"\"" } else { "SPACE" }, &[marker]))
         .collect();
-    let (value_start, free_value) = (value_start.join(" "), writer.add_marked_rule("TEXT", &[tags.value_end]));
+    let (value_start, free_value) = (value_start.join(" "), write_free_value(writer, tags));
     let padding = quote_literal(tags.padding);
     let value_end = writer.add_marked_rule(&padding, &[tags.value_end]);
     write_properties(writer, parameters, &key_start, &tags.value_start[0][..1], |writer, schema, key, shapes| {
@@ -95,6 +95,19 @@ pub fn write_tagged_arguments(
         }
         Ok(format!("{value_start} {padding} ({})", values.join(" | ")))
     })
+}
+
+/// Returns the rule for any string and its end tag. An end tag is a part of the string if text follows it on its line.
+fn write_free_value(writer: &mut GrammarWriter, tags: &ArgumentTags) -> String {
+    let [key_start, value_end] = [tags.key_start, tags.value_end].map(quote_literal);
+    // The decoder takes the second text for a value that has run into the next call.
+    let excluded = format!(r#"{value_end} /\s*[<\n]/ | "</tool_call>" TEXT {key_start}"#);
+    let text = writer.add_terminal(&format!("TEXT & ~(TEXT ({excluded}) TEXT)"));
+    let mut expression = writer.add_terminal(&format!(r"{text} & TEXT {value_end} /[ \t\r]*/"));
+    if let Some(token_id) = writer.find_special_token(tags.value_end) {
+        expression += &format!(" | {text} <[{token_id}]>");
+    }
+    writer.add_rule(&expression)
 }
 
 /// Each argument says whether its value is text or JSON.

@@ -112,7 +112,7 @@ impl GrammarWriter<'_> {
         self.add_rule(&expression)
     }
 
-    fn find_special_token(&mut self, spelling: &str) -> Option<u32> {
+    pub fn find_special_token(&mut self, spelling: &str) -> Option<u32> {
         let token_id = *self.special_token_ids.get(spelling)?;
         self.token_count = self.token_count.max(token_id as usize + 1);
         Some(token_id)

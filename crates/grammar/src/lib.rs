@@ -100,7 +100,7 @@ struct Definition {
 struct ReasoningBudget {
     token_count: u32,
     starts_in_reasoning: bool,
-    /// The tokens of the tag that ends reasoning.
+    /// The tokens of the tag that ends reasoning, with any whitespace around it.
     end_token_ids: Vec<u32>,
 }
 
@@ -147,10 +147,12 @@ impl GrammarCompiler {
             .then(|| self.select_grammar(rules, tools, chat, choice_count))
             .transpose()?;
         let has_reasoning = chat.parses_reasoning || chat.starts_in_reasoning;
+        // After a bare tag, which they have never seen in training, models continue to reason or repeat it.
+        let closing_text = format!("\n{REASONING_END}\n\n");
         let reasoning_budget = rules.reasoning_budget.filter(|_| has_reasoning).map(|token_count| ReasoningBudget {
             token_count,
             starts_in_reasoning: chat.starts_in_reasoning,
-            end_token_ids: self.text_model.encode_prompt(REASONING_END, false).expect("the tag is valid text"),
+            end_token_ids: self.text_model.encode_prompt(&closing_text, false).expect("the tag is valid text"),
         });
         let definition = Definition { version: MASK_VERSION, grammar, reasoning_budget };
         let is_constrained = definition.grammar.is_some() || definition.reasoning_budget.is_some();

@@ -57,16 +57,17 @@ impl TokenConstraint for GrammarConstraint {
 }
 
 impl ReasoningBudget {
-    /// Returns the next token of the end tag, if the budget is spent and the reasoning is still open.
+    /// Returns the next token of `end_token_ids`, if the budget is spent and the reasoning was open before them.
     fn find_end_token(&self, text_model: &TextModel, generated: &[u32]) -> Option<u32> {
         let excess =
             generated.get(self.token_count as usize..).filter(|excess| excess.len() < MAX_CLOSING_TOKEN_COUNT)?;
-        let bytes: Vec<u8> =
-            generated.iter().flat_map(|&token_id| text_model.get_token_bytes(token_id)).copied().collect();
-        let text = String::from_utf8_lossy(&bytes);
-        let has_started = self.starts_in_reasoning || text.trim_start().starts_with(REASONING_START);
         let written_count =
             (0..self.end_token_ids.len()).rfind(|&count| excess.ends_with(&self.end_token_ids[..count]))?;
+        let earlier_token_ids = generated[..generated.len() - written_count].iter();
+        let bytes: Vec<u8> =
+            earlier_token_ids.flat_map(|&token_id| text_model.get_token_bytes(token_id)).copied().collect();
+        let text = String::from_utf8_lossy(&bytes);
+        let has_started = self.starts_in_reasoning || text.trim_start().starts_with(REASONING_START);
         (has_started && !text.contains(REASONING_END)).then_some(self.end_token_ids[written_count])
     }
 }

@@ -29,12 +29,12 @@ pub fn write_tool_reply(
     let rules = &input.rules;
     let markers = format.get_start_markers();
     let has_bare_calls = format == ToolCallFormat::Llama3;
-    // The decoder takes a reply that starts with a brace for a bare call.
-    let text = if has_bare_calls { writer.add_terminal(r"/\s*([^{\s](?s:.*))?/") } else { "TEXT".to_owned() };
     if rules.tool_choice == ToolChoice::None {
-        let text_without_calls = format!("{text} & ~(TEXT {} TEXT)", quote_alternatives(markers));
+        let text_without_calls = format!("TEXT & ~(TEXT {} TEXT)", quote_alternatives(markers));
         return Ok(content.unwrap_or_else(|| writer.add_terminal(&text_without_calls)));
     }
+    // The decoder takes a reply that starts with a brace for a bare call.
+    let text = if has_bare_calls { writer.add_terminal(r"/\s*([^{\s](?s:.*))?/") } else { "TEXT".to_owned() };
     let call = write_call(writer, input, format)?;
     let is_single = rules.forbids_parallel_calls || matches!(rules.tool_choice, ToolChoice::Named(_));
     let start = writer.add_marked_rule("SPACE", markers);

@@ -209,6 +209,11 @@ impl<'a> GraphBuilder<'a> {
         if depth > MAX_APPLICATOR_DEPTH {
             return Err("has a circular `$ref`, or too many `$ref`s and alternatives for one value".into());
         }
+        // OpenAPI's form of a union with null.
+        let null_alternatives = match schema["nullable"] == true {
+            true => self.apply_condition(alternatives.clone(), Condition::Constant(&Value::Null), depth)?,
+            false => Vec::new(),
+        };
         for (keyword, value) in schema.as_object().ok_or(INVALID_SCHEMA)? {
             let list_items = |create: fn(&'a Value) -> Condition<'a>| {
                 list_keyword_items(schema, keyword).map(|items| Vec::from_iter(items.iter().map(create)))
@@ -244,7 +249,9 @@ impl<'a> GraphBuilder<'a> {
                 alternatives.extend(self.apply_condition(inputs, choice, depth)?);
             }
         }
-        self.apply_condition(alternatives, Condition::OwnKeywords(schema), depth)
+        alternatives = self.apply_condition(alternatives, Condition::OwnKeywords(schema), depth)?;
+        alternatives.extend(null_alternatives);
+        Ok(alternatives)
     }
 
     /// `oneOf` is expanded like `anyOf`, which is exact if no value satisfies `context` and two of its alternatives.

@@ -3,6 +3,8 @@
 //! A mask that forbids the exponent after a mantissa changes the value. No regular expression can relate an exponent to a
 //! mantissa of any length, so only the mantissa before an exponent is limited, to more digits than any encoder writes.
 
+use std::cmp::Ordering;
+
 use serde_json::Number;
 
 use crate::schema::SchemaResult;
@@ -21,7 +23,7 @@ const ZERO: &str = r"0(\.0+)?([eE][+-]?[0-9]+)?";
 const OPTIONAL_EXPONENT: &str = "([eE][+-]?[0-9]+)?";
 
 /// The value 0.`digits` × 10^`order`. `digits` neither starts nor ends with 0, so it is empty for zero.
-#[derive(Default, PartialEq)]
+#[derive(Default, PartialEq, Eq)]
 pub struct Decimal {
     is_negative: bool,
     digits: String,
@@ -31,8 +33,31 @@ pub struct Decimal {
 impl From<&Number> for Decimal {
     /// A binary64 value stands for its shortest decimal form, which is what the schema's author wrote.
     fn from(number: &Number) -> Self {
-        let text = number.to_string();
-        let (mantissa, exponent) = text.split_once('e').unwrap_or((&text, "0"));
+        Self::parse_json(&number.to_string())
+    }
+}
+
+impl Ord for Decimal {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let [own, others] = [self, other].map(|value| (!value.digits.is_empty(), value.order, &value.digits));
+        other.is_negative.cmp(&self.is_negative).then(if self.is_negative {
+            others.cmp(&own)
+        } else {
+            own.cmp(&others)
+        })
+    }
+}
+
+impl PartialOrd for Decimal {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Decimal {
+    /// `text` must be a JSON number, with a small `e`.
+    pub fn parse_json(text: &str) -> Self {
+        let (mantissa, exponent) = text.split_once('e').unwrap_or((text, "0"));
         let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
         let digits = format!("{whole}{fraction}");
         let digits = digits.trim_start_matches(['-', '0']);
@@ -46,9 +71,7 @@ impl From<&Number> for Decimal {
             order: digits.len() as i32 - fraction.len() as i32 + exponent,
         }
     }
-}
 
-impl Decimal {
     /// Returns the power of ten of the last significant digit.
     fn get_scale(&self) -> i32 {
         self.order - self.digits.len() as i32

@@ -5,7 +5,9 @@ use serde_json::{Map, Number, Value};
 
 use super::formats::get_format_pattern;
 use super::graph::{Alternative, Condition, GraphBuilder, NodeId};
-use super::numbers::{Comparison, Decimal, add_any_number, add_bounded_number, add_constant_number, add_multiple};
+use super::numbers::{
+    Comparison, Decimal, add_any_number, add_bounded_number, add_constant_number, add_multiple, add_plain_integer,
+};
 use super::strings::{add_constant_string, add_matching_string, add_string_of_length};
 use crate::schema::{INVALID_SCHEMA, SchemaResult};
 use crate::terminals::{CountRange, Terminal};
@@ -145,6 +147,16 @@ fn may_be_rounded_integer(number: &Number) -> bool {
     number.is_f64() && number.as_f64().is_some_and(|value| value <= i64::MIN as f64 || value >= u64::MAX as f64)
 }
 
+/// Returns the binary64 values around an integer that is none itself. Clients parse a number with a point or an exponent
+/// as binary64, so only its plain digits keep such an integer.
+fn find_nearest_floats(number: &Number) -> Option<[i128; 2]> {
+    let integer = number.as_i128().filter(|&integer| integer as f64 as i128 != integer)?;
+    let nearest = integer as f64;
+    let floats =
+        if (nearest as i128) < integer { [nearest, nearest.next_up()] } else { [nearest.next_down(), nearest] };
+    Some(floats.map(|float| float as i128))
+}
+
 /// Returns the next value beyond `bound` that a client can tell from it, since most parse numbers as binary64.
 fn convert_exclusive_bound(bound: &Number, comparison: Comparison, is_integer: bool) -> Option<Number> {
     let (is_minimum, value) = (comparison == Comparison::AtLeast, bound.as_f64()?);
@@ -232,7 +244,9 @@ impl<'a> GraphBuilder<'a> {
             None if is_restricted && self.terminals.is_empty(terminal)? => return Ok(None),
             None => Structure::Scalar(terminal),
             Some(Value::String(text)) => Structure::ConstantString(text.clone()),
-            Some(Value::Number(number)) => Structure::Scalar(add_constant_number(self.terminals, &number.into())),
+            Some(Value::Number(number)) if find_nearest_floats(number).is_none() => {
+                Structure::Scalar(add_constant_number(self.terminals, &number.into()))
+            }
             Some(value) => Structure::Scalar(self.terminals.add_regex(value.to_string())),
         };
         create(structure, is_restricted)
@@ -243,10 +257,11 @@ impl<'a> GraphBuilder<'a> {
         alternative: &Alternative<'a>,
         is_integer: bool,
     ) -> SchemaResult<Vec<Terminal>> {
-        let mut restrictions = Vec::new();
+        let (mut restrictions, mut bounds) = (Vec::new(), Vec::new());
         for (comparison, name, exclusive_name) in
             [(Comparison::AtLeast, "minimum", "exclusiveMinimum"), (Comparison::AtMost, "maximum", "exclusiveMaximum")]
         {
+            let mut numbers = Vec::new();
             for schema in &alternative.schemas {
                 let inclusive = read_keyword(schema, name, Value::as_number)?;
                 let exclusive = match schema[exclusive_name] {
@@ -256,18 +271,30 @@ impl<'a> GraphBuilder<'a> {
                 };
                 let exclusive = exclusive.map(|bound| convert_exclusive_bound(bound, comparison, is_integer));
                 let exclusive = exclusive.map(|bound| bound.ok_or(INVALID_SCHEMA)).transpose()?;
-                for number in inclusive.into_iter().chain(&exclusive) {
-                    let bound = Decimal::from(number);
-                    // A bound that excludes zero forces large values, whereas the other kind only describes an integer type.
-                    if is_integer
-                        && may_be_rounded_integer(number)
-                        && bound.is_negative() == (comparison == Comparison::AtMost)
-                    {
-                        return Err(ROUNDED_INTEGER.into());
-                    }
-                    restrictions.push(add_bounded_number(self.terminals, comparison, &bound, is_integer));
-                }
+                numbers.extend(inclusive.cloned().into_iter().chain(exclusive));
             }
+            let is_minimum = comparison == Comparison::AtLeast;
+            numbers.sort_by_key(|number| Decimal::from(number));
+            let Some(number) = (if is_minimum { numbers.last() } else { numbers.first() }) else { continue };
+            let bound = Decimal::from(number);
+            // A bound that excludes zero forces large values, whereas the other kind only describes an integer type.
+            if is_integer && may_be_rounded_integer(number) && bound.is_negative() != is_minimum {
+                return Err(ROUNDED_INTEGER.into());
+            }
+            let mut terminal = add_bounded_number(self.terminals, comparison, &bound, is_integer);
+            if let Some(floats) = find_nearest_floats(number) {
+                let float_bound = Decimal::parse_json(&floats[usize::from(is_minimum)].to_string());
+                let floats = add_bounded_number(self.terminals, comparison, &float_bound, is_integer);
+                let plain_integers = add_plain_integer(self.terminals);
+                let plain_integers = self.terminals.add_intersection([plain_integers, terminal]);
+                terminal = self.terminals.add_union([plain_integers, floats]);
+            }
+            restrictions.push(terminal);
+            bounds.push(bound);
+        }
+        // A search would visit every mantissa to show this.
+        if !bounds.is_sorted() {
+            return Ok(vec![self.terminals.add_union([])]);
         }
         let read_divisor =
             |value: &Value| value.as_number().map(Decimal::from).filter(|value| *value != Decimal::default());

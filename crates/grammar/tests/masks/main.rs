@@ -263,6 +263,16 @@ fn calls_follow_the_tool_choice_and_their_schemas_in_every_format() {
 }
 
 #[test]
+fn a_reply_without_calls_may_be_json_in_every_format() {
+    let (fixture, rules) = (Fixture::new(), OutputRules { tool_choice: ToolChoice::None, ..OutputRules::default() });
+    for format in FORMATS {
+        let chat = create_chat_options(Some(format), 0);
+        let definition = fixture.compiler.define_constraint(&rules, &create_tools(), Some(&chat), 1).unwrap().unwrap();
+        assert!(is_text_allowed(&fixture.compiler.start_constraint(&definition), r#"{"claims": 12}"#), "{format:?}");
+    }
+}
+
+#[test]
 fn reasoning_is_closed_at_its_budget() {
     let fixture = Fixture::new();
     let chat = create_chat_options(None, 2);
@@ -272,7 +282,7 @@ fn reasoning_is_closed_at_its_budget() {
         let (constraint, mut generated) = (fixture.compiler.start_constraint(&definition), vec![u32::from(b'a'); 2]);
         assert!(compute_mask(&constraint, &generated).unwrap().is_none_or(|mask| mask.contains_token(b'a'.into())));
         generated.push(b'a'.into());
-        for byte in *b"</think>" {
+        for byte in *b"\n</think>\n\n" {
             assert!(compute_mask(&constraint, &generated).unwrap() == Some(TokenSet::from_iter([byte.into()])));
             generated.push(byte.into());
         }

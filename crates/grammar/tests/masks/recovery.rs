@@ -47,3 +47,16 @@ fn a_saved_definition_keeps_its_masks() {
         assert_eq!(is_text_allowed(&fixture.compiler.start_constraint(&definition), text), is_allowed, "{text}");
     }
 }
+
+#[test]
+fn a_saved_reasoning_budget_forces_only_its_own_tokens() {
+    let budget = json!({"token_count": 0, "starts_in_reasoning": true, "end_token_ids": b"</think>"});
+    let definition = json!({"version": 1, "grammar": null, "reasoning_budget": budget});
+    let (constraint, token_ids) =
+        (Fixture::new().compiler.start_constraint(&definition.to_string()), b"</think></t".map(u32::from));
+    for (index, &token_id) in token_ids.iter().enumerate() {
+        assert!(
+            compute_mask(&constraint, &token_ids[..index]) == Ok((index < 8).then(|| TokenSet::from_iter([token_id])))
+        );
+    }
+}

@@ -30,7 +30,7 @@ enum Encoder {
     Python,
     /// `JSON.stringify`, with integers of any size.
     JavaScript,
-    /// Escapes every character, and writes every number with an exponent.
+    /// Escapes every character, and writes every binary64 number with an exponent.
     Escaping,
 }
 
@@ -40,7 +40,7 @@ impl Encoder {
         match value {
             Value::String(text) => format!("\"{}\"", String::from_iter(text.chars().map(|c| self.encode_character(c)))),
             Value::Number(number) => match (number.as_i128(), self) {
-                (Some(integer), Self::Escaping) => format!("{integer:E}"),
+                (Some(integer), Self::Escaping) if integer.abs() < 1 << 53 => format!("{integer:E}"),
                 (Some(integer), _) => integer.to_string(),
                 (None, _) => self.encode_float(number.as_f64().unwrap()),
             },
@@ -302,6 +302,10 @@ fn multiples_formats_and_references_are_exact() {
         (json!({"multipleOf": 1024}), "1024 3072 1e10 1.024e3", "512 1e9 1025"),
         (json!({"multipleOf": 2000}), "2000 10000 2e3 1e4", "1000 200 3e3"),
         (json!({"exclusiveMinimum": 0, "maximum": 1}), "5e-324 1 100e-2 0.001e3", "0 1e-999 101e-2 0.002e3"),
+        // A client would round these integers if they had a point or an exponent.
+        (json!({"const": 9007199254740993u64}), "9007199254740993", "9007199254740993.0 9.007199254740993e15"),
+        (json!({"minimum": 9007199254740993u64}), "9007199254740993 9007199254740994.0 1e16", "9007199254740993.0"),
+        (json!({"type": "integer", "enum": [250], "nullable": true}), "250 null", "true"),
         (json!({"minimum": 1, "exclusiveMinimum": true}), "1.1", "1 1.0"),
         (
             json!({"format": "date"}),

@@ -1,0 +1,32 @@
+# A constraint turned `\u00fc` into a control character
+
+**Found by** a model that tested the clients. With `parallel_tool_calls: false` alone, Granite's "Jürgen" became "J\x1brgen". A second model
+found that `\/` became `\\/`, and that U+007F was masked.
+
+**Cause.** The tests checked that every reply inside the masks is valid, and never that every valid reply is inside the masks. A model has
+written `\u00` before the mask forbids the rest, so a missing spelling changes the value. llguidance's schema compiler allows only the
+escapes that its own encoder needs.
+
+| Option | Result |
+|---|---|
+| `json_allow_general_unicode_escapes` | By its source, it misses `\/`, and every string with a `pattern`, a `format` or an `enum`, and all property names |
+| Forbid `\u` altogether | The model has then written the backslash, so the value still changes |
+| Rewrite the schema for llguidance | No keyword can add a spelling, for strings or for [numbers](bug-constraint-changes-numbers.md) |
+| Compile schemas to Lark ourselves | Chosen. llguidance still parses and computes the masks |
+
+**Fix.** `grammar/src/json` turns a schema into a graph of shapes, and writes each character class with all its escapes. A node is a list of
+conditions, and equal lists share one, so references need no copies. Saved requests keep their `%json` grammars and their masks.
+DeepSeek V3.2 may now also write a restricted string without quotes, as it does unconstrained.
+
+**Cost.** One run on a busy machine, with SmolLM3's vocabulary. The first mask includes the compilation.
+
+| Schema | Saved bytes, before and after | First mask, ms | Later masks, mean ms |
+|---|---|---|---|
+| Any object | 165, 972 | 2.6, 8.4 | 0.04, 0.04 |
+| A string and a bounded integer | 272, 13,828 | 2.8, 11.3 | 0.05, 0.08 |
+| `pattern` and `maxLength` | 216, 989 | 1.6, 2.6 | 3.0, 2.1 |
+| An `enum` of 1,000 strings | 24,046, 89,661 | 6.4, 62 | 0.12, 0.57 |
+
+**Tests.** `grammar/tests/masks/spellings.rs` compares the masks of random schemas with the `jsonschema` crate, for random values as three encoders
+write them, as content and in every call format. `CALDERA_SCHEMA_SEED_COUNT` sets the number of schemas. Properties must still come in the
+schema's order, as documented, so the test writes them in that order.
