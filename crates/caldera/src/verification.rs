@@ -12,7 +12,7 @@ use caldera_engine::{Generation, Reference};
 use caldera_grammar::GrammarCompiler;
 use caldera_server::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, EncodedPrompt, Endpoint, ServerOptions, parse_request};
 use caldera_system::MAX_THREAD_COUNT;
-use caldera_text::{OutputDecoder, OutputOptions, TextModel, TextOptions};
+use caldera_text::{OutputDecoder, OutputOptions, TextModel};
 use indicatif::ProgressBar;
 
 use crate::model_source::KernelArguments;
@@ -43,10 +43,10 @@ pub fn verify_records(
     let started_at = Instant::now();
     let token_count: usize = records.iter().map(|record| record.token_ids.len()).sum();
     ensure!(token_count > 0, "the records have no token_ids to compare");
-    let sampling_overrides = config.and_then(|config| config.get_settings(0).sampling).unwrap_or_default();
+    let settings = config.map(|config| config.get_settings(0)).unwrap_or_default();
     let server_options = config.map(|config| ServerOptions::from_config(config, 0)).transpose()?;
     let output_limit = server_options.map_or(DEFAULT_MAX_OUTPUT_TOKEN_COUNT, |options| options.max_output_token_count);
-    let text_options = TextOptions { sampling_overrides, ..TextOptions::default() };
+    let text_options = settings.get_text_options().map_err(anyhow::Error::msg)?;
     let text_model = Arc::new(TextModel::load(checkpoint, text_options)?);
     let grammars = GrammarCompiler::new(Arc::clone(&text_model));
     let mut jobs = (records.iter().enumerate())

@@ -121,6 +121,14 @@ impl Settings {
         TemplateClock::new(self.time_zone.as_deref(), self.template_date.as_deref())
     }
 
+    pub fn get_text_options(&self) -> Result<caldera_text::TextOptions, String> {
+        Ok(caldera_text::TextOptions {
+            chat_template_override: self.chat_template.clone(),
+            sampling_overrides: self.sampling.unwrap_or_default(),
+            clock: self.get_template_clock()?,
+        })
+    }
+
     /// Returns a message that names the first value that is out of range.
     pub(crate) fn validate_ranges(&self) -> Result<(), String> {
         self.sampling.unwrap_or_default().validate_ranges().map_err(|message| format!("sampling.{message}"))?;

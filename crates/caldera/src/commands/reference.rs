@@ -3,11 +3,11 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use caldera_cluster::ClusterConfig;
 use clap::Args;
 
-use crate::model_source::{KernelArguments, ModelArguments};
+use crate::model_source::{KernelArguments, ModelArguments, parse_weight_type};
 use crate::verification::verify_records;
 use crate::workload::record::read_records;
 
@@ -18,7 +18,7 @@ pub struct ReferenceArguments {
     /// JSON Lines, each with a completion or chat completion request in `body` and its output in `token_ids`
     #[arg(long, value_name = "FILE")]
     records: PathBuf,
-    /// The group's cluster file, if it sets [settings.sampling] or max_output_tokens
+    /// The group's cluster file. Its settings apply unless an option replaces them
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -28,9 +28,17 @@ pub struct ReferenceArguments {
     threads: Option<NonZeroUsize>,
 }
 
-pub fn run(arguments: ReferenceArguments) -> Result<()> {
+pub fn run(mut arguments: ReferenceArguments) -> Result<()> {
     let records = read_records(&arguments.records)?;
     let config = arguments.config.as_deref().map(ClusterConfig::load).transpose()?;
+    if let Some(config) = &config {
+        let (settings, ReferenceArguments { model, kernels, .. }) = (config.get_settings(0), &mut arguments);
+        let quantize = settings.quantize.as_deref().map(parse_weight_type).transpose();
+        let kv_type = settings.kv_type.as_deref().map(str::parse).transpose();
+        model.quantize = model.quantize.or(quantize.map_err(|error| anyhow!("quantize: {error}"))?);
+        kernels.kv_type = kernels.kv_type.or(kv_type.map_err(|error| anyhow!("kv_type: {error}"))?);
+        kernels.precision = kernels.precision.or(settings.precision.as_deref().map(str::parse).transpose()?);
+    }
     verify_records(
         &arguments.model.open()?,
         &arguments.kernels,
