@@ -86,6 +86,11 @@ def create_model(
     if "qk_rope_head_dim" in options:
         del options["head_dim"]
     model = transformers.AutoModelForCausalLM.from_config(transformers.AutoConfig.for_model(model_type, **options))
+    if model_type == "glm_moe_dsa":
+        # Transformers keeps DeepSeek's 1e-6 for these norms, whereas the publisher's code uses the declared epsilon.
+        for layer in model.model.layers:
+            for norm in (layer.self_attn.q_a_layernorm, layer.self_attn.kv_a_layernorm):
+                norm.variance_epsilon = model.config.rms_norm_eps
     return randomize_weights(model, query_key_gain)
 
 

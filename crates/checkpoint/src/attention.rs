@@ -2,6 +2,7 @@
 
 use caldera_kernels::{KvLayer, KvShape, KvType, MAX_TOKEN_MAJOR_SIZE, Rope, RopeLayout, TokenMajorShape};
 
+use crate::architecture::Architecture;
 use crate::config::{ModelConfig, validate_dimension, validate_factor};
 use crate::error::{Result, ensure};
 use crate::rope::RopeParameters;
@@ -65,7 +66,7 @@ pub(crate) struct AttentionParameters {
 }
 
 impl LatentConfig {
-    /// The epsilon of the norms inside attention. It does not follow that of the model's other norms.
+    /// The epsilon of the indexer's norm, and of the latent norms of DeepSeek and Kimi, whatever their files declare.
     pub const NORM_EPSILON: f32 = 1e-6;
 
     /// Returns the indexer's configuration if layer `layer_index` has one.
@@ -77,6 +78,11 @@ impl LatentConfig {
 impl ModelConfig {
     pub fn get_latent(&self) -> Option<&LatentConfig> {
         if let AttentionKind::Latent(latent) = &self.attention { Some(latent) } else { None }
+    }
+
+    /// Returns the epsilon of the norms of the query's and the key's latent vectors (journal/bug-latent-norm-epsilon.md).
+    pub fn get_latent_norm_epsilon(&self) -> f32 {
+        if self.architecture == Architecture::GlmDsa { self.norm_epsilon } else { LatentConfig::NORM_EPSILON }
     }
 
     /// Returns the number of key heads of layer `layer_index`, a multiple of `kv_head_count`.

@@ -45,6 +45,18 @@ pub(crate) struct ModelFiles {
     pub is_reinterpreted: bool,
 }
 
+impl ModelFiles {
+    /// Returns whether release 0.5.0 computed other logits from the same files.
+    fn differs_from_release_0_5(&self) -> bool {
+        // It loaded the embedding in jobs of this many rows, and padded each job to 64 bytes.
+        let embedding = &self.tensors.embedding;
+        let job_row_count = (256usize << 10).div_ceil(embedding.get_stored_row_byte_count()).next_multiple_of(32);
+        let has_padded_job = !(job_row_count * embedding.get_row_byte_count()).is_multiple_of(64);
+        has_padded_job && embedding.row_count > job_row_count
+            || self.config.get_latent_norm_epsilon() != crate::attention::LatentConfig::NORM_EPSILON
+    }
+}
+
 pub struct Checkpoint {
     path: PathBuf,
     options: OpenOptions,
@@ -58,7 +70,7 @@ impl Checkpoint {
     /// the last rows of each file.
     pub fn open(path: impl AsRef<Path>, options: OpenOptions) -> Result<Self> {
         let checkpoint = Self::open_files(path.as_ref(), options, WeightContent::Weights)?;
-        verify_file_tails(&checkpoint.model)?;
+        verify_file_tails(&checkpoint)?;
         Ok(checkpoint)
     }
 
@@ -146,6 +158,9 @@ impl Checkpoint {
         }
         if self.model.is_reinterpreted {
             hasher.update(b"interpretation 2");
+        }
+        if self.model.differs_from_release_0_5() {
+            hasher.update(b"interpretation 3");
         }
         Ok(*content_hash.insert(hasher.finalize().into()))
     }

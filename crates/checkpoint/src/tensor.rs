@@ -273,7 +273,7 @@ impl Tensor {
         }
     }
 
-    fn get_fp8_scales(&self) -> Option<&Fp8Scales> {
+    pub(crate) fn get_fp8_scales(&self) -> Option<&Fp8Scales> {
         if let Some(SeparateScales::Fp8(scales)) = self.scales.as_deref() { Some(scales) } else { None }
     }
 

@@ -1,8 +1,11 @@
 //! Detects a file that has its full size but ends in zeros, as an interrupted copy into a preallocated file does.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
-use crate::checkpoint::ModelFiles;
+use serde_json::Value;
+
+use crate::checkpoint::{Checkpoint, TokenizerSource};
 use crate::error::{Result, ensure};
 use crate::tensor::Tensor;
 
@@ -11,48 +14,51 @@ const ROWS_PER_PADDING_ROW: usize = 16;
 /// The value of `tokenizer.ggml.token_type` for a token that ordinary text produces.
 const NORMAL_TOKEN_TYPE: i64 = 1;
 
-/// Fails if the last weights of a file are zero, beyond what padding explains. Biases may be zero, and are skipped.
-pub(crate) fn verify_file_tails(model: &ModelFiles) -> Result<()> {
-    let tensors = &model.tensors;
-    let token_types = model.metadata.as_ref().map(|metadata| metadata.get_integers("tokenizer.ggml.token_type"));
-    let vocabulary_size = tensors.output.row_count;
-    let last_normal_id = token_types
-        .transpose()?
-        .flatten()
-        .and_then(|types| types.iter().take(vocabulary_size).rposition(|&token_type| token_type == NORMAL_TOKEN_TYPE));
-    let max_padding_count = vocabulary_size / ROWS_PER_PADDING_ROW;
-    let padding_token_count = last_normal_id.map_or(max_padding_count, |id| vocabulary_size - 1 - id);
+/// What can explain zero rows at the end of a tensor.
+#[derive(Clone, Copy)]
+enum Padding<'a> {
+    None,
+    UnusedTokens,
+    /// Unused channels of an MLP are also zero in this other matrix.
+    UnusedChannels(&'a Tensor),
+}
 
-    // For each file, its last tensor and the number of trailing rows that may be zero.
-    let mut last_tensors: BTreeMap<_, (&Tensor, usize)> = BTreeMap::new();
+/// Fails if the last weights of a file are zero, beyond what padding explains. Biases may be zero, and are skipped.
+pub(crate) fn verify_file_tails(checkpoint: &Checkpoint) -> Result<()> {
+    let tensors = checkpoint.get_tensors();
+    let mut last_tensors: BTreeMap<_, (&Tensor, Padding)> = BTreeMap::new();
     // For each file, the tensor whose separate 4-bit scales come last, and their offset.
     let mut last_scales: BTreeMap<_, (&Tensor, u64)> = BTreeMap::new();
-    let mut add_tensor = |tensor, padding_row_count| {
+    let mut add_tensor = |tensor, padding| {
         let tensor: &Tensor = tensor;
         if let Some((file, offset, _)) = tensor.locate_nibble_scales() {
             let last = last_scales.entry(&file.path).or_insert((tensor, offset));
             *last = std::cmp::max_by_key(*last, (tensor, offset), |&(_, offset)| offset);
         }
-        let last = last_tensors.entry(&tensor.file.path).or_insert((tensor, padding_row_count));
-        if tensor.get_file_offset() > last.0.get_file_offset() {
-            *last = (tensor, padding_row_count);
+        for (tensor, padding) in
+            [(tensor, padding)].into_iter().chain(tensor.get_fp8_scales().map(|scales| (&scales.scales, padding)))
+        {
+            let last = last_tensors.entry(&tensor.file.path).or_insert((tensor, padding));
+            if tensor.get_file_offset() > last.0.get_file_offset() {
+                *last = (tensor, padding);
+            }
         }
     };
-    add_tensor(&tensors.embedding, padding_token_count);
-    add_tensor(&tensors.output, padding_token_count);
-    add_tensor(&tensors.output_norm, 0);
+    add_tensor(&tensors.embedding, Padding::UnusedTokens);
+    add_tensor(&tensors.output, Padding::UnusedTokens);
+    add_tensor(&tensors.output_norm, Padding::None);
     for layer in &tensors.layers {
         let norms = [&layer.attention_norm, &layer.ffn_norm].into_iter().chain(layer.query_key_norm.iter().flatten());
         let matrices = layer.list_attention_matrices().into_iter().filter(|tensor| tensor.transposition.is_none());
-        norms.chain(matrices).chain(&layer.router).for_each(|tensor| add_tensor(tensor, 0));
+        norms.chain(matrices).chain(&layer.router).for_each(|tensor| add_tensor(tensor, Padding::None));
         for mlp in layer.dense.iter().chain(&layer.experts) {
-            add_tensor(&mlp.gate, mlp.gate.row_count / ROWS_PER_PADDING_ROW);
-            add_tensor(&mlp.up, mlp.up.row_count / ROWS_PER_PADDING_ROW);
-            add_tensor(&mlp.down, 0);
+            add_tensor(&mlp.gate, Padding::UnusedChannels(&mlp.up));
+            add_tensor(&mlp.up, Padding::UnusedChannels(&mlp.gate));
+            add_tensor(&mlp.down, Padding::None);
         }
     }
     last_scales.into_values().try_for_each(|(tensor, _)| verify_last_scales(tensor))?;
-    last_tensors.into_values().try_for_each(|(tensor, padding_row_count)| verify_last_rows(tensor, padding_row_count))
+    last_tensors.into_values().try_for_each(|(tensor, padding)| verify_last_rows(checkpoint, tensor, padding))
 }
 
 fn verify_last_scales(tensor: &Tensor) -> Result<()> {
@@ -70,20 +76,56 @@ fn verify_last_scales(tensor: &Tensor) -> Result<()> {
     Ok(())
 }
 
-fn verify_last_rows(tensor: &Tensor, padding_row_count: usize) -> Result<()> {
-    let mut row = Vec::new();
-    let mut zero_row_count = 0;
-    while zero_row_count <= padding_row_count {
-        let row_index = tensor.row_count - 1 - zero_row_count;
-        let offset = tensor.select_rows(row_index..row_index + 1).get_file_offset();
-        tensor.file.read_range(offset, tensor.get_stored_row_byte_count(), &mut row)?;
-        if row.iter().any(|&byte| byte != 0) {
-            break;
-        }
-        zero_row_count += 1;
+/// Returns whether the last `row_count` rows of `tensor` are zero.
+fn has_zero_tail(tensor: &Tensor, row_count: usize) -> Result<bool> {
+    let rows = tensor.select_rows(tensor.row_count - row_count..tensor.row_count);
+    let mut bytes = Vec::new();
+    tensor.file.read_range(rows.get_file_offset(), row_count * tensor.get_stored_row_byte_count(), &mut bytes)?;
+    Ok(bytes.iter().all(|&byte| byte == 0))
+}
+
+/// Returns the greatest ID of the tokens for ordinary text and for the end of a turn, if the tokenizer is known.
+fn find_last_used_token(checkpoint: &Checkpoint) -> Result<Option<usize>> {
+    let metadata = match checkpoint.get_tokenizer_source() {
+        TokenizerSource::Gguf(metadata) => metadata,
+        TokenizerSource::Directory(directory) => return Ok(find_last_directory_token(directory)),
+    };
+    let token_types = metadata.get_integers("tokenizer.ggml.token_type")?.unwrap_or_default();
+    let stop_id = metadata.get_count("tokenizer.ggml.eos_token_id")?.unwrap_or(0);
+    Ok(token_types.iter().rposition(|&token_type| token_type == NORMAL_TOKEN_TYPE).map(|id| id.max(stop_id)))
+}
+
+/// Ignores unreadable files, which the loader of the tokenizer reports.
+fn find_last_directory_token(directory: &Path) -> Option<usize> {
+    let read_text = |name| std::fs::read_to_string(directory.join(name)).unwrap_or_default();
+    let [tokenizer, config, generation_config]: [Value; 3] =
+        ["tokenizer.json", "config.json", "generation_config.json"]
+            .map(|name| read_text(name).trim_start_matches('\u{feff}').parse().unwrap_or_default());
+    let word_ids = tokenizer["model"]["vocab"].as_object().into_iter().flatten().filter_map(|(_, id)| id.as_u64());
+    let last_word_id =
+        word_ids.max().or_else(|| (read_text("tiktoken.model").lines().count() as u64).checked_sub(1))?;
+    let added_words =
+        tokenizer["added_tokens"].as_array().into_iter().flatten().filter(|token| token["special"] == false);
+    let stop_ids = [&config["eos_token_id"], &generation_config["eos_token_id"]];
+    let stop_ids = stop_ids.into_iter().flat_map(|ids| ids.as_array().map_or(std::slice::from_ref(ids), Vec::as_slice));
+    let further_ids = added_words.map(|token| &token["id"]).chain(stop_ids).filter_map(Value::as_u64);
+    Some(further_ids.fold(last_word_id, u64::max) as usize)
+}
+
+fn verify_last_rows(checkpoint: &Checkpoint, tensor: &Tensor, padding: Padding) -> Result<()> {
+    if !has_zero_tail(tensor, 1)? {
+        return Ok(());
     }
+    let max_padding_count = tensor.row_count / ROWS_PER_PADDING_ROW;
+    let padding_count = match padding {
+        Padding::UnusedTokens => {
+            find_last_used_token(checkpoint)?.map_or(max_padding_count, |id| (tensor.row_count - 1).saturating_sub(id))
+        }
+        Padding::UnusedChannels(other) if has_zero_tail(other, 1)? => max_padding_count,
+        _ => 0,
+    };
     ensure!(
-        zero_row_count <= padding_row_count,
+        !has_zero_tail(tensor, padding_count + 1)?,
         "{}: the file ends in zeros, which cover the last rows of tensor {:?}; its copy or download is incomplete",
         tensor.file.path.display(),
         tensor.name

@@ -11,6 +11,7 @@ use indicatif::ProgressBar;
 use reqwest::blocking::{Client, Response};
 use reqwest::{StatusCode, header};
 use serde::Deserialize;
+use sha1::Sha1;
 use sha2::{Digest, Sha256};
 
 use crate::{HubError, HubOptions, Result, convert_io_error};
@@ -209,7 +210,7 @@ impl<'a> HubClient<'a> {
         if !verify_content(&partial_path, remote).map_err(&convert_error)? {
             fs::remove_file(&partial_path).map_err(&convert_error)?;
             return Err(HubError::Refused(format!(
-                "the download of {url} has a wrong size or SHA-256 digest, and was deleted"
+                "the download of {url} has a wrong size, SHA-256 digest or Git object ID, and was deleted"
             )));
         }
         file.sync_all().and_then(|()| fs::rename(&partial_path, blob_path)).map_err(&convert_error)
@@ -240,8 +241,14 @@ fn append_body(
 }
 
 fn verify_content(path: &Path, remote: &RemoteFile) -> io::Result<bool> {
-    let mut hasher = Sha256::new();
-    let byte_count = io::copy(&mut io::BufReader::with_capacity(1 << 20, File::open(path)?), &mut hasher)?;
-    let digest = format!("{:x}", hasher.finalize());
-    Ok(byte_count == remote.size && remote.lfs.as_ref().is_none_or(|file| file.oid == digest))
+    let digest = match remote.lfs {
+        Some(_) => compute_digest(path, Sha256::new())?,
+        None => compute_digest(path, Sha1::new_with_prefix(format!("blob {}\0", remote.size)))?,
+    };
+    Ok(fs::metadata(path)?.len() == remote.size && remote.get_blob_name().is_ok_and(|name| name == digest))
+}
+
+fn compute_digest(path: &Path, mut hasher: impl Digest + Write) -> io::Result<String> {
+    io::copy(&mut io::BufReader::with_capacity(1 << 20, File::open(path)?), &mut hasher)?;
+    Ok(hasher.finalize().iter().map(|byte| format!("{byte:02x}")).collect())
 }

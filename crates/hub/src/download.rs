@@ -1,7 +1,7 @@
 //! The cache of one repository, and the order in which it is filled.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
@@ -113,10 +113,11 @@ pub(crate) fn download_model(
     Ok(reference.get_model_path(&snapshot))
 }
 
-/// `path` never holds a part of `bytes`.
+/// `path` never holds a part of `bytes`, even after a loss of power.
 fn write_file(path: &Path, bytes: &[u8]) -> Result<()> {
     let partial_path = path.with_added_extension("incomplete");
-    let outcome = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(&partial_path, bytes));
+    let file = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| File::create(&partial_path));
+    let outcome = file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()));
     outcome.and_then(|()| fs::rename(&partial_path, path)).map_err(convert_io_error(path))
 }
 

@@ -20,6 +20,8 @@ struct HubState {
     ignores_ranges: bool,
     corrupts_bodies: bool,
     is_gated: bool,
+    /// Every file is listed with this Git object ID, and not as a large file.
+    git_object_id: Option<&'static str>,
     /// The next requests get HTTP 429, each with one of these header lines.
     rate_limit_headers: Vec<&'static str>,
     sent_byte_count: usize,
@@ -58,7 +60,11 @@ fn serve_request(mut stream: TcpStream, state: &mut HubState) {
         let (first_page, second_page) = state.files.split_at(1);
         let page = if query == "cursor=1" { second_page } else { first_page };
         link = if query == "cursor=1" { "" } else { "link: </tree?cursor=1>; rel=\"next\"\r\n" };
-        let describe_file = |(name, content): &(String, Vec<u8>)| json!({"path": name, "size": content.len(), "oid": "00", "lfs": {"oid": if state.is_gated { "*".repeat(64) } else { compute_digest(content) }}});
+        let describe_file = |(name, content): &(String, Vec<u8>)| {
+            let digest = if state.is_gated { "*".repeat(64) } else { compute_digest(content) };
+            let large_file = state.git_object_id.is_none().then(|| json!({"oid": digest}));
+            json!({"path": name, "size": content.len(), "oid": state.git_object_id.unwrap_or("00"), "lfs": large_file})
+        };
         json!(page.iter().map(describe_file).collect::<Vec<_>>()).to_string().into_bytes()
     } else if let Some((_, content)) =
         state.files.iter().find(|(name, _)| path == format!("/owner/model/resolve/c0ffee/{name}"))
@@ -164,6 +170,17 @@ fn partial_file_of_an_earlier_process_is_continued() {
         fs::write(blobs.join(compute_digest(&content) + ".incomplete"), &content[..1234]).unwrap();
         assert_eq!(fs::read(hub.fetch_model("owner/model:m.gguf").unwrap()).unwrap(), content);
         assert!(hub.take_requests().last().unwrap().contains("range: bytes=1234-"));
+    }
+}
+
+#[test]
+fn small_file_is_verified_by_its_git_object_id() {
+    let hub = MockHub::start(&["m.gguf"]);
+    // From `git hash-object`.
+    hub.state.lock().unwrap().git_object_id = Some("164bef9c33679c3b54758e934b4a09420e98f450");
+    for corrupts_bodies in [true, false] {
+        hub.state.lock().unwrap().corrupts_bodies = corrupts_bodies;
+        assert_eq!(hub.fetch_model("owner/model:m.gguf").is_err(), corrupts_bodies);
     }
 }
 

@@ -139,3 +139,20 @@ fn unwritable_cache_does_not_prevent_loading() {
     let share = get_share(&checkpoint, 0, 8);
     assert_weights(&load_weights(&checkpoint, &share, Some(&file.path().join("cache"))), &checkpoint, &share);
 }
+
+#[test]
+fn embedding_rows_of_an_odd_byte_count_are_contiguous() {
+    let weight_types = WeightTypeMix::Uniform(WeightType::MXFP4);
+    let shape = GeneratedShape {
+        hidden_size: 96,
+        vocabulary_size: 8032,
+        weight_types,
+        ..GeneratedShape::from_name("tiny").unwrap()
+    };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    generate_model(&file, &shape, 1).unwrap();
+    let checkpoint = Checkpoint::open(&file, OpenOptions::default()).unwrap();
+    let mut row = vec![0.0; 96];
+    load_weights(&checkpoint, &get_share(&checkpoint, 0, 1), None).embedding.read_row(8031, &mut row);
+    assert_eq!(row, checkpoint.get_tensors().embedding.select_rows(8031..8032).read_values().unwrap());
+}

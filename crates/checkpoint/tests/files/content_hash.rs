@@ -2,7 +2,9 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, WeightType, generate_model};
+use caldera_checkpoint::{
+    Architecture, Checkpoint, GeneratedShape, OpenOptions, WeightType, WeightTypeMix, generate_model,
+};
 use sha2::{Digest, Sha256};
 
 use crate::fixture::{get_preset, open_path};
@@ -89,5 +91,29 @@ fn flipped_bit_is_refused_whichever_cached_hash_covers_it() {
     ];
     for message in results.map(|result| result.unwrap_err().to_string()) {
         assert!(message.contains("model.gguf") && message.contains("is damaged"), "{message}");
+    }
+}
+
+/// A change of the logits must change the hash, or saved requests and KV pages would continue with other values.
+#[test]
+fn only_models_with_corrected_logits_have_another_hash_than_in_release_0_5() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let create_mxfp4_shape = |hidden_size| {
+        let weight_types = WeightTypeMix::Uniform(WeightType::MXFP4);
+        GeneratedShape { hidden_size, vocabulary_size: 8032, weight_types, ..get_preset("tiny") }
+    };
+    for (shape, released_prefix, is_corrected) in [
+        (
+            GeneratedShape { architecture: Architecture::Deepseek2, ..get_preset("tiny-sparse") },
+            "161c09cbc11c9045",
+            false,
+        ),
+        (get_preset("tiny-sparse"), "67b750fa6cc0110d", true),
+        (create_mxfp4_shape(128), "370fab2f2434610b", false),
+        (create_mxfp4_shape(96), "698796a8cab4d421", true),
+    ] {
+        generate_model(&file, &shape, 1).unwrap();
+        let hash = blake3::Hash::from_bytes(compute_hash(file.path(), None)).to_hex();
+        assert_eq!(hash.starts_with(released_prefix), !is_corrected, "{hash}");
     }
 }

@@ -35,6 +35,17 @@ fn zero_rows_of_unused_tokens_and_zero_biases_are_accepted() {
 }
 
 #[test]
+fn a_zero_row_of_an_mlp_is_padding_only_if_both_matrices_have_it() {
+    let mut model = GgufFile::generate(&get_preset("tiny"));
+    for (name, is_padding) in [("blk.0.ffn_gate.weight", false), ("blk.0.ffn_up.weight", true)] {
+        let (entry, mut data) = model.remove_tensor(name);
+        data.iter_mut().rev().take(72).for_each(|byte| *byte = 0);
+        model.tensors.push((entry, data));
+        assert_eq!(model.open().is_ok(), is_padding);
+    }
+}
+
+#[test]
 fn non_finite_weight_or_scale_is_named_when_it_is_read() {
     for weight_type in WeightType::ALL {
         let weight_types = WeightTypeMix::Uniform(weight_type);

@@ -159,3 +159,28 @@ fn content_hash_differs_from_that_of_0_4_0_only_if_the_logits_do() {
         assert_eq!(hash != compute_released_hash(directory.path()), is_changed, "{members}");
     }
 }
+
+#[test]
+fn zero_rows_at_the_end_of_a_file_must_be_padding() {
+    let (directory, mut shapes) = (create_directory(), TENSOR_SHAPES);
+    shapes.rotate_left(1);
+    let path = directory.path().join("model.safetensors");
+    write_weights(&path, &shapes, "F32");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes.iter_mut().rev().take(4 * 64 * size_of::<f32>()).for_each(|byte| *byte = 0);
+    fs::write(&path, bytes).unwrap();
+    // The rows from 96 on are zero.
+    for (word_id, is_special, stop_id, is_padding) in
+        [(95, true, 1, true), (96, true, 1, false), (95, false, 1, false), (95, true, 97, false)]
+    {
+        let tokenizer =
+            json!({"model": {"vocab": {"a": word_id}}, "added_tokens": [{"id": 97, "special": is_special}]});
+        fs::write(directory.path().join("tokenizer.json"), tokenizer.to_string()).unwrap();
+        fs::write(directory.path().join("generation_config.json"), json!({"eos_token_id": [stop_id]}).to_string())
+            .unwrap();
+        match is_padding {
+            true => drop(open_path(directory.path()).unwrap()),
+            false => assert_refused(open_path(directory.path()), "ends in zeros"),
+        }
+    }
+}

@@ -50,8 +50,8 @@ fn get_weights(layer: &LayerWeights) -> &LatentWeights {
     layer.latent.as_ref().expect("the layer has latent attention")
 }
 
-fn create_norm(weights: &[f32]) -> Norm<'_> {
-    Norm { weights, bias: None, epsilon: LatentConfig::NORM_EPSILON }
+fn create_norm<'a>(shard: &ModelShard, weights: &'a [f32]) -> Norm<'a> {
+    Norm { weights, bias: None, epsilon: shard.config.get_latent_norm_epsilon() }
 }
 
 /// `index` is 0 for the projections into the latent space, and 1 for those to the values.
@@ -163,7 +163,7 @@ impl LatentAttention {
         let mut query_input = &input.activations;
         if let Some((_, norm)) = &weights.query_down {
             let source = HeadSource {
-                norm: Some(create_norm(norm)),
+                norm: Some(create_norm(shard, norm)),
                 ..HeadSource::new(&self.compressed, row_width, norm.len())
             };
             shard.kernels.write_heads(
@@ -207,11 +207,15 @@ impl LatentAttention {
                 ..get_source(columns.rotated_key, latent.rope_size)
             },
             values: HeadSource {
-                norm: Some(create_norm(&weights.latent_norm)),
+                norm: Some(create_norm(shard, &weights.latent_norm)),
                 ..get_source(columns.latent, latent.latent_size)
             },
             index_keys: layer_indexer.map(|(weights, config)| HeadSource {
-                norm: Some(Norm { bias: Some(&weights.key_bias), ..create_norm(&weights.key_norm) }),
+                norm: Some(Norm {
+                    weights: &weights.key_norm,
+                    bias: Some(&weights.key_bias),
+                    epsilon: LatentConfig::NORM_EPSILON,
+                }),
                 rope: Some((&self.rope_table, config.rope_layout)),
                 ..get_source(columns.index_key, config.head_size)
             }),

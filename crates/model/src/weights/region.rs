@@ -63,8 +63,10 @@ impl Region {
 
     /// Yields the rows of each job, in whole panels, and the number of bytes that they fill.
     fn list_jobs(&self) -> impl Iterator<Item = (Range<usize>, usize)> {
+        // A job of plain rows must end at a cache line for any row size, or padding would follow it.
+        let row_multiple = if self.encoding == Encoding::Rows { CACHE_LINE_BYTE_COUNT } else { PANEL_WIDTH };
         let job_row_count =
-            JOB_BYTE_COUNT.div_ceil(self.tensor.get_stored_row_byte_count()).next_multiple_of(PANEL_WIDTH);
+            JOB_BYTE_COUNT.div_ceil(self.tensor.get_stored_row_byte_count()).next_multiple_of(row_multiple);
         (0..self.tensor.row_count).step_by(job_row_count).map(move |start| {
             let end = self.tensor.row_count.min(start + job_row_count);
             (start..end, self.count_leading_bytes(end) - if start == 0 { 0 } else { self.count_leading_bytes(start) })
