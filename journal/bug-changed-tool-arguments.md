@@ -17,6 +17,8 @@ A sample call shows whether the template pads values. `ToolTypes` saves the stri
 type, and reads `patternProperties`. A call is malformed if a key has two values, or if text lies between a key and its
 value. A value may now contain the call's end marker and a key tag.
 
+An argument that cannot be a string is read as JSON first, so tags inside its strings are text.
+
 ## Alternatives and costs
 
 No parser can fix the embedded end tag in general: `{a: "x</arg_value><arg_key>b</arg_key><arg_value>y"}` and `{a: "x",
@@ -28,3 +30,4 @@ reading is kept.
 `line_feeds_around_a_value_are_removed_only_if_the_template_adds_them`,
 `a_call_is_never_delivered_without_a_part_of_its_arguments` and the new cases of
 `unquoted_values_are_typed_by_the_resolved_schema` failed before the fix.
+So did `tags_inside_the_strings_of_a_json_argument_are_text`.

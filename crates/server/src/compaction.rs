@@ -107,15 +107,20 @@ pub fn is_retainable(message: &Value) -> bool {
     ["system", "developer", "user"].iter().any(|role| message["role"] == *role)
 }
 
-/// Removes user messages, so that the others take at most half of the context. Later ones have priority.
-pub fn limit_retained_messages(services: &Services, messages: Vec<Value>) -> Result<Vec<Value>, ApiError> {
-    let (mut free_token_count, mut retained_messages) = (services.context_length / 2, Vec::new());
+/// Removes the earliest user messages, so that the others have at most `token_limit` tokens.
+pub fn limit_retained_messages(
+    services: &Services,
+    messages: Vec<Value>,
+    token_limit: usize,
+) -> Result<Vec<Value>, ApiError> {
+    let (mut token_count, mut retained_messages) = (0, Vec::new());
     for message in messages.into_iter().rev() {
         if message["role"] == "user" {
             let count_tokens = |text| services.text.encode_prompt(text, false).map(|token_ids| token_ids.len());
-            let token_count = list_texts(&message).map(count_tokens).sum::<Result<usize, _>>()?;
-            let Some(remaining_count) = free_token_count.checked_sub(token_count) else { continue };
-            free_token_count = remaining_count;
+            token_count += list_texts(&message).map(count_tokens).sum::<Result<usize, _>>()?;
+            if token_count > token_limit {
+                continue;
+            }
         }
         retained_messages.push(message);
     }

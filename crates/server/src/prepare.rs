@@ -32,6 +32,8 @@ pub struct Submission {
     pub idempotency: Option<Idempotency>,
     pub limits: KeyLimits,
     pub max_output_token_count: u32,
+    /// Bounds the user messages that a compaction retains.
+    pub retained_token_limit: usize,
     pub model_name: String,
     /// The messages of `previous_response_id`.
     pub history: Vec<Value>,
@@ -155,8 +157,17 @@ pub fn prepare_call(
     submission: Submission,
     mut parsed: CompletionRequest,
 ) -> Result<PreparedCall, ApiError> {
-    let Submission { endpoint, owner, key_name, idempotency, limits, max_output_token_count, model_name, history } =
-        submission;
+    let Submission {
+        endpoint,
+        owner,
+        key_name,
+        idempotency,
+        limits,
+        max_output_token_count,
+        retained_token_limit,
+        model_name,
+        history,
+    } = submission;
     let vocabulary_size = services.vocabulary_size;
     if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
         return Err(ApiError::invalid_parameter("logit_bias", &format!("keyed by token IDs below {vocabulary_size}")));
@@ -213,8 +224,10 @@ pub fn prepare_call(
             max_retention_s: (!parsed.is_stored).then_some(UNSTORED_RETENTION_S),
         };
         let mut choice = PreparedChoice { request, presentation: presentation.clone() };
-        choice.presentation.retained_messages =
-            retainable_messages.take().map(|messages| limit_retained_messages(services, messages)).transpose()?;
+        choice.presentation.retained_messages = retainable_messages
+            .take()
+            .map(|messages| limit_retained_messages(services, messages, retained_token_limit))
+            .transpose()?;
         if parsed.echoes_prompt {
             choice.echo_prompt(&services.text, prompt);
         }

@@ -67,6 +67,11 @@ pub async fn create_request(
             idempotency: idempotency.clone(),
             limits: caller.get_limits(),
             max_output_token_count: state.max_output_token_count,
+            retained_token_limit: if endpoint == Endpoint::Compaction {
+                state.get_usable_context_length()? / 2
+            } else {
+                0
+            },
             model_name: state.get_model_name()?.to_owned(),
             history,
         };

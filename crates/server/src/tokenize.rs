@@ -16,6 +16,18 @@ use crate::prepare::encode_prompt;
 use crate::routes::{ServerState, SharedState};
 use crate::submit::load_history;
 
+impl ServerState {
+    /// Returns the model's context length, or the KV capacity if that is less.
+    pub fn get_usable_context_length(&self) -> Result<usize, ApiError> {
+        Ok(self
+            .group
+            .get_status()
+            .find_kv_token_capacity()
+            .unwrap_or(usize::MAX)
+            .min(self.get_services()?.context_length))
+    }
+}
+
 /// Runs `handle_body` on a worker thread.
 async fn run_with_body<T: Send + 'static>(
     state: &Arc<ServerState>,
@@ -28,9 +40,10 @@ async fn run_with_body<T: Send + 'static>(
 
 /// Takes the body of a completion or a chat completion, as in vLLM.
 pub async fn tokenize_prompt(State(state): SharedState, request: Request) -> Result<Json<Tokens>, ApiError> {
-    let tokenize = |services: &Services, body: &[u8]| {
+    let max_model_len = state.get_usable_context_length()?;
+    let tokenize = move |services: &Services, body: &[u8]| {
         let (tokens, _) = encode_prompt(&services.text, &extract_prompt(body)?)?;
-        Ok(Json(Tokens { count: tokens.len(), max_model_len: services.context_length, tokens }))
+        Ok(Json(Tokens { count: tokens.len(), max_model_len, tokens }))
     };
     run_with_body(&state, request, tokenize).await
 }

@@ -36,7 +36,7 @@ fn join_deltas(deltas: &[OutputDelta]) -> (String, String, Vec<String>) {
 }
 
 fn create_chat_options(starts_in_reasoning: bool, tool_call_format: Option<ToolCallFormat>) -> OutputOptions {
-    let tool = json!({"function": {"name": "find", "parameters": {"properties": {"number": {"type": "string"}}}}});
+    let tool = json!({"function": {"name": "find", "parameters": {"properties": {"number": {"type": "string"}, "items": {"type": "array"}}}}});
     let chat = ChatOutputOptions {
         parses_reasoning: true,
         starts_in_reasoning,
@@ -196,6 +196,10 @@ fn complete_calls_survive_a_cut_or_malformed_sibling() {
         for prefix in (start.len()..=reply.len()).filter_map(|length| reply.get(..length)) {
             assert_parsed(prefix, None, format, ("", prefix.matches(&call).count()));
         }
+        // LlamaIndex reads only the first call of each delta.
+        let bytes = Vec::from_iter(reply.as_bytes().chunks(1));
+        let deltas = decode_pieces(&bytes, Some(PLAIN_EOS_ID), &create_chat_options(false, Some(format)));
+        assert_eq!(deltas.iter().filter(|delta| delta.tool_calls.len() == 1).count(), 2, "{reply}");
         let malformed_call = call.replace("k\"", "k\",");
         let reply = format!("{start}{call}{separator}{malformed_call}{separator}{call}{end}");
         assert_parsed(&reply, Some(PLAIN_EOS_ID), format, (&malformed_call, 2));
@@ -246,6 +250,30 @@ fn a_call_is_never_delivered_without_a_part_of_its_arguments() {
     }
     let reply = "<tool_call>f<arg_key>k</arg_key><arg_value></tool_call> follows <arg_key></arg_value></tool_call>";
     assert_eq!(parse_reply(reply, None, ToolCallFormat::Glm).1, [r#"0 f {"k":"</tool_call> follows <arg_key>"}"#]);
+}
+
+#[test]
+fn tags_inside_the_strings_of_a_json_argument_are_text() {
+    let dsml_tags = [
+        format!("{DSML_INVOKE_START}find\">"),
+        format!("{DSML_PARAMETER_START}items\" string=\"false\">"),
+        DSML_PARAMETER_END.into(),
+        DSML_INVOKE_END.into(),
+    ];
+    for (format, [call_start, value_start, value_end, call_end]) in [
+        (ToolCallFormat::Glm, ["find", "<arg_key>items</arg_key><arg_value>", "</arg_value>", ""].map(String::from)),
+        (
+            ToolCallFormat::QwenCoder,
+            ["<function=find>", "<parameter=items>", "</parameter>", "</function>"].map(String::from),
+        ),
+        (ToolCallFormat::Dsml, dsml_tags),
+    ] {
+        let opening = format!("{}{call_start}{value_start}", format.get_start_markers()[0]);
+        let closing = format!("{value_end}{call_end}{}", format.get_end_marker().unwrap());
+        let value = json!([format!("{value_end}{value_start}"), format!("{closing}{opening}")]);
+        let parsed = parse_reply(&format!("{opening}{value}{closing}"), None, format);
+        assert_eq!(parsed, (String::new(), vec![format!("0 find {}", json!({"items": value}))]));
+    }
 }
 
 #[test]

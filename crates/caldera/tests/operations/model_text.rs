@@ -23,6 +23,14 @@ fn nodes_with_different_templates_or_sampling_defaults_form_no_group() {
 }
 
 #[test]
+fn nodes_that_differ_in_max_output_tokens_form_no_group() {
+    let mut site = Site::install(2, "mesh", "");
+    site.edit_config(1, |config| drop(config.api.insert("max_output_tokens".into(), 7.into())));
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_for_problem(0, TIMEOUT, "max_output_tokens differs: ws1 has 7, and ws0 has 32768");
+}
+
+#[test]
 fn sampling_defaults_and_cache_partitions_apply_in_the_group() {
     let site = Site::start(2, "mesh", "sampling = { temperature = 0.5, top_k = 1 }");
     let create_body = |mut members: Value| {

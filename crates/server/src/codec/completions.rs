@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use caldera_text::DecodingVersion;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -200,12 +201,20 @@ impl Codec for CompletionCodec {
             return Vec::new();
         }
         self.last_delivered_index = token_index;
-        let choice = Choice {
+        let mut choice = Choice {
             token_index,
             token_id: Some(token.token.id),
             ..Choice::new(&self.request, std::slice::from_ref(token))
         };
-        vec![SseEvent::from_data(&Completion::new(&self.request, true, vec![choice]))]
+        // The stream helper of OpenAI's Node.js SDK counts the log-probabilities of a choice's first chunk twice.
+        let needs_opening = choice.logprobs.is_some() && self.request.output_options.version >= DecodingVersion::V3;
+        let role = choice.delta.as_mut().filter(|_| needs_opening).and_then(|delta| delta.role.take());
+        let opening = role.map(|_| Choice {
+            delta: Some(Message { role, ..Message::new(&self.request, &[]) }),
+            ..Choice::new(&self.request, &[])
+        });
+        let encode_chunk = |choice| SseEvent::from_data(&Completion::new(&self.request, true, vec![choice]));
+        opening.into_iter().chain([choice]).map(encode_chunk).collect()
     }
 
     fn encode_end(&mut self, summary: &OutputSummary) -> Vec<SseEvent> {

@@ -13,10 +13,10 @@ async fn generate_both_ways(server: &TestServer, path: &str, members: Value) -> 
     let id = stream.id.clone();
     let events = stream.read_to_end().await;
     for skipped_count in 0..=list_token_values(&events, "").len() {
-        assert_eq!(
-            server.resume_stream(&id, skipped_count as i64 - 1).await.read_to_end().await,
-            events[skipped_count..]
-        );
+        let last_index = skipped_count as i64 - 1;
+        let last_position = events.iter().position(|event| event["choices"][0]["token_index"] == last_index);
+        let remaining_events = &events[last_position.map_or(0, |position| position + 1)..];
+        assert_eq!(server.resume_stream(&id, last_index).await.read_to_end().await, remaining_events);
     }
     let choice = fetch_json(server.post(path, members), 200).await["choices"][0].take();
     for (streamed, whole) in [

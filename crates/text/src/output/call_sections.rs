@@ -101,12 +101,16 @@ fn parse_dsml_call<'a>(text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall,
         let (key, rest) = parameter.split_once("\" string=\"")?;
         let (is_string, rest) = rest.split_once("\">")?;
         // A value may contain its end tag, so the tag counts only before the next parameter or the end of the call.
+        let json_length = syntax.skip_json(rest, is_string == "true")?;
         let text;
         (text, remainder) = (rest.match_indices(DSML_PARAMETER_END))
+            .filter(|&(offset, _)| offset >= json_length)
             .map(|(offset, tag)| (&rest[..offset], rest[offset + tag.len()..].trim_start()))
             .find(|(_, rest)| rest.starts_with(DSML_PARAMETER_START) || rest.starts_with(DSML_INVOKE_END))?;
         if syntax.is_strict
-            && (key.contains(DSML_TOKEN) || is_string.contains(DSML_TOKEN) || text.contains(DSML_PARAMETER_START))
+            && (key.contains(DSML_TOKEN)
+                || is_string.contains(DSML_TOKEN)
+                || text[json_length..].contains(DSML_PARAMETER_START))
         {
             return None;
         }

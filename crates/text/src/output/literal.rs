@@ -3,9 +3,11 @@
 use std::fmt::Write;
 use std::str::Chars;
 
+use serde::de::IgnoredAny;
+
 const PUNCTUATION: &str = "{}[],:;";
 
-/// Tracks the quotes of a growing text, and scans each byte once.
+/// Tracks the quotes and braces of a growing text, and scans each byte once.
 #[derive(Clone, Default)]
 pub(super) struct QuoteTracker {
     scanned_length: usize,
@@ -13,6 +15,10 @@ pub(super) struct QuoteTracker {
     /// The offset of `open_quote`.
     string_start: usize,
     is_escaped: bool,
+    /// Of the braces outside strings.
+    depth: usize,
+    /// The outermost objects that have ended.
+    pub object_count: usize,
 }
 
 impl QuoteTracker {
@@ -29,12 +35,24 @@ impl QuoteTracker {
                 (Some(_), b'\\') => self.is_escaped = true,
                 (Some(quote), _) if byte == quote => self.open_quote = None,
                 (None, b'"' | b'\'') => (self.open_quote, self.string_start) = (Some(byte), offset),
+                (None, b'{') => self.depth += 1,
+                (None, b'}') => {
+                    self.object_count += usize::from(self.depth == 1);
+                    self.depth = self.depth.saturating_sub(1);
+                }
                 _ => {}
             }
         }
         self.scanned_length = text.len();
         self.open_quote.map(|_| self.string_start)
     }
+}
+
+/// Returns the length of the JSON array, object or string with which `text` starts, or why that is not valid.
+pub(super) fn measure_json(text: &str) -> Option<serde_json::Result<usize>> {
+    text.trim_start().strip_prefix(['[', '{', '"'])?;
+    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
+    Some(values.next()?.map(|_| values.byte_offset()))
 }
 
 /// Rewrites `text` as compact JSON, and copies each number unchanged. It validates only the strings, so the caller must

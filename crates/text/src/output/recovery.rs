@@ -21,6 +21,53 @@ struct Markup {
     is_closed: bool,
 }
 
+/// Takes each call from a growing block as soon as it is complete. Some clients read only one call from each token.
+#[derive(Clone, Default)]
+pub(super) struct CallSplitter {
+    /// The length of the block up to the end of the last call that was taken.
+    pub taken_length: usize,
+    scanned_length: usize,
+    quotes: QuoteTracker,
+    taken_count: usize,
+    /// Bounds the passes over one call. The end of the block finds any call that remains.
+    failure_count: usize,
+}
+
+impl CallSplitter {
+    /// `block` includes its start marker, and starts with the `block` of the previous call.
+    pub(super) fn take_calls(&mut self, format: ToolCallFormat, block: &str, syntax: CallSyntax) -> Vec<ParsedCall> {
+        let scanned_length = std::mem::replace(&mut self.scanned_length, block.len());
+        let may_be_complete = match format.get_call_markers() {
+            _ if format.has_unquoted_values() => false,
+            Some([_, end]) => {
+                block[block.floor_char_boundary(scanned_length.saturating_sub(end.len() - 1))..].contains(end)
+            }
+            None => {
+                self.quotes.ends_inside_string(block);
+                self.quotes.object_count > self.taken_count
+            }
+        };
+        let mut calls = Vec::new();
+        while may_be_complete && self.failure_count < MAX_INVALID_CALL_COUNT {
+            let markup = format.measure_markup(&block[self.taken_length..]);
+            let parsed =
+                format.parse_first_call(&block[self.taken_length + markup.length..], syntax, !block.starts_with('{'));
+            // Only the text after an object shows that the call has ended.
+            let is_decided =
+                |remainder: &str| format.get_call_markers().is_some() || !skip_separators(remainder).is_empty();
+            let Some((call, remainder)) = parsed.filter(|(_, remainder)| !markup.is_closed && is_decided(remainder))
+            else {
+                self.failure_count += 1;
+                break;
+            };
+            (self.taken_length, self.failure_count) = (block.len() - remainder.len(), 0);
+            self.taken_count += 1;
+            calls.push(call);
+        }
+        calls
+    }
+}
+
 impl ToolCallFormat {
     /// Returns whether a call can start with `body`, the text after a start marker. If not, no longer `body` can.
     pub(super) fn can_start_call(self, body: &str) -> bool {
@@ -49,7 +96,14 @@ impl ToolCallFormat {
 
     /// Returns the parts of `text` that are no content: each valid call, and without calls, markup and the call that the
     /// token limit cuts. `text` starts with a start marker or a bare call, and `is_cut` says that the limit ends it.
-    pub(super) fn recover_calls(self, text: &str, syntax: CallSyntax, is_cut: bool) -> Vec<CallBlock> {
+    /// Its first `taken_length` bytes are calls that were delivered.
+    pub(super) fn recover_calls(
+        self,
+        text: &str,
+        taken_length: usize,
+        syntax: CallSyntax,
+        is_cut: bool,
+    ) -> Vec<CallBlock> {
         let create_markup_block = |range| CallBlock { range, calls: Vec::new() };
         let (full_length, has_marker) = (text.len(), !text.starts_with('{'));
         let text = if is_cut { self.strip_partial_marker(text) } else { text };
@@ -59,7 +113,8 @@ impl ToolCallFormat {
                 false => self.find_calls(text, syntax),
             };
         }
-        let (mut blocks, mut offset, mut invalid_count) = (Vec::<CallBlock>::new(), 0, 0);
+        let mut blocks = Vec::from_iter((taken_length > 0).then(|| create_markup_block(0..taken_length)));
+        let (mut offset, mut invalid_count) = (taken_length, 0);
         while invalid_count < MAX_INVALID_CALL_COUNT {
             let markup = self.measure_markup(&text[offset..]);
             let (call_start, follows_call) =
@@ -72,6 +127,10 @@ impl ToolCallFormat {
                 blocks.push(CallBlock { range: offset..call_end, calls: vec![call] });
                 offset = call_end;
                 continue;
+            }
+            if !has_marker && blocks.is_empty() {
+                // The reply is JSON content.
+                break;
             }
             if follows_call {
                 blocks.push(create_markup_block(offset..offset + markup.closing_length));
@@ -134,7 +193,8 @@ impl ToolCallFormat {
         let next = skip_separators(remainder);
         let is_complete =
             next.is_empty() || self.list_section_markers().chain(["{", "[", "]"]).any(|tag| next.starts_with(tag));
-        Some((parse_json_calls(object, has_marker).filter(|_| is_complete)?.pop()?, remainder))
+        let call = parse_json_calls(object, has_marker).filter(|_| is_complete)?.pop()?;
+        (has_marker || syntax.bare_call_names.is_none_or(|names| names.contains(&call.0))).then_some((call, remainder))
     }
 
     /// Returns whether further text could complete `text` to a call.
@@ -178,16 +238,9 @@ fn skip_separators(text: &str) -> &str {
 /// Returns the length of the object with which `text` starts, by its braces outside strings.
 fn measure_object(text: &str) -> Option<usize> {
     text.strip_prefix('{')?;
-    let (mut quotes, mut depth) = (QuoteTracker::default(), 0);
-    for (offset, brace) in
-        text.match_indices(['{', '}']).filter(|&(offset, _)| !quotes.ends_inside_string(&text[..offset]))
-    {
-        depth += if brace == "{" { 1 } else { -1 };
-        if depth == 0 {
-            return Some(offset + 1);
-        }
-    }
-    None
+    let mut quotes = QuoteTracker::default();
+    let mut ends = text.match_indices('}').map(|(offset, _)| offset + 1);
+    ends.find(|&end| !quotes.ends_inside_string(&text[..end]) && quotes.object_count > 0)
 }
 
 /// Returns whether `text` is empty, or the valid start of an object without its end.

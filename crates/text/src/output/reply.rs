@@ -1,8 +1,8 @@
 //! Splits an assistant's reply into reasoning, content and tool calls.
 
-use super::literal::QuoteTracker;
+use super::recovery::CallSplitter;
 use super::scanner::{MarkerScanner, WhitespaceTrimmer};
-use super::tool_call::{CallBlock, CallSyntax, ParsedCall, ToolCallFormat};
+use super::tool_call::{CallBlock, CallSyntax, ParsedCall, ToolCallFormat, ValueTracker};
 use super::{ChatOutputOptions, DecodingVersion, Ending, OutputDelta, REASONING_END, REASONING_START, ToolCall};
 
 #[derive(Clone, Copy)]
@@ -27,9 +27,10 @@ pub(super) struct ReplyParser {
     section: Section,
     scanner: MarkerScanner,
     trimmer: WhitespaceTrimmer,
-    /// The text of the opening or of the current tool call.
+    /// The text of the opening or of the current tool call, with its start marker.
     buffer: String,
-    quotes: QuoteTracker,
+    values: ValueTracker,
+    splitter: CallSplitter,
     tool_call_count: u32,
 }
 
@@ -46,16 +47,8 @@ impl ReplyParser {
         } else {
             Section::Content
         };
-        let (scanner, buffer, quotes) = Default::default();
-        Self { options, version, section, scanner, trimmer, buffer, quotes, tool_call_count: 0 }
-    }
-
-    fn get_syntax(&self) -> CallSyntax<'_> {
-        CallSyntax {
-            types: &self.options.tool_types,
-            has_unpadded_values: self.options.has_unpadded_values,
-            is_strict: self.version >= DecodingVersion::V3,
-        }
+        let (scanner, buffer, values, splitter) = Default::default();
+        Self { options, version, section, scanner, trimmer, buffer, values, splitter, tool_call_count: 0 }
     }
 
     /// Returns whether a special token with these bytes is markup that the parser must see.
@@ -155,7 +148,9 @@ impl ReplyParser {
         }
         let held_text = std::mem::take(&mut self.buffer);
         let mut blocks = match (&scan.after, ending) {
-            (None, Some(Ending::StopToken)) => format.find_calls(&held_text, self.get_syntax()),
+            (None, Some(Ending::StopToken)) => {
+                format.find_calls(&held_text, CallSyntax::new(&self.options, self.version))
+            }
             _ => Vec::new(),
         };
         let (mut reasoning, mut final_blocks) = (held_text.as_str(), Vec::new());
@@ -181,7 +176,10 @@ impl ReplyParser {
         let scan = self.scanner.scan_text(text, markers, is_last);
         self.trimmer.write_text(&scan.before, &mut delta.text);
         match (self.options.tool_call_format, scan.marker_index) {
-            (Some(format), Some(index)) => self.section = Section::ToolCall { format, start_marker: markers[index] },
+            (Some(format), Some(index)) => {
+                self.buffer.push_str(markers[index]);
+                self.section = Section::ToolCall { format, start_marker: markers[index] };
+            }
             (Some(_), None) if !is_last => {}
             _ => self.trimmer.flush_whitespace(&mut delta.text),
         }
@@ -202,34 +200,37 @@ impl ReplyParser {
         let is_closed = scan.after.is_some();
         let (is_v1, is_v3) = (self.version == DecodingVersion::V1, self.version >= DecodingVersion::V3);
         let end_marker = end_marker.filter(|_| is_closed).unwrap_or_default();
-        if is_v3 && !format.can_start_call(&self.buffer) {
+        if is_v3 && !format.can_start_call(&self.buffer[start_marker.len()..]) {
             self.trimmer.write_text(start_marker, &mut delta.text);
-            (self.section, self.quotes) = (Section::Content, QuoteTracker::default());
-            let body = std::mem::take(&mut self.buffer) + &self.scanner.take_held_text();
+            let body = self.close_call().split_off(start_marker.len()) + &self.scanner.take_held_text();
             return Some(body + end_marker + &scan.after.unwrap_or_default());
         }
+        let syntax = CallSyntax::new(&self.options, self.version);
         if !is_closed && ending.is_none() {
+            let calls = if is_v3 { self.splitter.take_calls(format, &self.buffer, syntax) } else { Vec::new() };
+            if !calls.is_empty() {
+                self.emit_calls(calls, delta);
+            }
             return None;
         }
-        if is_closed && !is_v1 && format.ends_inside_value(&self.buffer, &mut self.quotes) {
+        if is_closed && !is_v1 && format.ends_inside_value(&self.buffer[start_marker.len()..], syntax, &mut self.values)
+        {
             self.buffer.push_str(end_marker);
             return scan.after;
         }
-        let body = std::mem::take(&mut self.buffer);
-        let block_text = format!("{start_marker}{body}{end_marker}");
+        let taken_length = self.splitter.taken_length;
+        let block_text = self.close_call() + end_marker;
+        let body = &block_text[start_marker.len()..block_text.len() - end_marker.len()];
         let is_cut_short = !is_closed && ending == Some(Ending::Limit);
         let create_block = |calls| CallBlock { range: 0..block_text.len(), calls };
-        let syntax = self.get_syntax();
-        let mut blocks = match (is_cut_short, is_v1, start_marker) {
-            _ if is_v3 => format.recover_calls(&block_text, syntax, is_cut_short),
+        let syntax = CallSyntax::new(&self.options, self.version);
+        let blocks = match (is_cut_short, is_v1, start_marker) {
+            _ if is_v3 => format.recover_calls(&block_text, taken_length, syntax, is_cut_short),
             (true, ..) => Vec::new(),
-            (_, true, _) => format.parse_v1_calls(&body, &self.options).map(create_block).into_iter().collect(),
-            (_, _, "") => format.parse_calls(&body, false, syntax).map(create_block).into_iter().collect(),
+            (_, true, _) => format.parse_v1_calls(body, &self.options).map(create_block).into_iter().collect(),
+            (_, _, "") => format.parse_calls(body, false, syntax).map(create_block).into_iter().collect(),
             _ => format.find_calls(&block_text, syntax),
         };
-        if start_marker.is_empty() && !blocks.first().is_some_and(|block| self.is_bare_call(block)) {
-            blocks.clear();
-        }
         // Text that is not a valid call is delivered as the model wrote it.
         let mut offset = 0;
         for CallBlock { range, calls } in blocks {
@@ -241,15 +242,13 @@ impl ReplyParser {
         if is_v3 || !is_cut_short || start_marker.is_empty() {
             self.trimmer.write_text(&block_text[offset..], &mut delta.text);
         }
-        (self.section, self.quotes) = (Section::Content, QuoteTracker::default());
         Some(scan.after.unwrap_or_default())
     }
 
-    /// Returns whether the reply that has `block` first, and no marker, is a call rather than JSON content.
-    fn is_bare_call(&self, block: &CallBlock) -> bool {
-        let names = self.options.bare_call_names.as_ref();
-        block.range.start == 0
-            && block.calls.first().is_some_and(|(name, _)| names.is_none_or(|names| names.contains(name)))
+    /// Returns the text of the current call, and continues with content.
+    fn close_call(&mut self) -> String {
+        (self.section, (self.values, self.splitter)) = (Section::Content, Default::default());
+        std::mem::take(&mut self.buffer)
     }
 
     fn emit_calls(&mut self, calls: Vec<ParsedCall>, delta: &mut OutputDelta) {

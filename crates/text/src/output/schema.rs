@@ -43,13 +43,18 @@ impl ToolTypes {
         Self(tools.iter().filter_map(|tool| resolve_function(&tool["function"])).collect())
     }
 
+    pub(super) fn allows_string(&self, function: &str, key: &str) -> bool {
+        self.get_types(function, key) & STRING != 0
+    }
+
+    fn get_types(&self, function: &str, key: &str) -> TypeSet {
+        self.0.get(function).map_or(ANY, |types| *types.properties.get(key).unwrap_or(&types.additional_properties))
+    }
+
     /// Converts the unquoted `text` of an argument to JSON. It is a string if the schema allows strings and does not
     /// allow the type that `text` spells. `writes_python` says that the template prints `True` for `true`.
     pub fn convert_argument(&self, function: &str, key: &str, text: &str, writes_python: bool) -> Box<RawValue> {
-        let types = self
-            .0
-            .get(function)
-            .map_or(ANY, |types| *types.properties.get(key).unwrap_or(&types.additional_properties));
+        let types = self.get_types(function, key);
         let allows_string = types & STRING != 0;
         let keyword = ["true", "false", "null"].into_iter().find(|keyword| text.trim().eq_ignore_ascii_case(keyword));
         let literal = keyword.filter(|_| !allows_string).unwrap_or(text);

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::call_sections::{DSML_TOKEN, ends_inside_dsml_value};
-use super::literal::{QuoteTracker, normalize_literal};
+use super::literal::{QuoteTracker, measure_json, normalize_literal};
 use super::schema::ToolTypes;
+use super::{ChatOutputOptions, DecodingVersion};
 
 /// Each invalid call can cost one pass over the text, so this keeps `find_calls` linear.
 pub(super) const MAX_INVALID_CALL_COUNT: usize = 16;
@@ -50,11 +51,30 @@ pub(super) struct CallBlock {
 pub(super) struct CallSyntax<'a> {
     pub types: &'a ToolTypes,
     pub has_unpadded_values: bool,
+    pub bare_call_names: Option<&'a [String]>,
     /// From `DecodingVersion::V3`: a call is malformed if its arguments would lack a part of its text.
     pub is_strict: bool,
 }
 
-impl CallSyntax<'_> {
+impl<'o> CallSyntax<'o> {
+    pub(super) fn new(options: &'o ChatOutputOptions, version: DecodingVersion) -> Self {
+        Self {
+            types: &options.tool_types,
+            has_unpadded_values: options.has_unpadded_values,
+            bare_call_names: options.bare_call_names.as_deref(),
+            is_strict: version >= DecodingVersion::V3,
+        }
+    }
+
+    /// Returns the length of the JSON with which `text` starts, in whose strings tags are text, or else 0. Returns `None` if
+    /// `text` ends inside that JSON.
+    pub(super) fn skip_json(self, text: &str, may_be_string: bool) -> Option<usize> {
+        match (self.is_strict && !may_be_string).then(|| measure_json(text)).flatten() {
+            Some(Err(error)) if error.is_eof() => None,
+            result => Some(result.and_then(Result::ok).unwrap_or(0)),
+        }
+    }
+
     /// Returns `None` if the call is malformed, because it has given `key` another value.
     pub(super) fn insert_argument<'a>(
         self,
@@ -65,6 +85,14 @@ impl CallSyntax<'_> {
         let is_lost = arguments.insert(key, value).is_some_and(|earlier| earlier.get() != arguments[key].get());
         (!(is_lost && self.is_strict)).then_some(())
     }
+}
+
+/// The state of `ends_inside_value` for one growing call.
+#[derive(Clone, Default)]
+pub(super) struct ValueTracker {
+    quotes: QuoteTracker,
+    /// How often the whole call was parsed.
+    parse_count: usize,
 }
 
 /// The delimiters of a format that writes each argument as a tagged key and an unquoted value.
@@ -143,8 +171,24 @@ impl ToolCallFormat {
     }
 
     /// Returns whether `body`, the text after a start marker, ends inside a value, where any marker is text. For one
-    /// growing `body`, pass the same `quotes`.
-    pub(super) fn ends_inside_value(self, body: &str, quotes: &mut QuoteTracker) -> bool {
+    /// growing `body`, pass the same `tracker`.
+    pub(super) fn ends_inside_value(self, body: &str, syntax: CallSyntax, tracker: &mut ValueTracker) -> bool {
+        if self.lacks_value_end(body, &mut tracker.quotes) {
+            return true;
+        }
+        // The closing tags may be text of a string in an argument that is JSON. Each value follows a tag.
+        let is_open_json = |(offset, _)| {
+            measure_json(&body[offset + 1..]).is_some_and(|result| result.is_err_and(|error| error.is_eof()))
+        };
+        tracker.parse_count += 1;
+        syntax.is_strict
+            && (self.has_unquoted_values() || self == Self::Dsml)
+            && tracker.parse_count <= MAX_INVALID_CALL_COUNT
+            && self.parse_calls(body, true, syntax).is_none()
+            && body.match_indices('>').any(is_open_json)
+    }
+
+    fn lacks_value_end(self, body: &str, quotes: &mut QuoteTracker) -> bool {
         let (arguments, tags) = match self {
             Self::Glm => (body.trim_end(), GLM_TAGS),
             Self::QwenCoder => (body.trim_end().strip_suffix(FUNCTION_END).unwrap_or(body).trim_end(), QWEN_CODER_TAGS),
@@ -167,10 +211,10 @@ impl ToolCallFormat {
             if invalid_count == MAX_INVALID_CALL_COUNT || blocks.last().is_some_and(|block| start < block.range.end) {
                 continue;
             }
-            let (rest, mut quotes) = (&text[start + marker.len()..], QuoteTracker::default());
+            let (rest, mut tracker) = (&text[start + marker.len()..], ValueTracker::default());
             let mut end_markers = self.get_end_marker().into_iter().flat_map(|marker| rest.match_indices(marker));
             let (body_length, end_marker) = end_markers
-                .find(|&(offset, _)| !self.ends_inside_value(&rest[..offset], &mut quotes))
+                .find(|&(offset, _)| !self.ends_inside_value(&rest[..offset], syntax, &mut tracker))
                 .unwrap_or((rest.len(), ""));
             let range = start..start + marker.len() + body_length + end_marker.len();
             match self.parse_calls(&rest[..body_length], true, syntax) {
@@ -202,15 +246,19 @@ impl ToolCallFormat {
             let (_, value_and_rest) =
                 after_key.split_once(tags.value_start).filter(|(gap, _)| !syntax.is_strict || gap.trim().is_empty())?;
             // A value may contain its end tag, so the tag counts only before the next key or the end of the call.
+            let json_length = syntax.skip_json(value_and_rest, syntax.types.allows_string(name, key))?;
             let mut text;
             (text, remainder) = (value_and_rest.match_indices(tags.value_end))
+                .filter(|&(offset, _)| offset >= json_length)
                 .map(|(offset, tag)| (&value_and_rest[..offset], value_and_rest[offset + tag.len()..].trim_start()))
                 .find(|(_, rest)| {
                     rest.is_empty() || rest.starts_with(tags.key_start) || self.starts_next_function(rest)
                 })?;
             // This value lacks its end tag, and has run into the arguments of the next call.
             let start_marker = if syntax.is_strict { self.get_start_markers()[0] } else { "" };
-            let next_call = text.split_once(self.get_end_marker()?).and_then(|(_, rest)| rest.split_once(start_marker));
+            let next_call = text[json_length..]
+                .split_once(self.get_end_marker()?)
+                .and_then(|(_, rest)| rest.split_once(start_marker));
             if next_call.is_some_and(|(_, rest)| rest.contains(tags.key_start)) {
                 return None;
             }

@@ -123,3 +123,19 @@ async fn item_that_the_limit_cuts_is_incomplete_in_its_last_event() {
         assert_eq!(event["item"]["status"], expected_status);
     }
 }
+
+/// The stream helper of OpenAI's Node.js SDK counts the log-probabilities of a choice's first chunk twice.
+#[tokio::test]
+async fn chat_stream_has_no_log_probabilities_in_its_first_chunk() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    let events = server.open_stream(CHAT, json!({"logprobs": true})).await.read_to_end().await;
+    let [first, second] = [0, 1].map(|index| &events[index]["choices"][0]);
+    assert_eq!(
+        json!([first["delta"]["role"], first["logprobs"], first["token_index"]]),
+        json!(["assistant", null, null])
+    );
+    assert_eq!(
+        json!([second["delta"]["role"], second["logprobs"]["content"][0]["token"], second["token_index"]]),
+        json!([null, "a", 0])
+    );
+}
