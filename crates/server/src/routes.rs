@@ -180,8 +180,7 @@ impl ServerState {
     }
 
     fn describe_model(&self) -> Result<Value, ApiError> {
-        let (context_length, model_name) = (&self.get_services()?.context_length, self.get_model_name()?);
-        let max_length = self.group.get_status().find_kv_token_capacity().unwrap_or(usize::MAX).min(*context_length);
+        let (max_length, model_name) = (self.get_usable_context_length()?, self.get_model_name()?);
         Ok(
             json!({"id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": max_length}),
         )

@@ -89,6 +89,9 @@ fn unquoted_values_are_typed_by_the_resolved_schema() {
         (json!({"type": "boolean"}), "TRUE", "true"),
         (json!({"type": "string"}), "False", r#""False""#),
         (json!({"enum": ["1.10"]}), "1.10", r#""1.10""#),
+        (json!({"enum": ["1", 2]}), "1", r#""1""#),
+        (json!({"enum": ["1", 2]}), "2", "2"),
+        (json!({"anyOf": [{"$ref": "#/$defs/Version"}, {"type": "number"}]}), "1.10", r#""1.10""#),
         (json!({"const": "7"}), "7", r#""7""#),
         (json!({"$ref": "#/$defs/Version"}), "1.10", r#""1.10""#),
         (json!({"anyOf": [{"$ref": "#/$defs/Version"}, {"type": "null"}]}), "2", r#""2""#),
@@ -103,7 +106,11 @@ fn unquoted_values_are_typed_by_the_resolved_schema() {
     ] {
         assert_eq!(convert_value(json!({"properties": {"k": schema}}), text), format!(r#"{{"k":{expected_json}}}"#));
     }
-    for parameters in [json!({"$ref": "#/$defs/Root"}), json!({"additionalProperties": {"type": "string"}})] {
+    for parameters in [
+        json!({"$ref": "#/$defs/Root"}),
+        json!({"additionalProperties": {"type": "string"}}),
+        json!({"patternProperties": {"^k": {"type": "string"}}, "additionalProperties": false}),
+    ] {
         assert_eq!(convert_value(parameters, "7"), r#"{"k":"7"}"#);
     }
 }

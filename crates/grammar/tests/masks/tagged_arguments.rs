@@ -57,3 +57,19 @@ fn a_string_may_mention_its_end_tag() {
         );
     }
 }
+
+#[test]
+fn a_string_inside_a_json_argument_may_have_any_tags() {
+    let parameters = json!({"properties": {"lines": {"type": "array"}}, "additionalProperties": false});
+    let lines = [
+        "</arg_value><arg_key>a</arg_key><arg_value>",
+        "</parameter> <parameter=a>",
+        "</tool_call><arg_key><parameter=",
+    ];
+    assert_arguments(parameters, json!({"lines": lines}), json!({"lines": 1}));
+}
+
+#[test]
+fn a_string_constant_may_spell_a_number() {
+    assert_arguments(json!({"properties": {"claim": {"enum": ["1", 2]}}}), json!({"claim": "1"}), json!({"claim": 3}));
+}

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Map, Value};
 
 use super::literal::normalize_literal;
 
@@ -22,6 +22,8 @@ const ANY: TypeSet = 127;
 
 /// Bounds the recursion through a chain of references.
 const MAX_SCHEMA_DEPTH: usize = 128;
+/// Bounds the subschemas and the bytes of constants that are searched for one function, whose properties may share them.
+const MAX_CONSTANT_SEARCH_COST: usize = 1 << 16;
 
 /// By function name. Its size is linear in that of the tools.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,9 @@ pub struct ToolTypes(BTreeMap<String, FunctionTypes>);
 struct FunctionTypes {
     properties: BTreeMap<String, TypeSet>,
     additional_properties: TypeSet,
+    /// By key: the strings of `enum` and `const` that spell another type that the argument allows.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    string_constants: BTreeMap<String, Vec<String>>,
 }
 
 impl ToolTypes {
@@ -52,15 +57,19 @@ impl ToolTypes {
     }
 
     /// Converts the unquoted `text` of an argument to JSON. It is a string if the schema allows strings and does not
-    /// allow the type that `text` spells. `writes_python` says that the template prints `True` for `true`.
+    /// allow the type that `text` spells, or if it is a string of an `enum`. `writes_python` says that the template prints
+    /// `True` for `true`.
     pub fn convert_argument(&self, function: &str, key: &str, text: &str, writes_python: bool) -> Box<RawValue> {
         let types = self.get_types(function, key);
+        let constants = self.0.get(function).and_then(|types| types.string_constants.get(key));
+        let is_constant = constants.is_some_and(|constants| constants.iter().any(|constant| constant == text));
         let allows_string = types & STRING != 0;
         let keyword = ["true", "false", "null"].into_iter().find(|keyword| text.trim().eq_ignore_ascii_case(keyword));
         let literal = keyword.filter(|_| !allows_string).unwrap_or(text);
         (normalize_literal(literal, writes_python || !allows_string))
             .and_then(|json| RawValue::from_string(json).ok())
             .filter(|value| !allows_string || get_literal_type(value.get()) & types & !STRING != 0)
+            .filter(|_| !is_constant)
             .unwrap_or_else(|| to_raw_value(text).expect("a string is valid JSON"))
     }
 }
@@ -124,6 +133,7 @@ impl<'a> SchemaResolver<'a> {
     /// Unites what the root and its subschemas say about each property, since any alternative may apply.
     fn resolve_parameters(&mut self) -> FunctionTypes {
         let (mut properties, mut additional_properties) = (BTreeMap::new(), ANY);
+        let (mut string_constants, mut search_cost) = (BTreeMap::<String, Vec<String>>::new(), 0);
         let (mut pending_schemas, mut visited_schemas) = (vec![self.root], HashSet::new());
         while let Some(schema) = pending_schemas.pop() {
             if !visited_schemas.insert(std::ptr::from_ref(schema)) {
@@ -131,16 +141,22 @@ impl<'a> SchemaResolver<'a> {
             }
             for (key, property) in schema["properties"].as_object().into_iter().flatten() {
                 let types = self.resolve_types(property, 0);
+                for constant in self.list_ambiguous_constants(property, types, &mut search_cost) {
+                    string_constants.entry(key.clone()).or_default().push(constant.into());
+                }
                 if types != ANY {
                     *properties.entry(key.clone()).or_default() |= types;
                 } else {
                     properties.entry(key.clone()).or_default();
                 }
             }
-            additional_properties &= self.resolve_types(&schema["additionalProperties"], 0);
-            pending_schemas.extend(self.find_reference(schema));
-            pending_schemas
-                .extend(["allOf", "anyOf", "oneOf"].iter().filter_map(|name| schema[name].as_array()).flatten());
+            let patterns = schema["patternProperties"].as_object().into_iter().flat_map(Map::values);
+            additional_properties &=
+                (patterns.chain([&schema["additionalProperties"]]).filter(|other| **other != false))
+                    .map(|other| self.resolve_types(other, 0))
+                    .reduce(|union, types| union | types)
+                    .unwrap_or(ANY);
+            pending_schemas.extend(self.list_subschemas(schema));
         }
         // An empty set means that no schema constrains the value, or that the constraints contradict each other.
         properties
@@ -148,7 +164,37 @@ impl<'a> SchemaResolver<'a> {
             .chain([&mut additional_properties])
             .filter(|types| **types == 0)
             .for_each(|types| *types = ANY);
-        FunctionTypes { properties, additional_properties }
+        FunctionTypes { properties, additional_properties, string_constants }
+    }
+
+    /// Returns the schemas that apply, or may apply, to the same value as `schema`.
+    fn list_subschemas(&self, schema: &'a Value) -> Vec<&'a Value> {
+        let combined = ["allOf", "anyOf", "oneOf"].iter().filter_map(|name| schema[name].as_array()).flatten();
+        self.find_reference(schema).into_iter().chain(combined).collect()
+    }
+
+    /// Returns the string constants of `property` that spell one of its other `types`.
+    fn list_ambiguous_constants(&self, property: &'a Value, types: TypeSet, search_cost: &mut usize) -> Vec<&'a str> {
+        let (mut pending_schemas, mut visited_schemas, mut constants) = (vec![property], HashSet::new(), Vec::new());
+        let is_mixed = types & STRING != 0 && types != STRING;
+        while is_mixed
+            && *search_cost < MAX_CONSTANT_SEARCH_COST
+            && let Some(schema) = pending_schemas.pop()
+        {
+            *search_cost += 1;
+            if visited_schemas.insert(std::ptr::from_ref(schema)) {
+                for constant in schema["enum"].as_array().into_iter().flatten().chain(schema.get("const")) {
+                    *search_cost += 1 + constant.as_str().map_or(0, str::len);
+                    constants.extend(constant.as_str());
+                }
+                pending_schemas.extend(self.list_subschemas(schema));
+            }
+        }
+        constants.retain(|text| {
+            let value = normalize_literal(text, true).and_then(|json| RawValue::from_string(json).ok());
+            value.is_some_and(|value| get_literal_type(value.get()) & types & !STRING != 0)
+        });
+        constants
     }
 
     fn resolve_types(&mut self, schema: &'a Value, depth: usize) -> TypeSet {
