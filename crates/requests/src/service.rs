@@ -253,7 +253,8 @@ impl RequestService {
             for address in space_check_receiver {
                 let Some(shared) = weak_shared.upgrade() else { return };
                 shared.space_check_counters.is_busy.store(true, Ordering::Relaxed);
-                let result = files.is_nearly_full().map_err(StoreError::from);
+                let reusable_byte_count = shared.store_counters.reusable_byte_count.load(Ordering::Relaxed);
+                let result = files.is_nearly_full(reusable_byte_count).map_err(StoreError::from);
                 shared.space_check_counters.progress_count.fetch_add(1, Ordering::Relaxed);
                 shared.space_check_counters.is_busy.store(false, Ordering::Relaxed);
                 shared.handle_store_result(
@@ -267,6 +268,12 @@ impl RequestService {
             worker.run_jobs(&job_receiver, |result| thread_shared.handle_store_result(result));
         })?;
         Ok(Self { shared, grammars, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
+    }
+
+    /// Returns a function that tells how much unused space inside the store's file counts as free disk space.
+    pub fn watch_reusable_byte_count(&self) -> impl Fn() -> u64 + use<> {
+        let counters = Arc::clone(&self.shared.store_counters);
+        move || counters.reusable_byte_count.load(Ordering::Relaxed)
     }
 
     pub fn get_last_epoch_counter(&self) -> u64 {

@@ -106,7 +106,11 @@ impl Node {
                 };
             observer.set_requests(requests.clone());
 
-            let disk_monitor = monitor_disk_space(config.get_data_directory(rank), Arc::clone(&membership));
+            let disk_monitor = monitor_disk_space(
+                config.get_data_directory(rank),
+                requests.watch_reusable_byte_count(),
+                Arc::clone(&membership),
+            );
             let (failure_sender, failure) = watch::channel(None);
             let runner =
                 EpochRunner { config, plan, membership: Arc::clone(&membership), requests: requests.clone(), observer };
@@ -217,13 +221,18 @@ async fn open_services(
 }
 
 /// Reports low disk space to the status and to `/health`. The request store makes its own check for each submission.
-async fn monitor_disk_space(data_directory: PathBuf, membership: Arc<Membership>) {
+async fn monitor_disk_space(
+    data_directory: PathBuf,
+    get_reusable_byte_count: impl Fn() -> u64,
+    membership: Arc<Membership>,
+) {
     const POLL_INTERVAL: Duration = Duration::from_millis(500);
     let min_free_byte_count = RequestOptions::default().min_free_byte_count;
     loop {
         let directory = data_directory.clone();
         if let Ok(Ok(free_byte_count)) = spawn_blocking(move || get_available_disk(&directory)).await {
-            membership.set_disk_nearly_full(free_byte_count < min_free_byte_count);
+            membership
+                .set_disk_nearly_full(free_byte_count.saturating_add(get_reusable_byte_count()) < min_free_byte_count);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

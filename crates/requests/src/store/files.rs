@@ -21,6 +21,9 @@ const WAL_SUFFIX: &str = "-wal";
 /// Released when another program fills the disk, so that running requests can still finish.
 const RESERVE_BYTE_COUNT: u64 = 8 << 20;
 
+/// Allocated in advance for the WAL, and after the end of the database. Unlike the reserve, no other program can take it.
+pub(super) const PREALLOCATED_BYTE_COUNT: u64 = 8 << 20;
+
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         if is_out_of_space(&error) { Self::DiskFull } else { Self::Io(error.to_string()) }
@@ -106,6 +109,13 @@ pub(super) fn get_file_ids(database_path: &Path) -> io::Result<[Option<(u64, u64
     Ok([get_file_id(database_path)?, get_file_id(&get_wal_path(database_path))?])
 }
 
+/// Leaves the file's size unchanged. It has no effect on a file system that cannot do that.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(super) fn preallocate_space(file: &File, offset: u64) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, offset, PREALLOCATED_BYTE_COUNT);
+}
+
 impl StoreFiles {
     pub fn get_database_path(&self) -> PathBuf {
         self.directory.join(DATABASE_NAME)
@@ -132,11 +142,15 @@ impl StoreFiles {
         Ok(path)
     }
 
+    pub fn get_free_byte_count(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     /// Also allocates the reserve if it is missing. `statvfs` ignores user and group quotas, so a disk also counts as
     /// nearly full from the release of the reserve until twice its size can be allocated.
-    pub fn is_nearly_full(&self) -> io::Result<bool> {
-        let statistics = rustix::fs::statvfs(&self.directory)?;
-        if statistics.f_bavail.saturating_mul(statistics.f_frsize) < self.min_free_byte_count {
+    pub fn is_nearly_full(&self, reusable_byte_count: u64) -> io::Result<bool> {
+        if self.get_free_byte_count()?.saturating_add(reusable_byte_count) < self.min_free_byte_count {
             return Ok(true);
         }
         match self.allocate_reserve() {

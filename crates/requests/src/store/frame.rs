@@ -80,7 +80,10 @@ pub fn count_differing_bits(left: &[u8], right: &[u8]) -> u32 {
 
 /// Returns the offset of the first sequence that a scan would examine as a marker.
 pub fn find_marker(bytes: &[u8]) -> Option<usize> {
-    bytes.windows(MARKER.len()).position(|window| count_differing_bits(&MARKER, window) <= MAX_MARKER_DISTANCE)
+    let to_integer = |[first, second, third]: [u8; 3]| u32::from_le_bytes([first, second, third, 0]);
+    bytes
+        .array_windows()
+        .position(|&window| (to_integer(window) ^ to_integer(MARKER)).count_ones() <= MAX_MARKER_DISTANCE)
 }
 
 /// Returns the kind and the byte count of the `data` value that `bytes` starts with.

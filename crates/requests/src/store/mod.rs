@@ -17,6 +17,7 @@ pub(crate) mod tests;
 pub(crate) mod token_log;
 mod upgrade;
 mod verification;
+mod vfs;
 mod wal;
 pub(crate) mod worker;
 

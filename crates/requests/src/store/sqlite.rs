@@ -23,13 +23,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, ffi, params};
 
-use super::files::{StoreFiles, convert_read_error, get_file_ids};
+use super::files::{
+    PREALLOCATED_BYTE_COUNT, StoreFiles, convert_read_error, get_file_ids, get_wal_path, preallocate_space,
+};
 use super::frame::{BODY_INDEX, Frame, FrameKind, ValueAssembler, find_marker, get_key_bounds, split_value};
 use super::lookup::LookupKey;
 use super::stored::{
     decode_body, decode_metadata, decode_row, decode_tokens, encode_body, encode_metadata, encode_row, encode_tokens,
 };
-use super::verification::{CHECKS, visit_frames, visit_rows};
+use super::verification::{CHECKS, verify_pages, visit_frames, visit_rows};
+use super::vfs::{KEEPS_WAL_SPACE, VFS_NAME};
 use super::wal::verify_wal;
 use super::{Database, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult, get_bucket_bounds};
 use crate::api::{RequestId, Token};
@@ -100,8 +103,8 @@ pub(super) fn convert_header_error(error: rusqlite::Error) -> StoreError {
 
 /// Closing the connection leaves the write-ahead log as it is, so that damage does not spread before a salvage.
 pub(super) fn open_connection(path: &Path) -> StoreResult<Connection> {
-    let connection =
-        Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags_and_vfs(path, flags, *VFS_NAME)?;
     connection.set_prepared_statement_cache_capacity(32);
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // `secure_delete` needs the bundled SQLite: old versions leave copies of moved cells (journal/secure-deletion.md).
@@ -109,7 +112,7 @@ pub(super) fn open_connection(path: &Path) -> StoreResult<Connection> {
     let statements = format!(
         "PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = {PAGE_BYTE_COUNT}; PRAGMA journal_mode = WAL;
          PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-         PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 8388608;"
+         PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = {PREALLOCATED_BYTE_COUNT};"
     );
     connection.execute_batch(&statements).map_err(convert_header_error)?;
     Ok(connection)
@@ -160,6 +163,8 @@ pub(crate) struct SqliteDatabase {
     /// The WAL holds erased content until it is truncated.
     has_erased_content: bool,
     has_wal: bool,
+    /// The size of the database file at the last `preallocate_space`, unless the WAL was truncated since.
+    preallocated_offset: Option<u64>,
 }
 
 impl SqliteDatabase {
@@ -169,7 +174,7 @@ impl SqliteDatabase {
         verify_schema(&connection)?;
         let database = Self {
             connection,
-            file: File::open(path)?,
+            file: File::options().read(true).write(true).open(path)?,
             path: path.to_owned(),
             files,
             progress_count,
@@ -177,6 +182,7 @@ impl SqliteDatabase {
             unerased_ids: Vec::new(),
             has_erased_content: true,
             has_wal: true,
+            preallocated_offset: None,
         };
         database.set_cache_size(CACHE_KIB).map(|()| database)
     }
@@ -184,6 +190,11 @@ impl SqliteDatabase {
     /// Reads the whole file. A write to a store with a damaged page structure could overwrite intact records.
     pub fn verify_content(&self) -> StoreResult<()> {
         CHECKS.iter().try_for_each(|verify| verify(&self.connection, &self.progress_count))
+    }
+
+    /// Reads each page that is in use, from which `vfs` takes its checksums.
+    pub fn verify_pages(&self) -> StoreResult<()> {
+        verify_pages(&self.connection, &self.progress_count)
     }
 
     pub fn get_format_version(&self) -> StoreResult<u32> {
@@ -254,9 +265,29 @@ impl SqliteDatabase {
             // SQLite does not sync the truncation.
             self.truncate_wal()?;
             StoreFiles::sync_wal(&self.path)?;
-            self.has_erased_content = false;
+            (self.has_erased_content, self.preallocated_offset) = (false, None);
         }
         Ok(())
+    }
+
+    /// Lets deletions and running requests continue when another program fills the disk. On a nearly full disk, the
+    /// space might be what the other file needs.
+    pub fn preallocate_space(&mut self) -> StoreResult<()> {
+        let offset = self.file.metadata()?.len();
+        let has_space = |free_byte_count| free_byte_count >= 4 * PREALLOCATED_BYTE_COUNT;
+        if self.preallocated_offset != Some(offset) && self.files.get_free_byte_count().is_ok_and(has_space) {
+            preallocate_space(&File::options().write(true).open(get_wal_path(&self.path))?, 0);
+            preallocate_space(&self.file, offset);
+            self.preallocated_offset = Some(offset);
+        }
+        Ok(())
+    }
+
+    /// Returns how much of the free pages counts as free disk space. The rest of the minimum is left for the WAL.
+    pub fn get_reusable_byte_count(&self) -> StoreResult<u64> {
+        let page_count: u32 =
+            self.connection.prepare_cached("PRAGMA freelist_count")?.query_row([], |row| row.get(0))?;
+        Ok((u64::from(page_count) * PAGE_BYTE_COUNT as u64).min(self.files.min_free_byte_count / 4 * 3))
     }
 
     /// Moves the write-ahead log into the database file, and removes it. No transaction may be open.
@@ -354,11 +385,13 @@ impl SqliteDatabase {
         Ok(self.file.sync_all()?)
     }
 
-    /// With an exclusive lock no reader can block the checkpoint.
+    /// With an exclusive lock no reader can block the checkpoint. On a nearly full disk, the WAL is overwritten instead.
     pub fn truncate_wal(&self) -> StoreResult<()> {
-        self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
+        KEEPS_WAL_SPACE.set(self.files.get_free_byte_count().is_ok_and(|count| count < self.files.min_free_byte_count));
+        let result = self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()));
+        KEEPS_WAL_SPACE.set(false);
         self.record_progress();
-        Ok(())
+        Ok(result?)
     }
 
     /// Returns a part of the database file, which is shorter than the others at its end.
@@ -495,6 +528,6 @@ impl Database for SqliteDatabase {
     }
 
     fn is_nearly_full(&mut self) -> StoreResult<bool> {
-        Ok(self.files.is_nearly_full()?)
+        Ok(self.files.is_nearly_full(self.get_reusable_byte_count()?)?)
     }
 }

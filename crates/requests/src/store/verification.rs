@@ -48,7 +48,7 @@ fn open_immutable(path: &Path) -> StoreResult<Connection> {
     Ok(connection)
 }
 
-fn verify_pages(connection: &Connection, _: &AtomicU64) -> StoreResult<()> {
+pub fn verify_pages(connection: &Connection, _: &AtomicU64) -> StoreResult<()> {
     let result: String =
         connection.query_row("PRAGMA quick_check(1)", [], |row| row.get(0)).map_err(convert_header_error)?;
     // The other results name pages and columns, but a damaged schema could make them quote content.

@@ -13,6 +13,10 @@ use super::{StoreError, StoreResult};
 pub const HEADER_BYTE_COUNT: usize = 32;
 pub const FRAME_HEADER_BYTE_COUNT: usize = 24;
 
+/// The lowest bit may also be set, for checksums over big-endian words.
+const MAGIC_NUMBER: u32 = 0x377f_0682;
+const FORMAT_VERSION: u32 = 3_007_000;
+
 fn read_integer(bytes: &[u8], offset: usize) -> u32 {
     u32::from_be_bytes(*bytes[offset..].first_chunk().expect("the header has this field"))
 }
@@ -24,6 +28,14 @@ fn extend_checksum(mut sums: [u32; 2], bytes: &[u8], is_big_endian: bool) -> [u3
         sums[1] = sums[1].wrapping_add(decode_word(second)).wrapping_add(sums[0]);
     }
     sums
+}
+
+/// Returns a header with a new salt, which no frame matches.
+pub fn create_header() -> Vec<u8> {
+    let fields = [MAGIC_NUMBER, FORMAT_VERSION, PAGE_BYTE_COUNT as u32, 0, rand::random(), rand::random()];
+    let mut header = fields.map(u32::to_be_bytes).concat();
+    header.extend(extend_checksum([0; 2], &header, false).map(u32::to_be_bytes).as_flattened());
+    header
 }
 
 /// Returns `false` if the file ends first.
@@ -51,7 +63,8 @@ pub fn verify_wal(database_path: &Path) -> StoreResult<()> {
     }
     let is_big_endian = header[3] & 1 == 1;
     let mut sums = extend_checksum([0; 2], &header[..24], is_big_endian);
-    if sums != [24, 28].map(|offset| read_integer(&header, offset)) {
+    // Zeros match their checksum.
+    if read_integer(&header, 0) & !1 != MAGIC_NUMBER || sums != [24, 28].map(|offset| read_integer(&header, offset)) {
         return Err(StoreError::Corrupt("the header of its write-ahead log does not match its checksum".into()));
     }
     let (mut first_invalid_index, mut last_index, mut has_later_commit) = (None, 0, false);

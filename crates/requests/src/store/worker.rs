@@ -36,6 +36,8 @@ pub(crate) struct StoreJob {
 pub(crate) struct StoreCounters {
     pub progress_count: Arc<AtomicU64>,
     pub is_busy: AtomicBool,
+    /// `SqliteDatabase::get_reusable_byte_count` after the last write.
+    pub reusable_byte_count: AtomicU64,
 }
 
 pub(crate) struct StoreWorker {
@@ -205,6 +207,8 @@ impl StoreWorker {
         if commands.iter().any(|command| matches!(command, StoreCommand::Write(_) | StoreCommand::BeginEpoch { .. })) {
             store.database.verify_file_ids()?;
             store.database.finish_erasure()?;
+            store.database.preallocate_space()?;
+            self.counters.reusable_byte_count.store(store.database.get_reusable_byte_count()?, Ordering::Relaxed);
         }
         for command in commands {
             if let StoreCommand::Write(updates) = command {
@@ -316,7 +320,9 @@ impl StoreWorker {
         database.close_cleanly()?;
         self.files.install_image(&|| self.record_progress())?;
         tracing::info!("installed the image of another node's request store");
-        Ok(Store { database: self.open_database(&self.files.get_database_path())?, metadata, index, is_dirty })
+        let database = self.open_database(&self.files.get_database_path())?;
+        database.verify_pages()?;
+        Ok(Store { database, metadata, index, is_dirty })
     }
 
     /// Returns the image, once its file is synced and also holds every record and tombstone of `store`.

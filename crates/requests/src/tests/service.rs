@@ -385,29 +385,38 @@ fn create_stores_with_shared_request() -> Vec<TempDir> {
     directories
 }
 
-/// Damages the first copy of request 0 after the check that opening a store makes.
-fn open_services_with_damaged_copy(directories: &[TempDir]) -> Vec<RequestService> {
+/// Damages the first copy of request 0 after the check that opening a store makes. The first merge ends when it reads
+/// that page, and the second completes.
+async fn merge_with_damaged_copy(directories: &[TempDir]) {
     let services = open_services(directories);
     let mut bytes = std::fs::read(get_store_path(&directories[0])).unwrap();
     let offset = bytes.windows(6).position(|window| window == b"canary").unwrap();
     bytes[offset] ^= 1;
     std::fs::write(get_store_path(&directories[0]), bytes).unwrap();
-    services
+    let epoch = RunningEpoch::spawn_tasks(&services, usize::MAX);
+    epoch.wait_until_serving_or_ended(&services).await;
+    epoch.end_epoch().await;
+    RunningEpoch::start(&services).await.end_epoch().await;
+    assert_eq!(Vec::from_iter(services.iter().map(|service| service.announce_store_state().loss_count)), [1, 0]);
+    drop(services);
+    for bytes in directories.iter().map(|directory| std::fs::read(get_store_path(directory)).unwrap()) {
+        assert!(bytes.windows(6).any(|window| window == b"canary"), "a store has only the damaged copy");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn damaged_source_is_repaired_by_the_concurrent_copy() {
+async fn damaged_source_of_a_concurrent_copy_is_repaired() {
     let directories = create_stores_with_shared_request();
     write_finished_requests(&directories[1], 3000..5000);
-    assert_eq!(merge_services(open_services_with_damaged_copy(&directories), &directories).await.1, [true, true]);
+    merge_with_damaged_copy(&directories).await;
     assert_stored_requests(&directories, 5000, &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn damaged_store_does_not_replace_the_only_good_copy_of_a_record() {
     let directories = create_stores_with_shared_request();
-    assert_eq!(merge_services(open_services_with_damaged_copy(&directories), &directories).await.1, [false, false]);
-    assert_stored_requests(&directories[1..], 3000, &[]).await;
+    merge_with_damaged_copy(&directories).await;
+    assert_stored_requests(&directories, 3000, &[]).await;
 }
 
 impl CopySource for RequestService {

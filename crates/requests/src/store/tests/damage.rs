@@ -61,7 +61,7 @@ fn get_paths(directory: &TempDir) -> [PathBuf; 2] {
 }
 
 /// Damage that is found while the store runs ends the epoch, and the next one repeats the command.
-fn retry_command(worker: &mut StoreWorker, command: StoreCommand) -> StoreReply {
+pub(super) fn retry_command(worker: &mut StoreWorker, command: StoreCommand) -> StoreReply {
     let commands = [command];
     worker.execute_batch(&commands).or_else(|_| worker.execute_batch(&commands)).unwrap().remove(0)
 }

@@ -141,3 +141,41 @@ fn only_an_unreadable_block_counts_as_damage_and_reads_as_zeros() {
         assert!(matches!(convert_read_error(read_file(errno).unwrap_err()), StoreError::Io(_)));
     }
 }
+
+/// Another program could take any block that the store releases.
+#[test]
+fn deletion_on_a_nearly_full_disk_releases_no_space_and_survives_a_crash() {
+    let directory = tempdir().unwrap();
+    let files = StoreFiles { min_free_byte_count: u64::MAX, ..get_files(directory.path()) };
+    let (path, mut worker) = (files.get_database_path(), StoreWorker::open(files, Arc::default()).unwrap());
+    for index in [0, 2, 4] {
+        let records = vec![create_canary_record(index, 9000 >> index), create_canary_record(index + 1, 3)];
+        for (command, is_deleted) in [(StoreCommand::Write(records), false), (create_deletion(&[index]), true)] {
+            let byte_count = fs::metadata(get_wal_path(&path)).unwrap().len();
+            execute_command(&mut worker, command);
+            assert!(fs::metadata(get_wal_path(&path)).unwrap().len() >= byte_count.max(1));
+            assert_eq!(find_canaries(directory.path()).contains(&index), !is_deleted);
+
+            let copy = tempdir().unwrap();
+            for path in [path.clone(), get_wal_path(&path)] {
+                fs::copy(&path, copy.path().join(path.file_name().unwrap())).unwrap();
+            }
+            let record = read_one_record(&mut open_worker(copy.path()), index).unwrap().unwrap();
+            assert_eq!(record.state.is_deleted(), is_deleted);
+            assert!(get_files(copy.path()).list_quarantined_databases().unwrap().is_empty());
+        }
+    }
+}
+
+#[test]
+fn free_pages_count_as_free_disk_space() {
+    let (directory, counters) = (tempdir().unwrap(), Arc::<worker::StoreCounters>::default());
+    let files = StoreFiles { min_free_byte_count: 1 << 60, ..get_files(directory.path()) };
+    let commands = [StoreCommand::Write(vec![create_canary_record(0, 100_000)]), create_deletion(&[0])];
+    StoreWorker::open(files.clone(), Arc::clone(&counters)).unwrap().execute_batch(&commands).unwrap();
+    assert!((1_000_000..1_300_000).contains(&counters.reusable_byte_count.load(std::sync::atomic::Ordering::Relaxed)));
+    assert_eq!(
+        [0, 1 << 60].map(|reusable_byte_count| files.is_nearly_full(reusable_byte_count).unwrap()),
+        [true, false]
+    );
+}

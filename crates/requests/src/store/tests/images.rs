@@ -112,23 +112,24 @@ fn damaged_record_of_a_target_does_not_enter_the_image() {
     let mut source = open_worker(source_directory.path());
     execute_command(&mut source, StoreCommand::Write(vec![create_canary_record(50, 1)]));
     let (image, records) = (read_image(&mut source).unwrap(), [create_format_records().remove(2)]);
-    let (expected, mut installed_count, mut discarded_count) = (&records[0], 0, 0);
-    for offset in list_id_offsets(&records, expected.id) {
+    let (expected, offsets) = (&records[0], list_id_offsets(&records, records[0].id));
+    // The row, its 2 chunks, their index entries and the lookup entry.
+    assert_eq!(offsets.len(), 6);
+    for offset in offsets {
         let directory = tempdir().unwrap();
         let mut target = open_damaged_store(directory.path(), &records, offset + 15);
         install_image(&mut target, &image);
-        if read_one_record(&mut target, 50).unwrap().is_none() {
-            assert!(find_canaries(directory.path()).is_empty(), "offset {offset}");
-            discarded_count += 1;
-            continue;
-        }
+        // The image is discarded if the join has read the damaged page, and the store is then rebuilt.
+        damage::retry_command(
+            &mut target,
+            StoreCommand::Read(vec![ReadRange { id: expected.id, includes_body: true, first_index: 0 }]),
+        );
+        let is_installed = read_one_record(&mut target, 50).unwrap().is_some();
+        assert_eq!(find_canaries(directory.path()).contains(&50), is_installed, "offset {offset}");
         assert!(is_same_record(&read_one_record(&mut target, 2).unwrap().unwrap(), expected), "offset {offset}");
         let reply = execute_command(&mut target, StoreCommand::FindKey(get_key_hash(expected)));
         assert!(matches!(reply, StoreReply::Key(id) if id == Some(expected.id)), "offset {offset}");
-        installed_count += 1;
     }
-    // The copy repairs 2 entries of the chunk index and the lookup entry, but not the keys of the row and its 2 chunks.
-    assert_eq!((installed_count, discarded_count), (3, 3));
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod disk_faults;
 mod formats;
 mod frames;
 mod images;
+mod page_checksums;
 mod salvage;
 mod token_log;
 

@@ -1,0 +1,195 @@
+//! SQLite's default VFS, with a checksum of each page in memory, and with truncations that can keep their disk space.
+//!
+//! SQLite trusts its page headers, cell sizes and free list. If a bit of those flips, its next write can overwrite intact
+//! records. The store is verified in full when it is opened, which reads every page that is in use. From then on, a
+//! read must return what this connection last read or wrote there. The files are those of the default VFS.
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ptr::null;
+use std::slice::from_raw_parts;
+use std::sync::LazyLock;
+
+use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
+
+use super::sqlite::PAGE_BYTE_COUNT;
+use super::wal::{FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, create_header};
+
+const MISSING_METHOD: &str = "every VFS has the methods of version 1";
+
+thread_local! {
+    /// While it is set, this thread overwrites a write-ahead log instead of truncating it to 0 bytes.
+    pub static KEEPS_WAL_SPACE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Of a database or a write-ahead log.
+struct PageChecksums {
+    first_page_offset: usize,
+    page_stride: usize,
+    /// By page index, and 0 if unknown. They take 1 MiB for each GiB of the file.
+    checksums: Vec<u32>,
+    /// SQLite ignores the errors of automatic checkpoints, so every read and write fails after the first mismatch.
+    is_damaged: bool,
+}
+
+fn compute_checksum(page: &[u8]) -> u32 {
+    u32::from_le_bytes(*blake3::hash(page).as_bytes().first_chunk().expect("32 bytes hold 4")).max(1)
+}
+
+impl PageChecksums {
+    /// Returns the checksum of the page in which an access starts, and whether it covers exactly that page. SQLite
+    /// never writes across the start or end of a page.
+    fn find_page(&mut self, offset: usize, byte_count: usize) -> Option<(&mut u32, bool)> {
+        let offset = offset.checked_sub(self.first_page_offset)?;
+        let (index, page_offset) = (offset / self.page_stride, offset % self.page_stride);
+        self.checksums.resize(self.checksums.len().max(index + 1), 0);
+        let is_whole_page = (page_offset, byte_count) == (0, PAGE_BYTE_COUNT);
+        (page_offset < PAGE_BYTE_COUNT).then_some((&mut self.checksums[index], is_whole_page))
+    }
+
+    fn record_read(&mut self, offset: usize, bytes: &[u8]) {
+        if let Some((saved_checksum, true)) = self.find_page(offset, bytes.len()) {
+            let checksum = compute_checksum(bytes);
+            self.is_damaged |= ![0, checksum].contains(&std::mem::replace(saved_checksum, checksum));
+        }
+    }
+
+    fn record_write(&mut self, offset: usize, bytes: &[u8], has_succeeded: bool) {
+        if let Some((saved_checksum, is_whole_page)) = self.find_page(offset, bytes.len()) {
+            *saved_checksum = if is_whole_page && has_succeeded { compute_checksum(bytes) } else { 0 };
+        }
+    }
+}
+
+/// `sqlite3_file::pMethods` points to this from `open_file` until `close_file`.
+#[repr(C)]
+struct CheckedFile {
+    methods: sqlite3_io_methods,
+    default_methods: &'static sqlite3_io_methods,
+    pages: PageChecksums,
+}
+
+/// # Safety
+///
+/// `open_file` must have replaced the methods of `file`, and the caller must be one of them. SQLite calls those one at
+/// a time.
+unsafe fn get_checked_file<'a>(file: *mut sqlite3_file) -> &'a mut CheckedFile {
+    // SAFETY: the pointer is from `Box::into_raw`, and `methods` is the first field.
+    unsafe { &mut *(*file).pMethods.cast_mut().cast() }
+}
+
+unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, byte_count: c_int, offset: i64) -> c_int {
+    // SAFETY: SQLite passes an open file and a buffer of `byte_count` bytes, which a successful read has filled.
+    unsafe {
+        let CheckedFile { default_methods, pages, .. } = get_checked_file(file);
+        let code = default_methods.xRead.expect(MISSING_METHOD)(file, buffer, byte_count, offset);
+        if code == ffi::SQLITE_OK {
+            pages.record_read(offset as usize, from_raw_parts(buffer.cast(), byte_count as usize));
+        }
+        if pages.is_damaged { ffi::SQLITE_CORRUPT } else { code }
+    }
+}
+
+unsafe extern "C" fn write_file(
+    file: *mut sqlite3_file,
+    buffer: *const c_void,
+    byte_count: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: SQLite passes an open file and a buffer of `byte_count` bytes.
+    unsafe {
+        let CheckedFile { default_methods, pages, .. } = get_checked_file(file);
+        if pages.is_damaged {
+            return ffi::SQLITE_CORRUPT;
+        }
+        let code = default_methods.xWrite.expect(MISSING_METHOD)(file, buffer, byte_count, offset);
+        pages.record_write(offset as usize, from_raw_parts(buffer.cast(), byte_count as usize), code == ffi::SQLITE_OK);
+        code
+    }
+}
+
+unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, new_byte_count: i64) -> c_int {
+    // SAFETY: SQLite passes an open file, and each buffer outlives its call.
+    unsafe {
+        let CheckedFile { default_methods, pages, .. } = get_checked_file(file);
+        let (mut byte_count, is_wal) = (0, pages.first_page_offset > 0);
+        let code = default_methods.xFileSize.expect(MISSING_METHOD)(file, &mut byte_count);
+        // Each checkpoint truncates the database to its own size, which would release the space allocated after it.
+        if code != ffi::SQLITE_OK || byte_count == new_byte_count {
+            return code;
+        }
+        let write_bytes = |bytes: &[u8], offset: i64| {
+            let length = bytes.len().min((byte_count - offset) as usize) as c_int;
+            default_methods.xWrite.expect(MISSING_METHOD)(file, bytes.as_ptr().cast(), length, offset) == ffi::SQLITE_OK
+        };
+        // The new header is synced first. Otherwise a crash could leave a valid prefix of frames with older pages.
+        let is_overwritten = is_wal
+            && new_byte_count == 0
+            && KEEPS_WAL_SPACE.get()
+            && write_bytes(&create_header(), 0)
+            && default_methods.xSync.expect(MISSING_METHOD)(file, ffi::SQLITE_SYNC_FULL) == ffi::SQLITE_OK
+            && (HEADER_BYTE_COUNT as i64..byte_count)
+                .step_by(PAGE_BYTE_COUNT)
+                .all(|offset| write_bytes(&[0; PAGE_BYTE_COUNT], offset));
+        if is_overwritten {
+            ffi::SQLITE_OK
+        } else {
+            default_methods.xTruncate.expect(MISSING_METHOD)(file, new_byte_count)
+        }
+    }
+}
+
+unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: SQLite closes a file once, and calls none of its methods afterwards.
+    unsafe {
+        let default_methods = Box::from_raw(get_checked_file(file)).default_methods;
+        (*file).pMethods = default_methods;
+        default_methods.xClose.expect(MISSING_METHOD)(file)
+    }
+}
+
+unsafe extern "C" fn open_file(
+    _: *mut sqlite3_vfs,
+    name: *const c_char,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    output_flags: *mut c_int,
+) -> c_int {
+    // SAFETY: `file` has the size that the default VFS requires, whose successful `xOpen` sets static methods.
+    unsafe {
+        let default_vfs = ffi::sqlite3_vfs_find(null());
+        let code = (*default_vfs).xOpen.expect(MISSING_METHOD)(default_vfs, name, file, flags, output_flags);
+        if code != ffi::SQLITE_OK || flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) == 0 {
+            return code;
+        }
+        let (first_page_offset, page_stride) = match flags & ffi::SQLITE_OPEN_WAL {
+            0 => (0, PAGE_BYTE_COUNT),
+            _ => (HEADER_BYTE_COUNT + FRAME_HEADER_BYTE_COUNT, FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT),
+        };
+        let pages = PageChecksums { first_page_offset, page_stride, checksums: Vec::new(), is_damaged: false };
+        let default_methods = &*(*file).pMethods;
+        let methods = sqlite3_io_methods {
+            xRead: Some(read_file),
+            xWrite: Some(write_file),
+            xTruncate: Some(truncate_file),
+            xClose: Some(close_file),
+            ..*default_methods
+        };
+        (*file).pMethods = Box::into_raw(Box::new(CheckedFile { methods, default_methods, pages })).cast();
+        code
+    }
+}
+
+/// The name of the VFS, which its first use registers.
+pub static VFS_NAME: LazyLock<&CStr> = LazyLock::new(|| {
+    let name = c"caldera";
+    // SAFETY: the default VFS is static, and its methods accept a copy of it. The copy and its name are never freed.
+    let code = unsafe {
+        let default_vfs = *ffi::sqlite3_vfs_find(null()).as_ref().expect("SQLite has a default VFS");
+        let vfs = sqlite3_vfs { zName: name.as_ptr(), xOpen: Some(open_file), ..default_vfs };
+        ffi::sqlite3_vfs_register(Box::into_raw(Box::new(vfs)), 0)
+    };
+    assert_eq!(code, ffi::SQLITE_OK, "sqlite3_vfs_register failed");
+    name
+});
