@@ -24,6 +24,10 @@ hashed each byte about five times.
 
 **Test.** `flipped_bit_is_refused_whichever_cached_hash_covers_it` fails without the fix.
 
+The finder's script passes with `--failover` only because the node refuses to start, so it does not reach the standby
+copies, and it could not see a valid fix there. Another model checked that with a case that does reach them: 0.5.0 gave
+wrong tokens, and the fix forms no reduced group.
+
 **Cost.** `measure_load` for rank 3 of 8 of `wide-moe` (5.8 GB, in the page cache), with 4 loading threads on 32 EPYC
 vCPUs. Three alternating runs, in ms:
 
@@ -33,4 +37,5 @@ vCPUs. Three alternating runs, in ms:
 | Load from the model file | 335, 302, 402 | 462, 528, 518 |
 | Load from the shard | 128, 112, 130 | 134, 124, 139 |
 
-The checksums take 8 bytes for each block, in memory and in each entry: 17 MB for a model of 560 GB.
+On a busy machine, that model measured a first start with a model of 1.4 GB at 2.6 to 3.7 s, against 2.0 to 2.4 s, and
+46% more bytes read. The checksums take 8 bytes for each block, in memory and in each entry: 17 MB for a model of 560 GB.

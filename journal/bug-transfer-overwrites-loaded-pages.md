@@ -38,7 +38,8 @@ have computed, and slices wait for transfers. A transfer of a page that the same
   scheduler's simulation, which now has slow disks that lose files.
 - `long_documents_with_slow_transfers_and_disks_give_the_reference_output` extends the differential test to real ranks
   with 32 layers, one transferred page a step, blocked and partial disks, replaced chunks and exclusions. Without the
-  fix, 6 of 20 seeds gave wrong output, among them both default seeds.
+  fix, 6 of 20 seeds gave wrong output, among them both default seeds. With it, seeds 0 to 299 pass, of which 60 run this
+  scenario.
 
 **Wrong guesses.** Adding disks to the simulation's random traffic did not find the bug in 200 s of seeds. Nor did the
 first four versions of the differential scenario. With one long prompt, each chunk starts right after the last, when the

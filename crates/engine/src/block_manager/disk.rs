@@ -15,7 +15,8 @@ use crate::kv_disk::{
 };
 use crate::plan::{PageHash, PageId, PageOperation};
 
-/// If no load advances for this time and `MIN_STALLED_STEP_COUNT` steps, the pages are read elsewhere or computed.
+/// If a load is first in the disks' order for this time and `MIN_STALLED_STEP_COUNT` steps without advancing, its pages
+/// are read elsewhere or computed.
 const STALL_TIMEOUT_NS: u64 = 3_000_000_000;
 const MIN_STALLED_STEP_COUNT: usize = 8;
 /// The disks that such a load waited for are not read for this time.
@@ -67,8 +68,11 @@ pub struct DiskCatalog {
     /// Sequences whose next page is part of another's load.
     followers: BTreeSet<GenerationId>,
     last_load_id: LoadId,
-    /// The time of the last progress of a load, and the number of steps since.
-    last_progress: (u64, usize),
+    /// The time and the steps for which a sequence's load has been first without advancing. They outlast a load that a
+    /// change of the participants replaces.
+    pub stalls: BTreeMap<GenerationId, (u64, usize)>,
+    /// The time up to which `stalls` are counted.
+    counted_until_ns: u64,
     suspended_nodes: NodeSet,
     suspension_end_ns: u64,
     /// Sealed pages that may need a backup.
@@ -103,9 +107,14 @@ impl DiskCatalog {
         catalog
     }
 
-    /// The loads in progress have reads for other participants, so the next `match_prefix` ends them and starts new ones.
+    /// The loads in progress have reads for other participants.
     pub fn set_excluded_nodes(&mut self, excluded_nodes: NodeSet) {
         self.excluded_nodes = excluded_nodes;
+        self.restart_loads();
+    }
+
+    /// Makes the next `match_prefix` end each load, and start a new one.
+    fn restart_loads(&mut self) {
         self.loads.values_mut().for_each(|load| load.end_index = load.loaded_count);
     }
 
@@ -247,7 +256,9 @@ impl BlockManager {
             pages.iter().zip(page_reads).map(|(&page, (hash, reads))| PageLoad { page, hash, reads }).collect();
         let disks = &mut self.disks;
         disks.last_load_id += 1;
-        disks.last_progress = if disks.loads.is_empty() { (self.pool.now_ns as u64, 0) } else { disks.last_progress };
+        if disks.loads.is_empty() {
+            disks.counted_until_ns = self.pool.now_ns as u64;
+        }
         disks.operations.push(DiskOperation::StartLoad { id: disks.last_load_id, pages: pages.clone() });
         disks.loads.insert(
             id,
@@ -268,16 +279,23 @@ impl BlockManager {
         disks.is_writing = reports.iter().any(|(_, report)| report.is_writing);
         disks.is_congested = reports.iter().any(|(_, report)| report.is_congested);
         disks.has_load_backlog = reports.iter().any(|(_, report)| report.has_load_backlog);
-        disks.last_progress.1 += 1;
+        let elapsed_ns = now_ns.saturating_sub(std::mem::replace(&mut disks.counted_until_ns, now_ns));
+        // The other loads wait for this one's reads.
+        if let Some((&id, _)) = disks.loads.iter().min_by_key(|(_, load)| (load.pages.len(), load.id)) {
+            let (duration_ns, step_count) = disks.stalls.entry(id).or_default();
+            (*duration_ns, *step_count) = (*duration_ns + elapsed_ns, *step_count + 1);
+        }
         for (node, report) in reports {
             report.changes.iter().for_each(|&change| disks.apply_change(*node, change));
             for read in &report.failed_reads {
-                let Some(load) = disks.loads.values_mut().find(|load| load.id == read.load_id) else { continue };
+                let Some((&id, load)) = disks.loads.iter_mut().find(|(_, load)| load.id == read.load_id) else {
+                    continue;
+                };
                 let Some(page) = load.pages.get(read.page_index) else { continue };
                 load.end_index = load.end_index.min(read.page_index);
                 let locator = PageLocator::from_hash(&page.hash);
                 disks.apply_change(*node, FileChange { locator, kv_head: read.kv_head, is_stored: false });
-                disks.last_progress = (now_ns, 0);
+                disks.stalls.remove(&id);
             }
         }
         let find_loaded_count = |node: NodeId, load: &Load| {
@@ -285,27 +303,28 @@ impl BlockManager {
             report.loaded_counts.iter().find(|(id, _)| *id == load.id).map(|&(_, count)| count.min(load.pages.len()))
         };
         let holders = disks.kv_holders.iter().fold(NodeSet::EMPTY, |sum, &nodes| sum | nodes) - disks.excluded_nodes;
-        for load in disks.loads.values_mut() {
+        for (id, load) in &mut disks.loads {
             let loaded_count = holders.iter().map(|node| find_loaded_count(node, load).unwrap_or(0)).min().unwrap_or(0);
             let loaded_count = loaded_count.min(load.end_index);
             if loaded_count > load.loaded_count {
-                (load.loaded_count, disks.last_progress) = (loaded_count, (now_ns, 0));
+                load.loaded_count = loaded_count;
+                disks.stalls.remove(id);
             }
         }
 
         if now_ns >= disks.suspension_end_ns {
             disks.suspended_nodes = NodeSet::EMPTY;
         }
-        if now_ns - disks.last_progress.0 >= STALL_TIMEOUT_NS && disks.last_progress.1 >= MIN_STALLED_STEP_COUNT {
-            for load in disks.loads.values_mut().filter(|load| load.loaded_count < load.end_index) {
-                let is_waiting = |node| find_loaded_count(node, load).unwrap_or(0) <= load.loaded_count;
-                let reads =
-                    load.pages[load.loaded_count].reads.iter().filter(|read| read.targets.iter().any(is_waiting));
-                reads.for_each(|read| disks.suspended_nodes.insert(read.source));
-                (load.end_index, disks.suspension_end_ns) = (load.loaded_count, now_ns + SUSPENSION_NS);
-            }
-            disks.last_progress = (now_ns, 0);
-        }
+        let has_expired = |_: &_, &mut (duration_ns, step_count): &mut (u64, usize)| {
+            duration_ns >= STALL_TIMEOUT_NS && step_count >= MIN_STALLED_STEP_COUNT
+        };
+        let stalled_load = disks.stalls.extract_if(.., has_expired).next().and_then(|(id, _)| disks.loads.get(&id));
+        let Some(load) = stalled_load.filter(|load| load.loaded_count < load.end_index) else { return };
+        let is_waiting = |node| find_loaded_count(node, load).unwrap_or(0) <= load.loaded_count;
+        let reads = load.pages[load.loaded_count].reads.iter().filter(|read| read.targets.iter().any(is_waiting));
+        reads.for_each(|read| disks.suspended_nodes.insert(read.source));
+        disks.suspension_end_ns = now_ns + SUSPENSION_NS;
+        disks.restart_loads();
     }
 
     /// It must follow `take_operations`, whose result `page_operations` is.

@@ -102,6 +102,7 @@ impl BlockManager {
     /// Leaves the computed tokens in the prefix cache, where they are evictable, and ends the reservation.
     pub fn release_pages(&mut self, id: GenerationId, token_ids: &[u32]) {
         self.end_load(id);
+        self.disks.stalls.remove(&id);
         let (table, pool) = self.get_table_and_pool(id);
         table.release_pages(pool, token_ids);
     }

@@ -20,6 +20,8 @@ pub struct Disks {
     files: [BTreeMap<PageHash, [[u32; PAGE_TOKEN_COUNT]; 2]>; RANK_COUNT],
     /// The probability that a disk finishes any read in a step.
     read_probabilities: [f64; RANK_COUNT],
+    /// No read of this page on this node finishes.
+    pub blocked_file: Option<(NodeId, PageHash)>,
     /// A page keeps only its unfinished reads.
     loads: BTreeMap<LoadId, Vec<PageLoad>>,
 }
@@ -32,7 +34,7 @@ impl Disks {
     pub fn new(seed: u64) -> Self {
         let mut generator = ChaCha8Rng::seed_from_u64(seed);
         let read_probabilities = [(); RANK_COUNT].map(|()| if generator.random() { 1.0 } else { 0.1 });
-        Self { generator, files: Default::default(), read_probabilities, loads: BTreeMap::new() }
+        Self { generator, files: Default::default(), read_probabilities, blocked_file: None, loads: BTreeMap::new() }
     }
 
     /// Removes all copies of some pages, and single copies of others. The leader is not told.
@@ -90,6 +92,9 @@ impl Disks {
                     continue;
                 };
                 read_count -= 1;
+                if self.blocked_file == Some((source, *hash)) {
+                    continue;
+                }
                 let Some(content) = self.files[source].get(hash) else {
                     failed_reads.push(ReadId { load_id, page_index, kv_head: get_kv_head(source) });
                     continue;

@@ -10,6 +10,7 @@ use super::disks::Disks;
 use super::node::SCOPE_COUNT;
 use super::simulation::*;
 use crate::api::{Generation, Refusal, SchedulingPolicy, ServiceClass};
+use crate::block_manager::{compute_page_hash, compute_root_hash};
 use crate::monitor::SchedulerStatistics;
 use crate::scheduler::SchedulerOptions;
 use crate::scheduler::prefill::FIRST_CHUNK_ROW_COUNT;
@@ -157,6 +158,34 @@ fn a_transfer_does_not_overwrite_pages_that_load_from_disk() {
         loaded_count += usize::from(simulation.records[&1].cached_token_count > cached_token_count);
     }
     assert!(loaded_count > 0);
+}
+
+#[test]
+fn neither_exclusions_nor_other_loads_restart_the_timeout_of_a_blocked_load() {
+    for has_exclusions in [false, true] {
+        let (mut simulation, document) = (Simulation::new(200, disable_speculation()), create_prompt(0, 1000));
+        let mut disks = Disks::new(0);
+        let first_hash = compute_page_hash(&compute_root_hash(&[0; 32]), &document[..PAGE_TOKEN_COUNT]);
+        disks.blocked_file = Some((1, first_hash));
+        simulation.disks = Some(disks);
+        simulation.restart_epoch(&[], 200);
+        simulation.run_request(0, 0, &document);
+        (10..13).for_each(|id| _ = simulation.run_request(id, 0, &create_prompt(id, 200)));
+        simulation.restart_epoch(&[0, 1, 2, 3], 200);
+        simulation.submit_request(1, 1, &[1, 2], 5000);
+        simulation.submit_request(2, 0, &document, 1);
+        for id in 10..13 {
+            simulation.run_for(2 * SECOND_NS);
+            if has_exclusions {
+                simulation.abandon_step(3, NodeSet::EMPTY);
+                simulation.silent_node = None;
+            } else {
+                simulation.submit_request(10 + id, 0, &create_prompt(id, 200), 1);
+            }
+        }
+        assert_eq!(simulation.scheduler.get_statistics().exclusion_total >= 2, has_exclusions);
+        assert_eq!(simulation.records[&2].token_ids, compute_expected_tokens(&document, 1));
+    }
 }
 
 #[test]
