@@ -140,7 +140,7 @@ def gateway(
         for name, group in (("caldera", shared_group), ("no-restart", no_restart_group))
     ]
     config_path = tmp_path_factory.mktemp("litellm") / "config.yaml"
-    config_path.write_text(json.dumps({"model_list": models}))
+    config_path.write_text(json.dumps({"model_list": models, "litellm_settings": {"enable_preview_features": True}}))
     port, master_key = reserve_port(), f"sk-{os.urandom(16).hex()}"
     command = [
         str(Path(sys.executable).with_name("litellm")),
@@ -153,6 +153,22 @@ def gateway(
         url = f"http://127.0.0.1:{port}"
         wait_until(lambda: fetch_status_code(f"{url}/health/liveliness") == 200, "LiteLLM serves")
         yield openai.OpenAI(base_url=url, api_key=master_key, max_retries=0)
+
+
+def test_litellm_forwards_the_labels_of_every_api(group: Group, gateway: openai.OpenAI) -> None:
+    labels = {"metadata": {"matter": "P-1042"}}
+    bodies: dict[str, dict[str, Any]] = {
+        "/chat/completions": {"messages": LONG_REPLY_MESSAGES, "max_tokens": 16},
+        "/responses": {"input": LONG_REPLY_PROMPT, "max_output_tokens": 16},
+        "/completions": {"prompt": LONG_REPLY_PROMPT, "max_tokens": 16, "extra_body": labels},
+        "/v1/messages": {"messages": LONG_REPLY_MESSAGES, "max_tokens": 16, "extra_body": labels},
+    }
+    deleted_counts = {}
+    for path, body in bodies.items():
+        gateway.post(path, body=body | labels | {"model": "caldera"}, cast_to=object)
+        deletion: Any = group.create_client().delete("/requests?metadata[matter]=P-1042", cast_to=object)
+        deleted_counts[path] = len(deletion["data"])
+    assert deleted_counts == dict.fromkeys(bodies, 1)
 
 
 def test_litellm_streams_across_a_crash(group: Group, expected_text: str, gateway: openai.OpenAI) -> None:

@@ -166,8 +166,15 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
                 if item["role"] == "assistant" && (reply["content"].is_null() || reply["tool_calls"].is_array()) =>
             {
                 let mut parts = list_parts(reply["content"].take());
-                parts.extend(list_parts(take_content(&mut item, "content")?));
-                reply["content"] = parts.into();
+                let mut later_parts = list_parts(take_content(&mut item, "content")?);
+                // The text continues without a separator, as it does with `previous_response_id`.
+                if let Some(Value::String(text)) = parts.last_mut().map(|part| &mut part["text"])
+                    && let Some(Value::String(later_text)) = later_parts.first().map(|part| &part["text"])
+                {
+                    text.push_str(later_text);
+                    later_parts.remove(0);
+                }
+                reply["content"] = parts.into_iter().chain(later_parts).collect();
             }
             ("message", _) => {
                 messages.push(json!({"role": item["role"].take(), "content": take_content(&mut item, "content")?}))

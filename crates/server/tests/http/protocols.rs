@@ -156,6 +156,8 @@ async fn background_response_is_answered_at_once_and_can_be_cancelled() {
     assert_eq!((&response["status"], &response["output"]), (&json!("in_progress"), &json!([])));
     let follow_up = server.post_exactly(RESPONSES, json!({"input": "Hi", "previous_response_id": response["id"]}));
     fetch_error(follow_up, 400, "invalid_parameter").await;
+    let mut stream = server.resume_stream(response["id"].as_str().unwrap(), -1).await;
+    while stream.read_events(1).await[0]["token_index"] != 2 {}
     let path = format!("{RESPONSES}/{}/cancel", response["id"].as_str().unwrap());
     let cancelled = fetch_json(server.build_request(Method::POST, &path), 200).await;
     assert_eq!([&cancelled["status"], &cancelled["output"][1]["status"]], ["cancelled", "incomplete"]);

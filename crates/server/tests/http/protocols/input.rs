@@ -151,7 +151,7 @@ async fn tool_results_stay_with_their_calls() {
     let reply = json!({"role": "assistant", "tool_calls": calls});
     let [first, second, unknown] = ["1", "2", "3"].map(|id| json!({"role": "tool", "tool_call_id": id, "content": id}));
     let prefix = "assistant:|<tool_call>f={}<tool_call>g={};";
-    let [before, after] = ["Let me", "check."].map(|text| json!({"role": "assistant", "content": text}));
+    let [before, after] = ["Let me", " check."].map(|text| json!({"role": "assistant", "content": text}));
     assert_prompts(&[
         (CHAT, json!([reply, second, first]), &format!("{prefix}tool:|1;tool:|2;")),
         (CHAT, json!([reply, second, unknown]), &format!("{prefix}tool:|3;tool:|2;")),
@@ -165,7 +165,7 @@ async fn tool_results_stay_with_their_calls() {
                 after,
                 {"type": "function_call_output", "call_id": "1", "output": "1"},
             ]),
-            "assistant:|Let me\ncheck.<tool_call>f={};tool:|1;",
+            "assistant:|Let me check.<tool_call>f={};tool:|1;",
         ),
     ])
     .await;
