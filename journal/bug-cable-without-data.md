@@ -7,11 +7,15 @@ that cable restored service.
 
 **Cause.** Formation judged a cable only by its heartbeats, so it tried the full group again and again.
 
-**Fix.** After two lost frames or failed data connections within 10 minutes, a node reports that peer as disconnected
-for 2 s, if a group can form without one of the two. The existing member choice forms that group, and the backoff of
-readmission spaces the further attempts.
+**Fix.** After a lost frame or a failed data connection, a node reports that peer as disconnected for 2 s, if a group
+can form without one of the two. The existing member choice forms that group, and the backoff of readmission spaces the
+further attempts.
 
-**Cost.** Each attempt pauses the streams until the fault is detected again, finally once in 5 minutes.
+**Wrong guess.** The first version waited for a second fault. The two `*_inside_frame` kinds of `tests/faults` then
+found no failover within 3.4 s in 4 of 6 runs.
 
-**Test.** `node_that_fails_while_joining_and_cable_that_loses_data_are_retried_ever_later` in
-`crates/cluster/tests/formation/simulation.rs`.
+**Cost.** One lost frame makes the group reduced for at least 2 s. Each later attempt pauses the streams until the fault
+is detected again, finally once in 5 minutes.
+
+**Tests.** `node_that_fails_while_joining_and_cable_that_loses_data_are_retried_ever_later` in
+`crates/cluster/tests/formation/simulation.rs`, and those two kinds, which now also run with `max_missing_nodes = 1`.

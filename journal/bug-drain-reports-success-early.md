@@ -20,6 +20,9 @@ supersedes it.
 - Copying a drain from node to node, or saving it: restarting the nodes one at a time would no longer end it. Only a
   cancellation is copied.
 
+**Regression.** A model that tested this fix found that a drain, which the restart of all members had ended, returned
+with a node that had been paused meanwhile. A node that has missed an epoch now drops a drain that no other member holds.
+
 **Cost.** After a drain, the group refuses until the last node has restarted. Before, each restarted node accepted.
 
 **Tests.** `crates/caldera/tests/operations/drain.rs`.

@@ -165,9 +165,6 @@ def check_transient_fault(fault: Fault, timeline: Timeline) -> Iterator[Violatio
         yield Violation("spurious_outage", f"{name} changed the epoch from {fault.epoch_before} to {fault.epoch_after}")
     for call in timeline.calls:
         is_failure = call.ending in ("broken", "timeout") or (call.error or {}).get("retryable")
-        # The lease of a node can lapse while both its own pause and its peer's delay the echoes.
-        if fault.kind == "overlapping_pauses" and call.rank in fault.paused_ranks and call.status == 503:
-            continue
         # A stream that outlives this fault may fail in the next one.
         if is_failure and fault.started_at <= call.ended_at <= (fault.settled_at or float("inf")):
             yield Violation("spurious_outage", f"{describe_call(call)} failed during {name}")

@@ -6,8 +6,7 @@
 - `kill_and_cancel`: The leader or all nodes die while three more clients have up to about 400 tokens. These cancel as
   soon as the group serves, and replay.
 - `pause_*`: SIGSTOP for 200 ms or 10 s. The second outlasts `outage_grace_s`, so streams end with an error event.
-- `overlapping_pauses`: Two nodes pause for 600 ms each, and the second begins before the first ends. These two may
-  refuse calls for a moment.
+- `overlapping_pauses`: Two nodes pause for 600 ms each, and the second begins before the first ends.
 - `cut_*`: One or both directions of a cable, or of the control network: one pair, one node, or four nodes against
   four.
 - `*_inside_frame`: A data connection forwards half of a write, and then stalls or closes, while the cable's
@@ -20,8 +19,7 @@
 - `kill_in_turn`: With `max_missing_nodes=1`: a second node dies as soon as the first has returned.
 - `duplicate_process`: Two more processes with a member's name and certificate, one of them on its data directory.
 
-With `max_missing_nodes=1`, a fault of one node or one connection lasts 3.4 s, and the others must serve. The
-`*_inside_frame` kinds and those with a second kill during recovery are left out then.
+With `max_missing_nodes=1`, a fault of one node or one connection lasts 3.4 s, and the others must serve.
 """
 
 import asyncio
@@ -101,15 +99,7 @@ class Injector:
             "failover_command": self.inject_failover_command,
             "kill_in_turn": self.inject_kills_in_turn,
         }
-        # The outcome of the first two depends on timing, and in the others the heartbeats keep the full group valid.
-        unpredictable_kinds = [
-            "kill_during_recovery",
-            "kill_during_catch_up",
-            "stall_inside_frame",
-            "close_inside_frame",
-        ]
-        for kind in [*unpredictable_kinds, "failover_command"] if group.permits_reduced_groups() else ["kill_in_turn"]:
-            del self.methods[kind]
+        del self.methods["failover_command" if group.permits_reduced_groups() else "kill_in_turn"]
         if surviving_rank == 0:
             del self.methods["kill_leader"]
         if surviving_rank is not None:
@@ -366,7 +356,7 @@ class Injector:
         cable = self.generator.choice(cables)
         async with limit_time(f"cable {cable.ranks} carries a frame"):
             await cable.cut_inside_frame(closes_connection)
-        async with self.record_fault("outage", f"cable {cable.ranks}"):
+        async with self.record_fault("outage", f"cable {cable.ranks}", cut_ranks=cable.ranks):
             await self.probe_outage()
         cable.heal()
 

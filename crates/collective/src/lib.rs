@@ -36,6 +36,5 @@ pub use frame::{LinkKeys, MAX_PAYLOAD_BYTE_COUNT};
 pub use loopback::{connect_local_group, connect_local_links, connect_process_links, generate_key};
 pub use monitor::{LinkMonitor, LinkStatistics};
 pub use schedule::{AllReduceEstimator, CostEstimate, LinkModel};
-pub use socket::disable_retransmission_backoff;
 pub use times::CollectiveTimes;
 pub use topology::{MAX_RANK_COUNT, Topology, TopologyError, TopologyKind};

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::TcpStream;
-use std::os::fd::AsFd;
 
 use arrayvec::ArrayVec;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -15,16 +14,7 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     // The choice only affects speed, so a refusal is ignored.
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(stream).set_tcp_congestion(b"reno");
-    disable_retransmission_backoff(stream);
     stream.set_nonblocking(true)
-}
-
-/// Linux retransmits after 200, 600 and 1,400 ms, so three losses of one segment exceed the timeouts of failure
-/// detection. With this option, it retransmits every 200 ms while fewer than four segments are in flight.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub fn disable_retransmission_backoff(socket: &impl AsFd) {
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(socket).set_tcp_thin_linear_timeouts(true);
 }
 
 /// The sockets that a thread blocks on.

@@ -69,8 +69,8 @@ function requestKey() {
   const hasRevokedKey = sessionStorage.getItem(KEY_ITEM) !== null;
   const problem = createElement("p", "bad", hasRevokedKey ? "Your key has been revoked. Enter another one." : "");
   problem.role = "alert";
-  const signOutButton = Object.assign(createElement("button", "", "Sign out"), { type: "button", hidden: !hasRevokedKey, onclick: signOut });
-  const menu = createElement("menu", "", signOutButton, createElement("button", "primary", "Sign in"));
+  const signOutButton = Object.assign(createElement("button", "", "Sign out"), { type: "button", onclick: signOut });
+  const menu = createElement("menu", "", createElement("button", "primary", "Sign in"), hasRevokedKey ? signOutButton : "");
   const dialog = Object.assign(openDialog(createElement("label", "", "API key", input), problem, menu), { className: "sign-in" });
   return new Promise((resolve) => {
     // Escape closes every modal dialog.

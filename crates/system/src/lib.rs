@@ -19,6 +19,8 @@ mod progress;
 #[allow(unsafe_code)]
 mod shared_slice;
 mod sync;
+#[allow(unsafe_code)]
+mod tcp;
 mod topology;
 mod wait;
 
@@ -40,6 +42,7 @@ pub use placement::Placement;
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
 pub use progress::{WorkCounters, record_network_poll, record_work_unit};
 pub use shared_slice::SharedSlice;
+pub use tcp::shorten_retransmission_timeout;
 pub use topology::CpuTopology;
 pub use wait::{Backoff, WaitPolicy};
 

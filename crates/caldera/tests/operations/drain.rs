@@ -9,11 +9,11 @@ use crate::failover::{start_site, wait_until_covered};
 use crate::faults::SLOW_LINKS;
 use crate::site::*;
 
-fn wait_until_full_group(site: &Site) {
-    wait_until(TIMEOUT, "all nodes are members", || {
-        (0..site.processes.len()).all(|index| {
+fn wait_until_group_forms(site: &Site, absent_index: Option<usize>) {
+    wait_until(TIMEOUT, "the group forms", || {
+        (0..site.processes.len()).filter(|&index| Some(index) != absent_index).all(|index| {
             let status = site.send_get(index, "/v1/cluster").and_then(|response| response.json::<Value>());
-            status.is_ok_and(|status| status["state"] != "forming" && status["excluded_rank"].is_null())
+            status.is_ok_and(|status| status["state"] != "forming" && status["excluded_rank"] == json!(absent_index))
         })
     });
 }
@@ -29,13 +29,10 @@ fn node_that_missed_a_drain_or_its_cancellation_follows_the_group() {
     let site = start_site(3, "mesh", 1);
     for (command, expected_code) in [("drain", json!("group_draining")), ("drain --cancel", Value::Null)] {
         site.send_signal(0, Signal::STOP);
-        wait_until(TIMEOUT, "the others serve", || {
-            let status = site.get_status(1);
-            status.excluded_rank == Some(0) && status.problem.is_none()
-        });
+        wait_until_group_forms(&site, Some(0));
         let text = get_text(site.run_on_machine(1, command), true);
         site.send_signal(0, Signal::CONT);
-        wait_until_full_group(&site);
+        wait_until_group_forms(&site, None);
         assert_eq!(list_error_codes(&site), vec![expected_code; 3]);
         assert!(text.contains("ws0 did not get this command"), "{text}");
         wait_until_covered(&site);
@@ -49,14 +46,30 @@ fn drain_lasts_until_every_member_has_restarted() {
     for index in 0..2 {
         site.stop_node(index, Signal::KILL);
         site.start_node(index);
-        wait_until_full_group(&site);
+        wait_until_group_forms(&site, None);
         assert_eq!(list_error_codes(&site), vec![json!("group_draining"); 3]);
         wait_until_covered(&site);
     }
     site.stop_node(2, Signal::KILL);
     site.start_node(2);
-    wait_until_full_group(&site);
+    wait_until_group_forms(&site, None);
     assert_eq!(list_error_codes(&site), vec![Value::Null; 3]);
+}
+
+#[test]
+fn ended_drain_does_not_return_with_an_absent_node() {
+    let mut site = start_site(4, "mesh", 1);
+    get_text(site.run_on_machine(1, "drain"), true);
+    site.send_signal(3, Signal::STOP);
+    for index in 0..3 {
+        wait_until_group_forms(&site, Some(3));
+        site.stop_node(index, Signal::KILL);
+        site.start_node(index);
+    }
+    wait_until_group_forms(&site, Some(3));
+    site.send_signal(3, Signal::CONT);
+    wait_until_group_forms(&site, None);
+    assert_eq!(list_error_codes(&site), vec![Value::Null; 4]);
 }
 
 #[test]
@@ -71,7 +84,7 @@ fn drain_waits_for_a_running_request_that_the_scheduler_does_not_hold() {
     for _ in 0..7 {
         site.stop_node(1, Signal::KILL);
         site.start_node(1);
-        wait_until_full_group(&site);
+        wait_until_group_forms(&site, None);
     }
     let text = get_text(site.run_on_machine(0, "drain --timeout-s 1"), false);
     assert!(text.contains("requests are still running"), "{text}");

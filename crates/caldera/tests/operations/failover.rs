@@ -215,3 +215,23 @@ fn failover_refuses_an_empty_store_and_never_denies_a_request_that_the_absent_ma
     site.wait_until_serving();
     assert_eq!(paths.each_ref().map(|path| get_code(&site, path)), [200, 200, 404, 404]);
 }
+
+#[test]
+fn stream_on_an_excluded_machine_ends_long_before_the_grace_period() {
+    let mut site = start_site(3, "mesh", 1);
+    let mut stream = site.open_stream(1, 10, 20_000);
+    stream.read_tokens(1).unwrap();
+    site.stop_node(2, Signal::KILL);
+    let closed_port = caldera_cluster::PortReservation::new(0).unwrap();
+    site.edit_config(2, |config| config.nodes[1].control_dial = Some(([127, 0, 0, 1], closed_port.port).into()));
+    site.send_signal(1, Signal::STOP);
+    site.start_node(2);
+    [0, 2].into_iter().for_each(|index| site.wait_for_problem(index, TIMEOUT, "caldera failover --without ws1"));
+    get_text(site.run_on_machine(0, "failover --without ws1"), true);
+    site.send_signal(1, Signal::CONT);
+    let start = std::time::Instant::now();
+    assert_eq!(stream.read_tokens(20_000).unwrap_err()["retryable"], true);
+    assert!(start.elapsed() < TIMEOUT);
+    site.resume_stream(0, &mut stream);
+    stream.read_tokens(stream.token_ids.len() + 1).unwrap();
+}

@@ -96,7 +96,9 @@ fn isolated_node_answers_only_monitoring_keys() {
 fn rotation_cannot_drop_or_add_the_identity_header() {
     let site = Site::install(1, "mesh", "");
     std::fs::create_dir_all(site.get_path("data/ws0")).unwrap();
-    for [arguments, other_arguments] in [["portal --identity-header x-user", "portal"], ["bob", "bob --identity-header x"]] {
+    for [arguments, other_arguments] in
+        [["portal --identity-header x-user", "portal"], ["bob", "bob --identity-header x"]]
+    {
         (0..2).for_each(|_| drop(create_key(&site, 0, arguments)));
         let message = get_text(site.run_on_machine(0, &format!("keys create {other_arguments}")), false);
         assert!(message.contains("--identity-header"), "{message}");
@@ -107,7 +109,8 @@ fn rotation_cannot_drop_or_add_the_identity_header() {
 #[test]
 fn key_list_larger_than_a_control_message_reaches_the_peers() {
     let mut site = Site::install(2, "mesh", "");
-    let create_keys = |keys: &mut KeyList| (0..13_000).try_fold(String::new(), |_, _| keys.create_key(&"a".repeat(64), None));
+    let create_keys =
+        |keys: &mut KeyList| (0..13_000).try_fold(String::new(), |_, _| keys.create_key(&"a".repeat(64), None));
     let key = get_key_file(&site, 0).update(create_keys).unwrap();
     assert!(get_key_file(&site, 0).get_path().metadata().unwrap().len() > 4 << 20);
     (0..2).for_each(|index| site.start_node(index));

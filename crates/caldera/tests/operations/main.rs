@@ -9,6 +9,7 @@ mod doctor;
 mod drain;
 mod failover;
 mod faults;
+mod keys;
 mod model_text;
 mod site;
 mod start;

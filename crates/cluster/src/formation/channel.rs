@@ -7,6 +7,8 @@ use super::{LEASE_DURATION_NS, SILENCE_TIMEOUT_NS};
 
 /// The most that a pause of this process extends a timeout, so that a channel still expires within 2 s.
 const MAX_PAUSE_CREDIT_NS: u64 = 800_000_000;
+/// Likewise for the lease.
+const MAX_LEASE_CREDIT_NS: u64 = 500_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PeerChannel {
@@ -49,19 +51,24 @@ impl PeerChannel {
         self.peer_sent_ns.map(|sent_ns| Echo { sent_ns, hold_ns: now_ns - self.received_ns })
     }
 
-    pub fn has_recent_echo(&self, now_ns: u64) -> bool {
-        now_ns.saturating_sub(self.echoed_ns) < LEASE_DURATION_NS
+    pub fn has_recent_echo(&self, pause: &Range<u64>, now_ns: u64) -> bool {
+        // After a longer pause, the peers have left.
+        let max_credit_ns = if pause.end - pause.start < SILENCE_TIMEOUT_NS { MAX_LEASE_CREDIT_NS } else { 0 };
+        measure_running_ns(self.echoed_ns..now_ns, pause, max_credit_ns) < LEASE_DURATION_NS
     }
 
     /// `pause` is the latest time in which this process did not run, and so could neither read nor send a heartbeat.
     pub fn find_expiry(&self, id: ChannelId, pause: &Range<u64>, now_ns: u64) -> Option<EndCause> {
-        let get_running_ns = |since_ns: u64| {
-            let paused_ns = pause.end.saturating_sub(pause.start.max(since_ns));
-            now_ns.saturating_sub(since_ns + paused_ns.min(MAX_PAUSE_CREDIT_NS))
-        };
+        let get_running_ns = |since_ns: u64| measure_running_ns(since_ns..now_ns, pause, MAX_PAUSE_CREDIT_NS);
         if get_running_ns(self.received_ns) >= SILENCE_TIMEOUT_NS {
             return Some(EndCause::Silent(id));
         }
         (get_running_ns(self.echoed_ns) >= LEASE_DURATION_NS).then_some(EndCause::NotEchoed(id))
     }
+}
+
+/// Returns the length of `interval`, less at most `max_credit_ns` of its overlap with `pause`.
+fn measure_running_ns(interval: Range<u64>, pause: &Range<u64>, max_credit_ns: u64) -> u64 {
+    let paused_ns = pause.end.saturating_sub(pause.start.max(interval.start));
+    interval.end.saturating_sub(interval.start + paused_ns.min(max_credit_ns))
 }

@@ -6,7 +6,6 @@
 //! clock, and are never compared between nodes.
 
 mod channel;
-mod data_faults;
 mod member_choice;
 mod messages;
 mod readmission;
@@ -23,7 +22,6 @@ pub use messages::*;
 pub use stall::{Activity, StallDetector};
 
 use self::channel::PeerChannel;
-use self::data_faults::DataFaults;
 use self::readmission::Readmission;
 use self::supersession::KnownProcesses;
 
@@ -41,6 +39,10 @@ const MIN_BLAMED_PAUSE_NS: u64 = SILENCE_TIMEOUT_NS - OVERDUE_NS;
 const STOPPING_TIMEOUT_NS: u64 = 800_000_000;
 /// Applies after a readmission, so that a member that is merely slow is not exchanged for the returning node.
 const READMISSION_STOPPING_TIMEOUT_NS: u64 = 5_000_000_000;
+
+/// A cable that lost data counts as down for this long, so that a group forms without one of its ends. `Readmission`
+/// then spaces the further attempts.
+const CABLE_SUSPENSION_NS: u64 = 2_000_000_000;
 
 /// Work for the caller, to be done in order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -64,7 +66,8 @@ pub struct Formation {
     actions: Vec<Action>,
     store_loss_count: u64,
     readmission: Readmission,
-    data_faults: DataFaults,
+    /// By peer, until when its cable counts as down although it carries heartbeats.
+    cable_suspension_ends_ns: BTreeMap<NodeId, u64>,
     known_processes: KnownProcesses,
     /// A peer has served with a successor of this process, which has not served since.
     is_superseded: bool,
@@ -90,7 +93,7 @@ impl Formation {
             actions: Vec::new(),
             store_loss_count: 0,
             readmission: Readmission::new(rules.get_all_nodes().len()),
-            data_faults: DataFaults::default(),
+            cable_suspension_ends_ns: BTreeMap::new(),
             known_processes: KnownProcesses::new(rules.get_all_nodes().len()),
             is_superseded: false,
             last_members: NodeSet::EMPTY,
@@ -166,8 +169,9 @@ impl Formation {
     /// Returns whether this node is in an epoch without a stall, and has a recent echo on every channel to a member.
     /// It needs no tick, so it is false as soon as a frozen process wakes.
     pub fn has_lease(&self, now_ns: u64) -> bool {
+        let pause = self.find_new_pause(now_ns).unwrap_or(self.pause.clone());
         let has_recent_echo =
-            |channel: Option<&PeerChannel>| channel.is_some_and(|channel| channel.has_recent_echo(now_ns));
+            |channel: Option<&PeerChannel>| channel.is_some_and(|channel| channel.has_recent_echo(&pause, now_ns));
         self.own.epoch.is_some()
             && self.find_stalled_node().is_none()
             && self.list_member_channels().all(has_recent_echo)
@@ -296,9 +300,10 @@ impl Formation {
     /// Ends the current epoch, if there is one.
     pub fn handle_failure(&mut self, cause: EndCause, now_ns: u64) {
         let reason = self.create_end_reason(cause, now_ns);
-        if let EndCause::FrameMissing { peer_rank } | EndCause::DataConnectionFailed { peer_rank, .. } = reason.cause {
-            let is_cable_optional = [self.node, peer_rank].iter().any(|&node| self.check_group_without(node).is_ok());
-            self.data_faults.record_fault(peer_rank, is_cable_optional, now_ns);
+        if let EndCause::FrameMissing { peer_rank } | EndCause::DataConnectionFailed { peer_rank, .. } = reason.cause
+            && [self.node, peer_rank].iter().any(|&node| self.check_group_without(node).is_ok())
+        {
+            self.cable_suspension_ends_ns.insert(peer_rank, now_ns + CABLE_SUSPENSION_NS);
         }
         self.leave_epoch(reason, now_ns);
         self.update_and_announce(now_ns, |_| false);
@@ -334,9 +339,13 @@ impl Formation {
         }
     }
 
+    fn find_new_pause(&self, now_ns: u64) -> Option<Range<u64>> {
+        self.last_run_ns.filter(|last_run_ns| now_ns > last_run_ns + OVERDUE_NS).map(|last_run_ns| last_run_ns..now_ns)
+    }
+
     fn detect_pause(&mut self, now_ns: u64) {
-        if let Some(last_run_ns) = self.last_run_ns.filter(|last_run_ns| now_ns - last_run_ns > OVERDUE_NS) {
-            (self.pause, self.last_run_ns) = (last_run_ns..now_ns, Some(now_ns));
+        if let Some(pause) = self.find_new_pause(now_ns) {
+            (self.pause, self.last_run_ns) = (pause, Some(now_ns));
         }
     }
 
@@ -427,7 +436,7 @@ impl Formation {
             self.get_announcement(peer)
                 .is_some_and(|peer| peer.identity.is_some() && peer.identity == self.own.identity)
                 && ids.all(|id| self.get_round_trip_ns(id).is_some())
-                && !self.data_faults.is_suspended(peer, now_ns)
+                && self.cable_suspension_ends_ns.get(&peer).is_none_or(|&end_ns| now_ns >= end_ns)
                 && !self.is_peer_superseded(peer)
         };
         self.rules.get_all_nodes().without(self.node).iter().filter(is_connected).collect()

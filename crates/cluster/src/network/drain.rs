@@ -7,6 +7,8 @@ use caldera_system::get_monotonic_ns;
 use serde::{Deserialize, Serialize};
 
 use super::membership::{Membership, State};
+use crate::config::MIN_FAILOVER_NODE_COUNT;
+use crate::formation::Epoch;
 use crate::status::ClusterStatus;
 
 /// One run of `caldera drain` or `caldera drain --cancel`. The greater value supersedes, so the default has no effect.
@@ -47,6 +49,17 @@ impl Membership {
     pub(super) fn find_drain_command(&self, state: &State) -> DrainCommand {
         let nodes = state.formation.get_members().with(self.rank);
         nodes.iter().filter_map(|node| Some(state.reports[node].as_ref()?.drain_command)).max().unwrap_or_default()
+    }
+
+    /// A drain has ended if this node has missed an epoch, and none of that epoch's members still holds it.
+    pub(super) fn review_drain_at_epoch_start(&self, state: &mut State, epoch: &Epoch) {
+        let previous_counter = std::mem::replace(&mut state.last_started_epoch_counter, epoch.counter);
+        let was_absent = epoch.counter > previous_counter + 1 && self.config.nodes.len() >= MIN_FAILOVER_NODE_COUNT;
+        let mut peer_reports = epoch.members.without(self.rank).iter().filter_map(|node| state.reports[node].as_ref());
+        if was_absent && !peer_reports.any(|report| report.drain_command.is_draining) {
+            self.get_own_report(state).drain_command.is_draining = false;
+        }
+        self.update_drain_state(state);
     }
 
     /// Passes the group's state to the request service, and returns its command.

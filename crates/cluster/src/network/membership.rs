@@ -94,6 +94,7 @@ pub(super) struct State {
     pub refusals: Vec<Option<(String, u64)>>,
     pub dial_errors: BTreeMap<ChannelId, String>,
     pub ended_epoch_count: u64,
+    pub last_started_epoch_counter: u64,
     pub last_formation_ns: Option<u64>,
     /// The latest published keys, encoded.
     pub api_key_frames: Vec<Vec<u8>>,
@@ -157,6 +158,7 @@ impl Membership {
             refusals: vec![None; rank_count],
             dial_errors: BTreeMap::new(),
             ended_epoch_count: 0,
+            last_started_epoch_counter: 0,
             last_formation_ns: None,
             api_key_frames: Vec::new(),
             straggler_detector: StragglerDetector::default(),
@@ -223,6 +225,7 @@ impl Membership {
             None => tracing::info!(epoch = epoch_counter, formation_ms, "the group is serving"),
         }
         state.last_formation_ns = Some(formation_ns);
+        self.update_drain_state(&mut state);
         self.local.update_report(self.get_own_report(&mut state));
         self.apply_event(&mut state, Formation::handle_joined);
     }
@@ -261,6 +264,11 @@ impl Membership {
     /// Returns whether this node has joined an epoch and holds its lease.
     pub fn is_serving(&self) -> bool {
         self.lock_state().formation.is_serving(get_monotonic_ns())
+    }
+
+    /// Returns whether the other nodes serve without this one.
+    pub fn is_excluded(&self) -> bool {
+        self.lock_state().formation.find_epoch_without_self().is_some()
     }
 
     /// Queues a message for `EpochSession::receiver` on `peer_rank`. It is discarded if the epoch has ended.
@@ -371,7 +379,7 @@ impl Membership {
 
     fn start_epoch(&self, state: &mut State, epoch: &Epoch) {
         self.log_epoch_end(state);
-        self.update_drain_state(state);
+        self.review_drain_at_epoch_start(state, epoch);
         let (id, ended, (inbox, receiver)) = (epoch.compute_id(), CancellationToken::new(), mpsc::unbounded_channel());
         state.epoch =
             Some(CurrentEpoch { id, step_control: None, started_ns: get_monotonic_ns(), inbox, ended: ended.clone() });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use caldera_collective::disable_retransmission_backoff;
+use caldera_system::shorten_retransmission_timeout;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -148,7 +148,7 @@ impl Credentials {
         names: &[&str],
     ) -> Result<(ServerStream, usize, Result<Hello, String>)> {
         stream.set_nodelay(true)?;
-        disable_retransmission_backoff(&stream);
+        shorten_retransmission_timeout(&stream);
         let mut stream = self.acceptor.accept(stream).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
         let index = names.iter().position(|name| verify_name(certificate, name).is_ok());
@@ -180,7 +180,7 @@ impl Credentials {
 async fn open_socket(route: DialRoute<'_>) -> std::io::Result<TcpStream> {
     let socket = if route.address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_nodelay(true)?;
-    disable_retransmission_backoff(&socket);
+    shorten_retransmission_timeout(&socket);
     if let Some(source_ip) = route.source_ip {
         socket.bind((source_ip, 0).into())?;
     }

@@ -1,12 +1,13 @@
 //! Runs the rank and the request service in each epoch that membership forms.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, LinkKeys, Topology};
 use caldera_engine::EpochError;
-use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService};
+use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress};
 use caldera_system::NodeSet;
 use futures_util::FutureExt;
 use tokio::sync::mpsc;
@@ -16,11 +17,13 @@ use super::observer::Observer;
 use super::plan::NodePlan;
 use super::rank_thread::RankThread;
 use crate::config::ClusterConfig;
-use crate::formation::EndCause;
+use crate::formation::{EndCause, HEARTBEAT_INTERVAL_NS};
 use crate::network::{DataLink, EpochSession, Membership};
 
-/// A compute thread that has not returned this long after its epoch ended is hung, and only a restart frees it.
-const RANK_STOP_TIMEOUT: Duration = Duration::from_secs(120);
+/// A compute or store thread that has not returned this long after its epoch ended is hung, and only a restart frees it.
+const STOP_TIMEOUT: Duration = Duration::from_secs(120);
+/// A node that was only paused rejoins well within this time, and its streams continue without an error.
+const EXCLUDED_STREAM_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const STORE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// An epoch shorter than this adds `RETRY_DELAY_STEP` to the delay before the next, so a lasting fault costs little CPU.
@@ -67,7 +70,7 @@ impl EpochRunner {
             if has_store_failed && self.config.get_max_missing_count() > 0 {
                 sleep(STORE_FAILURE_DELAY).await;
             }
-            self.wait_for_store().await;
+            self.wait_for_store().await?;
             retry_delay = match start.elapsed() < SHORT_EPOCH_DURATION {
                 true => (retry_delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY),
                 false => Duration::ZERO,
@@ -80,6 +83,19 @@ impl EpochRunner {
         tokio::select! {
             output = event => output,
             never = self.membership.copy_store_while_excluded(&self.requests) => match never {},
+            never = self.end_streams_while_excluded() => match never {},
+        }
+    }
+
+    /// Their clients can resume on a member, and need not wait for the outage's grace period.
+    async fn end_streams_while_excluded(&self) -> Infallible {
+        let mut excluded_since = None;
+        loop {
+            excluded_since = self.membership.is_excluded().then(|| excluded_since.unwrap_or_else(Instant::now));
+            if excluded_since.is_some_and(|start| start.elapsed() >= EXCLUDED_STREAM_TIMEOUT) {
+                self.requests.end_waiting_streams();
+            }
+            sleep(Duration::from_nanos(HEARTBEAT_INTERVAL_NS)).await;
         }
     }
 
@@ -130,9 +146,9 @@ impl EpochRunner {
                 return Ok(());
             }
             link_monitor.abort();
-            let result = timeout(RANK_STOP_TIMEOUT, rank_ended).await.map(drop);
+            let result = timeout(STOP_TIMEOUT, rank_ended).await.map(drop);
             result.with_context(|| {
-                format!("the compute thread did not stop within {RANK_STOP_TIMEOUT:?} of the end of its epoch")
+                format!("the compute thread did not stop within {STOP_TIMEOUT:?} of the end of its epoch")
             })
         };
         let (has_store_failed, rank_result) = tokio::join!(run_requests, supervise_rank);
@@ -193,13 +209,38 @@ impl EpochRunner {
     }
 
     /// Keeps a node with a stuck disk out of the next epoch, so that the status names it.
-    async fn wait_for_store(&self) {
+    async fn wait_for_store(&self) -> Result<()> {
         for get_progress in [RequestService::get_store_progress, RequestService::get_space_check_progress] {
-            let (first_progress, mut interval) = (get_progress(&self.requests), POLL_INTERVAL);
-            while first_progress.is_busy && get_progress(&self.requests) == first_progress {
-                sleep(interval).await;
-                interval = (2 * interval).min(STORE_POLL_INTERVAL);
-            }
+            // Dropping the last handle would join the stuck thread, and so prevent the exit.
+            wait_for_progress(|| get_progress(&self.requests))
+                .await
+                .inspect_err(|_| std::mem::forget(self.requests.clone()))?;
+        }
+        Ok(())
+    }
+}
+
+async fn wait_for_progress(get_progress: impl Fn() -> StoreProgress) -> Result<()> {
+    let (first_progress, start, mut interval) = (get_progress(), Instant::now(), POLL_INTERVAL);
+    while first_progress.is_busy && get_progress() == first_progress {
+        ensure!(start.elapsed() < STOP_TIMEOUT, "the request store's disk has made no progress for {STOP_TIMEOUT:?}");
+        sleep(interval).await;
+        interval = (2 * interval).min(STORE_POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stuck_store_is_a_failure_and_slow_store_is_not() {
+        for (write_duration_s, is_success_expected) in [(119, true), (121, false)] {
+            let start = Instant::now();
+            let get_progress =
+                || StoreProgress { is_busy: true, progress_count: start.elapsed().as_secs() / write_duration_s };
+            assert_eq!(wait_for_progress(get_progress).await.is_ok(), is_success_expected);
         }
     }
 }

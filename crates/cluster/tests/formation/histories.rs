@@ -181,6 +181,13 @@ fn no_history_of_five_faults_loses_a_write_or_blocks_a_group() {
 }
 
 #[test]
+#[ignore = "takes several minutes"]
+fn no_history_of_six_faults_loses_a_write_or_blocks_a_group() {
+    (0..2)
+        .for_each(|max_missing_count| check_histories(max_missing_count, CaughtUpRule::AtSync, 6).assert_properties());
+}
+
+#[test]
 fn without_the_caught_up_rule_a_write_is_lost() {
     check_histories(1, CaughtUpRule::Always, 4).assert_any_discovery(LOST_WRITE);
 }

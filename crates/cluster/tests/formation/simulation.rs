@@ -293,7 +293,7 @@ fn node_that_wakes_from_a_pause_reports_no_peer_as_failed() {
 }
 
 #[test]
-fn overlapping_pauses_of_600_ms_end_no_epoch() {
+fn overlapping_pauses_of_600_ms_end_no_epoch_and_no_lease() {
     run_seeds(500, |seed| {
         let mut simulation = Simulation::start_tolerant_group(seed);
         let epoch = simulation.world.get_epoch(0).cloned();
@@ -302,7 +302,17 @@ fn overlapping_pauses_of_600_ms_end_no_epoch() {
         for (rank, start_ms) in [(first_rank, first_ms), ((first_rank + 1) % 3, second_ms)] {
             simulation.faults.push(Fault { kind: FaultKind::Pause { rank }, start_ms, end_ms: start_ms + 600 });
         }
-        simulation.run_until(4500);
+        while simulation.now_ms < 4500 {
+            simulation.run_until(simulation.now_ms + STEP_MS);
+            for (rank, process) in simulation.world.processes.iter().enumerate() {
+                let is_serving = process.formation.is_serving(simulation.world.get_clock_ns(rank));
+                assert!(
+                    is_serving,
+                    "seed {seed}: rank {rank} refuses at {} ms: {:?}",
+                    simulation.now_ms, simulation.faults
+                );
+            }
+        }
         assert_eq!(simulation.world.get_epoch(0), epoch.as_ref(), "seed {seed}: {:?}", simulation.faults);
     });
 }

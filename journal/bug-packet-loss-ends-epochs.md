@@ -1,0 +1,19 @@
+# Packet loss ended one epoch after another
+
+**Found by** the fault check of 0.4.0, and reproduced with nftables on 8 nodes in a network namespace.
+
+**Symptom.** With 5% loss between the nodes, 0.5.0 ended 5 epochs in 60 s. One stream got 32 tokens, with a gap of 27 s.
+
+**Cause.** Linux retransmits after at least 200 ms, and doubles that. Three losses of one heartbeat thus exceed the
+silence timeout of 1 s, on one of 56 connections.
+
+**Fix.** Every connection between nodes sets `TCP_RTO_MIN_US` to 50 ms. The same run then ended no epoch, and had 421
+tokens with a longest gap of 0.5 s. Each figure is of one run.
+
+**Wrong guess.** `TCP_THIN_LINEAR_TIMEOUTS` removes the doubling, but still gave 4 ended epochs and a gap of 18 s.
+
+**Limit.** The option needs Linux 6.15. Older kernels have the route attribute `rto_min`, which was not run.
+
+**Cost.** A link whose delay jumps by over 50 ms gets spurious retransmissions.
+
+**Test.** `three_retransmissions_take_less_than_a_second_where_the_kernel_permits` in `crates/system/src/tcp.rs`.
