@@ -92,6 +92,8 @@ pub(crate) struct State {
     pub retry_epoch_counter: u64,
     /// The request is not yet acknowledged. A join keeps this only if both copies have it. See `crate::marker`.
     pub is_provisional: bool,
+    /// The tokens that a leader has released. A join takes the maximum. `None` in a state of store format 3 or earlier.
+    pub released_count: Option<u32>,
 }
 
 impl State {
@@ -106,6 +108,7 @@ impl State {
             is_cancelling: false,
             retry_epoch_counter: 0,
             is_provisional: false,
+            released_count: None,
         }
     }
 
@@ -116,6 +119,15 @@ impl State {
     /// Returns whether the record has no content.
     pub fn is_deleted(&self) -> bool {
         matches!(self.phase, Phase::Deleted | Phase::Marker(_))
+    }
+
+    /// Returns how many of a record's `token_count` tokens are its output. After a cancellation or failure, a merge can
+    /// add tokens that an absent leader generated and never released.
+    pub fn limit_token_count(&self, token_count: u32) -> u32 {
+        match (&self.phase, self.released_count) {
+            (Phase::Failed(_), Some(released_count)) => token_count.min(released_count.max(self.release_limit)),
+            _ => token_count,
+        }
     }
 
     fn is_cancelled(&self) -> bool {
@@ -146,6 +158,7 @@ impl State {
         let mut joined = if get_key(other) > get_key(self) { other.clone() } else { self.clone() };
         if !joined.is_deleted() {
             joined.retry_epoch_counter = self.retry_epoch_counter.max(other.retry_epoch_counter);
+            joined.released_count = self.released_count.max(other.released_count);
             joined.is_provisional = self.is_provisional && other.is_provisional;
             joined.is_cancelling |= self.is_cancelling || other.is_cancelling;
             joined.is_cancelling |= !joined.is_cancelled() && (self.is_cancelled() || other.is_cancelled());

@@ -73,7 +73,7 @@ impl UsageCounts {
             request_count: 1,
             prompt_token_count: (prompt_token_count + forced_token_count).into(),
             cached_token_count: state.cached_token_count.unwrap_or(0).into(),
-            output_token_count: token_count.saturating_sub(forced_token_count).into(),
+            output_token_count: state.limit_token_count(token_count).saturating_sub(forced_token_count).into(),
         }
     }
 

@@ -10,6 +10,7 @@ mod choices;
 mod codec;
 mod compaction;
 mod error;
+mod identities;
 mod idle;
 mod late_result;
 mod limits;

@@ -55,6 +55,7 @@ impl Directory {
             self.listings.remove(&id);
             return;
         }
+        let token_count = state.limit_token_count(token_count);
         let forced_token_count = body.request.sampling.forced_token_ids.len() as u32;
         let listing = self.listings.entry(id).or_insert_with(|| RequestListing {
             id,

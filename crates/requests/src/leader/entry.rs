@@ -78,7 +78,8 @@ pub(super) struct Entry {
 
 impl Entry {
     /// Returns `None` for a tombstone.
-    pub fn from_record(record: Update) -> Option<Self> {
+    pub fn from_record(mut record: Update) -> Option<Self> {
+        record.tokens.truncate(record.state.limit_token_count(record.get_end_index()) as usize);
         Some(Self {
             id: record.id,
             body: record.body?,
@@ -144,6 +145,7 @@ impl Entry {
     /// Returns the state and the tokens that the other nodes do not have.
     pub fn take_backup_update(&mut self) -> Update {
         self.backup_version = self.state.version;
+        self.state.released_count = (!self.state.is_deleted()).then_some(self.released_count as u32);
         let first_index = std::mem::replace(&mut self.backup_count, self.tokens.len());
         let tokens = self.tokens[first_index..].to_vec();
         Update { first_index: first_index as u32, tokens, ..Update::from_state(self.id, self.state.clone()) }

@@ -359,6 +359,8 @@ struct StoredState {
     retry_epoch_counter: u64,
     #[serde(default, skip_serializing_if = "is_default")]
     is_provisional: bool,
+    #[serde(rename = "n", default, skip_serializing_if = "is_default")]
+    released_count: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]

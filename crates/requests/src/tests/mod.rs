@@ -4,6 +4,7 @@ mod absences;
 mod bit_flips;
 mod directory;
 mod engine;
+mod final_counts;
 mod group;
 mod load;
 mod model;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use caldera_requests::{RequestAction, RequestFilter, apply_action};
+use caldera_requests::{RequestAction, apply_action};
 use tokio::time::sleep;
 
 use super::key_ring::KeyRing;
@@ -30,7 +30,7 @@ pub async fn enforce_revocations(state: Arc<ServerState>) {
             continue;
         }
         let Ok(services) = state.get_services() else { continue };
-        let filter = RequestFilter { identities: revoked_names.clone(), ..RequestFilter::default() };
+        let filter = keys.get_keys().create_identity_filter(revoked_names.clone());
         let cancellation = apply_action(&*services.backend, RequestAction::Cancel, filter);
         if let Some(Ok(listings)) = run_while_revoked(keys, &revoked_names, cancellation).await {
             remaining_pass_count -= 1;
