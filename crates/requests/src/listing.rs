@@ -108,6 +108,16 @@ pub enum RequestAction {
     Delete,
 }
 
+impl RequestAction {
+    pub fn applies_to_status(self, status: &RequestStatus) -> bool {
+        match self {
+            Self::List => *status != RequestStatus::Failed(RequestError::Deleted),
+            Self::Cancel => matches!(status, RequestStatus::Running | RequestStatus::Interrupted { .. }),
+            Self::Delete => true,
+        }
+    }
+}
+
 /// Applies `action` to the requests that match `filter`, and returns them as they were before, the newest first.
 /// After an error, some of them may have been changed.
 pub async fn apply_action(
@@ -133,11 +143,7 @@ async fn apply_to_listed_requests(
     filter: RequestFilter,
 ) -> Result<Vec<RequestListing>, RequestError> {
     let mut listings = backend.list_requests(filter).await?;
-    listings.retain(|RequestListing { status, .. }| match action {
-        RequestAction::List => *status != RequestStatus::Failed(RequestError::Deleted),
-        RequestAction::Cancel => matches!(status, RequestStatus::Running | RequestStatus::Interrupted { .. }),
-        RequestAction::Delete => true,
-    });
+    listings.retain(|listing| action.applies_to_status(&listing.status));
     let targets: Vec<_> = listings.iter().map(|listing| (listing.owner, listing.id)).collect();
     let apply_to_target = |(owner, id)| async move {
         let result = match action {

@@ -1,7 +1,9 @@
 //! `caldera requests`: lists, cancels and deletes the saved requests of any owner.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use caldera_cluster::OperatorClient;
 use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing};
+use caldera_server::{KeyFile, KeyList};
 use clap::{Args, Subcommand};
 
 use super::status::ClusterArguments;
@@ -62,15 +64,24 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
     let has_condition = !ids.is_empty() || owner.is_some() || !labels.is_empty();
     ensure!(has_condition || all || action == RequestAction::List, "select requests by ID, --owner, --label or --all");
     let label_count = labels.len();
-    let filter = RequestFilter {
-        ids,
-        identities: Vec::from_iter(owner),
-        labels: labels.into_iter().collect(),
-        ..RequestFilter::default()
-    };
-    ensure!(filter.labels.len() == label_count, "two --label options have the same name");
     let client = cluster.create_client()?;
+    let key_name = owner.clone().filter(|owner| !owner.contains('/'));
+    let keys = if key_name.is_some() { read_confirmed_keys(&client).await? } else { None };
+    let identity_filter = keys.clone().unwrap_or_default().create_identity_filter(Vec::from_iter(owner));
+    let filter = RequestFilter { ids, labels: labels.into_iter().collect(), ..identity_filter };
+    ensure!(filter.labels.len() == label_count, "two --label options have the same name");
     let listings = client.apply_request_action(action, &filter).await?;
+    if let Some(key_name) = key_name.filter(|_| action != RequestAction::List) {
+        let unattributed_ids = list_unattributed_ids(&client, action, &filter, &key_name, keys).await?;
+        ensure!(
+            unattributed_ids.is_empty(),
+            "the command applied to {} request(s) of {key_name}, but not to these, which version 0.4.0 saved without \
+             their key's name and which may belong to {key_name} if it is a gateway; select them by ID or with \
+             --owner NAME/USER: {}",
+            listings.len(),
+            unattributed_ids.join(" ")
+        );
+    }
     match action {
         RequestAction::List => print!("{}", format_listings(&listings)),
         RequestAction::Cancel => println!("Cancelled {} request(s).", listings.len()),
@@ -86,6 +97,34 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns the key list of the group, if a data directory on this machine has it.
+async fn read_confirmed_keys(client: &OperatorClient) -> Result<Option<KeyList>> {
+    let config = client.get_config();
+    let rank = config.get_rank(&client.get_any_status().await?.reporting_node)?;
+    let digest = client.get_confirmed_api_key_digest(rank).await?;
+    let mut lists = (0..config.nodes.len()).flat_map(|rank| KeyFile::new(&config.get_data_directory(rank)).read());
+    Ok(lists.find(|keys| Some(keys.compute_digest()) == digest))
+}
+
+/// Returns the requests that `action` with `filter` has skipped, although they may belong to a user of `key_name`.
+async fn list_unattributed_ids(
+    client: &OperatorClient,
+    action: RequestAction,
+    filter: &RequestFilter,
+    key_name: &String,
+    keys: Option<KeyList>,
+) -> Result<Vec<String>> {
+    let gateway_filter = match keys {
+        Some(keys) if !keys.list_gateway_names().contains(key_name) => return Ok(Vec::new()),
+        Some(keys) => keys.create_identity_filter(keys.list_gateway_names()),
+        None => RequestFilter::default(),
+    };
+    let filter = RequestFilter { ids: filter.ids.clone(), labels: filter.labels.clone(), ..gateway_filter };
+    let mut listings = client.apply_request_action(RequestAction::List, &filter).await?;
+    listings.retain(|listing| listing.metadata.is_key_unknown() && action.applies_to_status(&listing.status));
+    Ok(listings.iter().map(|listing| listing.id.to_string()).collect())
 }
 
 fn format_listings(listings: &[RequestListing]) -> String {

@@ -259,8 +259,7 @@ impl Leader {
                 unreachable!("these calls have no request")
             }
             Operation::Expire(version) if *version != entry.state.version => {}
-            Operation::Expire(_) => self.expire_request(id),
-            Operation::Delete => self.erase_request(id),
+            Operation::Expire(_) | Operation::Delete => self.write_phase(id, EXPIRED),
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
                 self.delay_cancel_reply(id, *rank, call.call_id);
             }

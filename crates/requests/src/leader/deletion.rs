@@ -7,8 +7,11 @@ use crate::message::Operation;
 use crate::record::{Phase, State, Update};
 use crate::store::StoreCommand;
 
-/// The first of the two writes of an expiry, or of the rejection of a provisional request.
-/// Any call that finds it writes the tombstone.
+/// The first of the two writes of a deletion, an expiry or the rejection of a provisional request. Any call that finds it
+/// writes the tombstone, and so does the next check for expired requests.
+///
+/// A tombstone wins every merge, so it is written only once every member would write it too. Otherwise one that reached
+/// only one node would end a request that the others have resumed, and their usage marker would not count that request.
 pub(super) const EXPIRED: Phase = Phase::Failed(RequestError::Deleted);
 
 impl Leader {
@@ -28,17 +31,6 @@ impl Leader {
         self.next_expiry_at = self.now + BACKUP_INTERVAL;
         let tombstones = ids.into_iter().map(|id| Update::from_state(id, State::TOMBSTONE));
         self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::Write(tombstones.collect()));
-    }
-
-    /// A tombstone wins every merge. If it reached only one node, it would end a request that the others have resumed.
-    pub(super) fn expire_request(&mut self, id: RequestId) {
-        let state = &self.entries[&id].state;
-        match state.phase {
-            Phase::Completed(_) | Phase::Failed(_) if state.version.epoch_counter >= self.epoch.counter => {
-                self.erase_request(id);
-            }
-            _ => self.write_phase(id, EXPIRED),
-        }
     }
 
     /// Answers the calls that waited for the tombstone of `entry`. One deletion first looks for a duplicate.

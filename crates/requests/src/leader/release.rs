@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Leader;
 use super::entry::Entry;
-use crate::api::{RequestError, RequestId};
+use crate::api::{RequestError, RequestId, RequestStatus};
 use crate::message::{CallId, Event, Message};
 use crate::record::Phase;
 
@@ -118,7 +118,7 @@ impl Leader {
             due_calls.extend(entry.cancel_calls.extract_if(.., is_due).map(|call| (entry.id, call)));
         }
         for (id, (rank, call_id, _)) in due_calls {
-            if self.entries[&id].state.is_deleted() {
+            if self.entries[&id].get_status() == RequestStatus::Failed(RequestError::Deleted) {
                 self.outbox.push((rank, Message::Reply { call_id, reply: Err(RequestError::NotFound) }));
             } else {
                 self.send_snapshot(id, rank, call_id);

@@ -34,6 +34,10 @@ fn first_listing_has_a_request_whose_tombstone_is_not_confirmed() {
     let (id, _) = group.submit_request(0, create_request(1, 2)).unwrap();
     group.run_steps(5);
     group.start_call(0, id, OWNER, Operation::Delete, None).unwrap();
+    while !group.machines[0].node.get_leader().unwrap().has_unconfirmed_write() {
+        run_store_round(&mut group);
+    }
+    // Its check of the disks shares a round with the first write of the deletion.
     let call = start_listing(&mut group, RequestFilter::default(), None);
     run_store_round(&mut group);
     group.deliver_all_except(1);

@@ -1,14 +1,16 @@
 //! Token counts that must not change when an absent leader returns.
 
-use super::absences::form_without;
-use super::engine::create_request;
+use super::absences::{form_without, sync_only_on};
+use super::engine::{OWNER, create_request};
 use super::group::Group;
 use super::scenarios::read_stream;
 use crate::api::*;
 use crate::message::Operation;
+use crate::store::{StoreCommand, StoreReply};
+use crate::usage::UsageFilter;
 
 fn cancel_request(group: &mut Group, id: RequestId) -> usize {
-    group.start_call(0, id, super::engine::OWNER, Operation::Cancel, None).unwrap();
+    group.start_call(0, id, OWNER, Operation::Cancel, None).unwrap();
     group.run_steps(300);
     count_cancelled_tokens(group, id)
 }
@@ -50,4 +52,35 @@ fn cancellation_on_a_restored_disk_hides_no_token_that_a_newer_disk_delivered() 
     group.restart_node(1, Some(new_disk));
     group.form_epoch();
     assert_eq!(count_cancelled_tokens(&mut group, id), 600);
+}
+
+#[test]
+fn usage_is_exact_after_a_deletion_that_only_the_absent_leader_saved() {
+    for (has_tombstone, is_repeated) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut group = Group::start(3);
+        let ids = [10, 20].map(|token_count| {
+            let mut request = create_request(1, token_count);
+            request.metadata.created_unix_s = 86_400;
+            group.submit_request(0, request).unwrap().0
+        });
+        group.run_steps(30);
+        group.start_call(0, ids[0], OWNER, Operation::Delete, None).unwrap();
+        while has_tombstone && group.get_disk(0).bodies.len() == 2 {
+            assert!(group.deliver_next_except(usize::MAX));
+        }
+        sync_only_on(&mut group, 0);
+        assert_eq!(group.get_disk(1).bodies.len(), 2);
+        form_without(&mut group, 0);
+        for &id in &ids[usize::from(!is_repeated)..] {
+            assert!(matches!(group.call_operation(id, Operation::Delete), Ok(None) | Err(RequestError::NotFound)));
+        }
+        group.run_steps(30);
+        group.readmit_node();
+        group.form_epoch();
+        let command = StoreCommand::ListUsage(UsageFilter { owner: None, days: 1..=1 });
+        let Ok(StoreReply::Usage(totals)) = group.machines[0].store.execute_command(&command) else {
+            panic!("no totals")
+        };
+        assert_eq!((totals[0].counts.request_count, totals[0].counts.output_token_count), (2, 30));
+    }
 }

@@ -1,5 +1,7 @@
 //! Listing and deleting requests by label.
 
+use caldera_requests::{ANONYMOUS_OWNER, Admission, NewRequest, Owner, RequestBackend};
+use caldera_server::KeyList;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -97,4 +99,39 @@ async fn paging_continues_after_the_last_request_of_a_page_is_deleted() {
         let request = server.get(&format!("/v1/requests?after={}", cursor.as_str().unwrap()));
         assert_eq!(list_ids(&fetch_json(request, 200).await), expected_ids);
     }
+}
+
+#[tokio::test]
+async fn names_of_all_gateways_select_their_requests_of_version_0_4_0() {
+    let (server, mut keys, mut ids) = (TestServer::start(Setup::new(&["a"])).await, KeyList::default(), Vec::new());
+    for identity in ["portal/bob", "alice", ANONYMOUS_OWNER] {
+        let request = NewRequest {
+            owner: Owner::from_identity(identity.as_bytes()),
+            idempotency: None,
+            prompt: vec![1],
+            sampling: Default::default(),
+            max_token_count: Some(1),
+            stop_token_ids: Vec::new(),
+            output_options_json: String::new(),
+            is_background: true,
+            presentation: Vec::new(),
+            metadata: Default::default(),
+            constraint_json: None,
+            max_retention_s: None,
+            cache_partition: None,
+            policy: Default::default(),
+        };
+        ids.push(server.group.service.submit(request, Admission::Open).await.unwrap().info.id);
+    }
+    let select_ids = async |keys: &KeyList, names: &[&str]| {
+        let filter = keys.create_identity_filter(names.iter().copied().map(String::from).collect());
+        Vec::from_iter(server.group.service.list_requests(filter).await.unwrap().iter().map(|listing| listing.id))
+    };
+    keys.create_key("alice", None).unwrap();
+    assert_eq!(select_ids(&keys, &["alice"]).await, [ids[1]]);
+    keys.create_key("portal", Some("X-User")).unwrap();
+    assert_eq!(select_ids(&keys, &["portal"]).await, [ids[0]]);
+    keys.create_key("intranet", Some("X-User")).unwrap();
+    assert_eq!(select_ids(&keys, &["portal"]).await, []);
+    assert_eq!(select_ids(&keys, &["intranet", "portal"]).await, [ids[0]]);
 }
