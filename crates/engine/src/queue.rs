@@ -34,9 +34,8 @@ impl WaitingSet {
         let counts = self.lock_counts();
         let own_count = counts.counts_by_account.get(&generation.get_account()).copied().unwrap_or(0);
         if let Some(queue_limit) = generation.policy.max_waiting_count.map(|limit| limit as usize) {
-            // With no request ahead of them, as many choices as the account may run need not wait.
-            let running_limit = generation.policy.max_running_count.map_or(usize::MAX, |limit| limit as usize);
-            let starting_count = if own_count == 0 { running_limit.min(choice_count - 1) } else { 0 };
+            // With no request ahead of it, choice 0 is not counted as waiting.
+            let starting_count = usize::from(counts.accounts.is_empty() && choice_count > 1);
             if own_count + choice_count - starting_count > queue_limit {
                 return Err(Refusal::QueueFull { queue_limit });
             }
@@ -85,11 +84,10 @@ mod tests {
 
     #[test]
     fn all_choices_must_fit_within_the_limits_of_the_key() {
-        let policy =
-            SchedulingPolicy { max_running_count: Some(2), max_waiting_count: Some(4), ..SchedulingPolicy::default() };
+        let policy = SchedulingPolicy { max_waiting_count: Some(4), ..SchedulingPolicy::default() };
         let (waiting_set, generation) = (WaitingSet::default(), Generation { policy, ..Generation::default() });
         let find_max_count = || (1..=64).rfind(|&count| waiting_set.check_room(&generation, count, 128).is_ok());
-        assert_eq!(find_max_count(), Some(6));
+        assert_eq!(find_max_count(), Some(5));
         waiting_set.insert_generation(&generation);
         assert_eq!(find_max_count(), Some(3));
     }

@@ -71,13 +71,19 @@ impl Idempotency {
     }
 }
 
-/// What a listing shows of a request. It has no effect on the output.
+/// What describes a request and its call. It has no effect on the output.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct RequestMetadata {
     /// The name of the API key. Empty if the request had no key.
     pub key_name: String,
     pub created_unix_s: u64,
     pub labels: BTreeMap<String, String>,
+    /// The number of choices of a call that has several. 0 otherwise, and in store format 3 or earlier.
+    pub choice_count: u32,
+    /// In a later choice, the idempotency key of choice 0, which stays taken until every choice is erased.
+    pub call_idempotency: Option<Idempotency>,
+    /// An earlier choice has the same prompt, so the usage counts it only there.
+    pub repeats_prompt: bool,
 }
 
 impl RequestMetadata {
@@ -116,6 +122,10 @@ pub struct NewRequest {
 }
 
 impl NewRequest {
+    pub(crate) fn count_usage_prompt_tokens(&self) -> u32 {
+        if self.metadata.repeats_prompt { 0 } else { self.prompt.len() as u32 }
+    }
+
     pub(crate) fn get_cache_scope(&self) -> [u8; 32] {
         self.cache_partition.map_or(self.owner.0, |partition| {
             blake3::derive_key("caldera cache scope", [self.owner.0, partition].as_flattened())
@@ -289,6 +299,8 @@ pub enum Admission {
     Open,
     /// A new request gets `RequestError::Draining`. So does an interrupted one, once the drain has nothing to wait for.
     Draining,
+    /// `Open` for a request that the same call has just saved, which a full queue must not refuse.
+    Granted,
 }
 
 /// Outside an epoch, or if the leader does not reply in time, every method returns `Unavailable`.
@@ -303,6 +315,7 @@ pub trait RequestBackend: Send + Sync {
 
     /// `submit` for choice 0 of a call. The `later_choices` are admitted and saved together with it, or all are refused.
     /// If the idempotency key of `request` is known, nothing is saved. Every ID must be new and random.
+    /// It returns `Deleted` if the key is known, but only later choices of its call are still saved.
     async fn submit_call(
         &self,
         id: RequestId,

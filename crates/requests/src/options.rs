@@ -1,5 +1,7 @@
 //! Settings of the request service.
 
+use std::borrow::Cow;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +45,8 @@ pub(crate) struct ServiceSettings {
     pub fingerprint: Fingerprint,
     /// What version 0.4.0 saved as `Fingerprint::tokenizer` for the same model files.
     pub v1_tokenizer_fingerprint: [u8; 32],
+    /// From `TextModel::list_template_variants`, for later versions and for `DecodingVersion::V1`.
+    pub template_variants: [HashMap<[u8; 32], Vec<u32>>; 2],
     pub create_stop_detector: StopDetectorFactory,
     pub grammars: Arc<GrammarCompiler>,
     /// How far the leader may send ahead of a reader. At least 2.
@@ -50,12 +54,35 @@ pub(crate) struct ServiceSettings {
 }
 
 impl ServiceSettings {
-    /// Returns whether the tokens of `body` still decode to the same text. Each `DecodingVersion` has one token table.
-    pub fn matches_tokenizer(&self, body: &Body) -> bool {
-        let uses_v1_table = self.v1_tokenizer_fingerprint != self.fingerprint.tokenizer
-            && serde_json::from_str(&body.request.output_options_json)
-                .is_ok_and(|options: OutputOptions| options.version == DecodingVersion::V1);
-        let expected = if uses_v1_table { self.v1_tokenizer_fingerprint } else { self.fingerprint.tokenizer };
-        body.fingerprint.tokenizer == expected
+    /// Each `DecodingVersion` has one token table.
+    fn uses_v1_table(&self, body: &Body) -> bool {
+        self.v1_tokenizer_fingerprint != self.fingerprint.tokenizer
+            && parse_output_options(body).is_some_and(|options| options.version == DecodingVersion::V1)
     }
+
+    /// Returns the stop tokens of `body` if it was saved with a chat template that gave other ones.
+    pub fn find_earlier_stop_tokens(&self, body: &Body) -> Option<&Vec<u32>> {
+        self.template_variants[usize::from(self.uses_v1_table(body))].get(&body.fingerprint.tokenizer)
+    }
+
+    /// Returns whether the tokens of `body` still decode to the same text, with `get_output_options_json`.
+    pub fn matches_tokenizer(&self, body: &Body) -> bool {
+        let expected =
+            if self.uses_v1_table(body) { self.v1_tokenizer_fingerprint } else { self.fingerprint.tokenizer };
+        body.fingerprint.tokenizer == expected || self.find_earlier_stop_tokens(body).is_some()
+    }
+
+    pub fn get_output_options_json<'a>(&self, body: &'a Body) -> Cow<'a, str> {
+        let encode_options = |ids: &Vec<u32>| {
+            serde_json::to_string(&OutputOptions { stop_token_ids: Some(ids.clone()), ..parse_output_options(body)? })
+                .ok()
+        };
+        self.find_earlier_stop_tokens(body)
+            .and_then(encode_options)
+            .map_or(Cow::from(&body.request.output_options_json), Cow::from)
+    }
+}
+
+fn parse_output_options(body: &Body) -> Option<OutputOptions> {
+    serde_json::from_str(&body.request.output_options_json).ok()
 }

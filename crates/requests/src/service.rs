@@ -13,7 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use caldera_grammar::GrammarCompiler;
 use caldera_system::panic_guard::PanicGuard;
-use caldera_text::{OutputDecoder, OutputOptions, TextModel};
+use caldera_text::{DecodingVersion, OutputDecoder, OutputOptions, TextModel};
 use futures_util::Stream;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
@@ -193,6 +193,8 @@ impl RequestService {
     ) -> Result<Self, StoreError> {
         let fingerprint = Fingerprint { engine: engine_fingerprint, tokenizer: text.get_fingerprint() };
         let v1_tokenizer_fingerprint = text.get_v1_fingerprint();
+        let template_variants =
+            [DecodingVersion::default(), DecodingVersion::V1].map(|version| text.list_template_variants(version));
         let grammars = GrammarCompiler::new(Arc::clone(&text));
         let create_stop_detector = Box::new(move |options_json: &str| {
             let options: OutputOptions = serde_json::from_str(options_json).ok()?;
@@ -207,6 +209,7 @@ impl RequestService {
                 options,
                 fingerprint,
                 v1_tokenizer_fingerprint,
+                template_variants,
                 create_stop_detector,
                 grammars,
                 window_token_count: WINDOW_TOKEN_COUNT,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use caldera_requests::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestStream};
+use caldera_requests::{Admission, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestStream};
 use futures_util::future::try_join_all;
 
 use crate::error::ApiError;
@@ -25,11 +25,12 @@ pub async fn submit_choices(
     let submission = async move {
         let (backend, admission) = (&state.get_services()?.backend, state.get_admission());
         let first_stream = backend.submit_call(first_id, first_request, choices, admission).await;
-        let first_stream = first_stream.map_err(|error| describe_refusal(error.into(), choice_count))?;
+        let first_stream = first_stream.map_err(|error| describe_refusal(error, choice_count))?;
         if !first_stream.is_new {
             return join_later_choices(&state, owner, first_stream, choice_count).await;
         }
-        let later_streams = try_join_all(later_ids.iter().map(|&id| backend.open_stream(owner, id, None, admission)));
+        let later_streams =
+            try_join_all(later_ids.iter().map(|&id| backend.open_stream(owner, id, None, Admission::Granted)));
         let later_streams = later_streams.await.map_err(|error| {
             ApiError::from(error).with_position(first_id, -1).with_choice_ids(&[&[first_id], &later_ids[..]].concat())
         })?;
@@ -43,7 +44,30 @@ pub async fn submit_choices(
     tokio::spawn(submission).await.map_err(|_| ApiError::internal("the task that submits the choices failed"))?
 }
 
-fn describe_refusal(mut error: ApiError, choice_count: usize) -> ApiError {
+/// Returns the streams of the saved call that has `idempotency`, or `None` if there is none.
+pub async fn join_choices(
+    state: &ServerState,
+    owner: Owner,
+    idempotency: Idempotency,
+    choice_count: usize,
+) -> Result<Option<Vec<RequestStream>>, ApiError> {
+    match state.get_services()?.backend.join_request(owner, idempotency, state.get_admission()).await {
+        Ok(stream) => join_later_choices(state, owner, stream, choice_count).await.map(Some),
+        Err(RequestError::NotFound) => Ok(None),
+        Err(error) => Err(describe_refusal(error, choice_count)),
+    }
+}
+
+fn create_missing_choice_error(choice_index: usize) -> ApiError {
+    let message = format!(
+        "choice {choice_index} of the call with this Idempotency-Key has expired, was deleted or was never saved; \
+         use a new key to generate all choices again"
+    );
+    ApiError::new(StatusCode::CONFLICT, "choice_not_found", message).with_parameter("Idempotency-Key")
+}
+
+fn describe_refusal(error: RequestError, choice_count: usize) -> ApiError {
+    let mut error = if error == RequestError::Deleted { create_missing_choice_error(0) } else { error.into() };
     if choice_count > 1 && error.status == StatusCode::TOO_MANY_REQUESTS {
         error.message = format!(
             "the {choice_count} choices of this call do not all fit in the queue, or within the limits of the API key"
@@ -53,7 +77,7 @@ fn describe_refusal(mut error: ApiError, choice_count: usize) -> ApiError {
 }
 
 /// Returns `first_stream` and the streams of the other saved choices of its call. It creates none.
-pub async fn join_later_choices(
+async fn join_later_choices(
     state: &ServerState,
     owner: Owner,
     first_stream: RequestStream,
@@ -65,12 +89,7 @@ pub async fn join_later_choices(
             if error != RequestError::NotFound {
                 return error.into();
             }
-            let message = format!(
-                "choice {index} of the call with this Idempotency-Key has expired, was deleted or was never saved; \
-                 use a new key to generate all choices again"
-            );
-            let error = ApiError::new(StatusCode::CONFLICT, "choice_not_found", message);
-            error.with_parameter("Idempotency-Key").with_position(first_id, -1)
+            create_missing_choice_error(index).with_position(first_id, -1)
         })
     };
     let later_streams = try_join_all((1..choice_count).map(join_choice)).await?;

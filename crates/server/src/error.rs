@@ -12,6 +12,8 @@ use serde_json::{Value, json};
 /// The official SDKs retry twice by default, and a group re-forms within about 3 s.
 const UNAVAILABLE_RETRY_AFTER_S: u32 = 2;
 const CAPACITY_RETRY_AFTER_S: u32 = 1;
+/// The only error with status 429 that no retry can avoid.
+pub const TOO_MANY_CHOICES_CODE: &str = "too_many_choices";
 pub const REQUEST_ID_HEADER: &str = "x-request-id";
 
 #[derive(Clone, Debug)]
@@ -65,6 +67,7 @@ impl ApiError {
 
     fn get_retry_after_s(&self) -> Option<u32> {
         match self.status {
+            _ if self.code == TOO_MANY_CHOICES_CODE => None,
             StatusCode::SERVICE_UNAVAILABLE => Some(UNAVAILABLE_RETRY_AFTER_S),
             StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT => Some(CAPACITY_RETRY_AFTER_S),
             _ => None,

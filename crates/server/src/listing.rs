@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use axum::response::Response;
-use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing, apply_action};
+use caldera_requests::{Owner, RequestAction, RequestFilter, RequestId, RequestListing, apply_action};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -22,6 +22,7 @@ const MAX_PAGE_SIZE: usize = 1000;
 pub struct Selection {
     /// Selects the caller's requests that have each `metadata[NAME]=VALUE`.
     filter: RequestFilter,
+    owner: Owner,
     other_parameters: Vec<(String, String)>,
 }
 
@@ -43,7 +44,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Selection {
                 None => other_parameters.push((name, value)),
             }
         }
-        Ok(Self { filter, other_parameters })
+        Ok(Self { filter, owner, other_parameters })
     }
 }
 
@@ -74,7 +75,7 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
     let has_more = first_index + page_size < listings.len();
     let page = Vec::from_iter(listings.into_iter().skip(first_index).take(page_size));
     let is_small = page.iter().map(|listing| listing.metadata.labels.len()).sum::<usize>() <= MAX_SMALL_BODY_BYTE_COUNT;
-    state.render_json(is_small, move |_| Ok(render_page(&page, has_more))).await
+    state.render_json(selection.owner, is_small, move |_| Ok(render_page(&page, has_more))).await
 }
 
 fn render_page(page: &[RequestListing], has_more: bool) -> Box<RawValue> {
@@ -118,7 +119,7 @@ fn render_listing(listing: &RequestListing) -> Value {
 }
 
 pub async fn delete_requests(State(state): SharedState, selection: Selection) -> Result<Json<Value>, ApiError> {
-    let Selection { filter, other_parameters } = selection;
+    let Selection { filter, other_parameters, .. } = selection;
     // Otherwise a misspelled or omitted label would erase all of the caller's requests.
     if filter.labels.is_empty() || !other_parameters.is_empty() {
         return Err(ApiError::invalid_parameter("query", "made of one or more `metadata[NAME]=VALUE`"));

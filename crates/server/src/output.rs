@@ -84,7 +84,11 @@ pub struct TokenDecoder {
 impl TokenDecoder {
     pub fn new(request: Arc<RequestView>) -> Self {
         // `DecodingVersion::V1` had no echo.
-        let echo_options = OutputOptions { version: request.output_options.version, ..OutputOptions::default() };
+        let echo_options = OutputOptions {
+            version: request.output_options.version,
+            stop_token_ids: request.output_options.stop_token_ids.clone(),
+            ..OutputOptions::default()
+        };
         Self {
             decoder: OutputDecoder::new(&request.text_model, &request.output_options),
             echo_decoder: OutputDecoder::new(&request.text_model, &echo_options),

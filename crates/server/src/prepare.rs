@@ -13,7 +13,7 @@ use serde_json::value::{RawValue, to_raw_value};
 
 use crate::choices::derive_choice_key;
 use crate::compaction::{expand_summaries, is_retainable, limit_retained_messages, request_summary};
-use crate::error::ApiError;
+use crate::error::{ApiError, TOO_MANY_CHOICES_CODE};
 use crate::limits::MAX_SAVED_BYTE_COUNT;
 use crate::next_turn::PendingConversation;
 use crate::overflow::refuse_certain_overflow;
@@ -58,6 +58,8 @@ impl PreparedChoice {
         if let Some(position) = presentation.choice.as_mut().filter(|position| position.index > 0) {
             (id, position.first_id) = (RequestId(rand::random()), Some(first_id));
             request.metadata.labels.insert(FIRST_CHOICE_LABEL.into(), first_id.to_string());
+            request.metadata.call_idempotency.clone_from(&request.idempotency);
+            request.metadata.repeats_prompt = position.repeats_prompt;
             request.idempotency =
                 request.idempotency.map(|_| derive_choice_key(request.owner, first_id, position.index as usize));
         }
@@ -194,6 +196,13 @@ pub fn prepare_call(
     };
     let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
     let choice_count = parsed.prompts.len() * parsed.choices_per_prompt as usize;
+    if let Some(max_count) =
+        limits.max_waiting_count.map(|count| count as usize + 1).filter(|&count| choice_count > count)
+    {
+        let message =
+            format!("the call has {choice_count} choices, and `--max-waiting` of this API key allows {max_count}");
+        return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, TOO_MANY_CHOICES_CODE, message).with_parameter("n"));
+    }
     let (first_id, mut choices, mut saved_byte_count) = (RequestId(rand::random()), Vec::new(), 0);
     let definition = OnceCell::new();
     for prompt in &parsed.prompts {
@@ -219,6 +228,8 @@ pub fn prepare_call(
                 key_name: key_name.clone(),
                 created_unix_s: presentation.created_unix_s,
                 labels: parsed.labels.clone(),
+                choice_count: if choice_count > 1 { choice_count as u32 } else { 0 },
+                ..RequestMetadata::default()
             },
             constraint_json,
             max_retention_s: (!parsed.is_stored).then_some(UNSTORED_RETENTION_S),

@@ -10,7 +10,7 @@ use axum::http::{HeaderName, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
-use caldera_requests::{Admission, RequestError, RequestId, RequestSnapshot};
+use caldera_requests::{Admission, Owner, RequestError, RequestId, RequestSnapshot};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -36,8 +36,6 @@ use crate::{GroupView, KeyRing, ServerOptions, Services, pages};
 pub const HEALTH_PATH: &str = "/health";
 /// Bounds the whole outputs that `GET` holds in memory before they are rendered.
 const SNAPSHOT_SLOT_COUNT: usize = 16;
-/// Bounds the short results, and separately the long ones, that are rendered and wait for `UnsentResults`.
-const RENDER_SLOT_COUNT: usize = 8;
 /// With two, one very large prompt does not hold up every other document.
 const LOW_PRIORITY_THREAD_COUNT: usize = 2;
 /// A longer output is rendered at low priority.
@@ -52,8 +50,6 @@ pub struct ServerState {
     pub access: AccessPolicy,
     pub body_budget: Arc<Semaphore>,
     pub snapshot_slots: Semaphore,
-    /// For long and for short outputs.
-    render_slots: [Semaphore; 2],
     unsent_results: UnsentResults,
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
@@ -96,7 +92,6 @@ impl ServerState {
             max_output_token_count: options.max_output_token_count,
             served_model_name: options.model_name.clone(),
             snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT),
-            render_slots: [RENDER_SLOT_COUNT; 2].map(Semaphore::new),
             unsent_results: UnsentResults::new(MAX_UNSENT_BYTE_COUNT),
             start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
         })
@@ -134,34 +129,38 @@ impl ServerState {
     /// Runs `render` on a worker thread, and responds with its result.
     pub async fn render_output(
         &self,
+        owner: Owner,
         id: RequestId,
         token_count: usize,
         render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        Ok((create_id_headers(id), self.render_json(token_count <= MAX_SMALL_TOKEN_COUNT, render).await?)
-            .into_response())
+        match self.render_json(owner, token_count <= MAX_SMALL_TOKEN_COUNT, render).await {
+            Ok(response) => Ok((create_id_headers(id), response).into_response()),
+            Err(error) => Err(error.with_position(id, -1)),
+        }
     }
 
     /// Like `run_job`, for a response whose size depends on saved requests.
     pub async fn render_json(
         &self,
+        owner: Owner,
         is_small: bool,
         render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        let _permit = self.render_slots[usize::from(is_small)].acquire().await;
         let json: Box<str> = self.run_job(is_small, render).await?.into();
         let length_header = [(CONTENT_LENGTH, json.len())];
-        let body = self.unsent_results.create_body(json.into()).await;
+        let body = self.unsent_results.create_body(owner, json.into())?;
         Ok(([(CONTENT_TYPE, "application/json")], length_header, body).into_response())
     }
 
     pub async fn render_snapshot(
         &self,
+        owner: Owner,
         snapshot: RequestSnapshot,
         render: fn(&Output) -> Box<RawValue>,
     ) -> Result<Response, ApiError> {
         let (id, token_count) = (snapshot.info.id, snapshot.tokens.len());
-        self.render_output(id, token_count, move |services| {
+        self.render_output(owner, id, token_count, move |services| {
             Ok(render(&Output::from_snapshot(&services.text, snapshot)?))
         })
         .await

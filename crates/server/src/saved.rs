@@ -51,7 +51,7 @@ impl RequestPath {
     async fn render_snapshot(&self, state: &Arc<ServerState>, snapshot: RequestSnapshot) -> Result<Response, ApiError> {
         let render_response = |output: &Output| render_result(std::slice::from_ref(output));
         let render: fn(&Output) -> Box<RawValue> = if self.is_response { render_response } else { render_request };
-        state.render_snapshot(snapshot, render).await
+        state.render_snapshot(self.owner, snapshot, render).await
     }
 
     async fn open_stream(

@@ -13,14 +13,14 @@ use serde_json::Value;
 use crate::Services;
 use crate::access::{Caller, get_identifier};
 use crate::body::read_body;
-use crate::choices::{join_later_choices, submit_choices};
+use crate::choices::{join_choices, submit_choices};
 use crate::codec::{render_reply_message, render_request, render_result};
 use crate::compaction::{create_summary_message, extract_summary};
 use crate::error::ApiError;
 use crate::late_result::respond_with_result;
 use crate::next_turn::prefill_after_reply;
 use crate::output::Output;
-use crate::parse::{CompletionRequest, Endpoint, parse_request};
+use crate::parse::{CompletionRequest, Delivery, Endpoint, parse_request};
 use crate::prepare::{PreparedCall, Submission, prepare_call};
 use crate::routes::{ServerState, SharedState};
 use crate::source::OutputSource;
@@ -39,24 +39,29 @@ pub async fn create_request(
     state.check_readiness(idempotency_key.is_some())?;
     let is_small = body.is_small();
     // The job returns the body, so that it counts against the node's budget until the prompt is tokenized.
-    let (parsed, idempotency, body) = state
+    let (parsed, delivery, idempotency, body) = state
         .run_job(is_small, move |services| {
             let hash_body =
                 || *blake3::Hasher::new().update(&[endpoint as u8]).update(body.get_bytes()).finalize().as_bytes();
             let idempotency = idempotency_key.map(|key| Idempotency::new(owner, key.as_bytes(), &hash_body()));
-            Ok((parse_request(endpoint, body.get_bytes(), services.text.get_sampling_defaults())?, idempotency, body))
+            let parsed = parse_request(endpoint, body.get_bytes(), services.text.get_sampling_defaults());
+            let delivery = match &parsed {
+                Ok(request) => Delivery::from_request(request),
+                Err(error) => Delivery::parse_body(endpoint, body.get_bytes()).map_err(|_| error.clone())?,
+            };
+            Ok((parsed, delivery, idempotency, body))
         })
         .await?;
-    let is_streamed = parsed.is_streamed;
+    let Delivery { is_streamed, is_background, choice_count } = delivery;
     let is_accepted = !is_streamed && prefers_async_response(&headers);
     // The Responses API answers a background request at once, with a response in progress.
-    let responds_early = is_accepted || !is_streamed && endpoint == Endpoint::Responses && parsed.is_background;
-    let is_background = parsed.is_background || responds_early;
-    let choice_count = parsed.prompts.len() * parsed.choices_per_prompt as usize;
+    let responds_early = is_accepted || !is_streamed && endpoint == Endpoint::Responses && is_background;
+    let is_background = is_background || responds_early;
     if responds_early && choice_count > 1 {
         return Err(ApiError::unsupported_parameter("Prefer", "`respond-async` allows only one prompt and one choice"));
     }
     let preparation = async {
+        let parsed = parsed?;
         let history = load_history(&state, owner, &parsed).await?;
         let is_small = is_small && history.is_empty() && parsed.get_tools().is_empty();
         let needs_compilation = parsed.rules.needs_compilation(parsed.get_tools());
@@ -88,12 +93,9 @@ pub async fn create_request(
     let (mut streams, conversation) = match (preparation.await, idempotency) {
         (Ok(PreparedCall { choices, conversation }), _) => (submit_choices(&state, choices).await?, conversation),
         (Err(error), None) => return Err(error),
-        // An earlier attempt may have been saved while the previous response, template or limits still allowed it.
+        // An earlier attempt may have been saved while the parser, template, limits or previous response still allowed it.
         (Err(error), Some(idempotency)) => {
-            match state.get_services()?.backend.join_request(owner, idempotency, state.get_admission()).await {
-                Err(RequestError::NotFound) => return Err(error),
-                stream => (join_later_choices(&state, owner, stream?, choice_count).await?, None),
-            }
+            (join_choices(&state, owner, idempotency, choice_count).await?.ok_or(error)?, None)
         }
     };
     let (first_info, is_new) = (streams[0].info.clone(), streams[0].is_new);
@@ -123,7 +125,7 @@ pub async fn create_request(
                 extract_summary(&outputs[0])?;
             }
             let token_count = outputs.iter().map(|output| output.tokens.len()).sum();
-            state.render_output(first_info.id, token_count, move |_| Ok(render_result(&outputs))).await
+            state.render_output(owner, first_info.id, token_count, move |_| Ok(render_result(&outputs))).await
         };
         return respond_with_result(endpoint, first_info.id, header_delay, keep_alive_interval, result).await;
     }
@@ -138,8 +140,10 @@ pub async fn create_request(
         false => state.get_services()?.backend.get_request(owner, first_info.id).await?,
     };
     match is_accepted {
-        true => Ok((StatusCode::ACCEPTED, state.render_snapshot(snapshot, render_request).await?).into_response()),
-        false => state.render_snapshot(snapshot, |output| render_result(std::slice::from_ref(output))).await,
+        true => {
+            Ok((StatusCode::ACCEPTED, state.render_snapshot(owner, snapshot, render_request).await?).into_response())
+        }
+        false => state.render_snapshot(owner, snapshot, |output| render_result(std::slice::from_ref(output))).await,
     }
 }
 

@@ -1,51 +1,34 @@
 //! Bounds the memory of rendered results that their clients have not read yet.
 //!
-//! A result that exceeds the budget replaces those whose clients have stopped reading. Their connections are aborted, and
-//! their requests stay saved.
+//! Above the budget, each owner can still have one large result, so no owner's clients delay or displace another's.
 
-use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use axum::body::{Body, Bytes};
-use futures_util::stream;
-use tokio::time::{Instant, sleep};
+use axum::http::StatusCode;
+use caldera_requests::Owner;
 
-/// A connection buffers about one chunk. A result of at most this size is exempt, since the connection limit bounds it.
-const CHUNK_BYTE_COUNT: usize = 64 << 10;
-/// A result is discarded only if its connection has taken no chunk for this long.
-const MIN_STALL_DURATION: Duration = Duration::from_secs(2);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+use crate::error::ApiError;
+
+/// A result of at most this size is exempt, since the connection limit bounds it.
+const MAX_EXEMPT_BYTE_COUNT: usize = 64 << 10;
 
 struct UnsentResult {
-    /// `None` once it is discarded.
-    bytes: Option<Box<[u8]>>,
-    sent_byte_count: usize,
-    last_read_at: Instant,
+    owner: Owner,
+    bytes: Box<[u8]>,
 }
 
-impl UnsentResult {
-    fn get_byte_count(&self) -> usize {
-        self.bytes.as_ref().map_or(0, |bytes| bytes.len())
-    }
+/// The connection drops it when it has sent the last byte, or is closed.
+struct ResultBuffer(Arc<UnsentResult>);
 
-    /// A chunk is a copy, since a slice would keep the whole result allocated.
-    fn read_chunk(&mut self) -> Option<io::Result<Bytes>> {
-        let Some(bytes) = &self.bytes else {
-            return Some(Err(io::Error::other("the result was discarded, because its client stopped reading")));
-        };
-        let chunk = Bytes::copy_from_slice(bytes[self.sent_byte_count..].chunks(CHUNK_BYTE_COUNT).next()?);
-        (self.sent_byte_count, self.last_read_at) = (self.sent_byte_count + chunk.len(), Instant::now());
-        Some(Ok(chunk))
+impl AsRef<[u8]> for ResultBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.bytes
     }
-}
-
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 pub struct UnsentResults {
-    results: Mutex<Vec<Weak<Mutex<UnsentResult>>>>,
+    results: Mutex<Vec<Weak<UnsentResult>>>,
     max_byte_count: usize,
 }
 
@@ -54,58 +37,37 @@ impl UnsentResults {
         Self { results: Mutex::default(), max_byte_count }
     }
 
-    /// Waits while results that are still being read fill the budget.
-    pub async fn create_body(&self, bytes: Box<[u8]>) -> Body {
-        if bytes.len() <= CHUNK_BYTE_COUNT {
-            return Bytes::from(bytes).into();
+    pub fn create_body(&self, owner: Owner, bytes: Box<[u8]>) -> Result<Body, ApiError> {
+        if bytes.len() <= MAX_EXEMPT_BYTE_COUNT {
+            return Ok(Bytes::from(bytes).into());
         }
-        let result = UnsentResult { bytes: Some(bytes), sent_byte_count: 0, last_read_at: Instant::now() };
-        let result = Arc::new(Mutex::new(result));
-        while !self.try_insert_result(&result) {
-            sleep(POLL_INTERVAL).await;
-        }
-        Body::from_stream(stream::iter(std::iter::from_fn(move || lock_mutex(&result).read_chunk())))
-    }
-
-    fn try_insert_result(&self, new_result: &Arc<Mutex<UnsentResult>>) -> bool {
-        let mut results = lock_mutex(&self.results);
+        let mut results = self.results.lock().unwrap_or_else(PoisonError::into_inner);
         results.retain(|result| result.strong_count() > 0);
-        let mut held_results = Vec::from_iter(results.iter().filter_map(Weak::upgrade));
-        held_results.sort_by_cached_key(|result| lock_mutex(result).last_read_at);
-        let mut held_byte_count: usize = held_results.iter().map(|result| lock_mutex(result).get_byte_count()).sum();
-        let max_held_byte_count = self.max_byte_count.saturating_sub(lock_mutex(new_result).get_byte_count());
-        for mut result in held_results.iter().map(|result| lock_mutex(result)) {
-            if held_byte_count > max_held_byte_count && result.last_read_at.elapsed() >= MIN_STALL_DURATION {
-                held_byte_count -= result.get_byte_count();
-                result.bytes = None;
-            }
+        let held_results = Vec::from_iter(results.iter().filter_map(Weak::upgrade));
+        let byte_count = held_results.iter().map(|result| result.bytes.len()).sum::<usize>() + bytes.len();
+        if byte_count > self.max_byte_count && held_results.iter().any(|result| result.owner == owner) {
+            let message = "this node buffers too many unread results; finish reading your others, and then retry";
+            return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_results", message));
         }
-        let has_room = held_byte_count <= max_held_byte_count;
-        if has_room {
-            lock_mutex(new_result).last_read_at = Instant::now();
-            results.push(Arc::downgrade(new_result));
-        }
-        has_room
+        let result = Arc::new(UnsentResult { owner, bytes });
+        results.push(Arc::downgrade(&result));
+        Ok(Bytes::from_owner(ResultBuffer(result)).into())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use axum::body::to_bytes;
-
     use super::*;
 
-    #[tokio::test]
-    async fn result_above_the_budget_replaces_only_the_longest_unread_one() {
-        const RESULT_BYTE_COUNT: usize = 3 * CHUNK_BYTE_COUNT + 1;
-        let (results, started_at, mut bodies) = (UnsentResults::new(2 * RESULT_BYTE_COUNT), Instant::now(), Vec::new());
-        for byte in 0..3 {
-            bodies.push(results.create_body(vec![byte; RESULT_BYTE_COUNT].into()).await);
-        }
-        assert!(started_at.elapsed() >= MIN_STALL_DURATION);
-        for (byte, body) in (0..).zip(bodies) {
-            let expected = (byte > 0).then(|| Bytes::from(vec![byte; RESULT_BYTE_COUNT]));
-            assert!(to_bytes(body, usize::MAX).await.ok() == expected, "result {byte}");
-        }
+    #[test]
+    fn full_budget_refuses_only_large_results_of_an_owner_with_an_unread_one() {
+        const LARGE_BYTE_COUNT: usize = MAX_EXEMPT_BYTE_COUNT + 1;
+        let results = UnsentResults::new(2 * LARGE_BYTE_COUNT);
+        let create_body = |owner, byte_count| results.create_body(Owner([owner; 32]), vec![0; byte_count].into());
+        let bodies = [(); 2].map(|()| create_body(0, LARGE_BYTE_COUNT).unwrap());
+        assert!(create_body(0, LARGE_BYTE_COUNT).is_err_and(|error| error.is_retryable()));
+        assert!(create_body(0, MAX_EXEMPT_BYTE_COUNT).is_ok() && create_body(1, LARGE_BYTE_COUNT).is_ok());
+        drop(bodies);
+        assert!(create_body(0, 3 * LARGE_BYTE_COUNT).is_ok());
     }
 }

@@ -1,6 +1,6 @@
 //! A model's tokenizer, chat templates and stop tokens.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -219,6 +219,12 @@ impl TextModel {
     /// request holds its prompt's token IDs and its `OutputOptions`.
     pub fn get_fingerprint(&self) -> [u8; 32] {
         self.table.compute_fingerprint()
+    }
+
+    /// Returns each fingerprint that another chat template would give, with the `OutputOptions::stop_token_ids` that
+    /// decode its requests of `version` unchanged. It is empty unless an end-of-turn token is not special.
+    pub fn list_template_variants(&self, version: DecodingVersion) -> HashMap<[u8; 32], Vec<u32>> {
+        self.get_table(version).list_template_variants()
     }
 
     /// Returns the fingerprint that requests of `DecodingVersion::V1` were saved with. They still replay unchanged.

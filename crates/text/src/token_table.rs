@@ -1,6 +1,6 @@
 //! The bytes of each token, and the tokens that end a reply.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use serde_json::Value;
 
@@ -30,6 +30,8 @@ pub(crate) struct TokenEntry {
 pub(crate) struct TokenTable {
     pub entries: Vec<TokenEntry>,
     pub stop_token_ids: Vec<u32>,
+    /// The tokens that are in `stop_token_ids` only if the chat template spells them.
+    pub template_dependent_ids: Vec<u32>,
     pub adds_space_prefix: bool,
 }
 
@@ -41,16 +43,43 @@ impl TokenTable {
         mut stop_token_ids: Vec<u32>,
         template_source: &str,
     ) -> Result<Self, TextLoadError> {
-        stop_token_ids.extend(END_OF_TURN_SPELLINGS.iter().filter_map(|&spelling| {
-            let is_match = |token: &&AddedToken| token.content == spelling && token.is_control_token(template_source);
-            added_tokens.iter().rfind(is_match).map(|token| token.id)
-        }));
+        let list_end_ids = |template_source: &str| {
+            Vec::from_iter(END_OF_TURN_SPELLINGS.iter().filter_map(|&spelling| {
+                let is_match =
+                    |token: &&AddedToken| token.content == spelling && token.is_control_token(template_source);
+                added_tokens.iter().rfind(is_match).map(|token| token.id)
+            }))
+        };
+        let (mut template_dependent_ids, special_ids) =
+            (list_end_ids(&END_OF_TURN_SPELLINGS.concat()), list_end_ids(""));
+        template_dependent_ids.retain(|id| !stop_token_ids.contains(id) && !special_ids.contains(id));
+        stop_token_ids.extend(list_end_ids(template_source));
         stop_token_ids.sort_unstable();
         stop_token_ids.dedup();
-        Ok(Self { entries: build_entries(json, added_tokens)?, stop_token_ids, adds_space_prefix: false })
+        Ok(Self {
+            entries: build_entries(json, added_tokens)?,
+            stop_token_ids,
+            template_dependent_ids,
+            adds_space_prefix: false,
+        })
+    }
+
+    /// Returns the stop tokens that this table would have with each other chat template, by its fingerprint.
+    pub(crate) fn list_template_variants(&self) -> HashMap<[u8; 32], Vec<u32>> {
+        let create_variant = |toggle_mask: u32| {
+            let toggled_ids = (0..).zip(&self.template_dependent_ids).filter(|(bit, _)| toggle_mask >> bit & 1 == 1);
+            let toggled_ids: BTreeSet<u32> = toggled_ids.map(|(_, &id)| id).collect();
+            let stop_token_ids = Vec::from_iter(&toggled_ids ^ &self.stop_token_ids.iter().copied().collect());
+            (self.hash_with_stop_tokens(&stop_token_ids), stop_token_ids)
+        };
+        (1..1 << self.template_dependent_ids.len()).map(create_variant).collect()
     }
 
     pub(crate) fn compute_fingerprint(&self) -> [u8; 32] {
+        self.hash_with_stop_tokens(&self.stop_token_ids)
+    }
+
+    fn hash_with_stop_tokens(&self, stop_token_ids: &[u32]) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&FINGERPRINT_VERSION.to_le_bytes()).update(&[u8::from(self.adds_space_prefix)]);
         hasher.update(&(self.entries.len() as u64).to_le_bytes());
@@ -58,7 +87,7 @@ impl TokenTable {
             hasher.update(&(entry.bytes.len() as u64).to_le_bytes()).update(&entry.bytes);
             hasher.update(&[u8::from(entry.is_special)]);
         }
-        for id in &self.stop_token_ids {
+        for id in stop_token_ids {
             hasher.update(&id.to_le_bytes());
         }
         hasher.finalize().into()

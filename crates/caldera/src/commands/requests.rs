@@ -1,7 +1,7 @@
 //! `caldera requests`: lists, cancels and deletes the saved requests of any owner.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use caldera_cluster::OperatorClient;
+use caldera_cluster::network::operator::OperatorClient;
 use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing};
 use caldera_server::{KeyFile, KeyList};
 use clap::{Args, Subcommand};

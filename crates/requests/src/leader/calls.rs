@@ -269,7 +269,9 @@ impl Leader {
             Operation::Submit(..) | Operation::Join(_)
                 if call.operation.get_idempotency() != entry.body.request.idempotency.as_ref() =>
             {
-                return Err(RequestError::IdempotencyConflict);
+                let is_later_choice =
+                    call.operation.get_idempotency() == entry.body.request.metadata.call_idempotency.as_ref();
+                return Err(if is_later_choice { RequestError::Deleted } else { RequestError::IdempotencyConflict });
             }
             // Another tokenizer would turn the saved token IDs into other text.
             _ if !has_same_tokenizer => {
@@ -288,7 +290,8 @@ impl Leader {
             Operation::Submit(..) | Operation::Join(_) | Operation::Open | Operation::Reattach(_) if is_resumable => {
                 let skips_admission = match call.operation {
                     Operation::Join(_) => self.has_running_sibling(id),
-                    ref operation => matches!(operation, Operation::Reattach(_)),
+                    Operation::Reattach(_) => true,
+                    _ => call.admission == Admission::Granted,
                 };
                 return self.resume_request(id, skips_admission);
             }
@@ -302,9 +305,8 @@ impl Leader {
 
     /// Returns whether `id` is a later choice of a call that has a running choice. A retry of that call is then admitted.
     fn has_running_sibling(&self, id: RequestId) -> bool {
-        let get_call_id = |entry: &Entry| entry.body.request.metadata.get_first_choice_id().unwrap_or(entry.id);
         let first_id = self.entries[&id].body.request.metadata.get_first_choice_id();
-        self.entries.values().any(|entry| entry.state.is_running() && Some(get_call_id(entry)) == first_id)
+        self.entries.values().any(|entry| entry.state.is_running() && Some(entry.get_call_id()) == first_id)
     }
 
     fn resume_request(&mut self, id: RequestId, skips_admission: bool) -> Result<(), RequestError> {

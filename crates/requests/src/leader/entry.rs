@@ -9,7 +9,7 @@ use super::RankCall;
 use super::subscription::Subscriber;
 use crate::api::{RequestError, RequestId, RequestInfo, RequestSnapshot, RequestStatus, Token};
 use crate::message::CallId;
-use crate::options::StopDetector;
+use crate::options::{ServiceSettings, StopDetector};
 use crate::record::{Body, Phase, State, Update, Version};
 use crate::usage::{Usage, UsageAccount, UsageCounts};
 
@@ -120,11 +120,15 @@ impl Entry {
 
     pub fn get_usage(&self) -> Option<Usage> {
         let request = &self.body.request;
-        let [prompt_count, forced_count, token_count] =
-            [request.prompt.len(), request.sampling.forced_token_ids.len(), self.tokens.len()]
-                .map(|count| count as u32);
+        let prompt_count = request.count_usage_prompt_tokens();
+        let (forced_count, token_count) = (request.sampling.forced_token_ids.len() as u32, self.tokens.len() as u32);
         let counts = UsageCounts::from_request(prompt_count, forced_count, &self.state, token_count);
         UsageAccount::from_request(request).map(|account| Usage { account, counts })
+    }
+
+    /// Returns the ID of choice 0 of this request's call.
+    pub fn get_call_id(&self) -> RequestId {
+        self.body.request.metadata.get_first_choice_id().unwrap_or(self.id)
     }
 
     pub fn is_saved(&self) -> bool {
@@ -156,11 +160,11 @@ impl Entry {
     }
 
     /// A stream that `is_reattached` already has the options and the presentation, so they are left empty.
-    pub fn create_snapshot(&self, is_reattached: bool) -> RequestSnapshot {
+    pub fn create_snapshot(&self, settings: &ServiceSettings, is_reattached: bool) -> RequestSnapshot {
         let request = &self.body.request;
         let (output_options_json, presentation) = match is_reattached {
             true => Default::default(),
-            false => (request.output_options_json.clone(), request.presentation.clone()),
+            false => (settings.get_output_options_json(&self.body).into_owned(), request.presentation.clone()),
         };
         let prompt_token_count = request.prompt.len() as u32;
         RequestSnapshot {

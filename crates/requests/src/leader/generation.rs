@@ -12,9 +12,12 @@ use crate::store::StoreCommand;
 impl Leader {
     /// Returns the failure of an unfinished request that other arithmetic would continue.
     pub(super) fn check_fingerprint(&self, entry: &Entry) -> Option<Phase> {
-        (entry.body.fingerprint.engine != self.settings.fingerprint.engine
-            || !self.settings.matches_tokenizer(&entry.body))
-        .then_some(Phase::Failed(RequestError::ModelChanged))
+        let (settings, body) = (&self.settings, &entry.body);
+        // Masks depend on the stop tokens.
+        let has_other_masks =
+            body.request.constraint_json.is_some() && settings.find_earlier_stop_tokens(body).is_some();
+        (body.fingerprint.engine != settings.fingerprint.engine || !settings.matches_tokenizer(body) || has_other_masks)
+            .then_some(Phase::Failed(RequestError::ModelChanged))
     }
 
     /// Each start gets a new generation ID, so that events that follow a cancellation are ignored.
@@ -22,7 +25,7 @@ impl Leader {
         let generation_id = self.allocate_sequence();
         self.generations.insert(generation_id, id);
         let mut stop_detector =
-            (self.settings.create_stop_detector)(&self.entries[&id].body.request.output_options_json);
+            (self.settings.create_stop_detector)(&self.settings.get_output_options_json(&self.entries[&id].body));
         let entry = self.get_entry(id);
         if let Some(stop_detector) = &mut stop_detector {
             for token in entry.tokens.iter().skip(entry.body.request.sampling.forced_token_ids.len()) {

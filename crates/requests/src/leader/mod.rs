@@ -342,10 +342,19 @@ impl Leader {
     /// The first write of the epoch. It confirms the stalled epoch counts before a request can crash the group again.
     fn confirm_running_requests(&mut self, deleted_ids: &[RequestId], parent_ids: Vec<EpochId>) {
         let mut phases = self.assess_running_requests();
-        // The marker of an idempotency key selects only choice 0 of an unacknowledged call.
+        let mut provisional_counts = BTreeMap::<RequestId, u32>::new();
+        for entry in self.entries.values().filter(|entry| entry.state.is_provisional) {
+            *provisional_counts.entry(entry.get_call_id()).or_default() += 1;
+        }
+        for entry in self.entries.values().filter(|entry| !entry.state.is_provisional) {
+            provisional_counts.remove(&entry.get_call_id());
+        }
+        // An interrupted merge may have copied a part of an unacknowledged call, and a marker selects only its choice 0.
         let is_deleted = |id: &RequestId| {
-            let first_id = self.entries[id].body.request.metadata.get_first_choice_id();
-            deleted_ids.contains(id) || first_id.is_some_and(|first_id| deleted_ids.contains(&first_id))
+            let (call_id, choice_count) =
+                (self.entries[id].get_call_id(), self.entries[id].body.request.metadata.choice_count);
+            let is_partial = provisional_counts.get(&call_id).is_some_and(|&count| count < choice_count);
+            is_partial || deleted_ids.contains(id) || deleted_ids.contains(&call_id)
         };
         phases.iter_mut().filter(|(id, _)| is_deleted(id)).for_each(|(_, phase)| *phase = deletion::EXPIRED);
         phases.iter().for_each(|(id, phase)| self.get_entry(*id).state.is_provisional &= *phase == deletion::EXPIRED);

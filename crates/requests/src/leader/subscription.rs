@@ -53,7 +53,7 @@ impl Leader {
 
     fn add_subscriber(&mut self, id: RequestId, mut subscriber: Subscriber, is_reattached: bool) {
         let entry = self.entries.get_mut(&id).expect("the caller has the entry");
-        let snapshot = entry.create_snapshot(is_reattached);
+        let snapshot = entry.create_snapshot(&self.settings, is_reattached);
         self.barrier.reply_byte_count += snapshot.info.presentation.len() + snapshot.info.output_options_json.len();
         let reply = Message::Reply { call_id: subscriber.call_id, reply: Ok(Some(snapshot)) };
         self.outbox.push((subscriber.rank, reply));

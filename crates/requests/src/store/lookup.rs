@@ -19,6 +19,7 @@ pub(crate) struct LookupKey(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 const IDEMPOTENCY_KIND: u8 = 0;
 const DELETION_KIND: u8 = 1;
+const CALL_KIND: u8 = 2;
 
 /// A lookup reads all keys with the same kind and the same leading bits of the hash.
 const PARTITION_SHIFT: u32 = 128 - 8 - BUCKET_BIT_COUNT;
@@ -28,6 +29,13 @@ impl LookupKey {
         let mut key = [IDEMPOTENCY_KIND; 16];
         key[1..].copy_from_slice(&key_hash[..15]);
         Self(key)
+    }
+
+    /// Returns the key of the later choices whose choice 0 has the idempotency key `key_hash`.
+    pub fn from_call_key(key_hash: &[u8; 32]) -> Self {
+        let mut key = Self::from_idempotency_key(key_hash);
+        key.0[0] = CALL_KIND;
+        key
     }
 
     /// Returns the key of the deletions whose first condition is `condition`.
@@ -50,7 +58,8 @@ impl LookupKey {
 
 /// A row has room for about 30 keys.
 pub(super) fn list_lookup_keys(body: &Body) -> Vec<LookupKey> {
-    Vec::from_iter(body.request.idempotency.iter().map(|key| LookupKey::from_idempotency_key(&key.key_hash)))
+    let call_keys = body.request.metadata.call_idempotency.iter().map(|key| LookupKey::from_call_key(&key.key_hash));
+    body.request.idempotency.iter().map(|key| LookupKey::from_idempotency_key(&key.key_hash)).chain(call_keys).collect()
 }
 
 pub(super) fn list_marker_keys(phase: &Phase) -> Vec<LookupKey> {

@@ -101,7 +101,7 @@ pub(crate) enum StoreCommand {
     Write(Vec<Update>),
     /// Keeps tokens without a sync, until a `Write` has them or the next epoch begins.
     LogTokens(Vec<TokenRun>),
-    /// Returns `Key` with the request that this idempotency key hash selects.
+    /// Returns `Key` with the request that this idempotency key hash selects, or else a later choice of its call.
     FindKey([u8; 32]),
     /// `FindKey` among the requests whose `Body::get_binding_counter` is below `binding_limit`.
     FindDuplicate {
@@ -211,7 +211,7 @@ impl Row {
     }
 
     fn copy_request_fields(&mut self, request: &NewRequest) {
-        self.usage_account = UsageAccount::from_request(request).zip(Some(request.prompt.len() as u32));
+        self.usage_account = UsageAccount::from_request(request).zip(Some(request.count_usage_prompt_tokens()));
         self.forced_token_count = request.sampling.forced_token_ids.len() as u32;
         self.max_retention_s = request.max_retention_s;
     }
@@ -524,7 +524,14 @@ impl<D: Database> Store<D> {
                 }
                 return Ok(StoreReply::Records(records));
             }
-            StoreCommand::FindKey(key_hash) => return self.find_key(key_hash, u64::MAX),
+            StoreCommand::FindKey(key_hash) => {
+                return Ok(match self.find_key(key_hash, u64::MAX)? {
+                    StoreReply::Key(None) => {
+                        StoreReply::Key(self.find_requests(Some(LookupKey::from_call_key(key_hash)))?.pop())
+                    }
+                    reply => reply,
+                });
+            }
             StoreCommand::FindDuplicate { key_hash, binding_limit } => return self.find_key(key_hash, *binding_limit),
             StoreCommand::InspectMarkers => return self.inspect_markers(),
             StoreCommand::ListDeletionMarkers => {

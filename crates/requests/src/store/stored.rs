@@ -121,6 +121,12 @@ struct StoredRequestMetadata {
     created_unix_s: u64,
     #[serde(rename = "l", alias = "labels")]
     labels: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    choice_count: u32,
+    #[serde(with = "optional_idempotency", default, skip_serializing_if = "is_default")]
+    call_idempotency: Option<Idempotency>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    repeats_prompt: bool,
 }
 
 #[derive(Serialize, Deserialize)]

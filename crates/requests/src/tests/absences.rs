@@ -92,6 +92,29 @@ fn deletion_of_a_retry_erases_every_choice_of_an_unacknowledged_attempt() {
 }
 
 #[test]
+fn leader_that_dies_at_any_point_of_a_merge_leaves_all_choices_of_a_call_or_none() {
+    const CHOICE_COUNT: u32 = 64;
+    let mut final_counts = std::collections::BTreeSet::new();
+    for step_count in 0..60 {
+        let (mut group, first_id, mut request) = (Group::start(3), RequestId([7; 16]), create_request(1, 5));
+        request.metadata.choice_count = CHOICE_COUNT;
+        let first_choice = request.clone().into();
+        request.metadata.labels.insert(FIRST_CHOICE_LABEL.into(), first_id.to_string());
+        let later_choices = (1..CHOICE_COUNT).map(|index| (super::create_id(index), request.clone().into())).collect();
+        group.start_call(0, first_id, OWNER, Operation::Submit(first_choice, later_choices), None).unwrap();
+        sync_only_on(&mut group, 0);
+        group.start_epoch();
+        (0..step_count).for_each(|_| _ = group.deliver_next_except(usize::MAX));
+        form_without(&mut group, 0);
+        let saved_count = count_bodies(&group)[0];
+        form_full_group(&mut group);
+        assert_eq!(count_bodies(&group), [saved_count; 3]);
+        final_counts.insert(saved_count as u32);
+    }
+    assert_eq!(final_counts, [0, CHOICE_COUNT].into());
+}
+
+#[test]
 fn unconfirmed_cancellation_cuts_no_delivered_token() {
     let mut group = Group::start(3);
     let (id, _) = group.submit_request(0, create_request(1, 2000)).unwrap();

@@ -76,6 +76,7 @@ pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> Ser
         options,
         fingerprint,
         v1_tokenizer_fingerprint: V1_TOKENIZER_FINGERPRINT,
+        template_variants: Default::default(),
         create_stop_detector,
         grammars: Arc::clone(&GRAMMARS),
         window_token_count: WINDOW_TOKEN_COUNT,

@@ -2,6 +2,7 @@
 
 mod absences;
 mod bit_flips;
+mod chat_templates;
 mod directory;
 mod engine;
 mod final_counts;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::engine::{compute_reference, create_request};
-use super::group::Group;
+use super::engine::{OWNER, compute_reference, create_request};
+use super::group::{CallHandle, Group};
 use super::scenarios::{COMPLETED, get_status, read_stream, restart_all_nodes};
 use crate::api::*;
 use crate::message::Operation;
@@ -88,4 +88,16 @@ fn drain_waits_for_the_resume_of_a_broken_stream_and_admits_none_after_its_end()
     group.run_steps(240);
     assert_eq!(get_count(&group), 0);
     assert_eq!(group.open_stream(1, id, None).err(), Some(RequestError::Draining));
+}
+
+#[test]
+fn full_queue_does_not_refuse_the_stream_of_a_choice_that_its_call_has_saved() {
+    let mut group = Group::start(1);
+    let (id, call) = group.submit_request(0, create_request(1, 5000)).unwrap();
+    group.close_call(call);
+    while group.submit_request(0, create_request(2, 1)).is_ok() {}
+    for (admission, is_admitted) in [(Admission::Open, false), (Admission::Granted, true)] {
+        let call_id = group.update_node(0, |node| node.clients.start_call(id, OWNER, Operation::Open, None, admission));
+        assert_eq!(group.wait_for_reply(CallHandle { rank: 0, call_id: call_id.unwrap() }).is_ok(), is_admitted);
+    }
 }

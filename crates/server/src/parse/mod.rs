@@ -4,6 +4,7 @@
 
 mod anthropic;
 mod content;
+mod delivery;
 mod fields;
 mod labels;
 mod messages;
@@ -23,6 +24,7 @@ use caldera_text::SamplingDefaults;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
+pub use self::delivery::Delivery;
 pub use self::fields::Fields;
 use self::fields::replace_unpaired_surrogates;
 pub use self::responses::ResponsesParameters;

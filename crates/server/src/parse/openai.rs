@@ -42,13 +42,17 @@ fn parse_shared_parameters(body: &Fields, request: &mut CompletionRequest) -> Re
         "max_tokens",
         min_count,
     )?);
-    let max_choice_count = MAX_CHOICE_COUNT / request.prompts.len();
-    request.choices_per_prompt = body.get_integer("n", 1..=max_choice_count as i128)?.unwrap_or(1) as u32;
+    request.choices_per_prompt = parse_choices_per_prompt(body, request.prompts.len())?;
     if let Some(format) = body.get_object("response_format")? {
         let definition = format.get_object("json_schema")?;
         request.rules.json_schema = parse_output_format(&format, definition.as_ref().unwrap_or(&format))?;
     }
     Ok(())
+}
+
+pub fn parse_choices_per_prompt(body: &Fields, prompt_count: usize) -> Result<u32, ApiError> {
+    let max_choice_count = MAX_CHOICE_COUNT / prompt_count;
+    Ok(body.get_integer("n", 1..=max_choice_count as i128)?.unwrap_or(1) as u32)
 }
 
 fn parse_logprob_count(body: &Fields, name: &str) -> Result<Option<u8>, ApiError> {

@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
-use caldera_requests::{ANONYMOUS_OWNER, Owner, RequestAction, RequestBackend, RequestFilter, RequestId, apply_action};
+use caldera_requests::{
+    ANONYMOUS_OWNER, Admission, Idempotency, NewRequest, Owner, RequestAction, RequestBackend, RequestFilter,
+    RequestId, apply_action,
+};
+use caldera_server::{Endpoint, KeyFile, KeyLimits};
 use futures_util::future::join_all;
 use reqwest::Method;
 use serde_json::json;
 
 use crate::harness::*;
+use crate::listing::create_saved_request;
 
 async fn start_server() -> TestServer {
     TestServer::start(Setup { queue_limit: 4, ..Setup::new(&["a", "b"]) }).await
@@ -180,4 +185,59 @@ async fn chat_choices_start_in_the_order_of_their_indexes() {
     server.start_epoch().await;
     let events = stream.read_to_end().await;
     assert_eq!((&events[0]["choices"][0]["index"], events.len()), (&json!(0), 9));
+}
+
+#[tokio::test]
+async fn retry_saves_no_second_call_while_a_later_choice_outlives_choice_0() {
+    let server = start_server().await;
+    let build_request = |count| server.post(COMPLETIONS, json!({"n": count})).header("Idempotency-Key", "1");
+    fetch_json(build_request(2), 200).await;
+    let ids = list_members(&server, "id").await;
+    erase_record(&server, &ids[0]).await;
+    fetch_error(build_request(2), 409, "choice_not_found").await;
+    fetch_error(build_request(1), 409, "idempotency_conflict").await;
+    erase_record(&server, &ids[1]).await;
+    fetch_json(build_request(2), 200).await;
+}
+
+#[tokio::test]
+async fn call_that_can_never_fit_the_limit_of_its_key_is_not_retryable() {
+    let server = TestServer::start(Setup { queue_limit: 64, ..Setup::new(&["a"]) }).await;
+    let limits = KeyLimits { max_waiting_count: Some(2), ..KeyLimits::default() };
+    let key = KeyFile::new(server.directory.path()).update(|keys| keys.create_limited_key("a", None, limits)).unwrap();
+    let build_request = |count| server.post(COMPLETIONS, json!({"n": count})).bearer_auth(&key);
+    fetch_json(build_request(3), 200).await;
+    assert_eq!(fetch_json(build_request(4), 429).await["error"]["retryable"], false);
+}
+
+#[tokio::test]
+async fn usage_counts_a_prompt_once_as_the_response_does() {
+    let server = start_server().await;
+    let members = json!({"prompt": ["Hello", "abc"], "n": 2, "echo": true, "logprobs": 0});
+    let completion = fetch_json(server.post(COMPLETIONS, members), 200).await;
+    let usage = fetch_json(server.get("/v1/usage"), 200).await;
+    assert_eq!(usage["data"][0]["prompt_tokens"], completion["usage"]["prompt_tokens"]);
+    assert_eq!(fetch_json(server.get("/v1/requests"), 200).await["data"][0]["prompt_tokens"], 3);
+    let path = format!("/v1/requests/{}", completion["id"].as_str().unwrap());
+    fetch_json(server.build_request(Method::DELETE, &path), 200).await;
+    assert_eq!(fetch_json(server.get("/v1/usage"), 200).await, usage);
+}
+
+#[tokio::test]
+async fn retry_joins_a_saved_call_whose_body_the_parser_now_refuses() {
+    let server = start_server().await;
+    let (owner, service) = (Owner::from_identity(ANONYMOUS_OWNER.as_bytes()), &server.group.service);
+    let completion = fetch_json(server.post(COMPLETIONS, json!({})), 200).await;
+    let info = service.get_request(owner, completion["id"].as_str().unwrap().parse().unwrap()).await.unwrap().info;
+    let body = r#"{"prompt": "a", "stream": true, "best_of": 3}"#;
+    let body_hash = blake3::hash(&[&[Endpoint::Completions as u8], body.as_bytes()].concat());
+    let request = NewRequest {
+        idempotency: Some(Idempotency::new(owner, b"1", body_hash.as_bytes())),
+        output_options_json: info.output_options_json,
+        presentation: info.presentation,
+        ..create_saved_request(ANONYMOUS_OWNER)
+    };
+    let id = service.submit(request, Admission::Open).await.unwrap().info.id;
+    let retry = server.build_request(Method::POST, COMPLETIONS).header("Idempotency-Key", "1").body(body);
+    assert_eq!(EventStream::open(retry).await.id, id.to_string());
 }

@@ -11,6 +11,26 @@ fn list_ids(list: &Value) -> Vec<Value> {
     list["data"].as_array().unwrap().iter().map(|request| request["id"].clone()).collect()
 }
 
+/// Returns a request without metadata, as version 0.4.0 saved it.
+pub fn create_saved_request(identity: &str) -> NewRequest {
+    NewRequest {
+        owner: Owner::from_identity(identity.as_bytes()),
+        idempotency: None,
+        prompt: vec![1],
+        sampling: Default::default(),
+        max_token_count: Some(1),
+        stop_token_ids: Vec::new(),
+        output_options_json: String::new(),
+        is_background: true,
+        presentation: Vec::new(),
+        metadata: Default::default(),
+        constraint_json: None,
+        max_retention_s: None,
+        cache_partition: None,
+        policy: Default::default(),
+    }
+}
+
 #[tokio::test]
 async fn owner_lists_and_deletes_only_its_requests_with_a_label() {
     let mut server = TestServer::start(Setup::new(&["a"])).await;
@@ -105,22 +125,7 @@ async fn paging_continues_after_the_last_request_of_a_page_is_deleted() {
 async fn names_of_all_gateways_select_their_requests_of_version_0_4_0() {
     let (server, mut keys, mut ids) = (TestServer::start(Setup::new(&["a"])).await, KeyList::default(), Vec::new());
     for identity in ["portal/bob", "alice", ANONYMOUS_OWNER] {
-        let request = NewRequest {
-            owner: Owner::from_identity(identity.as_bytes()),
-            idempotency: None,
-            prompt: vec![1],
-            sampling: Default::default(),
-            max_token_count: Some(1),
-            stop_token_ids: Vec::new(),
-            output_options_json: String::new(),
-            is_background: true,
-            presentation: Vec::new(),
-            metadata: Default::default(),
-            constraint_json: None,
-            max_retention_s: None,
-            cache_partition: None,
-            policy: Default::default(),
-        };
+        let request = create_saved_request(identity);
         ids.push(server.group.service.submit(request, Admission::Open).await.unwrap().info.id);
     }
     let select_ids = async |keys: &KeyList, names: &[&str]| {

@@ -53,6 +53,9 @@ pub struct OutputOptions {
     /// Matched against the text only, not against reasoning or tool calls. Empty strings are ignored.
     pub stop_strings: Vec<String>,
     pub chat: Option<ChatOutputOptions>,
+    /// Replaces the model's stop tokens for a request that was saved with another chat template. It is never saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stop_token_ids: Option<Vec<u32>>,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +124,7 @@ enum Ending {
 #[derive(Clone)]
 pub struct OutputDecoder {
     table: Arc<TokenTable>,
+    stop_token_ids: Option<Vec<u32>>,
     version: DecodingVersion,
     character_count: usize,
     tool_call_count: u32,
@@ -138,6 +142,7 @@ impl OutputDecoder {
     pub fn new(model: &TextModel, options: &OutputOptions) -> Self {
         Self {
             table: Arc::clone(model.get_table(options.version)),
+            stop_token_ids: options.stop_token_ids.clone(),
             version: options.version,
             character_count: 0,
             tool_call_count: 0,
@@ -155,7 +160,7 @@ impl OutputDecoder {
     pub fn push(&mut self, token_id: u32, is_last: bool) -> OutputDelta {
         let mut delta = OutputDelta::default();
         if self.stop_string_index.is_none() {
-            let is_stop_token = self.table.stop_token_ids.contains(&token_id);
+            let is_stop_token = self.stop_token_ids.as_ref().unwrap_or(&self.table.stop_token_ids).contains(&token_id);
             let mut text = if is_stop_token { String::new() } else { self.decode_token(token_id) };
             if is_stop_token && self.version >= DecodingVersion::V3 {
                 text = String::from_utf8_lossy(&std::mem::take(&mut self.pending_bytes)).into_owned();

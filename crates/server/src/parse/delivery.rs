@@ -1,0 +1,31 @@
+//! The parameters that a retry needs to join a saved call, even if this version refuses the rest of its body.
+
+use super::fields::Fields;
+use super::openai::{parse_choices_per_prompt, parse_prompts};
+use super::{CompletionRequest, Endpoint};
+use crate::error::ApiError;
+
+pub struct Delivery {
+    pub is_streamed: bool,
+    pub is_background: bool,
+    pub choice_count: usize,
+}
+
+impl Delivery {
+    pub fn from_request(request: &CompletionRequest) -> Self {
+        let choice_count = request.prompts.len() * request.choices_per_prompt as usize;
+        Self { is_streamed: request.is_streamed, is_background: request.is_background, choice_count }
+    }
+
+    pub fn parse_body(endpoint: Endpoint, body: &[u8]) -> Result<Self, ApiError> {
+        let body = Fields::parse_body(body)?;
+        let count_choices =
+            |prompt_count| parse_choices_per_prompt(&body, prompt_count).map(|count| prompt_count * count as usize);
+        let choice_count = match endpoint {
+            Endpoint::Completions => count_choices(parse_prompts(&body)?.len())?,
+            Endpoint::ChatCompletions => count_choices(1)?,
+            _ => 1,
+        };
+        Ok(Self { is_streamed: body.get_flag("stream")?, is_background: body.get_flag("background")?, choice_count })
+    }
+}
