@@ -90,7 +90,8 @@ pub struct ClusterStatus {
     pub state: GroupState,
     /// One sentence that names what prevents a group, or the members whose disks are full. Otherwise `None`.
     pub problem: Option<String>,
-    /// One sentence that says why the group is reduced, or else which member stalls or which cables are slow.
+    /// One sentence that says why the group is reduced, or else which node has no standby copies, which member stalls or
+    /// which cables are slow.
     pub warning: Option<String>,
     /// The name of the node whose view this is.
     pub reporting_node: String,

@@ -6,23 +6,31 @@ use caldera_cluster::network::{Credentials, LocalNode, LocalProgress, Membership
 use caldera_system::NodeSet;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use crate::site::*;
 
-struct IdleNode;
+/// A node without a rank, which applies its function to each report.
+struct IdleNode(fn(&mut NodeReport));
 
 impl LocalNode for IdleNode {
-    fn update_report(&self, _: &mut NodeReport) -> LocalProgress {
+    fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
+        self.0(report);
         LocalProgress::default()
     }
 }
 
+pub fn start_membership_as_first_node(site: &Site, edit_report: fn(&mut NodeReport)) -> (Runtime, Arc<Membership>) {
+    let (config, runtime) = (site.load_config(0), Runtime::new().unwrap());
+    let credentials = Credentials::load(&config.get_certificate_directory(0), "ws0").unwrap();
+    let start = Membership::start(config, 0, credentials, String::new(), Arc::new(IdleNode(edit_report)));
+    let (membership, _) = runtime.block_on(start).unwrap();
+    (runtime, membership)
+}
+
 /// Takes the place of ws0, since only a memory error makes a real leader send this notice.
 fn send_notice_as_leader(site: &Site) {
-    let (config, runtime) = (site.load_config(0), tokio::runtime::Runtime::new().unwrap());
-    let credentials = Credentials::load(&config.get_certificate_directory(0), "ws0").unwrap();
-    let start = Membership::start(config, 0, credentials, String::new(), Arc::new(IdleNode));
-    let (membership, _sessions) = runtime.block_on(start).unwrap();
+    let (runtime, membership) = start_membership_as_first_node(site, |_| {});
     wait_until(TIMEOUT, "ws1 is connected", || membership.get_status().nodes[1].pid.is_some());
     membership.send_divergence_notice(NodeSet::from_count(2));
     membership.set_disk_nearly_full(true);

@@ -3,6 +3,7 @@
 use caldera_cluster::{ClusterConfig, PortReservation};
 use rustix::process::Signal;
 
+use crate::divergence::start_membership_as_first_node;
 use crate::failover::{start_site, wait_until_reduced};
 use crate::site::*;
 
@@ -43,4 +44,16 @@ fn group_check_fails_while_two_nodes_are_not_connected() {
         let text = get_text(site.run_on_machine(0, "doctor"), false);
         assert!(text.contains("FAIL  group: ") && !text.contains("all nodes are in one epoch"), "{text}");
     }
+}
+
+#[test]
+fn failed_load_of_standby_copies_fails_the_check_and_is_in_the_status() {
+    let mut site = Site::install(2, "mesh", "");
+    let _node =
+        start_membership_as_first_node(&site, |report| report.standby_problem = Some("model.gguf is damaged".into()));
+    site.start_node(1);
+    site.wait_for_problem(1, TIMEOUT, "loading: ws0");
+    assert!(site.get_status(1).warning.is_some_and(|text| text.starts_with("ws0 ") && text.ends_with("is damaged")));
+    let text = get_text(site.run_on_machine(1, "doctor"), false);
+    assert!(text.contains("FAIL  ws0: cannot load the standby copies: model.gguf is damaged"), "{text}");
 }

@@ -45,6 +45,12 @@ impl Membership {
             warning: excluded_rank
                 .map(|rank| self.describe_exclusion(&state, rank))
                 .or_else(|| {
+                    state.reports.iter().zip(&nodes).find_map(|(report, NodeStatus { name, .. })| {
+                        let problem = report.as_ref()?.standby_problem.as_ref()?;
+                        Some(format!("{name} cannot load its standby copies, which a failover needs: {problem}"))
+                    })
+                })
+                .or_else(|| {
                     let name = &nodes.get(scheduler.as_ref()?.excluded_node?)?.name;
                     Some(format!("{name} stalls, so the steps do without it for now; it still saves requests"))
                 })

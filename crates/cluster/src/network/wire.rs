@@ -107,6 +107,8 @@ pub struct NodeReport {
     pub load_progress: f64,
     /// The nodes for whose absence this node has loaded its standby copies.
     pub covered_absences: NodeSet,
+    /// Why the standby copies failed to load. Only a restart tries again.
+    pub standby_problem: Option<String>,
     /// Increases with each unit of the rank's work.
     pub progress_count: u64,
     pub compute_ms_per_step: Option<f64>,

@@ -35,6 +35,7 @@ struct StepAverages {
 #[derive(Default)]
 struct Sources {
     load_progress: f64,
+    standby_problem: Option<String>,
     rank_monitor: Option<Arc<RankMonitor>>,
     requests: Option<RequestService>,
     links: Option<EpochLinks>,
@@ -62,6 +63,10 @@ impl Observer {
 
     pub fn set_rank_monitor(&self, monitor: Arc<RankMonitor>) {
         self.lock_sources().rank_monitor = Some(monitor);
+    }
+
+    pub fn set_standby_problem(&self, problem: String) {
+        self.lock_sources().standby_problem = Some(problem);
     }
 
     pub fn set_requests(&self, requests: RequestService) {
@@ -96,11 +101,13 @@ impl LocalNode for Observer {
     }
 
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
-        let Sources { load_progress, rank_monitor, requests, links, averages } = &mut *self.lock_sources();
+        let Sources { load_progress, standby_problem, rank_monitor, requests, links, averages } =
+            &mut *self.lock_sources();
         let RankOptions { kernels, pool, .. } = &self.plan.rank_options;
         kernels.get_name().clone_into(&mut report.kernels);
         report.thread_count = pool.thread_count;
         report.load_progress = self.plan.checkpoint.get_hash_progress().midpoint(*load_progress);
+        report.standby_problem.clone_from(standby_problem);
         report.epoch_id = links.as_ref().map(|links| links.epoch_id);
         let mut progress = LocalProgress::default();
         if let Some(links) = links {

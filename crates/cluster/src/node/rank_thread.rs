@@ -43,7 +43,7 @@ impl RankThread {
         kv_disk: oneshot::Receiver<std::io::Result<Option<KvDisk>>>,
     ) -> Result<Self> {
         let ((jobs, job_receiver), (loaded_sender, loaded)) = (mpsc::channel(), oneshot::channel());
-        let standby_sender = spawn_standby_thread(Arc::clone(&plan))?;
+        let standby_sender = spawn_standby_thread(Arc::clone(&plan), Arc::clone(&observer))?;
         let run = move || {
             let _guard = PanicGuard::new();
             let record_progress = |loaded_count, total_count| observer.set_load_progress(loaded_count, total_count);
@@ -102,7 +102,7 @@ impl RankThread {
 }
 
 /// Returns the sender of the rank's loader. The rank's own thread cannot spawn this one, which would inherit its core.
-fn spawn_standby_thread(plan: Arc<NodePlan>) -> Result<mpsc::Sender<Option<StandbyLoader>>> {
+fn spawn_standby_thread(plan: Arc<NodePlan>, observer: Arc<Observer>) -> Result<mpsc::Sender<Option<StandbyLoader>>> {
     let (sender, receiver) = mpsc::channel::<Option<StandbyLoader>>();
     let run = move || {
         let Ok(Some(loader)) = receiver.recv() else { return };
@@ -111,7 +111,10 @@ fn spawn_standby_thread(plan: Arc<NodePlan>) -> Result<mpsc::Sender<Option<Stand
             (plan.rank_options.pool.thread_count.div_ceil(THREADS_PER_STANDBY_THREAD), Instant::now());
         match loader.load_copies(&plan.checkpoint, thread_count) {
             Ok(()) => tracing::info!(load_ms = start.elapsed().as_millis(), "the standby copies are loaded"),
-            Err(error) => tracing::warn!("this node does without standby copies: {error}"),
+            Err(error) => {
+                tracing::error!("this node does without standby copies: {error}");
+                observer.set_standby_problem(error.to_string());
+            }
         }
     };
     std::thread::Builder::new().name("standby".to_owned()).spawn(run).context("cannot spawn the standby thread")?;

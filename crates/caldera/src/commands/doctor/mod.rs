@@ -262,6 +262,11 @@ fn check_node(
             report.identity.iter().map(|(key, value)| format!("{key} {value}")).collect::<Vec<_>>().join(", "),
         ),
     }
+    if let Some(problem) = &report.standby_problem {
+        let fix =
+            format!("copy the model to {name} again if it is damaged, or else free memory there, and restart {name}");
+        findings.add_failure(name, format_args!("cannot load the standby copies: {problem}"), &fix);
+    }
     let unused_kv = report.statistics.as_ref().map_or(0, |statistics| {
         statistics.kv_page_count.saturating_sub(statistics.used_page_count) * statistics.kv_page_byte_count
     });
