@@ -23,7 +23,7 @@ pub use monitor::{
 };
 pub use queue::WaitingSet;
 pub use rank::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
-pub use rank::{EpochError, LoadError, Rank, RankOptions, StandbyLoader};
+pub use rank::{EpochError, LoadError, Rank, RankOptions, StandbyLoader, predict_peak_reserve};
 pub use reference::Reference;
 pub use scheduler::{
     DecodeLoad, MAX_BUFFERED_ROW_COUNT, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits,

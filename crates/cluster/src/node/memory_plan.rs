@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use caldera_checkpoint::Checkpoint;
-use caldera_engine::{MAX_BUFFERED_ROW_COUNT, predict_queue_byte_count};
+use caldera_engine::{MAX_BUFFERED_ROW_COUNT, predict_peak_reserve, predict_queue_byte_count};
 use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
 use caldera_model::{Partition, RankWeights, StandbyWeights, predict_latent_row_byte_count};
 use caldera_system::NodeSet;
@@ -16,6 +16,9 @@ const MIN_KV_CAPACITY_PERCENT: usize = 75;
 /// A small machine plans at most this fraction of its free memory for the disk's queues. The default KV memory leaves
 /// more than that unused.
 const MIN_MEMORY_PER_QUEUED_BYTE: u64 = 16;
+
+/// The reserve for peaks reduces the default KV memory to no less than this fraction, so that a small machine still serves.
+const MIN_DEFAULT_KV_PERCENT: u64 = 25;
 
 pub struct MemoryDemand<'a> {
     pub checkpoint: &'a Checkpoint,
@@ -49,6 +52,8 @@ pub struct MemoryPlan {
     pub kv_byte_count: usize,
     /// The KV of one token, or 0 for a rank without heads.
     pub kv_token_byte_count: usize,
+    /// Whether the unplanned memory suffices for the largest steps.
+    has_peak_reserve: bool,
 }
 
 impl MemoryPlan {
@@ -71,6 +76,7 @@ impl MemoryDemand<'_> {
             .plan_alternative(true, own_memory)
             .ok()
             .filter(|plan| plan.count_kv_tokens() >= min_token_count)
+            .filter(|plan| plan.has_peak_reserve || self.standby_copies.is_some())
             .unwrap_or(plain))
     }
 
@@ -90,13 +96,20 @@ impl MemoryDemand<'_> {
         let queue_byte_count = predict_queue_byte_count(queue_limit.try_into()?);
         let fixed_memory = ByteSize(used_byte_count + queue_byte_count as u64);
         let page_byte_count = config.get_kv_shape(self.kv_type, share.kv_heads.len()).get_page_byte_count();
+        let reserve = predict_peak_reserve(config, share, self.other_byte_count + latent_byte_count);
+        let max_kv_byte_count = available_memory.0.saturating_sub(fixed_memory.0 + reserve as u64);
+        let mut kv_byte_count = plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0;
+        if self.kv_memory.is_none() {
+            kv_byte_count = max_kv_byte_count.clamp(kv_byte_count / 100 * MIN_DEFAULT_KV_PERCENT, kv_byte_count);
+        }
         Ok(MemoryPlan {
             has_standby_copies,
             weight_byte_count,
             standby_byte_count,
             latent_byte_count,
             queue_byte_count,
-            kv_byte_count: plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0.try_into()?,
+            kv_byte_count: kv_byte_count.try_into()?,
+            has_peak_reserve: kv_byte_count <= max_kv_byte_count,
             kv_token_byte_count: page_byte_count / PAGE_TOKEN_COUNT,
         })
     }
@@ -111,25 +124,49 @@ mod tests {
     #[test]
     fn plan_has_the_buffers_of_latent_attention_and_the_queues_of_the_disk() {
         let plan_buffer_mib = |shape_name, has_kv_disk| {
-            let demand = MemoryDemand {
-                checkpoint: &Checkpoint::from_shape(&GeneratedShape::from_name(shape_name).unwrap()).unwrap(),
-                work_shares: &[1; 8],
-                rank: 0,
-                kv_type: KvType::default(),
-                other_byte_count: 0,
-                has_kv_disk,
-                kv_memory: None,
-                available_memory: ByteSize::gb(512),
-                sharing_node_count: 1,
-                peak_token_count: 0,
-                standby_copies: Some(false),
-            };
+            let checkpoint = Checkpoint::from_shape(&GeneratedShape::from_name(shape_name).unwrap()).unwrap();
+            let demand = MemoryDemand { has_kv_disk, standby_copies: Some(false), ..create_demand(&checkpoint) };
             let plan = demand.plan_memory().unwrap();
             (plan.latent_byte_count + plan.queue_byte_count) >> 20
         };
         assert_eq!((plan_buffer_mib("full-width", false), plan_buffer_mib("full-width", true)), (0, 200));
         assert!((150..250).contains(&plan_buffer_mib("kimi-k2", false)));
         assert!(plan_buffer_mib("glm-5", false) > plan_buffer_mib("kimi-k2", false) + 80);
+    }
+
+    #[test]
+    fn defaults_leave_room_for_the_measured_peak() {
+        // Each of 2 ranks peaked this far above its weights and KV (journal/bug-memory-exceeds-limit.md).
+        const PEAK_BYTE_COUNT: usize = 800 << 20;
+        let shape = GeneratedShape { layer_count: 2, ..GeneratedShape::from_name("wide-moe").unwrap() };
+        let checkpoint = Checkpoint::from_shape(&shape).unwrap();
+        for available_mib in (2700..6000).step_by(100) {
+            let demand = MemoryDemand {
+                work_shares: &[1; 2],
+                other_byte_count: crate::NodePlan::predict_buffer_byte_count(checkpoint.get_config()),
+                available_memory: ByteSize::mib(available_mib),
+                ..create_demand(&checkpoint)
+            };
+            let plan = demand.plan_memory().unwrap();
+            let byte_count = plan.weight_byte_count + plan.standby_byte_count + plan.kv_byte_count + PEAK_BYTE_COUNT;
+            assert!(byte_count as u64 <= demand.available_memory.0, "{available_mib} MiB: {plan:?}");
+        }
+    }
+
+    fn create_demand(checkpoint: &Checkpoint) -> MemoryDemand<'_> {
+        MemoryDemand {
+            checkpoint,
+            work_shares: &[1; 8],
+            rank: 0,
+            kv_type: KvType::default(),
+            other_byte_count: 0,
+            has_kv_disk: false,
+            kv_memory: None,
+            available_memory: ByteSize::gb(512),
+            sharing_node_count: 1,
+            peak_token_count: 0,
+            standby_copies: None,
+        }
     }
 
     #[test]

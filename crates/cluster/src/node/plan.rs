@@ -9,7 +9,7 @@ use caldera_engine::{DraftModelOptions, Numerics, RankOptions, SchedulerOptions}
 use caldera_kernels::{Kernels, KvType, WeightType};
 use caldera_model::{Partition, RankWeights};
 use caldera_system::{CpuTopology, WaitPolicy};
-use caldera_text::{TextModel, TextOptions};
+use caldera_text::TextModel;
 
 use self::threads::plan_threads;
 use super::draft_plan::plan_draft_model;
@@ -50,11 +50,7 @@ impl NodePlan {
     }
 
     pub fn load_text_model(&self) -> Result<TextModel> {
-        let options = TextOptions {
-            chat_template_override: self.settings.chat_template.clone(),
-            sampling_overrides: self.settings.sampling.unwrap_or_default(),
-            clock: self.settings.get_template_clock().map_err(anyhow::Error::msg)?,
-        };
+        let options = self.settings.get_text_options().map_err(anyhow::Error::msg)?;
         Ok(TextModel::load(&self.checkpoint, options)?)
     }
 

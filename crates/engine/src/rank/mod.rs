@@ -29,6 +29,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::benchmark::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
+pub use self::buffers::predict_peak_reserve;
 use self::disk::DiskState;
 use self::excluded::ThreadProbe;
 use self::page_table::PageTable;

@@ -64,23 +64,22 @@ fn list_attention_work<'a>(
     entries.iter().map(describe_entry).collect()
 }
 
+/// Returns the most rows that a step may sample. One rank may send their logits and token sets in one message.
+pub fn get_max_sampled_row_count(vocabulary_size: usize) -> usize {
+    // A token set has one bit for each token, its padding and its length.
+    let row_byte_count = vocabulary_size * size_of::<f32>() + 2 * (vocabulary_size / 8 + 32);
+    (caldera_collective::MAX_PAYLOAD_BYTE_COUNT / row_byte_count).min(super::MAX_STEP_ROW_COUNT)
+}
+
 impl Scheduler<'_> {
     pub(super) fn is_in_batch(&self, sequence: &Sequence) -> bool {
         sequence.has_slot && self.blocks.is_ready(sequence.generation.id)
     }
 
-    /// Returns the most rows that a step may sample. One rank may send their logits and token sets in one message.
-    pub(super) fn get_max_sampled_row_count(&self) -> usize {
-        let vocabulary_size = self.limits.vocabulary_size;
-        // A token set has one bit for each token, its padding and its length.
-        let row_byte_count = vocabulary_size * size_of::<f32>() + 2 * (vocabulary_size / 8 + 32);
-        (caldera_collective::MAX_PAYLOAD_BYTE_COUNT / row_byte_count).min(super::MAX_STEP_ROW_COUNT)
-    }
-
     /// Returns the most rows of `batch` with its drafts and forced tokens. Each prompt with a slot may sample one more.
     pub(super) fn get_max_decode_row_count(&self, batch: &Batch) -> usize {
         let prompt_count = self.sequences.iter().filter(|sequence| sequence.has_slot).count() - batch.decode_count;
-        self.get_max_sampled_row_count() - prompt_count
+        get_max_sampled_row_count(self.limits.vocabulary_size) - prompt_count
     }
 
     /// Returns the most drafts or forced tokens that `sequence` can get in a step. They need reserved pages, and the token

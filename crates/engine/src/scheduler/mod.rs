@@ -27,6 +27,7 @@ use caldera_checkpoint::ModelConfig;
 use self::assignment::StallTracker;
 pub use self::assignment::{Assigner, AttentionWork, ExcludedStatus, GroupPlacement, StallLimits};
 use self::batch::Batch;
+pub use self::batch::get_max_sampled_row_count;
 use self::cost_model::CostModel;
 pub use self::cost_model::StepLoad;
 use self::participants::Exclusion;
