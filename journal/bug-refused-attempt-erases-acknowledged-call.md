@@ -11,13 +11,19 @@ other attempt had already joined them.
 write, so a refusal has nothing to undo. A task opens the later streams even if the client has left, because only a
 closed stream interrupts a request.
 
-**Options for the queue.** Checking only choice 0 would let a key exceed `--max-waiting` by 63. Requiring that all
-choices fit would refuse a call above `queue_limit` for ever, even on an idle group. So all must fit, except that an
-empty queue takes any call, and an owner with nothing waiting may add its `--max-running` count. A call above the sum of
-both limits of its key is always refused, and the message names its choice count. Before, such a call passed when its
-first choices ended within the submission.
+**The queue.** Checking only choice 0 would let a call exceed a limit by 63. Requiring that all choices fit would refuse
+a call above `queue_limit` for ever. So all must fit, except in an empty queue, which takes any call of at most
+`--max-waiting` plus one choices. A larger call gets 429 `too_many_choices`, which is not retryable. Before, it passed
+if its first choices started within the submission.
+
+**Wrong guesses,** which a model that tested this fix found. The first version assumed that as many choices start at
+once as the key may run, so 62 waited despite `--max-waiting=2`. It called a refusal retryable that no retry could
+avoid. And it opened the later streams like any resume, so a saved call got 429 if another attempt had interrupted them
+meanwhile; they now have `Admission::Granted`. The same model showed that [a merge could split a
+call](bug-merge-splits-call.md).
 
 **Cost.** One message and one transaction hold all choices, which is why a call may save at most 48 MiB.
 
-**Tests.** `concurrent_attempts_join_one_call_that_exceeds_the_limit_of_an_empty_queue` and
-`refused_call_starts_no_choice_and_adds_no_usage`, in `crates/server/tests/http/call_atomicity.rs`.
+**Tests.** `concurrent_attempts_join_one_call_that_exceeds_the_limit_of_an_empty_queue`,
+`refused_call_starts_no_choice_and_adds_no_usage` and `call_that_can_never_fit_the_limit_of_its_key_is_not_retryable`,
+in `crates/server/tests/http/call_atomicity.rs`.

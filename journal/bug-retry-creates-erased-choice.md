@@ -10,4 +10,9 @@ seed.
 `Operation::Join`, which cannot create one. A missing choice gives 409 `choice_not_found`. That also covers a call of
 which 0.5.0 saved only a part. Deriving the seeds from choice 0 was rejected, because it would bring deleted text back.
 
-**Test.** `retry_does_not_create_an_erased_choice_again`, in `crates/server/tests/http/call_atomicity.rs`.
+**Wrong guess.** The first version freed the key when choice 0 expired. A model that tested it got a second call beside
+the running choices of the first. Later choices now also have a lookup entry for the client's key. Those that 0.5.0
+saved have none.
+
+**Tests.** `retry_does_not_create_an_erased_choice_again` and
+`retry_saves_no_second_call_while_a_later_choice_outlives_choice_0`, in `crates/server/tests/http/call_atomicity.rs`.

@@ -4,11 +4,15 @@
 
 **Cause.** The permit that bounded results ended before the body was sent.
 
-**Fix.** All large results of a node share a budget of 256 MiB until they are sent. Holding a permit for that long would
-let 16 clients that do not read block all others for 120 s. So a result that does not fit replaces those whose clients
-have read nothing for 2 s, the longest first. Their connections are aborted before the announced length, and their
-requests stay saved.
+**Fix.** The results of over 64 KiB on a node share a budget of 256 MiB until they are sent. Above it, an owner who
+already has such a result gets 503 `too_many_results` at once, with the ID of the saved request. Other owners are not
+affected.
 
-**Cost.** While the budget is full, a large result waits, and a very slow reader can be disconnected.
+**Wrong guess.** The first version made a result wait, and disconnected clients that had read nothing for 2 s. A model
+that tested it showed both faults: one owner's four downloads delayed another's call by 27 s, and socket buffers hid
+seconds of reading, so 12 of 32 steady readers were cut off.
 
-**Test.** `result_above_the_budget_replaces_only_the_longest_unread_one`, in `crates/server/src/unsent_results.rs`.
+**Cost.** The bound is the budget plus one result for each owner. Without API keys, all clients are one owner.
+
+**Test.** `full_budget_refuses_only_large_results_of_an_owner_with_an_unread_one`, in
+`crates/server/src/unsent_results.rs`.

@@ -22,7 +22,5 @@ takes the larger marker and never adds, so nothing counts twice.
 
 ## Limits
 
-- If a node is excluded with a deletion that it alone has synced, nobody repeats that deletion, and the others delete another request of the same
-  owner and day, the larger marker wins and one of the two requests is not counted.
 - The totals of two unrelated groups are not added when their disks are merged.
 - Days are in UTC, since a total must not move when a setting changes.

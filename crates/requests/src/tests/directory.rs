@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use super::create_id;
 use super::engine::{OWNER, create_request};
 use super::group::{CallHandle, Group};
+use super::service::{RunningEpoch, create_directories, open_services, write_updates};
+use super::{create_id, create_record};
 use crate::api::*;
-use crate::listing::{ListingPage, RequestFilter};
+use crate::listing::{ListingPage, RequestAction, RequestFilter, apply_action};
 use crate::message::Operation;
-use crate::record::encode_value;
+use crate::record::{Phase, encode_value};
 
 fn start_listing(group: &mut Group, filter: RequestFilter, after: Option<RequestId>) -> CallHandle {
     group.start_call(0, create_id(0), OWNER, Operation::List { filter: Arc::new(filter), after }, None).unwrap()
@@ -93,4 +94,21 @@ fn running_requests_are_listed_during_the_first_scan() {
     assert!(take_page(&mut group, running_call).unwrap().listings.iter().map(|listing| listing.id).eq([ids[1]]));
     group.deliver_all();
     assert_eq!(take_page(&mut group, full_call).unwrap().listings.len(), 2);
+}
+
+#[tokio::test]
+async fn expired_request_is_deleted_but_not_listed() {
+    // Expiry erases 256 requests at a time, so most are still saved when the calls arrive.
+    const REQUEST_COUNT: u32 = 2000;
+    let directories = create_directories(1);
+    let create_expired_record =
+        |index| create_record(create_id(index), create_request(1, 1), Phase::Failed(RequestError::Deleted), 1);
+    write_updates(&directories[0], (0..REQUEST_COUNT).map(create_expired_record).collect());
+    let services = open_services(&directories);
+    let epoch = RunningEpoch::start(&services).await;
+    let listings = apply_action(&services[0], RequestAction::List, RequestFilter::default()).await.unwrap();
+    apply_action(&services[0], RequestAction::Delete, RequestFilter::default()).await.unwrap();
+    let remaining_count = services[0].list_requests(RequestFilter::default()).await.unwrap().len();
+    epoch.end_epoch().await;
+    assert_eq!((listings.len(), remaining_count), (0, 0));
 }

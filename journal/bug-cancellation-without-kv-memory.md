@@ -1,0 +1,13 @@
+# A cancellation dropped delivered tokens for lack of KV memory
+
+**Found by** a model that tested the core. After a power loss and a restart with too little `kv_memory`, a cancelled
+request kept 20 to 87 of its 90 delivered tokens.
+
+**Cause.** After `outage_grace_s`, the leader ended the cancellation without the lost tokens.
+
+**Fix.** The request stops, but stays `cancelling`. The first call about it in a group with enough memory generates the
+lost tokens.
+
+**Cost.** If the memory never returns, it is `cancelling` until it expires.
+
+**Test.** `cancellation_waits_for_the_kv_memory_that_its_lost_tokens_need`, in `crates/requests/src/tests/waiting.rs`.

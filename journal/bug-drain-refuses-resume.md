@@ -1,0 +1,16 @@
+# A stream that broke during a drain could not be resumed
+
+**Found by** a model that recorded histories. The resume and the retry got `group_draining`, and the drain returned at
+once.
+
+**Cause.** A closed connection interrupts its request, and a drain refused every interrupted request.
+
+**Fix.** The leader admits a resume while the drain still waits for anything, and counts a stream that closes during a
+drain for 5 s more. Its count therefore never rises from 0 by a resume, so a drain needs no second state after its
+success.
+
+**Cost.** A drain ends up to 5 s later. Cancelling an interrupted request after a drain can still generate tokens that a
+crash lost.
+
+**Test.** `drain_waits_for_the_resume_of_a_broken_stream_and_admits_none_after_its_end`, in
+`crates/requests/src/tests/waiting.rs`.

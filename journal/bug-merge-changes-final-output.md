@@ -1,0 +1,20 @@
+# A merge changed a cancelled or completed request
+
+**Found by** a model that tested the core: a cancelled request grew from 7 to 15 tokens when the old leader returned. A
+model that ran the known limits showed a second case: a request completed, all disks were restored from an earlier
+snapshot, it was cancelled there, and it stayed `cancelled` when the newer disk returned.
+
+**Cause.** A join takes the longest output and the latest state.
+
+**Fix of the first case.** A state records how many tokens a leader has released, and a join takes the maximum. The
+output of a cancelled or failed request ends at the larger of that and its own final release limit. Using the limit
+alone would have hidden delivered tokens in the second case. The extra tokens stay in the record, so the join is
+unchanged.
+
+**The second case has no fix.** Clients were told two different final states, and one of them must change. Preferring
+`completed` would be worse: a leader that dies with an unconfirmed completion leaves the same record, so an ordinary
+failover would then undo a confirmed cancellation. The merged request keeps all delivered tokens.
+
+**Tests.** `cancelled_request_gains_no_token_that_the_absent_leader_never_released` and
+`cancellation_on_a_restored_disk_hides_no_token_that_a_newer_disk_delivered`, in
+`crates/requests/src/tests/final_counts.rs`.
