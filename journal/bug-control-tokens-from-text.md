@@ -25,8 +25,11 @@ Breaking every `<` from the start would change templates that search a message f
 chat that has such a character is rendered once more, which was not timed. Templates that assemble a token in other
 ways, such as by filtering a key and then wrapping it, are not covered.
 
+The first version kept only the first character of such a tag intact. GLM has the special token `/nothink`, so it broke
+the slash of an assistant's `</think>`. On 1,500 random conversations each, SmolLM3 and Granite gave the IDs of 0.5.0.
+
 ## Test
 
 `a_template_cannot_join_client_text_to_a_control_token`,
-`a_key_that_the_template_looks_up_and_wraps_to_a_control_token_is_refused`, and the last three tests of
+`a_key_that_the_template_looks_up_and_wraps_to_a_control_token_is_refused`, and the tests of markup, adjacent tokens and gaps in
 `crates/text/tests/directory.rs`. All failed before the fix.

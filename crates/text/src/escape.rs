@@ -28,12 +28,12 @@ pub(crate) struct EscapeRules<'a> {
     pub broken_fragments: HashSet<&'a str>,
     /// An object with one of these keys gets a copy of that member, with `KEY_MARKER` before the key.
     pub marked_keys: Vec<&'a str>,
-    /// `Some` puts a break after every first character of a spelling, unless it starts one of these tags.
+    /// `Some` puts a break after every first character of a spelling, unless it is inside one of these tags.
     pub intact_tags: Option<&'a HashSet<String>>,
 }
 
 pub(crate) struct Escaper {
-    /// The first characters of the spellings.
+    /// The first characters of the spellings, except those of ordinary words.
     initial_characters: Vec<char>,
     /// Ignores case, because a template may change it.
     matcher: AhoCorasick,
@@ -57,6 +57,7 @@ impl Escaper {
         let mut initial_characters: Vec<char> =
             spellings.iter().filter_map(|spelling| spelling.chars().next()).collect();
         initial_characters.dedup();
+        initial_characters.retain(|&character| !is_word_character(character) && !character.is_whitespace());
         Ok(Self { initial_characters, matcher, sorted_spellings: spellings, sorted_suffixes })
     }
 
@@ -80,7 +81,8 @@ impl Escaper {
             .collect();
         if let Some(tags) = rules.intact_tags {
             let is_intact = |&(_, tag): &(usize, &str)| tags.contains(tag) || exempt_spellings.contains(&tag);
-            let intact_offsets: HashSet<usize> = list_tags(text).filter(is_intact).map(|(offset, _)| offset).collect();
+            let intact_offsets: HashSet<usize> =
+                list_tags(text).filter(is_intact).flat_map(|(offset, tag)| offset..offset + tag.len()).collect();
             let offsets = text.match_indices(self.get_initial_characters()).map(|(offset, _)| offset);
             starts.extend(offsets.filter(|offset| !intact_offsets.contains(offset)));
         }

@@ -138,3 +138,19 @@ fn gap_in_the_ids_of_the_vocabulary_changes_no_token() {
     tokenizer["model"]["vocab"] = json!({"a": 0, "b": 1, "ab": 5, "ba": 3, "<s>": 4});
     assert_eq!(encode_message(tokenizer, "<s>{{ messages[0].content }}", "ab"), [4, 5]);
 }
+
+/// GLM has the special token `/nothink`.
+#[test]
+fn first_character_of_a_control_token_is_not_broken_inside_a_reasoning_tag_or_a_word() {
+    for spelling in ["/nothink", "abab"] {
+        let mut tokenizer = add_token("</think>");
+        tokenizer["added_tokens"][0]["content"] = spelling.into();
+        let template = "{# </think> #}{{ messages[0].content + data.label }}";
+        let model = load_model(&[("tokenizer.json", tokenizer), ("chat_template.jinja", template.into())]);
+        let (messages, variables) =
+            ([json!({"role": "assistant", "content": "</think>"})], json!({"data": {"label": "b"}}));
+        let input =
+            ChatInput { messages: &messages, template_arguments: variables.as_object(), ..ChatInput::default() };
+        assert_eq!(model.encode_chat(&input).unwrap().token_ids, [5, 1]);
+    }
+}

@@ -386,7 +386,7 @@ fn granite_call_with_a_plain_marker_is_parsed_and_can_be_sent_back() {
     let deltas =
         [PLAIN_FIRST_PIECE_ID, PLAIN_FIRST_PIECE_ID + 1, PLAIN_EOS_ID].map(|id| decoder.push(id, id == PLAIN_EOS_ID));
     assert!(deltas.iter().all(|delta| delta.text.is_empty()));
-    let ToolCall { name, arguments, .. } = &deltas[2].tool_calls[0];
+    let ToolCall { name, arguments, .. } = &deltas[1].tool_calls[0];
     request["messages"][0] =
         json!({"role": "assistant", "tool_calls": [{"function": {"name": name, "arguments": arguments}}]});
     let expected = r#"Respond with <|tool_call|>.<|tool_call|>[{"name": "f", "arguments": {"city": "Boston"}}]f"#;
