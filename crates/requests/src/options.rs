@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,20 @@ impl Default for RequestOptions {
 
 /// Takes (token ID, whether it is the last) for each token in order, and returns whether a stop string is complete.
 pub(crate) type StopDetector = Box<dyn FnMut(u32, bool) -> bool + Send>;
+
+/// Returns a detector that finds no further stop string once `detect` has panicked. The panic would otherwise end each
+/// successive leader. The request runs to its natural end, so no reply is cut, and only its readers fail.
+pub(crate) fn contain_panics(detect: impl FnMut(u32, bool) -> bool + Send + 'static) -> StopDetector {
+    let mut detector = Some(detect);
+    Box::new(move |token_id, is_last| {
+        let Some(detect) = &mut detector else { return false };
+        catch_unwind(AssertUnwindSafe(|| detect(token_id, is_last))).unwrap_or_else(|_| {
+            tracing::error!("the decoder of a request panicked, so its stop strings no longer end the generation");
+            detector = None;
+            false
+        })
+    })
+}
 
 /// Takes `NewRequest::output_options_json`, and returns `None` if the request has no stop string.
 pub(crate) type StopDetectorFactory = Box<dyn Fn(&str) -> Option<StopDetector> + Send + Sync>;
@@ -85,4 +100,15 @@ impl ServiceSettings {
 
 fn parse_output_options(body: &Body) -> Option<OutputOptions> {
     serde_json::from_str(&body.request.output_options_json).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn panic_of_a_stop_detector_does_not_reach_the_leader() {
+        let mut is_stopped = contain_panics(|token_id, _| [false, true][token_id as usize]);
+        assert_eq!([0, 1, 2, 1].map(|token_id| is_stopped(token_id, false)), [false, true, false, false]);
+    }
 }

@@ -24,7 +24,7 @@ use crate::leader::{EpochIdentity, Leader};
 use crate::listing::{RequestAction, RequestFilter, RequestListing, apply_action};
 use crate::message::{CallId, Message, Operation};
 use crate::node::{Output, RequestNode};
-use crate::options::{RequestOptions, ServiceSettings, StopDetector, WINDOW_TOKEN_COUNT};
+use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT, contain_panics};
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
 use crate::store::token_log::SharedTokenLog;
@@ -200,7 +200,7 @@ impl RequestService {
             let options: OutputOptions = serde_json::from_str(options_json).ok()?;
             (!options.stop_strings.is_empty()).then(|| {
                 let mut decoder = OutputDecoder::new(&text, &options);
-                Box::new(move |token_id, is_last| decoder.push(token_id, is_last).is_stopped) as StopDetector
+                contain_panics(move |token_id, is_last| decoder.push(token_id, is_last).is_stopped)
             })
         });
         Self::open_with_settings(
