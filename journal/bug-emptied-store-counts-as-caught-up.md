@@ -18,3 +18,8 @@ A random store ID would not detect an older copy of the same store. Each batch w
 
 **Tests.** `crates/requests/src/store/tests/disk_faults.rs`: `store_that_is_reopened_with_other_content_reports_a_loss`
 and `write_to_removed_files_is_not_confirmed`.
+
+**Second attempt.** A model that tested this fix found that the node checkpointed its intact log into a removed
+database, and that `cp` over the files keeps their inodes. The log of a removed database now stays, and each sync of the
+log reads its header back (`log_of_a_removed_database_is_salvaged`,
+`write_to_a_log_that_was_overwritten_with_an_older_one_is_not_confirmed`).

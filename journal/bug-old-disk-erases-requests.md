@@ -23,3 +23,10 @@ submission that version 0.5.0 saved is kept, unless a deletion of that version s
 
 **Tests.** `crates/requests/src/tests/old_disks.rs`. Their helper `sync_only_on` used to let the other disks confirm
 writes that they then lost, which now reaches the second write. It stops at the leader's first write instead.
+
+**Second attempt.** A model that tested this fix found two regressions. Clearing the flag in a salvage revived a
+submission whose label was deleted, so a salvage keeps it. Two restored backups could reject a request that a newer disk
+had as acknowledged. A rejection's tombstone is now provisional itself, and every provisional state loses a join to
+every other (`rejection_by_a_restored_group_loses_to_the_acknowledged_copy`). One case stays: a full group of version
+0.5.0 kept no condition of a deletion, and its rows do not say whether they were acknowledged. So a disk that was
+removed under that version returns its unacknowledged submissions, which only a guess could erase.

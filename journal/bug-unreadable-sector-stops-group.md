@@ -12,3 +12,8 @@ errors, such as a lack of descriptors, still quarantine nothing, because they ca
 **Tests.** `crates/requests/src/store/tests/disk_faults.rs`:
 `only_an_unreadable_block_counts_as_damage_and_reads_as_zeros` tests the reader with a failing file. The whole path
 needs a FUSE file system, with which it was run before and after the fix.
+
+**Second attempt.** A model that tested this fix found that `EIO` for one second made the salvage read an intact log as
+zeros, and then erase it. A file with an unreadable block now never counts as fully read, and is read again before the
+first epoch, after at least 2 s. An unreadable first sector still ended each start, because SQLite reports it with
+another code.

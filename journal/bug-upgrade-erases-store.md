@@ -21,3 +21,14 @@ supplied a record that the store lacked.
 **Tests.** `crates/requests/src/store/tests/salvage.rs`: `upgrade_ignores_a_frame_in_client_bytes`,
 `salvage_ignores_a_frame_in_the_client_bytes_of_a_damaged_request` and
 `source_keeps_only_the_unsalvaged_request_until_another_node_supplies_it`.
+
+**Second attempt.** A model that tested this fix broke it in four ways. Token 65273 is within two bits of the marker, so
+a prompt of it took one row for each token, and its deletion 45 s. Such values are now escaped instead, which takes at
+most 1.5 times their size. The frames of a submission that a power loss had torn counted as a lost record, so its text
+stayed permanently; a record with only provisional rows no longer counts. Any new record erased a kept source, while an
+equal, intact peer did not; the merge now reports the highest epoch counter among intact stores, which counts only in a
+file's first merge. A kept file is erased after `request_retention_s`. The tests are
+`value_full_of_markers_takes_few_parts_and_none_contains_one`,
+`provisional_request_stays_so_and_a_torn_one_keeps_no_source` and
+`unreadable_store_is_erased_beside_an_intact_one_and_kept_beside_an_empty_one`. A store of format 3 that is damaged
+before its upgrade is still scanned with its unescaped values.

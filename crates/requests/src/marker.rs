@@ -4,6 +4,7 @@
 //! its first write. A second write clears that once every member has the first, and precedes the acknowledgement. Each
 //! epoch saves the epochs that precede it, in the write that clears the flag of every request that it has. A request
 //! that is still provisional after a later epoch was therefore never acknowledged, and that epoch lacked it.
+//! Restored disks can defeat that argument, so the tombstone of a rejection loses to an acknowledged copy.
 //!
 //! Epoch counters cannot serve for that order, since they start again after a loss of all disks.
 
@@ -48,7 +49,7 @@ impl Marker {
     }
 }
 
-fn hash_condition(kind: &str, value: &impl Serialize) -> Condition {
+pub(crate) fn hash_condition(kind: &str, value: &impl Serialize) -> Condition {
     u64::from_le_bytes(*blake3::hash(&encode_value(&(kind, value))).as_bytes().first_chunk().expect("32 bytes hold 8"))
 }
 

@@ -90,7 +90,8 @@ pub(crate) struct State {
     pub is_cancelling: bool,
     /// Of the latest retry with the idempotency key, or 0. A join takes the maximum.
     pub retry_epoch_counter: u64,
-    /// The request is not yet acknowledged. A join keeps this only if both copies have it. See `crate::marker`.
+    /// The request is not yet acknowledged, or with `Phase::Deleted`, a merge has rejected it. Such a state loses to
+    /// every other. See `crate::marker`.
     pub is_provisional: bool,
     /// The tokens that a leader has released. A join takes the maximum. `None` in a state of store format 3 or earlier.
     pub released_count: Option<u32>,
@@ -153,13 +154,12 @@ impl State {
         }
         let get_key = |state: &Self| {
             let tie_breaker = encode_value(&(&state.phase, state.cached_token_count, state.release_limit));
-            (state.phase == Phase::Deleted, state.is_deleted(), state.version, tie_breaker)
+            (!state.is_provisional, state.phase == Phase::Deleted, state.is_deleted(), state.version, tie_breaker)
         };
         let mut joined = if get_key(other) > get_key(self) { other.clone() } else { self.clone() };
         if !joined.is_deleted() {
             joined.retry_epoch_counter = self.retry_epoch_counter.max(other.retry_epoch_counter);
             joined.released_count = self.released_count.max(other.released_count);
-            joined.is_provisional = self.is_provisional && other.is_provisional;
             joined.is_cancelling |= self.is_cancelling || other.is_cancelling;
             joined.is_cancelling |= !joined.is_cancelled() && (self.is_cancelled() || other.is_cancelled());
         }

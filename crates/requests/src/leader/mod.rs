@@ -450,7 +450,7 @@ impl Leader {
                 (phase == Phase::Deleted && is_counted).then(|| entry.get_usage()).flatten().map(Box::new);
             if phase == Phase::Deleted {
                 entry.deleted_binding_counter = entry.body.get_binding_counter(&entry.state);
-                entry.state = State::TOMBSTONE;
+                entry.state = State { is_provisional: entry.state.is_provisional, ..State::TOMBSTONE };
                 (entry.tokens, entry.saved_count, entry.released_count) = (Vec::new(), 0, 0);
             } else {
                 entry.state.phase = phase;

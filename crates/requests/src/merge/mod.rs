@@ -60,6 +60,8 @@ pub(crate) struct Merge {
     image_round_count: usize,
     /// By rank.
     file_byte_counts: Vec<u64>,
+    /// By rank, before any store was changed.
+    intact_epoch_counters: Vec<Option<u64>>,
     step: Step,
     awaited_ranks: Vec<usize>,
     replies: BTreeMap<usize, StoreReply>,
@@ -78,6 +80,7 @@ impl Merge {
             image_round: None,
             image_round_count: 0,
             file_byte_counts: Vec::new(),
+            intact_epoch_counters: Vec::new(),
             step: Step::Digests,
             awaited_ranks: Vec::new(),
             replies: BTreeMap::new(),
@@ -141,7 +144,11 @@ impl Merge {
             return self.start_step(Step::Read, [(source_rank, command)]);
         }
         if self.buckets.is_empty() {
-            return self.start_step(Step::ReadRunning, [(LEADER_RANK, StoreCommand::ReadRunning)]);
+            let counters = std::mem::take(&mut self.intact_epoch_counters);
+            let epoch_counter = counters.iter().flatten().copied().max().unwrap_or(0);
+            let damaged_ranks = (0..self.rank_count).filter(|&rank| counters[rank].is_none());
+            let reports = damaged_ranks.map(|rank| (rank, StoreCommand::ReportIntactStore { epoch_counter }));
+            return self.start_step(Step::ReadRunning, reports.chain([(LEADER_RANK, StoreCommand::ReadRunning)]));
         }
         let step = match self.step {
             Step::Digests if self.image_round_count < MAX_IMAGE_ROUND_COUNT => {
@@ -160,7 +167,8 @@ impl Merge {
 
     fn compare_digests(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<(), ProtocolError> {
         let get_digests = |reply| match reply {
-            StoreReply::Digests { digests, file_byte_count } if digests.len() == BUCKET_COUNT => {
+            StoreReply::Digests { digests, file_byte_count, intact_epoch_counter } if digests.len() == BUCKET_COUNT => {
+                self.intact_epoch_counters.extend((self.image_round_count == 0).then_some(intact_epoch_counter));
                 Ok((digests, file_byte_count))
             }
             _ => Err(ProtocolError),
@@ -195,11 +203,18 @@ impl Merge {
             }
         }
         for ((&id, summaries), copies) in listed.iter().zip(records) {
-            let joined = summaries.values().cloned().reduce(|joined, summary| joined.join_with(&summary));
+            // The second pass adds the tokens that a rejection dropped before an acknowledged copy replaced it.
+            let joined = summaries
+                .values()
+                .chain(summaries.values())
+                .cloned()
+                .reduce(|joined, summary| joined.join_with(&summary));
             let joined = joined.expect("an ID is listed with a summary");
             let target_ranks: Vec<_> = (0..self.rank_count).filter(|&rank| copies[rank] != Some(&joined)).collect();
-            let stored_counts = target_ranks.iter().map(|&rank| copies[rank].map(|summary| summary.token_count));
-            // `None`, a target without the record, is the minimum.
+            let stored_counts = target_ranks.iter().map(|&rank| {
+                copies[rank].filter(|summary| !summary.state.is_deleted()).map(|summary| summary.token_count)
+            });
+            // `None`, a target without the content, is the minimum.
             let Some(min_stored_count) = stored_counts.min() else { continue };
             let (&source_rank, _) = summaries
                 .iter()

@@ -17,6 +17,8 @@ const REPLACED_PREFIX: &str = "requests.replaced-";
 const IMAGE_NAME: &str = "requests.image";
 const TOKEN_LOG_NAME: &str = "requests.tokens";
 const WAL_SUFFIX: &str = "-wal";
+/// Of an empty file beside a quarantined database that a merge has not replaced.
+const PARTIAL_EXTENSION: &str = "partial";
 
 /// Released when another program fills the disk, so that running requests can still finish.
 const RESERVE_BYTE_COUNT: u64 = 8 << 20;
@@ -36,7 +38,7 @@ fn is_out_of_space(error: &io::Error) -> bool {
 
 /// A device reports a bad sector as `EIO`, and a file system reports a failed checksum as `EIO` or `EBADMSG`. Other errors,
 /// such as a lack of memory or descriptors, can hit all nodes together and say nothing about the file.
-fn is_unreadable_block(error: &io::Error) -> bool {
+pub(super) fn is_unreadable_block(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
@@ -53,11 +55,12 @@ pub(super) struct DamagedFileReader<'a, F> {
     file: &'a F,
     offset: u64,
     byte_count: u64,
+    pub has_unreadable_block: bool,
 }
 
 impl<'a, F> DamagedFileReader<'a, F> {
     pub fn new(file: &'a F, byte_count: u64) -> Self {
-        Self { file, offset: 0, byte_count }
+        Self { file, offset: 0, byte_count, has_unreadable_block: false }
     }
 }
 
@@ -70,6 +73,7 @@ impl<F: FileExt> Read for DamagedFileReader<'_, F> {
         let byte_count = match self.file.read_at(buffer, self.offset) {
             Err(error) if is_unreadable_block(&error) => {
                 tracing::warn!(%error, offset = self.offset, "skipping an unreadable block of the request store");
+                self.has_unreadable_block = true;
                 buffer.fill(0);
                 buffer.len()
             }
@@ -98,6 +102,10 @@ pub(super) fn get_wal_path(database_path: &Path) -> PathBuf {
     let mut path = database_path.as_os_str().to_owned();
     path.push(WAL_SUFFIX);
     path.into()
+}
+
+pub(super) fn is_partial_database(path: &Path) -> bool {
+    path.with_added_extension(PARTIAL_EXTENSION).exists()
 }
 
 /// Returns the device and inode numbers of a database and of its WAL, or `None` for a file that does not exist.
@@ -215,8 +223,15 @@ impl StoreFiles {
 
     pub fn list_quarantined_databases(&self) -> io::Result<Vec<PathBuf>> {
         let mut paths = self.list_files(&[CORRUPT_PREFIX, REPLACED_PREFIX])?;
-        paths.retain(|path| !path.to_string_lossy().ends_with(WAL_SUFFIX));
+        paths.retain(|path| {
+            ![WAL_SUFFIX, PARTIAL_EXTENSION].iter().any(|suffix| path.to_string_lossy().ends_with(suffix))
+        });
         Ok(paths)
+    }
+
+    pub fn mark_partial_database(&self, path: &Path) -> io::Result<()> {
+        open_private_file(&path.with_added_extension(PARTIAL_EXTENSION))?;
+        self.sync_directory()
     }
 
     pub fn get_image_path(&self) -> PathBuf {
@@ -257,7 +272,9 @@ impl StoreFiles {
     pub fn erase_database(&self, path: &Path, record_progress: &dyn Fn()) -> io::Result<()> {
         const CHUNK_BYTE_COUNT: u64 = 16 << 20;
         let target = self.directory.join(format!("{IMAGE_NAME}-{:016x}", rand::random::<u64>()));
-        for (source, target) in [(get_wal_path(path), get_wal_path(&target)), (path.to_owned(), target)] {
+        let list_paths =
+            |path: &Path| [get_wal_path(path), path.to_owned(), path.with_added_extension(PARTIAL_EXTENSION)];
+        for (source, target) in list_paths(path).into_iter().zip(list_paths(&target)) {
             if source.exists() {
                 fs::rename(source, target)?;
                 self.sync_directory()?;

@@ -3,17 +3,21 @@
 //! SQLite stores a row's columns contiguously, so a frame is `key, MARKER, kind, payload length, payload, checksum` in
 //! the file. `scan_frames` therefore finds it without any header, page pointer or index, all of which lack checksums.
 
+use std::borrow::Cow;
 use std::io::{self, Read};
 use std::ops::Range;
 
 use super::{StoreError, StoreResult};
 use crate::api::RequestId;
 
-/// No byte occurs in UTF-8. A client's numbers can spell it, so `split_value` ends a part inside each such sequence.
+/// No byte occurs in UTF-8. A client's numbers can spell it, so `split_value` escapes each such sequence.
 const MARKER: [u8; 3] = [0xfe, 0xf9, 0xc1];
 
 /// A scan ignores bytes that differ from `MARKER` in more bits.
 const MAX_MARKER_DISTANCE: u32 = 2;
+
+/// In an escaped value, it follows two bytes that could start a marker, and is itself far from every byte of one.
+const ESCAPE_BYTE: u8 = 0;
 
 /// What precedes a tombstone's key in its SQLite cell: the sizes of the record and its header, and two column types.
 const TOMBSTONE_CELL_HEADER: [u8; 4] = [27, 3, 44, 28];
@@ -43,17 +47,23 @@ pub enum FrameKind {
     Tombstone = 3,
     Part = 4,
     LastPart = 5,
+    /// `LastPart` of a value from `escape_markers`.
+    LastEscapedPart = 6,
 }
 
 impl FrameKind {
     fn from_byte(byte: u8) -> Option<Self> {
-        [Self::Metadata, Self::Row, Self::Tombstone, Self::Part, Self::LastPart]
+        [Self::Metadata, Self::Row, Self::Tombstone, Self::Part, Self::LastPart, Self::LastEscapedPart]
             .into_iter()
             .find(|&kind| kind as u8 == byte)
     }
 
+    pub fn is_part(self) -> bool {
+        matches!(self, Self::Part | Self::LastPart | Self::LastEscapedPart)
+    }
+
     fn get_key_byte_count(self) -> usize {
-        if matches!(self, Self::Part | Self::LastPart) { size_of::<PartKey>() } else { size_of::<RequestId>() }
+        if self.is_part() { size_of::<PartKey>() } else { size_of::<RequestId>() }
     }
 
     /// Returns the byte counts before and after the payload.
@@ -84,6 +94,28 @@ pub fn find_marker(bytes: &[u8]) -> Option<usize> {
     bytes
         .array_windows()
         .position(|&window| (to_integer(window) ^ to_integer(MARKER)).count_ones() <= MAX_MARKER_DISTANCE)
+}
+
+fn ends_with_marker_prefix(bytes: &[u8]) -> bool {
+    bytes.last_chunk::<2>().is_some_and(|prefix| count_differing_bits(&MARKER, prefix) <= MAX_MARKER_DISTANCE)
+}
+
+/// The result is at most 1.5 times as long.
+fn escape_markers(value: &[u8]) -> Vec<u8> {
+    let mut escaped = Vec::with_capacity(value.len());
+    for &byte in value {
+        let could_end_marker = (byte ^ MARKER[2]).count_ones() <= MAX_MARKER_DISTANCE;
+        if (could_end_marker || byte == ESCAPE_BYTE) && ends_with_marker_prefix(&escaped) {
+            escaped.push(ESCAPE_BYTE);
+        }
+        escaped.push(byte);
+    }
+    escaped
+}
+
+fn unescape_markers(escaped: &[u8]) -> Vec<u8> {
+    let is_escape = |index: usize| escaped[index] == ESCAPE_BYTE && ends_with_marker_prefix(&escaped[..index]);
+    (0..escaped.len()).filter(|&index| !is_escape(index)).map(|index| escaped[index]).collect()
 }
 
 /// Returns the kind and the byte count of the `data` value that `bytes` starts with.
@@ -262,14 +294,16 @@ fn create_part_key(id: RequestId, first_index: u32, value_hash: u32, part_index:
 /// with the parts of a write that was rolled back. No payload contains a marker.
 pub fn split_value(id: RequestId, first_index: u32, value: &[u8]) -> impl Iterator<Item = (PartKey, Vec<u8>)> {
     let value_hash = u32::from_le_bytes(*blake3::hash(value).as_bytes().first_chunk().expect("32 bytes hold 4"));
-    let mut remainder = value;
-    (0..).map_while(move |part_index| {
-        let max_byte_count = remainder.len().min(MAX_PART_BYTE_COUNT);
-        let byte_count = find_marker(&remainder[..max_byte_count]).map_or(max_byte_count, |offset| offset + 1);
-        let payload = remainder.split_off(..byte_count).filter(|payload| !payload.is_empty())?;
-        let key = create_part_key(id, first_index, value_hash, part_index);
-        let kind = if remainder.is_empty() { FrameKind::LastPart } else { FrameKind::Part };
-        Some((key, Frame { kind, key: &key, payload }.encode_data()))
+    let (value, last_kind) = match find_marker(value) {
+        Some(_) => (Cow::from(escape_markers(value)), FrameKind::LastEscapedPart),
+        None => (Cow::from(value), FrameKind::LastPart),
+    };
+    let part_count = value.len().div_ceil(MAX_PART_BYTE_COUNT);
+    (0..part_count).map(move |part_index| {
+        let payload = &value[part_index * MAX_PART_BYTE_COUNT..value.len().min((part_index + 1) * MAX_PART_BYTE_COUNT)];
+        let key = create_part_key(id, first_index, value_hash, part_index as u32);
+        let kind = if part_index + 1 == part_count { last_kind } else { FrameKind::Part };
+        (key, Frame { kind, key: &key, payload }.encode_data())
     })
 }
 
@@ -295,6 +329,9 @@ impl ValueAssembler {
         self.value.extend(frame.payload);
         key[VALUE_KEY_BYTE_COUNT..].copy_from_slice(&(part_index + 1).to_be_bytes());
         self.next_key = Some(key);
-        (frame.kind == FrameKind::LastPart).then_some((first_index, &self.value))
+        if frame.kind == FrameKind::LastEscapedPart {
+            self.value = unescape_markers(&self.value);
+        }
+        (frame.kind != FrameKind::Part).then_some((first_index, &self.value))
     }
 }

@@ -9,6 +9,7 @@ mod lookup;
 mod markers;
 #[cfg(test)]
 pub(crate) mod memory;
+mod quarantine;
 mod salvage;
 pub(crate) mod sqlite;
 mod stored;
@@ -94,6 +95,10 @@ pub(crate) enum StoreCommand {
     Read(Vec<ReadRange>),
     /// Returns `Records`.
     ReadRunning,
+    /// Gives a store that may have lost records the highest `intact_epoch_counter` of the merge.
+    ReportIntactStore {
+        epoch_counter: u64,
+    },
     /// Removes the quarantined files, and an image that was not installed.
     FinishMerge,
     /// Returns `Space`.
@@ -163,6 +168,8 @@ pub(crate) enum StoreReply {
     Digests {
         digests: Vec<u128>,
         file_byte_count: u64,
+        /// The counter before this command, 0 for an empty store, and `None` if a salvage may have lost records.
+        intact_epoch_counter: Option<u64>,
     },
     Summaries(Vec<Summary>),
     Records(Vec<Update>),
@@ -297,7 +304,7 @@ pub(crate) trait Database {
     ) -> StoreResult<()>;
     fn read_body(&mut self, id: RequestId) -> StoreResult<Arc<Body>>;
     fn read_tokens(&mut self, id: RequestId) -> StoreResult<Vec<Token>>;
-    /// Also adds the lookup entries of a new row.
+    /// Also adds the lookup entries of a row that is new, or replaces a rejection.
     fn write_row(&mut self, row: &Row, is_new: bool) -> StoreResult<()>;
     /// Returns the number of parts that it wrote, as does `append_tokens`.
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32>;
@@ -499,14 +506,21 @@ impl<D: Database> Store<D> {
         let clock_ms = self.metadata.clock_ms;
         match command {
             StoreCommand::BeginEpoch { counter } => {
+                let reply = self.execute_command(&StoreCommand::GetDigests);
                 // The commit also syncs what a killed process had written without syncing.
                 self.metadata.epoch_counter = self.metadata.epoch_counter.max(*counter);
                 self.is_dirty = true;
-                return self.execute_command(&StoreCommand::GetDigests);
+                return reply;
             }
             StoreCommand::GetDigests => {
                 let file_byte_count = self.database.get_file_byte_count()?;
-                return Ok(StoreReply::Digests { digests: self.index.digests.clone(), file_byte_count });
+                let intact_epoch_counter =
+                    Some(if self.metadata.id_checksum == 0 { 0 } else { self.metadata.epoch_counter });
+                return Ok(StoreReply::Digests {
+                    digests: self.index.digests.clone(),
+                    file_byte_count,
+                    intact_epoch_counter,
+                });
             }
             StoreCommand::ListBuckets(buckets) => {
                 let mut summaries = Vec::new();
@@ -559,7 +573,7 @@ impl<D: Database> Store<D> {
             }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
             // The worker has the files.
-            StoreCommand::FinishMerge | StoreCommand::LogTokens(_) => {}
+            StoreCommand::ReportIntactStore { .. } | StoreCommand::FinishMerge | StoreCommand::LogTokens(_) => {}
             StoreCommand::SaveClock => self.is_dirty = true,
             StoreCommand::Image(_) => unreachable!("the worker executes image commands"),
             #[cfg(test)]
@@ -603,13 +617,14 @@ impl<D: Database> Store<D> {
         }
         let mut row = Row::from_summary(summary);
         if row.summary.state.is_deleted() {
-            previous.iter().try_for_each(|previous| self.database.erase_content(previous))?;
+            let unerased_row = previous.as_ref().filter(|previous| previous.summary.state.phase != Phase::Deleted);
+            unerased_row.into_iter().try_for_each(|row| self.database.erase_content(row))?;
             row.lookup_keys = list_marker_keys(&row.summary.state.phase);
             update.deleted_usage.iter().try_for_each(|usage| self.add_deleted_usage(usage))?;
         } else {
             // The earlier part is missing only if this store has just replaced a corrupt one, which ends the epoch.
             let Some(known_count) = stored_count.checked_sub(update.first_index) else { return Ok(()) };
-            match (&previous, &update.body) {
+            match (previous.as_ref().filter(|previous| !previous.summary.state.is_deleted()), &update.body) {
                 (Some(previous), _) => row = Row { summary: row.summary, ..previous.clone() },
                 (None, Some(body)) => {
                     (row.part_count, row.lookup_keys) = (self.database.write_body(id, body)?, list_lookup_keys(body));
@@ -653,7 +668,7 @@ impl<D: Database> Store<D> {
         }
         self.index.add_row(row);
         self.is_dirty = true;
-        self.database.write_row(row, previous.is_none())
+        self.database.write_row(row, previous.is_none_or(|previous| previous.summary.state.phase == Phase::Deleted))
     }
 }
 

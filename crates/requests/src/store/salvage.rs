@@ -2,8 +2,6 @@
 //!
 //! It scans the bytes of the database and of its write-ahead log for frames, so damage costs only the frames that it
 //! touches. The scan also finds older and uncommitted rows. Those are harmless, since a record's copies are joined.
-//!
-//! The file is erased only when `SalvageReport` accounts for each of its records.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -27,11 +25,16 @@ const COMMIT_BYTE_COUNT: usize = 2 << 20;
 const RECORD_OVERHEAD_BYTE_COUNT: usize = 512;
 
 /// What a quarantined file holds and the store lacks.
+#[derive(Default)]
 pub struct SalvageReport {
-    /// The records whose ID is readable, and whose content is not.
+    /// The records whose ID is readable and whose content is not, unless they were never acknowledged.
     pub lost_ids: Vec<RequestId>,
     /// The file has no record besides those that were copied and `lost_ids`.
     pub has_found_all_ids: bool,
+    pub has_unreadable_block: bool,
+    /// The file has the text of a record that the store may have too.
+    pub has_copied_content: bool,
+    pub epoch_counter: u64,
 }
 
 #[derive(Default)]
@@ -56,12 +59,13 @@ pub struct Salvage<'a> {
     clock_ms: i64,
     record_count: usize,
     uncommitted_byte_count: usize,
-    lost_ids: Vec<RequestId>,
+    report: SalvageReport,
 }
 
 impl Salvage<'_> {
     pub fn add_metadata(&mut self, metadata: Metadata) -> StoreResult<()> {
         self.clock_ms = self.clock_ms.max(metadata.clock_ms);
+        self.report.epoch_counter = self.report.epoch_counter.max(metadata.epoch_counter);
         self.store.execute_command(&StoreCommand::BeginEpoch { counter: metadata.epoch_counter }).map(drop)
     }
 
@@ -75,10 +79,10 @@ impl Salvage<'_> {
             let summary = left.summary.clone().join_with(&right.summary);
             Row { summary: summary.clone(), ..if summary.state == left.summary.state { left } else { right } }
         };
-        let Some(mut row) = rows.into_iter().filter(is_usable).reduce(join_rows) else {
+        let Some(row) = rows.into_iter().filter(is_usable).reduce(join_rows) else {
             if self.store.database.read_row(id)?.is_none() {
                 tracing::error!(request = %id, "cannot salvage this request; another node may have a copy");
-                self.lost_ids.push(id);
+                self.report.lost_ids.push(id);
             }
             return Ok(());
         };
@@ -86,8 +90,6 @@ impl Salvage<'_> {
         tokens.truncate(row.summary.token_count as usize);
         let is_backdated = body.as_ref().is_some_and(|body| row.is_backdated(&body.request));
         let age_ms = if is_backdated { 0 } else { row.get_age_ms(self.clock_ms) };
-        // The row that preceded the acknowledgement may be lost.
-        row.summary.state.is_provisional = false;
         let (body, tokens) = (body.take(), std::mem::take(tokens));
         let record = Update { age_ms, body, tokens, ..Update::from_state(id, row.summary.state) };
         self.store.apply_update(&record)?;
@@ -131,7 +133,7 @@ fn open_files(path: &Path) -> io::Result<Vec<File>> {
 
 /// Returns whether `files` are of format 3 or later. The header may be damaged, and client bytes of an earlier format
 /// can spell a frame. So this examines the leaf pages of indexes, which hold the rows but never client bytes.
-fn has_frames(files: &[File], record_progress: &dyn Fn()) -> io::Result<bool> {
+fn has_frames(files: &[File], report: &mut SalvageReport, record_progress: &dyn Fn()) -> io::Result<bool> {
     const INDEX_LEAF_TYPE: u8 = 10;
     let layouts = [(0, 0), (wal::HEADER_BYTE_COUNT, wal::FRAME_HEADER_BYTE_COUNT)];
     for (file, (header_byte_count, page_offset)) in files.iter().zip(layouts) {
@@ -151,8 +153,13 @@ fn has_frames(files: &[File], record_progress: &dyn Fn()) -> io::Result<bool> {
             }
             record_progress();
         }
+        report.has_unreadable_block |= reader.has_unreadable_block;
     }
     Ok(false)
+}
+
+fn sum_id_hashes<'a>(ids: impl IntoIterator<Item = &'a RequestId>) -> u64 {
+    ids.into_iter().fold(0, |sum, &id| super::hash_id(id).wrapping_add(sum))
 }
 
 /// Returns `SalvageReport::has_found_all_ids`.
@@ -160,8 +167,8 @@ fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn
     let (mut metadata_payloads, mut corrected_count) = (Vec::new(), 0);
     let mut record_frames = BTreeMap::<RequestId, Vec<FoundFrame>>::new();
     for (file_index, file) in files.iter().enumerate() {
-        let reader = DamagedFileReader::new(file, file.metadata()?.len());
-        scan_frames(reader, record_progress, |frame @ Frame { kind, key, payload }, location| {
+        let mut reader = DamagedFileReader::new(file, file.metadata()?.len());
+        scan_frames(&mut reader, record_progress, |frame @ Frame { kind, key, payload }, location| {
             corrected_count += usize::from(location.payload_offset.is_none());
             let payload = match location.payload_offset {
                 _ if kind == FrameKind::Metadata => return metadata_payloads.push(payload.to_vec()),
@@ -170,17 +177,18 @@ fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn
             };
             record_frames.entry(frame.get_id()).or_default().push(FoundFrame { kind, key: key.to_vec(), payload });
         })?;
+        salvage.report.has_unreadable_block |= reader.has_unreadable_block;
     }
     if corrected_count > 0 {
         tracing::warn!(corrected_count, "corrected flipped bits in a quarantined request store");
     }
-    let id_checksum = record_frames.keys().fold(0, |checksum, &id| super::hash_id(id).wrapping_add(checksum));
-    let mut has_found_all_ids = false;
+    let (id_checksum, mut saved_checksums) = (sum_id_hashes(record_frames.keys()), Vec::new());
     for payload in metadata_payloads {
         let metadata = decode_metadata(&payload)?;
-        has_found_all_ids |= metadata.id_checksum == id_checksum;
+        saved_checksums.push(metadata.id_checksum);
         salvage.add_metadata(metadata)?;
     }
+    let (mut unconfirmed_ids, mut rowless_ids) = (Vec::new(), Vec::new());
     for (id, mut frames) in record_frames {
         frames.sort_by(|left, right| left.key.cmp(&right.key));
         // The log repeats the parts of a page that was written again.
@@ -196,6 +204,7 @@ fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn
                 }
             };
             let frame = Frame { kind, key: &key, payload: &payload };
+            salvage.report.has_copied_content |= kind.is_part();
             match assembler.add_part(frame) {
                 Some((BODY_INDEX, value)) => content.body = Some(decode_body(id, value)?),
                 Some((first_index, value)) => content.add_tokens(first_index, decode_tokens(id, value)?),
@@ -203,9 +212,20 @@ fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn
                 None => {}
             }
         }
+        if rows.iter().all(|row| row.summary.state.is_provisional && !row.summary.state.is_deleted()) {
+            unconfirmed_ids.push(id);
+            rowless_ids.extend(rows.is_empty().then_some(id));
+        }
         salvage.add_record(id, rows, content)?;
     }
-    Ok(has_found_all_ids)
+    // A power loss tears the first write of a submission, whose parts and provisional row may each be missing.
+    let is_commit_without = |ids: &[RequestId]| saved_checksums.contains(&id_checksum.wrapping_sub(sum_id_hashes(ids)));
+    let are_uncommitted = is_commit_without(&unconfirmed_ids) || is_commit_without(&rowless_ids);
+    salvage.report.lost_ids.retain(|id| match rowless_ids.binary_search(id) {
+        Ok(_) => !are_uncommitted,
+        Err(_) => unconfirmed_ids.binary_search(id).is_err(),
+    });
+    Ok(are_uncommitted || is_commit_without(&[]))
 }
 
 pub fn salvage_records(
@@ -213,17 +233,18 @@ pub fn salvage_records(
     store: &mut Store<SqliteDatabase>,
     record_progress: &dyn Fn(),
 ) -> StoreResult<SalvageReport> {
-    let mut salvage = Salvage { store, clock_ms: 0, record_count: 0, uncommitted_byte_count: 0, lost_ids: Vec::new() };
+    let mut salvage =
+        Salvage { store, clock_ms: 0, record_count: 0, uncommitted_byte_count: 0, report: SalvageReport::default() };
     let files = open_files(path)?;
-    let has_found_all_ids = match has_frames(&files, record_progress)? {
+    let has_found_all_ids = match has_frames(&files, &mut salvage.report, record_progress)? {
         true => import_frames(&files, &mut salvage, record_progress)?,
         false => legacy::import_records(path, &mut salvage)?,
     };
     salvage.store.commit_commands()?;
-    let Salvage { record_count, lost_ids, .. } = salvage;
-    let lost_record_count = lost_ids.len();
+    let Salvage { record_count, report, .. } = salvage;
+    let lost_record_count = report.lost_ids.len();
     tracing::info!(file = %path.display(), record_count, lost_record_count, "copied records into the request store");
-    Ok(SalvageReport { lost_ids, has_found_all_ids })
+    Ok(SalvageReport { has_found_all_ids: has_found_all_ids && !report.has_unreadable_block, ..report })
 }
 
 /// Overwrites the frames of the records that `store` has, so that a file which stays holds no text that a later deletion
@@ -234,14 +255,14 @@ pub fn erase_salvaged_frames(
     record_progress: &dyn Fn(),
 ) -> StoreResult<()> {
     let files = open_files(path)?;
-    if !has_frames(&files, record_progress)? {
+    if !has_frames(&files, &mut SalvageReport::default(), record_progress)? {
         return Ok(());
     }
     for file in files {
         let (mut frames, mut saved_ids) = (Vec::new(), BTreeSet::new());
         scan_frames(DamagedFileReader::new(&file, file.metadata()?.len()), record_progress, |frame, location| {
             // Rows hold no client text, and let a later salvage account for their records.
-            if matches!(frame.kind, FrameKind::Part | FrameKind::LastPart) {
+            if frame.kind.is_part() {
                 frames.push((frame.get_id(), location.range));
             }
         })?;

@@ -70,6 +70,7 @@ const SCHEMA: [&str; 4] = [
 const METADATA_KEY: [u8; 16] = [0; 16];
 
 const SELECT_PARTS: &str = "SELECT key, data FROM chunks WHERE key BETWEEN ? AND ? ORDER BY key";
+const DELETE_PARTS: &str = "DELETE FROM chunks WHERE key BETWEEN ? AND ?";
 
 impl From<rusqlite::Error> for StoreError {
     fn from(error: rusqlite::Error) -> Self {
@@ -79,6 +80,7 @@ impl From<rusqlite::Error> for StoreError {
             SqliteFailure(error, _) | SqlInputError { error, .. } => match error.code {
                 ErrorCode::DiskFull => Self::DiskFull,
                 _ if error.extended_code.get() == ffi::SQLITE_IOERR_WRITE => Self::WriteFailed,
+                _ if error.extended_code.get() == ffi::SQLITE_IOERR_CORRUPTFS => Self::Corrupt(error.to_string()),
                 ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase => Self::Corrupt(error.to_string()),
                 ErrorCode::Unknown | ErrorCode::ConstraintViolation | ErrorCode::ReadOnly => {
                     Self::Sql(error.to_string())
@@ -207,7 +209,7 @@ impl SqliteDatabase {
     }
 
     /// Writes the values of `id` again if a payload contains a marker, and then returns the number of parts.
-    pub fn split_parts_at_markers(&mut self, id: RequestId) -> StoreResult<Option<u32>> {
+    pub fn escape_markers(&mut self, id: RequestId) -> StoreResult<Option<u32>> {
         let (bounds, mut values) = (get_key_bounds(id, [0, BODY_INDEX]), Vec::new());
         if !self.query_frames(SELECT_PARTS, bounds, |frame| Ok(find_marker(frame.payload).is_some()))?.contains(&true) {
             return Ok(None);
@@ -216,26 +218,28 @@ impl SqliteDatabase {
             values.push((first_index, value.to_vec()));
             Ok(())
         })?;
-        self.execute_statement("DELETE FROM chunks WHERE key BETWEEN ? AND ?", bounds)?;
+        self.execute_statement(DELETE_PARTS, bounds)?;
         values.iter().map(|(first_index, value)| self.write_value(id, *first_index, value).map(Some)).sum()
     }
 
     /// Returns an error if a commit has gone to a file that no later process would find.
     pub fn verify_file_ids(&self) -> StoreResult<()> {
-        if get_file_ids(&self.path)? == self.file_ids {
+        let file_ids = get_file_ids(&self.path)?;
+        if file_ids == self.file_ids {
             return Ok(());
         }
-        // If only the WAL is gone, this saves its commits.
-        self.truncate_wal()?;
+        if file_ids[0] == self.file_ids[0] {
+            // Only the WAL is gone, and this saves its commits.
+            self.truncate_wal()?;
+        }
         Err(StoreError::Io(format!("{} or its write-ahead log was removed or replaced", self.path.display())))
     }
 
     /// Finds the erasures that a crash or an error interrupted, for `finish_erasure`.
     pub fn find_unerased_records(&mut self) -> StoreResult<()> {
-        let tombstone_byte_count = Frame { kind: FrameKind::Tombstone, key: &[], payload: &[] }.encode_data().len();
-        let statement =
-            "SELECT key, data FROM requests WHERE key IN (SELECT substr(key, 1, 16) FROM chunks) AND length(data) = ?";
-        self.unerased_ids = self.query_frames(statement, [tombstone_byte_count as i64], |frame| Ok(frame.get_id()))?;
+        let statement = "SELECT key, data FROM requests WHERE key IN (SELECT substr(key, 1, 16) FROM chunks)";
+        let get_deleted_id = |frame: Frame| Ok(decode_row(frame)?.summary.state.is_deleted().then(|| frame.get_id()));
+        self.unerased_ids = self.query_frames(statement, [], get_deleted_id)?.into_iter().flatten().collect();
         Ok(())
     }
 
@@ -292,6 +296,9 @@ impl SqliteDatabase {
 
     /// Moves the write-ahead log into the database file, and removes it. No transaction may be open.
     pub fn close_cleanly(self) -> StoreResult<()> {
+        if get_file_ids(&self.path)?[0] != self.file_ids[0] {
+            return self.verify_file_ids();
+        }
         self.truncate_wal()?;
         Ok(self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false).map(drop)?)
     }
@@ -486,6 +493,11 @@ impl Database for SqliteDatabase {
     }
 
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32> {
+        // An acknowledged copy replaces a rejected one, whose parts may be left.
+        if let Some(index) = self.unerased_ids.iter().position(|&unerased_id| unerased_id == id) {
+            self.unerased_ids.swap_remove(index);
+            self.execute_statement(DELETE_PARTS, get_key_bounds(id, [0, BODY_INDEX]))?;
+        }
         self.write_value(id, BODY_INDEX, &encode_body(body))
     }
 

@@ -455,7 +455,7 @@ pub fn encode_row(
         max_retention_s,
     }: &Row,
 ) -> Vec<u8> {
-    if state.phase == Phase::Deleted {
+    if state.phase == Phase::Deleted && !state.is_provisional {
         return Frame { kind: FrameKind::Tombstone, key: &id.0, payload: &[] }.encode_data();
     }
     let (account, prompt_token_count) = usage_account.clone().unzip();

@@ -7,7 +7,7 @@ use super::{BUCKET_COUNT, Database, Store, StoreResult};
 const COMMIT_ROW_COUNT: usize = 256;
 
 impl Store<SqliteDatabase> {
-    /// Adds the fields of format 4 to each row, and splits each value whose parts contain a marker again.
+    /// Adds the fields of format 4 to each row, and escapes each value that contains a marker.
     pub(super) fn upgrade_format_3(&mut self) -> StoreResult<()> {
         let mut changed_row_count = 0usize;
         for bucket in 0..BUCKET_COUNT {
@@ -18,7 +18,7 @@ impl Store<SqliteDatabase> {
                 if previous.is_backdated(&body.request) {
                     row.ended_at_ms = row.ended_at_ms.and(Some(self.metadata.clock_ms));
                 }
-                let new_part_count = self.database.split_parts_at_markers(id)?;
+                let new_part_count = self.database.escape_markers(id)?;
                 row.part_count = new_part_count.unwrap_or(row.part_count);
                 if row == previous && new_part_count.is_none() {
                     continue;

@@ -13,6 +13,7 @@ use std::sync::LazyLock;
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 
+use super::files::is_unreadable_block;
 use super::sqlite::PAGE_BYTE_COUNT;
 use super::wal::{FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, create_header};
 
@@ -29,6 +30,8 @@ struct PageChecksums {
     page_stride: usize,
     /// By page index, and 0 if unknown. They take 1 MiB for each GiB of the file.
     checksums: Vec<u32>,
+    /// Of a write-ahead log, as last read or written. With another header, the next process would ignore every frame.
+    header: Option<[u8; HEADER_BYTE_COUNT]>,
     /// SQLite ignores the errors of automatic checkpoints, so every read and write fails after the first mismatch.
     is_damaged: bool,
 }
@@ -48,7 +51,14 @@ impl PageChecksums {
         (page_offset < PAGE_BYTE_COUNT).then_some((&mut self.checksums[index], is_whole_page))
     }
 
+    fn record_header(&mut self, offset: usize, bytes: &[u8]) {
+        if offset == 0 && self.first_page_offset > 0 {
+            self.header = bytes.try_into().ok();
+        }
+    }
+
     fn record_read(&mut self, offset: usize, bytes: &[u8]) {
+        self.record_header(offset, bytes);
         if let Some((saved_checksum, true)) = self.find_page(offset, bytes.len()) {
             let checksum = compute_checksum(bytes);
             self.is_damaged |= ![0, checksum].contains(&std::mem::replace(saved_checksum, checksum));
@@ -56,6 +66,7 @@ impl PageChecksums {
     }
 
     fn record_write(&mut self, offset: usize, bytes: &[u8], has_succeeded: bool) {
+        self.record_header(offset, if has_succeeded { bytes } else { &[] });
         if let Some((saved_checksum, is_whole_page)) = self.find_page(offset, bytes.len()) {
             *saved_checksum = if is_whole_page && has_succeeded { compute_checksum(bytes) } else { 0 };
         }
@@ -87,6 +98,8 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, byt
         if code == ffi::SQLITE_OK {
             pages.record_read(offset as usize, from_raw_parts(buffer.cast(), byte_count as usize));
         }
+        // The default VFS reports only `EIO` as damage.
+        pages.is_damaged |= code == ffi::SQLITE_IOERR_READ && is_unreadable_block(&std::io::Error::last_os_error());
         if pages.is_damaged { ffi::SQLITE_CORRUPT } else { code }
     }
 }
@@ -109,6 +122,20 @@ unsafe extern "C" fn write_file(
     }
 }
 
+unsafe extern "C" fn sync_file(file: *mut sqlite3_file, flags: c_int) -> c_int {
+    // SAFETY: SQLite passes an open file, and `header` has the length that is read.
+    unsafe {
+        let CheckedFile { default_methods, pages, .. } = get_checked_file(file);
+        let code = default_methods.xSync.expect(MISSING_METHOD)(file, flags);
+        let (ffi::SQLITE_OK, Some(expected_header)) = (code, pages.header) else { return code };
+        let mut header = [0; HEADER_BYTE_COUNT];
+        let code =
+            default_methods.xRead.expect(MISSING_METHOD)(file, header.as_mut_ptr().cast(), header.len() as c_int, 0);
+        pages.is_damaged |= [ffi::SQLITE_OK, ffi::SQLITE_IOERR_SHORT_READ].contains(&code) && header != expected_header;
+        if pages.is_damaged { ffi::SQLITE_CORRUPT } else { code }
+    }
+}
+
 unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, new_byte_count: i64) -> c_int {
     // SAFETY: SQLite passes an open file, and each buffer outlives its call.
     unsafe {
@@ -119,6 +146,7 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, new_byte_count: i64)
         if code != ffi::SQLITE_OK || byte_count == new_byte_count {
             return code;
         }
+        pages.header.take_if(|_| new_byte_count == 0);
         let write_bytes = |bytes: &[u8], offset: i64| {
             let length = bytes.len().min((byte_count - offset) as usize) as c_int;
             default_methods.xWrite.expect(MISSING_METHOD)(file, bytes.as_ptr().cast(), length, offset) == ffi::SQLITE_OK
@@ -167,11 +195,13 @@ unsafe extern "C" fn open_file(
             0 => (0, PAGE_BYTE_COUNT),
             _ => (HEADER_BYTE_COUNT + FRAME_HEADER_BYTE_COUNT, FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT),
         };
-        let pages = PageChecksums { first_page_offset, page_stride, checksums: Vec::new(), is_damaged: false };
+        let pages =
+            PageChecksums { first_page_offset, page_stride, checksums: Vec::new(), header: None, is_damaged: false };
         let default_methods = &*(*file).pMethods;
         let methods = sqlite3_io_methods {
             xRead: Some(read_file),
             xWrite: Some(write_file),
+            xSync: Some(sync_file),
             xTruncate: Some(truncate_file),
             xClose: Some(close_file),
             ..*default_methods

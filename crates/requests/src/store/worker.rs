@@ -1,15 +1,14 @@
 //! The thread that owns the SQLite connection: group commit, and recovery from a full disk or a corrupt file.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use super::files::StoreFiles;
-use super::salvage::{SalvageReport, erase_salvaged_frames, salvage_records};
+use super::quarantine::Quarantine;
 use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
 use super::token_log::SharedTokenLog;
 use super::verification::Verification;
@@ -40,6 +39,12 @@ pub(crate) struct StoreCounters {
     pub reusable_byte_count: AtomicU64,
 }
 
+impl StoreCounters {
+    fn record_progress(&self) {
+        self.progress_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
 pub(crate) struct StoreWorker {
     files: StoreFiles,
     counters: Arc<StoreCounters>,
@@ -52,10 +57,7 @@ pub(crate) struct StoreWorker {
     image_byte_count: u64,
     /// Of this store's own file, while its image is read.
     verification: Verification,
-    /// By the path of a quarantined file.
-    salvage_reports: BTreeMap<PathBuf, SalvageReport>,
-    /// While a merge is in progress, `Metadata::id_checksum` at its start.
-    unmerged_id_checksum: Option<u64>,
+    quarantine: Quarantine,
     /// `Store::compute_digest` of the last commit that succeeded, and of any later attempt. A reopened store that has
     /// another digest lacks confirmed writes. Empty if nothing is expected.
     expected_digests: Vec<u128>,
@@ -91,8 +93,7 @@ impl StoreWorker {
             clock_saved_at: Instant::now(),
             image_byte_count: 0,
             verification: Verification::default(),
-            salvage_reports: BTreeMap::new(),
-            unmerged_id_checksum: None,
+            quarantine: Quarantine::default(),
             expected_digests: Vec::new(),
         };
         match worker.execute_batch(&[]) {
@@ -165,7 +166,7 @@ impl StoreWorker {
             }
             Err(error @ StoreError::Corrupt(_)) => {
                 tracing::error!(%error, "rebuilding the request store; this node then catches up from the others");
-                (self.expected_digests, self.unmerged_id_checksum) = (Vec::new(), None);
+                self.expected_digests.clear();
                 if let Err(error) = self.files.quarantine_database(true) {
                     tracing::error!(%error, "cannot quarantine the request store");
                 }
@@ -181,7 +182,8 @@ impl StoreWorker {
         let elapsed_ms = self.clock_advanced_at.elapsed().as_millis() as u64;
         self.clock_advanced_at += Duration::from_millis(elapsed_ms);
         store.advance_clock(elapsed_ms);
-        let mut replies = Vec::new();
+        let (mut replies, counters) = (Vec::new(), Arc::clone(&self.counters));
+        let record_progress = &|| counters.record_progress();
         for command in commands {
             let mut reply = StoreReply::Done;
             match command {
@@ -189,14 +191,32 @@ impl StoreWorker {
                 StoreCommand::Image(ImageCommand::Discard) => self.discard_image()?,
                 StoreCommand::Image(ImageCommand::Write { offset, bytes, .. }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
-                StoreCommand::FinishMerge => self.erase_unused_files(&mut store)?,
+                StoreCommand::ReportIntactStore { epoch_counter } => {
+                    self.quarantine.intact_epoch_counter = *epoch_counter
+                }
+                StoreCommand::FinishMerge => {
+                    self.commit_store(&mut store)?;
+                    self.quarantine.erase_merged_files(&self.files, &mut store, record_progress)?;
+                    self.discard_image()?;
+                }
+                StoreCommand::ListExpired { retention_ms } => {
+                    self.quarantine.erase_expired_files(
+                        &self.files,
+                        Duration::from_millis(*retention_ms),
+                        record_progress,
+                    )?;
+                    reply = store.execute_command(command)?;
+                }
                 StoreCommand::LogTokens(runs) => self.token_log.lock_log().append_runs(runs),
                 StoreCommand::BeginEpoch { .. } => {
+                    self.quarantine.retry_unreadable_files(&mut store, record_progress)?;
                     self.token_log.lock_log().replay_runs(&mut store)?;
                     self.commit_store(&mut store)?;
                     self.token_log.lock_log().erase_runs()?;
-                    self.unmerged_id_checksum.get_or_insert(store.metadata.id_checksum);
                     reply = store.execute_command(command)?;
+                    if let StoreReply::Digests { intact_epoch_counter, .. } = &mut reply {
+                        intact_epoch_counter.take_if(|_| self.quarantine.may_have_lost_records());
+                    }
                 }
                 _ => reply = store.execute_command(command)?,
             }
@@ -231,33 +251,7 @@ impl StoreWorker {
     }
 
     fn record_progress(&self) {
-        self.counters.progress_count.fetch_add(1, Ordering::Relaxed);
-    }
-
-    /// A quarantined file may be the only copy of a record, so it stays until the store has each of its records. If some
-    /// IDs are unreadable, it stays until another node has supplied records.
-    fn erase_unused_files(&mut self, store: &mut Store<SqliteDatabase>) -> StoreResult<()> {
-        self.commit_store(store)?;
-        let has_new_records =
-            self.unmerged_id_checksum.take().is_some_and(|checksum| checksum != store.metadata.id_checksum);
-        for path in self.files.list_quarantined_databases()? {
-            let Some(report) = self.salvage_reports.get(&path) else { continue };
-            let mut has_all_records = report.has_found_all_ids || has_new_records;
-            for &id in &report.lost_ids {
-                has_all_records &= store.read_row(id)?.is_some();
-            }
-            if has_all_records {
-                self.files.erase_database(&path, &|| self.record_progress())?;
-            } else {
-                erase_salvaged_frames(&path, store, &|| self.record_progress())?;
-                tracing::error!(
-                    file = %path.display(),
-                    "keeping a request store that cannot be read in full, since no other node had its records; \
-                     deletion and expiry do not reach this file"
-                );
-            }
-        }
-        self.discard_image()
+        self.counters.record_progress();
     }
 
     /// The source verifies its file during the transfer, which takes no time and is one check for all targets.
@@ -363,18 +357,7 @@ impl StoreWorker {
             tracing::info!(from, to = STORE_FORMAT_VERSION, "upgrading the format of the request store");
             store.upgrade_format_3()?;
         }
-        self.salvage_reports.clear();
-        for path in self.files.list_quarantined_databases()? {
-            let report = salvage_records(&path, &mut store, &|| self.record_progress()).inspect_err(|error| {
-                tracing::error!(
-                    %error,
-                    file = %path.display(),
-                    "cannot copy this file into the request store; free disk space of twice its size, or remove it \
-                     if another node has its own store"
-                );
-            })?;
-            self.salvage_reports.insert(path, report);
-        }
+        self.quarantine = Quarantine::salvage_files(&self.files, &mut store, &|| self.record_progress())?;
         let digest = store.compute_digest();
         if !self.expected_digests.is_empty() && !self.expected_digests.contains(&digest) {
             return Err(StoreError::Corrupt("its files no longer hold what this process has written".into()));

@@ -8,7 +8,7 @@ use super::engine::{OWNER, compute_reference, create_request};
 use super::group::Group;
 use crate::api::*;
 use crate::leader::EpochIdentity;
-use crate::marker::{ANY_REQUEST, Marker};
+use crate::marker::{ANY_REQUEST, Condition, Marker, hash_condition};
 use crate::message::Operation;
 use crate::record::Phase;
 use crate::store::memory::Disk;
@@ -45,9 +45,16 @@ fn create_labelled_request(matter: &str) -> NewRequest {
     NewRequest { metadata: RequestMetadata { labels, ..RequestMetadata::default() }, ..create_request(1, 5) }
 }
 
-/// Saves the marker with which format 3 deleted all requests before the epoch `epoch_id`.
-fn save_deletion(group: &mut Group, epoch_id: u64) {
-    let marker = Marker::Deletion { epoch_id, conditions: vec![ANY_REQUEST], binding_limit: u64::MAX }.into_update();
+/// Restarts `rank` with its requests as format 3 saved them.
+fn clear_provisional_flags(group: &mut Group, rank: usize) {
+    let mut disk = group.get_disk(rank).clone();
+    disk.rows.values_mut().for_each(|row| row.summary.state.is_provisional = false);
+    group.restart_node(rank, Some(disk));
+}
+
+/// Saves the marker that a reduced group of format 3 wrote for a deletion in the epoch `epoch_id`.
+fn save_deletion(group: &mut Group, epoch_id: u64, conditions: Vec<Condition>) {
+    let marker = Marker::Deletion { epoch_id, conditions, binding_limit: u64::MAX }.into_update();
     for machine in &mut group.machines {
         machine.store.execute_command(&StoreCommand::Write(vec![marker.clone()])).unwrap();
         machine.store.commit_commands().unwrap();
@@ -207,9 +214,7 @@ fn idempotency_key_keeps_the_request_that_was_acknowledged_and_deletion_erases_b
     for absent_rank in 0..2 {
         group.start_submission(0, create_keyed_request()).unwrap();
         sync_only_on(&mut group, 0);
-        let mut disk = group.get_disk(0).clone();
-        disk.rows.values_mut().for_each(|row| row.summary.state.is_provisional = false);
-        group.restart_node(0, Some(disk));
+        clear_provisional_flags(&mut group, 0);
         form_without(&mut group, absent_rank);
     }
     let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
@@ -260,27 +265,70 @@ fn submissions_that_a_later_epoch_lacked_are_erased_even_if_they_reached_their_e
 }
 
 #[test]
-fn unacknowledged_request_of_a_replaced_disk_is_erased() {
-    for is_from_format_3 in [false, true] {
+fn unacknowledged_request_of_a_replaced_disk_is_erased_beside_a_running_one() {
+    for has_reduced_epoch in [false, true] {
         let mut group = Group::start(3);
-        let (acknowledged_id, _) = group.submit_request(0, create_request(1, 5)).unwrap();
-        group.run_steps(if is_from_format_3 { 10 } else { 0 });
+        let (acknowledged_id, _) = group.submit_request(0, create_request(1, 100_000)).unwrap();
         group.start_submission(0, create_labelled_request("a")).unwrap();
         sync_only_on(&mut group, 0);
-        let mut removed_disk = group.get_disk(0).clone();
+        let removed_disk = group.get_disk(0).clone();
         assert_eq!(count_bodies(&group), [2, 1, 1]);
         group.restart_node(0, Some(Disk::default()));
-        form_full_group(&mut group);
-        if is_from_format_3 {
-            removed_disk.rows.values_mut().for_each(|row| row.summary.state.is_provisional = false);
-            save_deletion(&mut group, 2);
+        if has_reduced_epoch {
+            form_without(&mut group, 0)
+        } else {
+            form_full_group(&mut group)
         }
+        group.run_steps(20);
+        let intermediate_disk = group.get_disk(1).clone();
+        form_full_group(&mut group);
+        group.run_steps(20);
+
         group.restart_node(0, Some(removed_disk));
+        group.restart_node(2, Some(intermediate_disk));
         form_full_group(&mut group);
         assert_eq!(count_bodies(&group), [1; 3]);
-        group.run_steps(20);
-        assert_eq!(count_deletion_markers(&group), 0);
-        assert_eq!(group.get_snapshot(acknowledged_id).unwrap().status, RequestStatus::Completed(FinishReason::Length));
+        assert_eq!(group.get_snapshot(acknowledged_id).unwrap().status, RequestStatus::Running);
+    }
+}
+
+#[test]
+fn deletion_marker_of_format_3_erases_only_the_earlier_requests_that_match() {
+    let (label, idempotency) = (hash_condition("label", &("matter", "a")), create_keyed_request().idempotency);
+    let hash_identity = |identity: &[u8]| hash_condition("identity", &Owner::from_identity(identity));
+    let cases = [
+        (vec![label, hash_condition("owner", &OWNER), ANY_REQUEST], 1),
+        (vec![label, hash_condition("owner", &Owner([2; 32])), ANY_REQUEST], 2),
+        (vec![hash_condition("key", &idempotency.as_ref().unwrap().key_hash)], 1),
+        (vec![hash_identity(b"other")], 2),
+        (vec![hash_identity(b"")], 0),
+        (vec![ANY_REQUEST], 0),
+    ];
+    for (conditions, expected_count) in cases {
+        let mut group = Group::start(3);
+        group.start_submission(0, create_labelled_request("a")).unwrap();
+        group
+            .start_submission(0, NewRequest { idempotency: idempotency.clone(), ..create_labelled_request("b") })
+            .unwrap();
+        group.deliver_all_except(2);
+        group.commit_jobs(2, 2);
+        group.deliver_all_except(2);
+        let disk = group.get_disk(2).clone();
+        (1..3).for_each(|rank| group.restart_node(rank, Some(disk.clone())));
+        clear_provisional_flags(&mut group, 0);
+        assert_eq!(count_bodies(&group), [2, 0, 0]);
+        form_without(&mut group, 0);
+        form_without(&mut group, 0);
+        save_deletion(&mut group, 3, conditions);
+        let (later_id, _) = group.submit_request(0, create_labelled_request("a")).unwrap();
+        let disk_with_marker = group.get_disk(1).clone();
+        for replacement_disk in [Some(disk_with_marker), None] {
+            form_full_group(&mut group);
+            group.run_steps(20);
+            assert_eq!((count_bodies(&group), count_deletion_markers(&group)), (vec![1 + expected_count; 3], 0));
+            assert!(group.get_snapshot(later_id).is_ok());
+            group.restart_node(2, replacement_disk);
+        }
     }
 }
 
@@ -288,7 +336,7 @@ fn unacknowledged_request_of_a_replaced_disk_is_erased() {
 fn old_deletion_erases_no_request_of_a_group_whose_counters_started_again() {
     let mut group = Group::start(3);
     (0..5).for_each(|_| group.form_epoch());
-    save_deletion(&mut group, 6);
+    save_deletion(&mut group, 6, vec![ANY_REQUEST]);
     let old_disk = group.get_disk(0).clone();
     (0..3).for_each(|rank| group.restart_node(rank, Some(Disk::default())));
     group.form_epoch();

@@ -97,3 +97,42 @@ fn unconfirmed_rejection_does_not_erase_a_request_whose_retry_was_acknowledged()
     group.form_epoch();
     assert!(group.get_snapshot(id).is_ok());
 }
+
+/// The provisional copy has more tokens than the acknowledged one.
+#[test]
+fn rejection_by_a_restored_group_loses_to_the_acknowledged_copy() {
+    let request = NewRequest { max_token_count: Some(100), ..create_keyed_request() };
+    let mut group = Group::start(3);
+    let snapshot = group.get_disk(1).clone();
+    group.start_submission(0, request.clone()).unwrap();
+    group.deliver_all_except(2);
+    group.commit_jobs(2, 1);
+    for _ in 0..6 {
+        group.deliver_all_except(2);
+        group.run_engine_step();
+        group.deliver_engine_events();
+    }
+    group.end_epoch();
+    group.commit_jobs(0, usize::MAX);
+    let provisional_disk = group.get_disk(0).clone();
+    assert!(!provisional_disk.tokens.is_empty());
+    group.restart_node(0, Some(Disk::default()));
+    group.form_epoch();
+    let (id, _) = group.submit_request(0, request.clone()).unwrap();
+    let newest_disk = group.get_disk(1).clone();
+
+    let mut form_with_disks = |disks: [&Disk; 3]| {
+        disks.into_iter().enumerate().for_each(|(rank, disk)| group.restart_node(rank, Some(disk.clone())));
+        group.form_epoch();
+        let token_counts = [0, 1, 2].map(|rank| group.get_disk(rank).tokens.get(&id).map(Vec::len));
+        assert_eq!(token_counts, [token_counts[0]; 3]);
+        group.get_disk(1).clone()
+    };
+    let restored_disk = form_with_disks([&snapshot; 3]);
+    let rejecting_disk = form_with_disks([&provisional_disk, &restored_disk, &restored_disk]);
+    assert!(rejecting_disk.bodies.is_empty());
+    form_with_disks([&provisional_disk, &rejecting_disk, &newest_disk]);
+    assert_eq!(group.submit_request(0, request.clone()).unwrap().0, id);
+    group.run_steps(120);
+    assert!(group.get_snapshot(id).unwrap().tokens == super::engine::compute_reference(&request));
+}

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::engine::{LIMITS, OWNER, ScriptedEngine, compute_reference, create_settings};
 use super::{create_id, create_record, create_request};
-use crate::marker::Marker;
+use crate::marker::{Marker, hash_condition};
 use crate::record::{Fingerprint, Phase, State, Update};
 use crate::store::StoreCommand;
 use crate::store::files::StoreFiles;
@@ -262,9 +262,9 @@ async fn panic_in_the_coordinator_or_the_store_thread_ends_the_process() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn files_hold_the_hash_of_a_deletion_of_format_3_only_while_a_node_is_absent() {
     let directories = create_directories(2);
-    let hash = *b"lab-hash";
+    let filter = RequestFilter { labels: [("matter".into(), "1234".into())].into(), ..RequestFilter::default() };
+    let hash = hash_condition("label", &("matter", "1234")).to_be_bytes();
     let marker = Marker::Deletion { epoch_id: 1, conditions: vec![u64::from_be_bytes(hash)], binding_limit: u64::MAX };
-    write_updates(&directories[0], vec![marker.into_update()]);
     let services = open_services(&directories);
     let has_hash = || {
         let entries = directories.iter().flat_map(|directory| std::fs::read_dir(directory).unwrap());
@@ -273,6 +273,9 @@ async fn files_hold_the_hash_of_a_deletion_of_format_3_only_while_a_node_is_abse
     };
     let epoch = RunningEpoch::spawn_members(&services[..1], usize::MAX, false);
     epoch.wait_until_serving_or_ended(&services[..1]).await;
+    apply_action(&services[0], RequestAction::Delete, filter).await.unwrap();
+    assert!(!has_hash());
+    services[0].execute_store_command(StoreCommand::Write(vec![marker.into_update()])).await.unwrap();
     epoch.end_epoch().await;
     assert!(has_hash());
     let (epoch, started_at) = (RunningEpoch::start(&services).await, Instant::now());
@@ -417,6 +420,22 @@ async fn damaged_store_does_not_replace_the_only_good_copy_of_a_record() {
     let directories = create_stores_with_shared_request();
     merge_with_damaged_copy(&directories).await;
     assert_stored_requests(&directories, 3000, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unreadable_store_is_erased_beside_an_intact_one_and_kept_beside_an_empty_one() {
+    for (damaged_rank, has_intact_store) in [(0, true), (1, true), (0, false)] {
+        let directories = create_directories(2);
+        if has_intact_store {
+            RunningEpoch::start(&open_services(&directories)).await.end_epoch().await;
+        }
+        std::fs::write(get_store_path(&directories[damaged_rank]), [1; 8192]).unwrap();
+        for _ in 0..2 {
+            RunningEpoch::start(&open_services(&directories)).await.end_epoch().await;
+        }
+        let files = StoreFiles { directory: directories[damaged_rank].path().into(), min_free_byte_count: 0 };
+        assert_eq!(files.list_quarantined_databases().unwrap().is_empty(), has_intact_store);
+    }
 }
 
 impl CopySource for RequestService {

@@ -237,16 +237,19 @@ fn crash_between_the_renames_of_a_quarantine_loses_nothing() {
 }
 
 #[test]
-fn unreadable_file_is_kept_until_another_node_supplies_records() {
-    let directory = tempdir().unwrap();
-    fs::write(&get_paths(&directory)[0], b"canary00001".repeat(1000)).unwrap();
-    for (records, expected) in [(None, vec![1]), (Some(vec![create_canary_record(2, 1)]), vec![2])] {
-        let commands = [
-            Some(StoreCommand::BeginEpoch { counter: 1 }),
-            records.map(StoreCommand::Write),
-            Some(StoreCommand::FinishMerge),
-        ];
-        open_worker(directory.path()).execute_batch(&Vec::from_iter(commands.into_iter().flatten())).unwrap();
+fn unreadable_file_is_erased_only_if_its_first_merge_has_an_intact_store() {
+    for (epoch_counters, expected) in [(&[0, 1][..], vec![1, 2]), (&[1], vec![2])] {
+        let directory = tempdir().unwrap();
+        fs::write(&get_paths(&directory)[0], b"canary00001".repeat(1000)).unwrap();
+        for &epoch_counter in epoch_counters {
+            let commands = [
+                StoreCommand::BeginEpoch { counter: epoch_counter + 1 },
+                StoreCommand::Write(vec![create_canary_record(2, 1)]),
+                StoreCommand::ReportIntactStore { epoch_counter },
+                StoreCommand::FinishMerge,
+            ];
+            open_worker(directory.path()).execute_batch(&commands).unwrap();
+        }
         assert_eq!(Vec::from_iter(find_canaries(directory.path())), expected);
     }
 }

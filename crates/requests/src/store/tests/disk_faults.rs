@@ -133,9 +133,11 @@ impl FileExt for FailingFile {
 fn only_an_unreadable_block_counts_as_damage_and_reads_as_zeros() {
     let read_file = |errno| {
         let mut bytes = Vec::new();
-        DamagedFileReader::new(&FailingFile(errno), 10_000).read_to_end(&mut bytes).map(|_| bytes)
+        let file = FailingFile(errno);
+        let mut reader = DamagedFileReader::new(&file, 10_000);
+        reader.read_to_end(&mut bytes).map(|_| (bytes, reader.has_unreadable_block))
     };
-    assert!(read_file(Errno::IO).unwrap() == [vec![1; 4096], vec![0; 4096], vec![1; 1808]].concat());
+    assert!(read_file(Errno::IO).unwrap() == ([vec![1; 4096], vec![0; 4096], vec![1; 1808]].concat(), true));
     assert!(matches!(convert_read_error(Errno::IO.into()), StoreError::Corrupt(_)));
     for errno in [Errno::NOMEM, Errno::MFILE] {
         assert!(matches!(convert_read_error(read_file(errno).unwrap_err()), StoreError::Io(_)));
@@ -178,4 +180,35 @@ fn free_pages_count_as_free_disk_space() {
         [0, 1 << 60].map(|reusable_byte_count| files.is_nearly_full(reusable_byte_count).unwrap()),
         [true, false]
     );
+}
+
+#[test]
+fn log_of_a_removed_database_is_salvaged() {
+    let directory = tempdir().unwrap();
+    let mut worker = open_worker(directory.path());
+    execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 1 });
+    execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(1, 3)]));
+    fs::remove_file(get_files(directory.path()).get_database_path()).unwrap();
+    assert!((0..3).any(|_| worker.execute_batch(&[StoreCommand::BeginEpoch { counter: 2 }]).is_ok()));
+    assert!(read_one_record(&mut worker, 1).unwrap().is_some());
+}
+
+#[test]
+fn write_to_a_log_that_was_overwritten_with_an_older_one_is_not_confirmed() {
+    let directory = tempdir().unwrap();
+    let (path, mut worker) =
+        (get_wal_path(&get_files(directory.path()).get_database_path()), open_worker(directory.path()));
+    let create_write = |index| StoreCommand::Write(vec![create_canary_record(index, 3)]);
+    (0..2).for_each(|index| drop(execute_command(&mut worker, create_write(index))));
+    let older_bytes = fs::read(&path).unwrap();
+    execute_command(&mut worker, create_deletion(&[0]));
+    execute_command(&mut worker, create_write(2));
+    fs::write(path, older_bytes).unwrap();
+    assert!(matches!(worker.execute_batch(&[create_write(3)]), Err(StoreError::Corrupt(_))));
+}
+
+#[test]
+fn unreadable_first_page_is_damage() {
+    let error = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_IOERR_CORRUPTFS);
+    assert!(matches!(rusqlite::Error::SqliteFailure(error, None).into(), StoreError::Corrupt(_)));
 }

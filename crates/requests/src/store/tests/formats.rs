@@ -150,7 +150,6 @@ fn upgrade_and_salvage_of_format_3_give_a_request_its_own_retention_and_its_forc
         let row = stored::decode_row(Frame::from_columns(&key, &data).unwrap()).unwrap();
         let row = Row { max_retention_s: None, forced_token_count: 0, part_count: 2, ..row };
         connection.execute("UPDATE requests SET data = ?", [stored::encode_row(&row)]).unwrap();
-        connection.execute("DELETE FROM chunks WHERE key = ?", [read_columns("chunks").0]).unwrap();
         let (key, payload) = (&read_columns("chunks").0, &stored::encode_body(record.body.as_ref().unwrap()));
         let data = Frame { kind: frame::FrameKind::LastPart, key, payload }.encode_data();
         connection.execute("UPDATE chunks SET data = ? WHERE key = ?", [&data, key]).unwrap();

@@ -50,3 +50,17 @@ fn scan_corrects_any_one_bit_of_a_frame() {
         }
     }
 }
+
+#[test]
+fn value_full_of_markers_takes_few_parts_and_none_contains_one() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let value = Vec::from_iter((0..100_000).map(|_| [0xfe, 0xf9, 0xc1, 0xcd, 0xfc, 0][random.random_range(0..6)]));
+    let (mut assembler, mut assembled) = (ValueAssembler::default(), None);
+    assert!(split_value(create_id(0), 0, &value).count() < 38);
+    for (key, data) in split_value(create_id(0), 0, &value) {
+        let frame = Frame::from_columns(&key, &data).unwrap();
+        assert_eq!(frame::find_marker(frame.payload), None);
+        assembled = assembler.add_part(frame).map(|(_, value)| value.to_vec());
+    }
+    assert!(assembled == Some(value));
+}

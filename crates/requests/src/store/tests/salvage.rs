@@ -105,3 +105,49 @@ fn tombstone_with_two_flipped_bits_is_salvaged() {
         assert_eq!(phases, [Some(Phase::Deleted), Some(COMPLETED)], "offsets {pair:?}");
     }
 }
+
+fn create_provisional_record(index: u32) -> Update {
+    let mut record = create_canary_record(index, 3);
+    (record.state.phase, record.state.is_provisional) = (Phase::Running(CrashHistory::default()), true);
+    record
+}
+
+#[test]
+fn provisional_request_stays_so_and_a_torn_one_keeps_no_source() {
+    let directory = tempdir().unwrap();
+    execute_command(
+        &mut open_worker(directory.path()),
+        StoreCommand::Write([2, 4].map(create_provisional_record).into()),
+    );
+    damage_body(directory.path(), 4);
+    let mut worker = open_worker(directory.path());
+    run_merge(&mut worker, Vec::new());
+    let is_provisional = read_one_record(&mut worker, 2).unwrap().unwrap().state.is_provisional;
+    assert_eq!((is_provisional, find_canaries(directory.path())), (true, [2].into()));
+}
+
+#[test]
+fn acknowledged_copy_replaces_a_rejection_of_the_same_batch() {
+    let (directory, record) = (tempdir().unwrap(), create_format_records().remove(2));
+    let provisional = Update { state: create_provisional_record(2).state, ..record.clone() };
+    let rejection = Update::from_state(record.id, State { is_provisional: true, ..State::TOMBSTONE });
+    execute_command(
+        &mut open_worker(directory.path()),
+        StoreCommand::Write(vec![provisional, rejection, record.clone()]),
+    );
+    assert!(is_same_record(&read_one_record(&mut open_worker(directory.path()), 2).unwrap().unwrap(), &record));
+    assert!(get_files(directory.path()).list_quarantined_databases().unwrap().is_empty());
+}
+
+#[test]
+fn source_with_an_unsalvaged_request_is_erased_after_the_retention() {
+    let directory = tempdir().unwrap();
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 3)]));
+    damage_body(directory.path(), 1);
+    let mut worker = open_worker(directory.path());
+    run_merge(&mut worker, Vec::new());
+    for (retention_ms, expected_count) in [(u64::MAX, 1), (0, 0)] {
+        execute_command(&mut worker, StoreCommand::ListExpired { retention_ms });
+        assert_eq!(find_canaries(directory.path()).len(), expected_count);
+    }
+}
