@@ -1,0 +1,44 @@
+"""Rules for one call. Streams, results and pages of a listing have their own modules."""
+
+from entries import FOREIGN_OWNER, Call
+from error_rules import check_error, observe_failed_request
+from listing_rules import check_page
+from observations import CLIENT_DELAY_S, Observations
+from result_rules import check_result
+from rules import Rule
+from stream_rules import StreamChecker
+
+
+def check_call(observations: Observations, call: Call) -> None:
+    check, faults = observations.check_rule, observations.list_faults(call.started_at, call.ended_at)
+    if not call.is_answered:
+        is_down = any(call.rank in fault.ranks and fault.action in ("kill", "terminate") for fault in faults)
+        check(Rule.UNANSWERED_CALL, is_down and call.ending != "timeout", call, call.ending)
+        return
+    if call.owner == FOREIGN_OWNER:
+        check(Rule.FOREIGN_ACCESS, call.status in (404, 503), call, "status", call.status)
+        return
+    if revocation := observations.revocations.get(call.owner):
+        check(Rule.REVOKED_KEY_SERVED, call.error or call.started_at < revocation.ended_at, call, "status", call.status)
+        deadline = revocation.ended_at + 1.0 + CLIENT_DELAY_S
+        check(Rule.LATE_REVOCATION, not call.events or call.events[-1].received_at < deadline, call, revocation)
+    if error := call.error:
+        check_error(observations, error, call)
+        headers = call.response_headers
+        has_header = "retry-after" in headers if error["retryable"] else headers.get("x-should-retry") == "false"
+        check(Rule.WRONG_RETRY_HEADERS, has_header, call, headers)
+        if call.operation == "submit" and "request_id" in error:
+            observe_failed_request(observations, error, call)
+    elif call.operation == "conflict":
+        check(Rule.CONFLICT_ACCEPTED, False, call, "another body with a used Idempotency-Key gets", call.status)
+    elif call.is_stream:
+        StreamChecker(observations, call).check_stream()
+    elif call.operation in ("submit", "get", "cancel"):
+        check_result(observations, call)
+    elif call.operation == "list":
+        check_page(observations, call)
+    elif call.operation in ("delete", "delete_label"):
+        for fault in faults:
+            if fault.action == "kill" and fault.started_at + 0.1 < call.started_at and call.ended_at < fault.healed_at:
+                expected = [f"node-{rank}" for rank in fault.ranks]
+                check(Rule.WRONG_ABSENT_NODES, call.result["absent_nodes"] == expected, call, call.result, fault)

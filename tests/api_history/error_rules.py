@@ -1,0 +1,55 @@
+"""Rules for an error object, in a response body or in a stream."""
+
+from bodies import count_choices
+from entries import Call, Json
+from observations import Observations, Request
+from rules import Rule
+
+
+def has_cause(observations: Observations, code: str, call: Call) -> bool:
+    commands = [command for command in observations.history.commands if command.started_at <= call.ended_at]
+    match code:
+        case "invalid_api_key":
+            return any(
+                command.purpose == "revoke_owner"
+                or (command.purpose == "revoke_old_key" and call.started_at < command.started_at)
+                for command in commands
+                if command.owner == call.owner
+            )
+        case "group_draining":
+            drain_count = sum(command.purpose == "drain" for command in commands)
+            cancellations = [command for command in commands if command.purpose == "cancel_drain"]
+            return drain_count > sum(command.ended_at < call.started_at for command in cancellations)
+        case "idempotency_conflict":
+            return call.operation == "conflict"
+        case "kv_capacity_exceeded":
+            return observations.settings.has_scarce_kv_memory
+    # Except for `queue_full`, other rules check the causes of these.
+    return code in (
+        "queue_full",
+        "group_unavailable",
+        "request_not_found",
+        "request_deleted",
+        "request_cancelled",
+        "choice_not_found",
+    )
+
+
+def check_error(observations: Observations, error: Json, call: Call) -> None:
+    check = observations.check_rule
+    check(Rule.MALFORMED_ERROR, {"message", "type", "code", "param", "retryable"} <= set(error), call, error)
+    check(Rule.UNEXPECTED_ERROR, has_cause(observations, error["code"], call), call, error)
+    if error["code"] == "group_unavailable":
+        check(Rule.SPURIOUS_OUTAGE, observations.is_near_fault(call.started_at, call.ended_at), call, error)
+
+
+def observe_failed_request(observations: Observations, error: Json, call: Call) -> Request:
+    """Records the saved requests that `error` names, and returns the one that failed."""
+    if call.operation == "submit" and (choice_count := count_choices(call.body)) > 1:
+        request_ids = error.get("choice_request_ids", [])
+        is_complete = len(set(request_ids)) == choice_count and error["request_id"] in request_ids
+        observations.check_rule(Rule.WRONG_CHOICES, is_complete, call, "expected", choice_count, "IDs in", error)
+        for index, request_id in enumerate(request_ids):
+            request = observations.observe_request(request_id, call)
+            request.choice_index, request.first_choice_id = index, request_ids[0]
+    return observations.observe_request(error["request_id"], call)

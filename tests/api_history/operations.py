@@ -1,0 +1,163 @@
+"""The faults and the operator's commands that a scenario runs while its clients send requests."""
+
+import asyncio
+import contextlib
+import random
+import subprocess
+import time
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from functools import partial
+
+from client import Client
+from entries import Command, Fault, Settings, write_entry
+from injector import MAX_READMISSION_DELAY_S, OUTAGE_S, RECOVERY_TIMEOUT_S, limit_time
+from node_group import RANKS
+from workload import Workload
+
+
+class Operator:
+    def __init__(self, workload: Workload, settings: Settings, generator: random.Random) -> None:
+        self.workload = workload
+        self.recorder = workload.recorder
+        self.group = workload.recorder.group
+        self.settings = settings
+        self.generator = generator
+        # The faults since all nodes last served.
+        self.faults: list[Fault] = []
+
+    async def wait_until_serving(self) -> None:
+        client = Client(self.group, self.recorder.history_file)
+        async with limit_time("all nodes serve", RECOVERY_TIMEOUT_S + MAX_READMISSION_DELAY_S):
+            while not all(await asyncio.gather(*map(client.is_healthy, RANKS))):
+                if exited_ranks := [rank for rank in RANKS if self.group.processes[rank].poll() is not None]:
+                    raise ChildProcessError(f"ranks {exited_ranks} exited; see their logs in {self.group.directory}")
+                await asyncio.sleep(0.05)
+        while self.faults:
+            self.faults[0].serving_at = time.monotonic()
+            write_entry(self.recorder.history_file, self.faults.pop(0))
+
+    @contextlib.contextmanager
+    def record_fault(self, fault: Fault) -> Iterator[None]:
+        """The body starts the fault and waits. The caller must heal it directly after the body."""
+        self.faults.append(fault)
+        self.workload.fault_started.set()
+        yield
+        self.workload.fault_started.clear()
+        fault.healed_at = time.monotonic()
+
+    def choose_duration(self) -> float:
+        """A reduced group needs time to form and to serve."""
+        return 4.0 if self.settings.max_missing_nodes else self.generator.choice([0, 0.3, 1.2, OUTAGE_S])
+
+    async def restart_nodes(
+        self, ranks: Iterable[int], duration_s: float, *disk_changes: Callable[[], Awaitable[None]]
+    ) -> None:
+        ranks = list(ranks)
+        with self.record_fault(Fault("kill", ranks, time.monotonic())):
+            await self.group.kill_nodes(ranks)
+            for change_disk in disk_changes:
+                await change_disk()
+            await asyncio.sleep(duration_s)
+        self.group.start_nodes(ranks)
+
+    async def kill_leader(self) -> None:
+        await self.restart_nodes([0], self.choose_duration())
+
+    async def kill_worker(self) -> None:
+        await self.restart_nodes([self.generator.choice(RANKS[1:])], self.choose_duration())
+
+    async def kill_all(self) -> None:
+        await self.restart_nodes(RANKS, 0)
+
+    async def exceed_outage_grace(self) -> None:
+        await self.restart_nodes(self.generator.sample(RANKS, 2), self.settings.outage_grace_s + OUTAGE_S + 0.2)
+
+    async def erase_one_disk(self) -> None:
+        rank = self.generator.choice(RANKS)
+        await self.restart_nodes([rank], self.choose_duration(), partial(self.group.erase_disk, rank))
+
+    async def erase_seven_disks(self) -> None:
+        ranks = self.generator.sample(RANKS, len(RANKS) - 1)
+        await self.restart_nodes(RANKS, 0, *(partial(self.group.erase_disk, rank) for rank in ranks))
+
+    async def save_leader_disk(self) -> None:
+        await self.restart_nodes([0], 0, partial(self.group.save_snapshot, 0))
+
+    async def restore_leader_disk(self) -> None:
+        await self.restart_nodes([0], 0, partial(self.group.restore_snapshot, 0))
+
+    async def terminate_node(self) -> None:
+        rank = self.generator.choice(RANKS)
+        with self.record_fault(Fault("terminate", [rank], time.monotonic())):
+            self.group.processes[rank].terminate()
+            await asyncio.to_thread(self.group.processes[rank].wait, RECOVERY_TIMEOUT_S)
+            await self.group.kill_nodes([rank])
+        self.group.start_nodes([rank])
+
+    async def pause_node(self) -> None:
+        rank = self.generator.choice(RANKS)
+        with self.group.pause_node(rank), self.record_fault(Fault("pause", [rank], time.monotonic())):
+            await asyncio.sleep(max(OUTAGE_S, self.choose_duration()))
+
+    async def isolate_node(self) -> None:
+        rank = self.generator.choice(RANKS)
+        links = [link for link in self.group.cables + self.group.control_links if rank in link.ranks]
+        with self.record_fault(Fault("cut", [rank], time.monotonic())):
+            for link in links:
+                link.cut(RANKS)
+            await asyncio.sleep(max(OUTAGE_S, self.choose_duration()))
+        for link in links:
+            link.heal()
+
+    async def run_command(self, purpose: str, owner: str, *arguments: str) -> str:
+        """Runs `caldera` on a random node until it succeeds, because an overloaded group can be unavailable."""
+        command, rank = Command(purpose, owner, time.monotonic()), self.generator.choice(RANKS)
+        command_line = [str(self.group.binary), *arguments, f"--config={self.group.directory}/node-{rank}.toml"]
+        if arguments[0] == "keys":
+            command_line.append(f"--name=node-{rank}")
+        while True:
+            process = await asyncio.create_subprocess_exec(
+                *command_line, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+            )
+            output, error_output = await process.communicate()
+            if process.returncode == 0:
+                break
+            command.failures.append(error_output.decode())
+            if time.monotonic() > command.started_at + RECOVERY_TIMEOUT_S:
+                raise ChildProcessError(f"{command_line} failed for {RECOVERY_TIMEOUT_S} s: {command.failures[-1]}")
+            await asyncio.sleep(0.5)
+        command.output, command.ended_at = output.decode(), time.monotonic()
+        write_entry(self.recorder.history_file, command)
+        return command.output
+
+    async def drain_group(self) -> None:
+        await self.run_command("drain", "", "drain", "--timeout-s=300")
+        await asyncio.sleep(1.0)
+        await self.run_command("cancel_drain", "", "drain", "--cancel")
+
+    async def create_key(self, owner: str) -> None:
+        output = await self.run_command("create_key", owner, "keys", "create", owner)
+        self.recorder.api_keys[owner] = output.split()[-1]
+
+    async def rotate_key(self) -> None:
+        rows = [line.split() for line in (await self.run_command("list_keys", "", "keys", "list")).splitlines()]
+        old_ids = [row[0] for row in rows if row[1:3] == ["bob", "active"]]
+        if not old_ids:
+            raise ValueError(f"caldera keys list has no active key of bob: {rows}")
+        await self.create_key("bob")
+        for key_id in old_ids:
+            await self.run_command("revoke_old_key", "bob", "keys", "revoke", key_id)
+
+    async def revoke_owner(self) -> None:
+        owner, next_owner = self.workload.temporary_owner, f"temporary{len(self.recorder.api_keys)}"
+        await self.run_command("revoke_owner", owner, "keys", "revoke", owner)
+        await self.kill_worker()
+        await self.wait_until_serving()
+        async with limit_time(f"the unfinished requests of the revoked owner {owner} are cancelled"):
+            while True:
+                output = await self.run_command("list_revoked", owner, "requests", "list", f"--owner={owner}")
+                if "running" not in output and "interrupted" not in output:
+                    break
+                await asyncio.sleep(0.2)
+        await self.create_key(next_owner)
+        self.workload.temporary_owner = next_owner

@@ -1,0 +1,118 @@
+"""The scenarios, and the recording of one of them on 8 nodes."""
+
+import asyncio
+import json
+import random
+import subprocess
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from entries import FOREIGN_OWNER, Settings, read_history, write_entry
+from injector import limit_time
+from node_group import NodeGroup
+from operations import Operator
+from recorder import CALL_TIMEOUT_S, Recorder, create_http_client
+from single_node import fetch_expected_results, run_reference
+from workload import Workload
+
+# Steps are separated by progress instead of time, so that a slow machine records as many requests as a fast one.
+SESSIONS_PER_STEP = 15
+
+
+class Scenario(NamedTuple):
+    settings: Settings
+    steps: list[Callable[[Operator], Awaitable[None]]]
+
+
+SCENARIOS = {
+    "full": Scenario(
+        Settings(),
+        [
+            Operator.save_leader_disk,
+            Operator.exceed_outage_grace,
+            Operator.rotate_key,
+            Operator.revoke_owner,
+            Operator.restore_leader_disk,
+            Operator.terminate_node,
+            Operator.erase_seven_disks,
+            Operator.drain_group,
+        ],
+    ),
+    "reduced": Scenario(
+        Settings(max_missing_nodes=1),
+        [
+            Operator.kill_leader,
+            Operator.isolate_node,
+            Operator.kill_all,
+            Operator.revoke_owner,
+            Operator.erase_one_disk,
+        ],
+    ),
+    "expiry": Scenario(
+        Settings(request_retention_s=3),
+        [Operator.save_leader_disk, Operator.pause_node, Operator.restore_leader_disk, Operator.kill_all],
+    ),
+    "short_queue": Scenario(
+        Settings(kv_memory="256KiB", queue_limit=5), [Operator.kill_worker, Operator.drain_group, Operator.kill_leader]
+    ),
+}
+
+
+async def wait_for_sessions(workload: Workload) -> None:
+    expected_count = workload.acknowledged_session_count + SESSIONS_PER_STEP
+    async with limit_time(f"{SESSIONS_PER_STEP} more sessions end", CALL_TIMEOUT_S):
+        while workload.acknowledged_session_count < expected_count:
+            await asyncio.sleep(0.02)
+
+
+async def run_steps(scenario: Scenario, recorder: Recorder, seed: str) -> None:
+    workload, started_at = Workload(recorder, scenario.settings), time.monotonic()
+    operator = Operator(workload, scenario.settings, random.Random(seed))
+    await operator.wait_until_serving()
+    for owner in [*workload.owners, workload.temporary_owner, FOREIGN_OWNER]:
+        await operator.create_key(owner)
+    async with asyncio.TaskGroup() as tasks:
+        clients = tasks.create_task(workload.run_clients(seed))
+        await wait_for_sessions(workload)
+        for run_step in scenario.steps:
+            print(f"{time.monotonic() - started_at:7.1f} s  {run_step.__name__}", flush=True)
+            await run_step(operator)
+            await operator.wait_until_serving()
+            await wait_for_sessions(workload)
+        workload.is_stopping = True
+        async with limit_time("all requests end", CALL_TIMEOUT_S):
+            await clients
+            await asyncio.gather(*map(workload.audit_owner, workload.owners))
+    await operator.run_command("usage", "", "usage", "--json")
+    if scenario.settings.has_expiry:
+        async with limit_time("all requests expire", CALL_TIMEOUT_S):
+            await workload.wait_for_expiry()
+    await operator.wait_until_serving()
+
+
+async def record_history(scenario: Scenario, binary: Path, history_path: Path, seed: str) -> None:
+    """Keeps the model, the logs and the data directories beside `history_path`."""
+    directory = history_path.parent
+    directory.mkdir(parents=True)
+    model = directory / "model.gguf"
+    subprocess.run([binary, "generate-model", model, "--shape=tiny"], check=True, stdout=subprocess.DEVNULL)
+    template_path = Path(__file__).resolve().with_name("chat_template.jinja")
+    settings = vars(scenario.settings) | {"chat_template": str(template_path), "kv_disk": "16MiB"}
+    group = NodeGroup(binary, model, directory, {name: json.dumps(value) for name, value in settings.items()})
+    with history_path.open("w") as history_file:
+        write_entry(history_file, scenario.settings)
+        try:
+            await group.start("mesh")
+            async with create_http_client() as http_client:
+                await run_steps(scenario, Recorder(group, http_client, history_file), seed)
+        finally:
+            await group.kill_nodes(list(group.processes))
+            for link in group.cables + group.control_links:
+                link.server.close()
+        history_file.flush()
+        expected_results = await fetch_expected_results(group, read_history(history_path))
+        for expected_result in expected_results:
+            write_entry(history_file, expected_result)
+        write_entry(history_file, run_reference(group, expected_results))

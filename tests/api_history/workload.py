@@ -1,0 +1,117 @@
+"""The concurrent clients of a run: sessions, prefix cache probes, listings, deletions by label, and a final audit."""
+
+import asyncio
+import itertools
+import random
+import string
+import time
+
+from entries import API_PATHS, AUDITED_OWNER, Call, Json, Listing, Settings, write_entry
+from recorder import Recorder
+from session import MATTER_COUNT, Session
+
+SESSION_COUNT = 12
+MAX_PAGE_LIMIT = 1000
+
+
+class Workload:
+    def __init__(self, recorder: Recorder, settings: Settings) -> None:
+        self.recorder = recorder
+        # A request can expire before its client has seen all its tokens, so no exact usage is known then.
+        self.owners = ["alice", "bob"] if settings.has_expiry else ["alice", "bob", AUDITED_OWNER]
+        # The owner whose key is revoked next.
+        self.temporary_owner = "temporary"
+        self.session_names = (f"s{number}" for number in itertools.count())
+        self.acknowledged_session_count = 0
+        self.fault_started = asyncio.Event()
+        self.is_stopping = False
+
+    async def run_clients(self, seed: str) -> None:
+        """Returns when `is_stopping` is set and every session has ended."""
+        clients = [self.run_sessions] * SESSION_COUNT + [self.run_cache_probes] * 2 + [self.run_listings]
+        async with asyncio.TaskGroup() as tasks:
+            for index, run_client in enumerate(clients):
+                tasks.create_task(run_client(random.Random(f"{seed} {index}")))
+
+    async def run_sessions(self, generator: random.Random) -> None:
+        while not self.is_stopping:
+            name, owner = next(self.session_names), generator.choice([*self.owners * 2, self.temporary_owner])
+            session = Session(self.recorder, name, owner, random.Random(generator.random()), self.fault_started)
+            await session.run_calls()
+            self.acknowledged_session_count += bool(session.last_indexes)
+
+    async def run_cache_probes(self, generator: random.Random) -> None:
+        while not self.is_stopping:
+            await self.probe_cache(generator)
+            await asyncio.sleep(0.3)
+
+    async def probe_cache(self, generator: random.Random) -> None:
+        """Sends a unique prompt twice, such that the second call must not get the KV pages of the first."""
+        variant, api = (
+            generator.choice(["deleted", "deleted", "owner", "salt"]),
+            generator.choice(["completions", "chat"]),
+        )
+        prompt = "".join(generator.choices(string.ascii_uppercase, k=generator.choice([100, 300])))
+        body: Json = {"max_tokens": generator.choice([1, 10]), "seed": 1, "stream": False}
+        body |= {"prompt": prompt} if api == "completions" else {"messages": [{"role": "user", "content": prompt}]}
+
+        def create_submission(owner: str) -> Call:
+            name = next(self.session_names)
+            return Call("submit", owner, "POST", API_PATHS[api], name, body | {"metadata": {"session": name}})
+
+        first = await self.recorder.send_once(create_submission("alice"))
+        if first.status != 200:
+            return
+        await asyncio.sleep(generator.choice([0, 0, 1]))
+        if variant == "deleted":
+            path = f"/v1/requests/{first.request_id}"
+            deletion = Call("delete", "alice", "DELETE", path, first.session, request_id=first.request_id)
+            await self.recorder.send_until_answered(deletion)
+        await asyncio.sleep(generator.choice([0, 0, 1]))
+        second = create_submission("bob" if variant == "owner" else "alice")
+        second.expects_cache_miss = True
+        if variant == "salt":
+            second.body["cache_salt"] = "other"
+        await self.recorder.send_once(second)
+
+    async def run_listings(self, generator: random.Random) -> None:
+        while not self.is_stopping:
+            await asyncio.sleep(0.5)
+            owner, matter = generator.choice(self.owners), generator.randrange(MATTER_COUNT)
+            await self.list_requests(owner, generator.choice([None, matter]), generator.choice([10, MAX_PAGE_LIMIT]))
+            await self.recorder.send_once(Call("usage", owner, "GET", "/v1/usage"))
+            if generator.random() < 0.2:
+                path = f"/v1/requests?metadata[matter]={matter}"
+                await self.recorder.send_until_answered(Call("delete_label", "bob", "DELETE", path, matter=matter))
+
+    async def list_requests(self, owner: str, matter: int | None = None, limit: int = MAX_PAGE_LIMIT) -> list[Json]:
+        """Reads all pages. If one is refused, which the checker judges, no `Listing` is recorded."""
+        path = f"/v1/requests?limit={limit}" + ("" if matter is None else f"&metadata[matter]={matter}")
+        started_at, cursor = time.monotonic(), ""
+        items: list[Json] = []
+        while True:
+            template = Call("list", owner, "GET", path + cursor, matter=matter, page_limit=limit)
+            call = await self.recorder.send_until_answered(template)
+            if call.status != 200:
+                return items
+            items += call.result["data"]
+            if not call.result["has_more"]:
+                listing = Listing(owner, matter, started_at, call.ended_at, [item["id"] for item in items])
+                write_entry(self.recorder.history_file, listing)
+                return items
+            cursor = f"&after={call.result['last_id']}"
+
+    async def audit_owner(self, owner: str) -> None:
+        """Waits until no request of `owner` runs, and reads all of them and the usage."""
+        while any(item["status"] in ("running", "cancelling") for item in await self.list_requests(owner)):
+            await asyncio.sleep(0.2)
+        for item in await self.list_requests(owner):
+            path, session = f"/v1/requests/{item['id']}", item["metadata"]["session"]
+            call = Call("get", owner, "GET", path, session, request_id=item["id"], is_final=True)
+            await self.recorder.send_until_answered(call)
+        await self.recorder.send_until_answered(Call("usage", owner, "GET", "/v1/usage", is_final=True))
+
+    async def wait_for_expiry(self) -> None:
+        for owner in self.owners:
+            while await self.list_requests(owner):
+                await asyncio.sleep(0.2)
