@@ -108,21 +108,26 @@ fn assert_call_replays(group: &TestGroup, call: &Value) {
     assert!(ids.iter().all(|id| read_request(id).status() == 404));
 }
 
-/// Starts a group on the files that a group of `version` left when it was killed.
-fn assert_killed_group_replays(version: &str) {
+/// Starts a group on the files that a group of `version` left when it was killed. Also returns its recorded calls.
+fn restart_killed_group(version: &str, keeps_token_log: bool, options: &[&str]) -> (TestGroup, Vec<Value>) {
     let (fixtures, directory) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures"), TempDir::new().unwrap());
     let recording = fixtures.join(version).join("replies");
     for node_name in ["node-0", "node-1"] {
         let node_directory = directory.path().join("data").join(node_name);
         fs::create_dir_all(&node_directory).unwrap();
-        for entry in fs::read_dir(&recording).unwrap().map(Result::unwrap) {
+        let entries = fs::read_dir(&recording).unwrap().map(Result::unwrap);
+        for entry in entries.filter(|entry| keeps_token_log || entry.file_name() != "requests.tokens") {
             fs::copy(entry.path(), node_directory.join(entry.file_name())).unwrap();
         }
     }
-    let group = TestGroup::start_with_model(directory, fixtures.join("scripted.gguf"), 2, &[]);
-    for line in fs::read_to_string(recording.join("expected.jsonl")).unwrap().lines() {
-        assert_call_replays(&group, &line.parse().unwrap());
-    }
+    let lines = fs::read_to_string(recording.join("expected.jsonl")).unwrap();
+    let calls = lines.lines().map(|line| line.parse().unwrap()).collect();
+    (TestGroup::start_with_model(directory, fixtures.join("scripted.gguf"), 2, options), calls)
+}
+
+fn assert_killed_group_replays(version: &str) {
+    let (group, calls) = restart_killed_group(version, true, &[]);
+    calls.iter().for_each(|call| assert_call_replays(&group, call));
     assert!(!group.read_log().contains("corrupt"));
 }
 
@@ -134,4 +139,18 @@ fn requests_of_version_0_4_0_replay_and_continue_with_the_same_events() {
 #[test]
 fn requests_of_version_0_5_0_replay_and_continue_with_the_same_events() {
     assert_killed_group_replays("0.5.0");
+}
+
+/// With another KV type, no token can be generated again, so a stream has only those of the files.
+#[test]
+fn token_log_of_version_0_5_0_supplies_the_tokens_that_its_store_lacks() {
+    let [stored_count, logged_count] = [false, true].map(|keeps_token_log| {
+        let (group, calls) = restart_killed_group("0.5.0", keeps_token_log, &["--kv-type", "k8v8"]);
+        let call = calls.iter().find(|call| call["status"] == "running").unwrap();
+        let mut events = Vec::from_iter(group.resume_stream(1, call["ids"][0].as_str().unwrap(), -1));
+        assert_eq!(events.pop().unwrap()["error"]["code"], "model_changed");
+        assert_eq!(events, call["events"][0].as_array().unwrap()[..events.len()]);
+        events.len()
+    });
+    assert!(logged_count > stored_count, "{logged_count} tokens with the log, and {stored_count} without");
 }
