@@ -28,6 +28,10 @@ A file in an earlier turn gets 400 too. Decoding text files from base64 would be
 `name` would break common frameworks, so it precedes the text, unlike in Transformers. Five templates of the tests took
 `tools` without printing them, and had to be corrected.
 
+The first version also refused a tool's image that the user's next text follows in the same Anthropic message, which
+blocked such a conversation for ever. A model that tested the fix found that, and further dropped members: `name` in the
+other APIs, `output_schema`, three more forms of reasoning, `prompt` in a chat and `messages` in a completion.
+
 ## Test
 
 `crates/server/tests/http/protocols/input.rs`. Its four tests of content failed before the fix.

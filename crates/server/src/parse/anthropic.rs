@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::content::{convert_content, convert_part, create_text_part, find_latest_turn, list_parts};
 use super::fields::{Fields, normalize_name};
-use super::messages::{create_tool, create_tool_call, repair_history};
+use super::messages::{append_to_description, create_tool, create_tool_call, repair_history};
 use super::openai::parse_output_format;
 use super::sampling::parse_token_limit;
 use super::thinking::{create_chat_with_variables, disable_reasoning_by_default};
@@ -62,10 +62,7 @@ fn convert_tool(index: usize, mut tool: Value) -> Result<Value, ApiError> {
             "a JSON schema; no built-in tool exists here",
         ));
     }
-    if let Some(examples) = tool.get("input_examples").filter(|examples| **examples != json!([])) {
-        let description = tool["description"].as_str().unwrap_or_default();
-        tool["description"] = format!("{description}\nExamples of input: {examples}").trim_start().into();
-    }
+    append_to_description(&mut tool, "input_examples", "Examples of input");
     let names =
         [("name", "name"), ("description", "description"), ("parameters", "input_schema"), ("strict", "strict")];
     Ok(create_tool(names.map(|(name, source)| (name, tool[source].take()))))
@@ -101,7 +98,7 @@ fn convert_message(
     is_earlier_turn: bool,
     messages: &mut Vec<Value>,
 ) -> Result<(), ApiError> {
-    let mut message = json!({"role": role});
+    let mut message = json!({"role": role, "name": source.get_string("name")?});
     let blocks: Vec<&RawValue> = match source.get_string("content") {
         Ok(text) => {
             message["content"] = text.into();
@@ -111,11 +108,18 @@ fn convert_message(
         Err(_) => source.get("content", "a string or an array of blocks")?.unwrap_or_default(),
     };
     let (first_index, mut parts, mut calls, mut thoughts) = (messages.len(), Vec::new(), Vec::new(), Vec::new());
+    let mut typed_blocks = Vec::new();
     for (index, json) in blocks.into_iter().enumerate() {
         let path = source.get_path(&format!("content[{index}]"));
         let block = Fields::parse_object(json, path.clone())?;
+        typed_blocks.push((block.get_keyword("type")?, block, json, path));
+    }
+    // The user's text is a later turn than the results beside it, which the user cannot edit.
+    let has_earlier_results =
+        is_earlier_turn || typed_blocks.iter().any(|(kind, ..)| kind.as_deref() != Some("tool_result"));
+    for (kind, block, json, path) in typed_blocks {
         let get_value = |name| Ok::<_, ApiError>(block.get::<Value>(name, "valid JSON")?.unwrap_or_default());
-        match block.get_keyword("type")?.as_deref() {
+        match kind.as_deref() {
             Some("thinking") => thoughts.extend(block.get_string("thinking")?),
             // Only Anthropic can decrypt it.
             Some("redacted_thinking") => {}
@@ -125,7 +129,8 @@ fn convert_message(
                 calls.push(create_tool_call(get_value("id")?, get_value("name")?, arguments.into()));
             }
             Some("tool_result") => {
-                let mut content = convert_content(get_value("content")?, &block.get_path("content"), is_earlier_turn)?;
+                let mut content =
+                    convert_content(get_value("content")?, &block.get_path("content"), has_earlier_results)?;
                 if block.get_flag("is_error")? {
                     content = [create_text_part(TOOL_ERROR_TEXT)].into_iter().chain(list_parts(content)).collect();
                 }

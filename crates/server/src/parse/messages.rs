@@ -43,6 +43,14 @@ pub fn repair_history(messages: &mut [Value]) {
     }
 }
 
+/// Adds a member of `tool` to its description, which is the only text that every template prints.
+pub fn append_to_description(tool: &mut Value, name: &str, label: &str) {
+    if let Some(value) = tool.get(name).filter(|value| **value != json!([])) {
+        let description = tool["description"].as_str().unwrap_or_default();
+        tool["description"] = format!("{description}\n{label}: {value}").trim_start().into();
+    }
+}
+
 /// `members` has the (name, value) pairs of the function. Those that are `null` are left out.
 pub fn create_tool(members: [(&str, Value); 4]) -> Value {
     json!({"type": "function", "function": Value::from_iter(members.into_iter().filter(|(_, value)| !value.is_null()))})
@@ -77,10 +85,30 @@ fn normalize_message(message: &mut Value, path: &str) -> Result<(), ApiError> {
             return Err(ApiError::unsupported_parameter(&format!("{path}.{name}"), hint));
         }
     }
-    // vLLM's, OpenRouter's and Ollama's names.
-    let reasoning = ["reasoning", "thinking"].into_iter().map(|name| &message[name]).find(|value| value.is_string());
-    if let Some(reasoning) = reasoning.filter(|_| message["reasoning_content"].is_null()).cloned() {
-        message["reasoning_content"] = reasoning;
+    if let Some(reasoning) = take_reasoning(message) {
+        message["reasoning_content"] = reasoning.into();
     }
     Ok(())
+}
+
+/// Returns the reasoning of a message, and removes it from `content`. Gateways send it in several forms at once: those of
+/// DeepSeek, vLLM, Ollama, OpenRouter and LiteLLM, and Anthropic's blocks. The first that has text counts.
+fn take_reasoning(message: &mut Value) -> Option<String> {
+    let is_reasoning = |part: &mut Value| part["type"] == "thinking" || part["type"] == "redacted_thinking";
+    let parts = message["content"].as_array_mut().into_iter();
+    let blocks: Value = parts.flat_map(|parts| parts.extract_if(.., is_reasoning)).collect();
+    let names = ["reasoning_content", "reasoning", "thinking", "reasoning_details", "thinking_blocks"];
+    names.iter().map(|name| &message[name]).chain([&blocks]).find_map(join_reasoning)
+}
+
+/// `value` is a string, a block or an array of those. Returns `None` if it has no text.
+fn join_reasoning(value: &Value) -> Option<String> {
+    let text = match value {
+        Value::Array(blocks) => Vec::from_iter(blocks.iter().filter_map(join_reasoning)).join("\n"),
+        Value::Object(block) => {
+            ["thinking", "text", "summary"].iter().find_map(|&name| join_reasoning(block.get(name)?))?
+        }
+        _ => value.as_str()?.to_owned(),
+    };
+    (!text.is_empty()).then_some(text)
 }

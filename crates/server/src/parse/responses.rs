@@ -6,7 +6,7 @@ use serde_json::{Map, Value, json};
 
 use super::content::{convert_content, create_text_part, find_latest_turn, list_parts};
 use super::fields::Fields;
-use super::messages::{create_tool, create_tool_call, repair_history};
+use super::messages::{append_to_description, create_tool, create_tool_call, repair_history};
 use super::openai::{parse_output_format, parse_tool_rules};
 use super::sampling::parse_token_limit;
 use super::thinking::create_chat_with_variables;
@@ -26,7 +26,9 @@ pub struct ResponsesParameters {
 impl ResponsesParameters {
     /// Puts `instructions` before `messages`. Many templates render only one system message, so it joins the leading ones.
     pub fn add_instructions(&self, messages: &mut Vec<Value>) {
-        let is_instruction = |message: &&Value| message["role"] == "system" || message["role"] == "developer";
+        let is_instruction = |message: &&Value| {
+            (message["role"] == "system" || message["role"] == "developer") && message["name"].is_null()
+        };
         let leading_count = messages.iter().take_while(is_instruction).count();
         let mut parts = Vec::from_iter(
             self.instructions.iter().filter(|text| !text.is_empty()).map(|text| create_text_part(text.as_str())),
@@ -131,7 +133,9 @@ fn convert_tool(index: usize, tool: &Value) -> Result<Value, ApiError> {
             "only `function` tools exist here",
         ));
     }
-    Ok(create_tool(["name", "description", "parameters", "strict"].map(|name| (name, tool[name].clone()))))
+    let mut tool = tool.clone();
+    append_to_description(&mut tool, "output_schema", "Schema of the output");
+    Ok(create_tool(["name", "description", "parameters", "strict"].map(|name| (name, tool[name].take()))))
 }
 
 /// Returns the role of the message that `item` becomes or joins.
@@ -177,7 +181,8 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
                 reply["content"] = parts.into_iter().chain(later_parts).collect();
             }
             ("message", _) => {
-                messages.push(json!({"role": item["role"].take(), "content": take_content(&mut item, "content")?}))
+                let content = take_content(&mut item, "content")?;
+                messages.push(json!({"role": item["role"].take(), "name": item["name"].take(), "content": content}));
             }
             ("reasoning", _) => {
                 let has_content = item.get("content").is_some_and(|content| *content != json!([]));

@@ -201,10 +201,11 @@ impl TestServer {
         self.build_request(Method::GET, path)
     }
 
-    /// Adds a prompt for either endpoint to `members`.
+    /// Adds `prompt` and `messages` to `members`, and sends the one that `path` takes.
     pub fn post(&self, path: &str, members: Value) -> RequestBuilder {
         let mut body = json!({"prompt": "Hello", "messages": [{"role": "user", "content": "Hello"}]});
         body.as_object_mut().unwrap().extend(members.as_object().unwrap().clone());
+        body[if path == COMPLETIONS || path == "/tokenize" { "messages" } else { "prompt" }].take();
         self.post_exactly(path, body)
     }
 

@@ -119,7 +119,7 @@ async fn input_that_cannot_reach_the_prompt_is_refused_by_its_path() {
         (MESSAGES, json!({"messages": [question], "system": [{"type": "unknown", "text": "rule"}]}), "system[0]"),
         (
             MESSAGES,
-            json!({"messages": [{"role": "user", "content": [create_tool_result(&image), text]}]}),
+            json!({"messages": [{"role": "user", "content": [create_tool_result(&image), create_tool_result(&text)]}]}),
             "messages[0].content[0].content[0]",
         ),
         (MESSAGES, json!({"messages": [question], "mcp_servers": [{"name": "archive"}]}), "mcp_servers"),
@@ -129,6 +129,8 @@ async fn input_that_cannot_reach_the_prompt_is_refused_by_its_path() {
             json!({"messages": [{"role": "user", "content": "Hi", "reasoning_content": "One."}]}),
             "messages[0].reasoning_content",
         ),
+        (CHAT, json!({"prompt": "Hi", "messages": [question]}), "prompt"),
+        (COMPLETIONS, json!({"prompt": "Hi", "messages": [question]}), "messages"),
         (COMPLETIONS, json!({"prompt": "Hi", "tools": [deferred_tool]}), "tools"),
     ] {
         assert_eq!(fetch_json(server.post_exactly(path, body), 400).await["error"]["param"], parameter);
@@ -143,6 +145,12 @@ async fn description_and_examples_of_a_tool_reach_the_prompt() {
     let expected =
         r#"{"name": "f", "description": "Finds.\nExamples of input: [{\"k\":1}]", "parameters": {}}user:|Hello;"#;
     assert_eq!(server.get_prompt_text(), expected);
+    let tool = json!({"type": "function", "name": "f", "output_schema": {"type": "array"}});
+    fetch_json(server.post_exactly(RESPONSES, json!({"input": "Hi", "tools": [tool]})), 200).await;
+    assert_eq!(
+        server.get_prompt_text(),
+        r#"{"name": "f", "description": "Schema of the output: {\"type\":\"array\"}"}user:|Hi;"#
+    );
 }
 
 #[tokio::test]
@@ -201,4 +209,20 @@ async fn system_fingerprint_changes_with_the_time_that_the_prompt_has() {
     assert_eq!(fetch_fingerprint("").await, "fp_scripted");
     assert_eq!(fetch_fingerprint("%z").await, fetch_fingerprint("%z").await);
     assert_ne!(fetch_fingerprint("%s%N").await, fetch_fingerprint("%s%N").await);
+}
+
+#[tokio::test]
+async fn names_and_every_form_of_reasoning_reach_the_template() {
+    let blocks = json!([{"type": "thinking", "thinking": "One."}, {"type": "redacted_thinking", "data": "AAAA"}]);
+    let replies = [
+        json!({"role": "assistant", "reasoning_content": "", "reasoning": "One."}),
+        json!({"role": "assistant", "reasoning_details": [{"type": "reasoning.text", "text": "One."}]}),
+        json!({"role": "assistant", "thinking_blocks": blocks}),
+        json!({"role": "assistant", "reasoning_content": "One.", "thinking_blocks": blocks}),
+        json!({"role": "assistant", "content": blocks}),
+    ];
+    let mut cases = Vec::from(replies.map(|reply| (CHAT, json!([reply]), "assistant:One.|;")));
+    let named_messages = ["system", "user"].map(|role| json!({"role": role, "name": "A", "content": "B"}));
+    cases.extend([RESPONSES, MESSAGES].map(|path| (path, json!(named_messages), "system:|A: B;user:|A: B;")));
+    assert_prompts(&cases).await;
 }
