@@ -52,9 +52,11 @@ def check_usage(observations: Observations, call: Call) -> None:
     check(Rule.WRONG_USAGE, totals["requests"] >= min_count, call, totals, "after", min_count, "acknowledgements")
     if not call.is_final or call.owner != AUDITED_OWNER:
         return
+    # The `n` choices of a prompt count it once.
+    first_samples = [request for request in requests if request.choice_index % request.submission.body.get("n", 1) == 0]
     expected = {
         "requests": len(requests),
-        "prompt_tokens": sum(request.prompt_token_count or 0 for request in requests),
+        "prompt_tokens": sum(request.prompt_token_count or 0 for request in first_samples),
         "completion_tokens": sum(request.delivered_count - request.scored_token_count for request in requests),
     }
     check(Rule.WRONG_USAGE, totals == expected, call, totals, "!=", expected)
