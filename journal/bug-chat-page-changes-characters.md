@@ -19,3 +19,6 @@ security policy when Chromium parses the clipboard item.
 `ul` elements. The older Markdown test expected the removals, and now expects these characters.
 
 **Tests.** The first two in `tests/clients/test_chat_integrity.py`. With 0.5.0, 32 of the first one's replies changed.
+
+**Second round.** A model that tested this fix found that a fence inside a docstring closed the code block, and that
+copied HTML lost the indentation after a blank line. Both are fixed, and are cases of those tests.

@@ -21,3 +21,9 @@ removed. A new installation that lacks a machine needs the option.
 
 **Tests.** `failover_refuses_an_empty_store_and_never_denies_a_request_that_the_absent_machine_may_hold` in
 `crates/caldera/tests/operations/failover.rs`, and `crates/cluster/tests/formation/replacement.rs`.
+
+**Second round.** A model that tested this fix found two gaps. A deletion by label took the incomplete listing for
+complete, and was confirmed. It now erases what it finds, and gets 503. And the store's epoch counter rises before a
+merge, so an empty store looked current after an interrupted one. The file `merged-epoch` now holds the counter of the
+last completed merge, which costs two syncs in each formation and needs no new store format. Its test is
+`failover_refuses_an_empty_store_that_has_only_begun_a_merge`.

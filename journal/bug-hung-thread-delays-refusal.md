@@ -17,3 +17,6 @@ reads `/proc`.
 **Cost.** One load and one store for each tile, in a cache line that another thread reads five times a second.
 
 **Test.** `tests/faults/test_hung_thread.py`.
+
+**Second round.** A model that tested this fix found that a thread which hangs between steps was not watched: on the
+leader, nothing ever detected it. A rank in an epoch now counts as busy whenever it does not poll the network.

@@ -24,7 +24,8 @@ LITERAL_REPLIES = [
 RENDERED_REPLIES = {
     "**Claim 1:** a `b*c*` (**x**).": "Claim 1: a b*c* (x).",
     "# Claims\n## >99%": "Claims >99%",
-    "```first line\n```js\na\n```": "first line ```js a",
+    "```first line\n```js\na\n```\n# B\n```": "first line ```js a ``` # B",
+    "```\n    ```\n# B\n```": "``` # B",
     "|a|b|\n|-|-|\n|`a|b`|`<br>`|\n| |x| | 2 |\n|c<br>d|e|\n|y| < 1": "a b a|b <br> | |x| | 2 | c d e |y| < 1",
 }
 
@@ -97,10 +98,10 @@ def test_page_shows_and_copies_the_characters_of_the_reply(group: Group, page: P
 
 def test_copied_html_keeps_line_breaks(group: Group, page: Page) -> None:
     page.goto(f"{group.get_url()}/chat")
-    claim = "A bell comprising:\na dome; and\na striker."
+    claim = "A bell comprising:\n  a dome; and\n\n    a striker."
     show_reply(page, claim)
     copy_reply(page)
-    assert read_copied_html_as_text(page) == claim
+    assert read_copied_html_as_text(page).replace("\N{NO-BREAK SPACE}", " ") == claim
 
 
 def test_deletion_that_erased_nothing_is_reported(group: Group, page: Page) -> None:

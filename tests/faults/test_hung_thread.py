@@ -1,4 +1,4 @@
-"""Makes one rank's thread block or spin inside a prefill, with ptrace, while its heartbeats continue."""
+"""Makes one rank's thread block or spin inside or between steps, with ptrace, while its heartbeats continue."""
 
 import asyncio
 import contextlib
@@ -25,7 +25,6 @@ pytestmark = pytest.mark.skipif(
 )
 
 REFUSAL_LIMIT_S = 2
-HUNG_RANK = 5
 PTRACE_CONT, PTRACE_POKEUSER, PTRACE_SEIZE, PTRACE_INTERRUPT = 7, 6, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000
 # In `user_regs_struct`.
@@ -68,10 +67,13 @@ async def wait_for_health(client: Client, rank: int, is_expected: bool) -> None:
             await asyncio.sleep(0.01)
 
 
-async def start_prefill(group: NodeGroup) -> int:
-    """Returns the ID of the thread of HUNG_RANK, once that computes."""
-    threads = Path(f"/proc/{group.processes[HUNG_RANK].pid}/task").iterdir()
-    thread_id = min(int(thread.name) for thread in threads if (thread / "comm").read_text() == "rank\n")
+def find_rank_thread(process_id: int) -> int:
+    threads = Path(f"/proc/{process_id}/task").iterdir()
+    return min(int(thread.name) for thread in threads if (thread / "comm").read_text() == "rank\n")
+
+
+async def start_prefill(group: NodeGroup, thread_id: int) -> None:
+    """Returns once the thread computes."""
 
     def read_cpu_ns() -> int:
         return int(Path(f"/proc/{thread_id}/task/{thread_id}/schedstat").read_text().split()[0])
@@ -84,11 +86,14 @@ async def start_prefill(group: NodeGroup) -> int:
     async with asyncio.timeout(TIMEOUT_S):
         while read_cpu_ns() < idle_cpu_ns + 30_000_000:
             await asyncio.sleep(0.002)
-    return thread_id
 
 
-@pytest.mark.parametrize("is_spinning", [False, True])
-def test_group_refuses_within_two_seconds_of_a_hang(is_spinning: bool, tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("rank", "is_spinning", "is_idle"), [(5, False, False), (5, True, False), (0, False, True), (5, False, True)]
+)
+def test_group_refuses_within_two_seconds_of_a_hang(
+    rank: int, is_spinning: bool, is_idle: bool, tmp_path: Path
+) -> None:
     model = tmp_path / "model.gguf"
     subprocess.run([BINARY, "generate-model", model, "--shape=narrow-96", "--layers=8"], check=True)
 
@@ -99,9 +104,12 @@ def test_group_refuses_within_two_seconds_of_a_hang(is_spinning: bool, tmp_path:
             await group.start("mesh")
             for rank in RANKS:
                 await wait_for_health(client, rank, True)
-            process = group.processes[HUNG_RANK]
+            process = group.processes[rank]
+            thread_id = find_rank_thread(process.pid)
             loop_address = await asyncio.to_thread(find_endless_loop, process.pid) if is_spinning else None
-            with hang_thread(process, await start_prefill(group), loop_address):
+            if not is_idle:
+                await start_prefill(group, thread_id)
+            with hang_thread(process, thread_id, loop_address):
                 start_s = time.monotonic()
                 await wait_for_health(client, 0, False)
                 return time.monotonic() - start_s

@@ -155,6 +155,13 @@ fn api_authority_is_valid_only_for_the_names_of_the_group() {
     assert!(read_authority() == first_pem, "the names did not change");
     run_command(root, "init --output site --api-name new.example").unwrap();
     assert!(is_trusted(&read_authority(), &certificate_path.with_extension("added.crt"), "new.example"));
+
+    run_command(root, "init --output site --rotate").unwrap();
+    let authority = Authority::load_or_create(CertificateUse::Api, &authority_directory).unwrap();
+    for (host_name, is_expected) in [("new.example", true), ("other.example", false), ("192.0.2.3", false)] {
+        authority.issue_certificate(root, "other", &[host_name.to_owned()]).unwrap();
+        assert_eq!(is_trusted(&read_authority(), &root.join("other.api.crt"), host_name), is_expected, "{host_name}");
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -47,11 +47,9 @@ impl CertificatePaths {
         self.certificate.with_extension("added.crt")
     }
 
-    /// Returns whether `authority` is one of `caldera init`, and is the issuer of `certificate`.
+    /// Also true for an authority that `caldera init` has since replaced.
     pub fn is_issued_by_init(&self) -> Result<bool> {
-        let issuer_name = parse_certificate(&read_file(&self.certificate)?)?.issuer_name;
-        Ok(issuer_name.starts_with(API_AUTHORITY_PREFIX)
-            && issuer_name == parse_certificate(&read_file(&self.authority)?)?.issuer_name)
+        Ok(parse_certificate(&read_file(&self.certificate)?)?.issuer_name.starts_with(API_AUTHORITY_PREFIX))
     }
 }
 

@@ -239,7 +239,9 @@ pub struct RequestSnapshot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RequestError {
     /// 503. In a stream: the grace period elapsed or the node is shutting down, and the request is still saved.
-    #[error("this node is not in a serving group; retry, or resume a saved request on any node")]
+    #[error(
+        "this node is not in a serving group, or only an absent node may have the request; retry, or resume a saved request on any node"
+    )]
     Unavailable,
     /// 404: unknown, deleted, expired or another owner's.
     #[error("no request has this ID")]
@@ -349,6 +351,9 @@ pub trait RequestBackend: Send + Sync {
 
     /// Returns for how long this node has been outside a serving group, since it started.
     fn get_outage_duration(&self) -> Duration;
+
+    /// Returns `RequestEpoch::may_lack_writes` of the latest epoch.
+    fn may_lack_writes(&self) -> bool;
 
     /// Returns the totals by day. Those of a running request can lag by its unsaved tokens.
     async fn list_usage(&self, filter: UsageFilter) -> Result<Vec<Usage>, RequestError>;

@@ -24,7 +24,7 @@ mod usage;
 pub use api::*;
 pub use catch_up::CopySource;
 pub use epoch::*;
-pub use listing::{RequestAction, RequestFilter, RequestListing, apply_action};
+pub use listing::{RequestAction, RequestFilter, RequestListing, apply_action, apply_action_to_all_matches};
 pub use options::RequestOptions;
 pub use service::RequestService;
 pub use store::StoreError;

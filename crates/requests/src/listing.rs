@@ -137,6 +137,19 @@ pub async fn apply_action(
     Ok(listings)
 }
 
+/// `apply_action`, which afterwards fails with `Unavailable` if an absent node may hold further matching requests.
+pub async fn apply_action_to_all_matches(
+    backend: &dyn RequestBackend,
+    action: RequestAction,
+    filter: RequestFilter,
+) -> Result<Vec<RequestListing>, RequestError> {
+    let (ids, could_lack_writes) = (filter.ids.clone(), backend.may_lack_writes());
+    let listings = apply_action(backend, action, filter).await?;
+    let has_all_ids = !ids.is_empty() && ids.iter().all(|&id| listings.iter().any(|listing| listing.id == id));
+    let is_complete = has_all_ids || !(could_lack_writes || backend.may_lack_writes());
+    if is_complete || action == RequestAction::List { Ok(listings) } else { Err(RequestError::Unavailable) }
+}
+
 async fn apply_to_listed_requests(
     backend: &dyn RequestBackend,
     action: RequestAction,

@@ -66,6 +66,7 @@ struct Shared {
     token_log: Arc<SharedTokenLog>,
     token_log_wakeups: mpsc::Sender<()>,
     is_draining: AtomicBool,
+    may_lack_writes: AtomicBool,
     /// No other lock is acquired while this one is held.
     leader_load: Mutex<Option<LeaderLoad>>,
     /// By correlation ID, the callers of `execute_store_command`.
@@ -244,6 +245,7 @@ impl RequestService {
             token_log_wakeups,
             space_check_counters: StoreCounters::default(),
             is_draining: AtomicBool::new(false),
+            may_lack_writes: AtomicBool::new(false),
             leader_load: Mutex::default(),
             direct_replies: Mutex::default(),
             last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
@@ -336,6 +338,7 @@ impl RequestService {
         let (shared, rank_count) = (&*self.shared, node_names.len());
         shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
         let _guard = EpochGuard(shared);
+        shared.may_lack_writes.store(may_lack_writes, Ordering::Relaxed);
         shared.lock_node().connections = Some(Connections { counter, send, lease });
         let identity = EpochIdentity { counter, id: rand::random(), is_full, may_lack_writes };
         shared.update_node(|node| node.start_epoch(identity, rank, node_names, handle));
@@ -479,6 +482,10 @@ impl RequestBackend for RequestService {
 
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
         self.call_for_snapshot(id, owner, Operation::Cancel).await
+    }
+
+    fn may_lack_writes(&self) -> bool {
+        self.shared.may_lack_writes.load(Ordering::Relaxed)
     }
 
     fn get_outage_duration(&self) -> Duration {

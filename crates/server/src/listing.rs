@@ -4,7 +4,9 @@ use axum::Json;
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use axum::response::Response;
-use caldera_requests::{Owner, RequestAction, RequestFilter, RequestId, RequestListing, apply_action};
+use caldera_requests::{
+    Owner, RequestAction, RequestFilter, RequestId, RequestListing, apply_action, apply_action_to_all_matches,
+};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -124,7 +126,7 @@ pub async fn delete_requests(State(state): SharedState, selection: Selection) ->
     if filter.labels.is_empty() || !other_parameters.is_empty() {
         return Err(ApiError::invalid_parameter("query", "made of one or more `metadata[NAME]=VALUE`"));
     }
-    let listings = apply_action(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;
+    let listings = apply_action_to_all_matches(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;
     let render = |listing: &RequestListing| json!({"id": listing.id.to_string(), "object": "request", "deleted": true});
     Ok(Json(
         json!({"object": "list", "data": listings.iter().map(render).collect::<Value>(), "absent_nodes": state.list_absent_nodes()}),

@@ -19,7 +19,8 @@ use crate::ServeError;
 pub struct TlsFiles {
     pub certificate_chain: PathBuf,
     pub private_key: PathBuf,
-    /// Further certificates for `private_key`. Each is sent only to a client that asks for its name.
+    /// Further certificates for `private_key`. Each is sent only to a client that asks for its name, if the chain lacks
+    /// that name.
     pub added_certificates: Option<PathBuf>,
 }
 
@@ -70,6 +71,8 @@ impl ResolvesServerCert for CertificateResolver {
             let name = ServerName::try_from(hello.server_name()?).ok()?;
             verify_server_name(&ParsedCertificate::try_from(&key.cert[0]).ok()?, &name).ok()
         };
-        Some(Arc::clone(self.added.iter().find(|key| verify_name(key).is_some()).unwrap_or(&self.main)))
+        Some(Arc::clone(
+            [&self.main].into_iter().chain(&self.added).find(|key| verify_name(key).is_some()).unwrap_or(&self.main),
+        ))
     }
 }

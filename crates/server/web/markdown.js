@@ -50,7 +50,13 @@ function takeLines(lines, predicate) {
 function renderCode(lines) {
   const opening = lines.shift();
   const [, fence, caption] = opening.match(FENCE);
-  const code = takeLines(lines, (line) => !(line.trim().startsWith(fence) && /^`+$/.test(line.trim())));
+  let depth = 1;
+  const code = takeLines(lines, (line) => {
+    // A fence that is indented further is code, and one with a caption opens an example inside the code.
+    const [, innerFence, innerCaption] = line.match(FENCE) ?? [];
+    if (innerFence?.startsWith(fence) && countIndent(line) <= countIndent(opening)) depth += innerCaption.trim() ? 1 : -1;
+    return depth > 0;
+  });
   lines.shift();
   const block = createElement("pre", "", code.map((line) => line.slice(Math.min(countIndent(opening), countIndent(line)))).join("\n"));
   return caption.trim() ? createElement("div", "", createElement("small", "", caption), block) : block;
@@ -128,7 +134,7 @@ export function renderStandaloneHtml(text) {
   renderMarkdown(container, text);
   for (const element of container.querySelectorAll("p, th, td")) {
     for (const node of [...element.childNodes].filter((node) => node instanceof Text)) {
-      const lines = node.data.replace(/(?<=\n) +/g, (indent) => "\u00a0".repeat(indent.length)).split("\n");
+      const lines = node.data.replace(node.previousSibling ? /(?<=[\n ]) /g : /(?<=^|[\n ]) /g, "\u00a0").replaceAll("\t", "\u00a0".repeat(4)).split("\n");
       node.replaceWith(...lines.flatMap((line) => [createElement("br", ""), line]).slice(1));
     }
   }

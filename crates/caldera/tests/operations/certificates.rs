@@ -38,28 +38,38 @@ fn added_api_names_break_no_existing_client() {
     let mut site = install_tls_site();
     let ip = site.load_config(0).nodes[0].api.ip().to_string();
     let mut authorities = Vec::new();
-    for options in ["", " --api-name a.example", " --api-name a.example --api-name *.b.example", ""] {
+    let first_options = " --api-name a.b.example --api-name c.example";
+    for options in
+        [" --rotate --api-name a.b.example", first_options, &format!("{first_options} --api-name *.b.example"), ""]
+    {
         get_text(site.run_command(&format!("init --output site{options}")), true);
         authorities.push(fs::read(site.get_path(AUTHORITY_PATH)).unwrap());
     }
     restart_node(&mut site);
-    for (authority, expected_count) in authorities.iter().zip([2, 3, 4, 4]) {
-        let names = [ip.as_str(), "ws0", "a.example", "llm.b.example"];
+    for (authority, expected_count) in authorities.iter().zip([3, 4, 5, 5]) {
+        let names = [ip.as_str(), "ws0", "a.b.example", "c.example", "llm.b.example"];
         let trusted_names: Vec<_> = names.into_iter().filter(|name| is_trusted(&site, authority, name)).collect();
         assert_eq!(trusted_names, names[..expected_count]);
     }
     let text = get_text(site.run_command("init --output site --api-name 192.0.2.9"), false);
     assert!(text.contains("192.0.2.9") && text.contains("api-ca.*"), "{text}");
-    assert_eq!(fs::read_to_string(site.get_path("site/api-names.txt")).unwrap(), "a.example\n*.b.example");
+    assert_eq!(fs::read_to_string(site.get_path("site/api-names.txt")).unwrap(), "a.b.example\nc.example\n*.b.example");
 }
 
 #[test]
 fn rotation_invalidates_the_api_certificate_of_a_lost_machine() {
     let mut site = install_tls_site();
     restart_node(&mut site);
+    let paths =
+        ["crt", "key"].map(|extension| site.get_path(&format!("site/bundles/ws0/certificates/ws0.api.{extension}")));
+    let old_files = paths.map(|path| (fs::read(&path).unwrap(), path));
     get_text(site.run_command("init --output site --rotate"), true);
     let authority = fs::read(site.get_path(AUTHORITY_PATH)).unwrap();
+    // An interrupted copy of the bundle has replaced only api-ca.crt.
+    old_files.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    restart_node(&mut site);
     assert!(!is_trusted(&site, &authority, "ws0"));
+    get_text(site.run_command("init --output site"), true);
     restart_node(&mut site);
     assert!(is_trusted(&site, &authority, "ws0"));
 }
@@ -67,13 +77,10 @@ fn rotation_invalidates_the_api_certificate_of_a_lost_machine() {
 #[test]
 fn own_api_certificate_outlasts_a_rebuilt_bundle() {
     let mut site = install_tls_site();
-    get_text(site.run_command("init --output issuer --model /model.gguf --node ws0=192.0.2.1"), true);
-    for name in ["ws0.api.crt", "ws0.api.key"] {
-        let [source, target] =
-            ["issuer", "site"].map(|root| site.get_path(&format!("{root}/bundles/ws0/certificates/{name}")));
-        fs::copy(source, target).unwrap();
-    }
-    let own_authority = fs::read(site.get_path("issuer/authority/api-ca.crt")).unwrap();
+    let own = rcgen::generate_simple_self_signed(["ws0".to_owned()]).unwrap();
+    let own_authority = own.cert.pem().into_bytes();
+    fs::write(site.get_path("site/bundles/ws0/certificates/ws0.api.crt"), &own_authority).unwrap();
+    fs::write(site.get_path("site/bundles/ws0/certificates/ws0.api.key"), own.signing_key.serialize_pem()).unwrap();
     for _ in 0..2 {
         restart_node(&mut site);
         assert!(is_trusted(&site, &own_authority, "ws0"));

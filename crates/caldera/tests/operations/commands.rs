@@ -132,6 +132,9 @@ fn drain_refuses_new_requests_and_waits_for_running_ones() {
     assert!(get_text(drain.wait_with_output().unwrap(), true).ends_with("The group is drained.\n"));
     let request: serde_json::Value = site.send_get(0, &format!("/v1/requests/{}", stream.id)).unwrap().json().unwrap();
     assert_eq!((&request["status"], &request["last_token_index"]), (&json!("completed"), &json!(599)));
+    wait_until(TIMEOUT, "the status has all tokens", || {
+        site.get_status(0).scheduler.unwrap().generated_token_total == 600
+    });
     site.finish_stream(stream);
     get_text(site.run_on_machine(1, "drain --cancel"), true);
     assert_eq!(site.send_completion(1, &json!({"prompt": [5], "max_tokens": 1})).status(), 200);

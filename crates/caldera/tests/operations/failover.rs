@@ -209,6 +209,8 @@ fn failover_refuses_an_empty_store_and_never_denies_a_request_that_the_absent_ma
     let deleted_path = submit_request(&mut site);
     assert_eq!(site.http.delete(site.get_url(1, &deleted_path)).send().unwrap().status(), 200);
     assert_eq!(site.http.delete(site.get_url(1, &missing_path)).send().unwrap().status(), 503);
+    assert_eq!(site.http.delete(site.get_url(1, "/v1/requests?metadata[matter]=1")).send().unwrap().status(), 503);
+    assert!(get_text(site.run_on_machine(1, "requests cancel --all"), false).contains("absent node"));
     let paths = [replicated_path, missing_path, deleted_path, format!("/v1/requests/req-{:032}", 1)];
     assert_eq!(paths.each_ref().map(|path| get_code(&site, path)), [200, 503, 404, 503]);
     site.start_node(0);
@@ -234,4 +236,24 @@ fn stream_on_an_excluded_machine_ends_long_before_the_grace_period() {
     assert!(start.elapsed() < TIMEOUT);
     site.resume_stream(0, &mut stream);
     stream.read_tokens(stream.token_ids.len() + 1).unwrap();
+}
+
+#[test]
+fn failover_refuses_an_empty_store_that_has_only_begun_a_merge() {
+    let mut site = start_site(3, "mesh", 1);
+    (0..3).for_each(|index| site.send_signal(index, Signal::STOP));
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    std::fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
+    site.start_node(1);
+    wait_until(TIMEOUT, "ws1 has opened its store", || {
+        site.send_get(1, "/health").is_ok() && site.get_status(1).nodes[1].state == caldera_cluster::NodeState::Waiting
+    });
+    site.stop_node(1, Signal::KILL);
+    // As after the first write of a merge, the store gets the group's epoch counter and no request.
+    for name in ["requests.sqlite3", "requests.sqlite3-wal"] {
+        std::fs::copy(site.get_path(&format!("data/ws0/{name}")), site.get_path(&format!("data/ws1/{name}"))).unwrap();
+    }
+    (1..3).for_each(|index| site.start_node(index));
+    (1..3).for_each(|index| site.wait_for_problem(index, TIMEOUT, "caldera failover --without ws0"));
+    assert!(get_text(site.run_on_machine(1, "failover --without ws0"), false).contains("ws1: empty or damaged"));
 }

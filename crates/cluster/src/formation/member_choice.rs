@@ -124,10 +124,10 @@ impl GroupRules {
     }
 }
 
-/// All of `nodes` but one were in the latest epoch. A power failure can start one more epoch on only some of them.
+/// All of `nodes` but one were in the latest epoch. A power failure can complete one more merge on only some of them.
 fn has_stale_stores(nodes: &[(NodeId, &Announcement)]) -> bool {
-    let intact_nodes = nodes.iter().filter(|(_, node)| node.has_intact_store);
-    let counters: Vec<_> = intact_nodes.map(|(_, node)| (node.last_epoch_counter, node.is_caught_up)).collect();
+    let intact_nodes = nodes.iter().filter(|(_, node)| node.is_caught_up || node.merged_epoch_counter > 0);
+    let counters: Vec<_> = intact_nodes.map(|(_, node)| (node.merged_epoch_counter, node.is_caught_up)).collect();
     let max_counter = counters.iter().map(|&(counter, _)| counter).max().unwrap_or(0);
     let recent_count =
         counters.iter().filter(|&&(counter, is_caught_up)| is_caught_up || counter + 1 >= max_counter).count();

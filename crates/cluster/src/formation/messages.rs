@@ -175,8 +175,8 @@ pub struct Announcement {
     pub covered_absences: NodeSet,
     /// See `StoreState::is_caught_up`.
     pub is_caught_up: bool,
-    /// False if the store has been in no epoch, or if this process has lost data since its last merge.
-    pub has_intact_store: bool,
+    /// Of the latest epoch whose merge the store has completed. 0 if there is none, or if the store has lost data since.
+    pub merged_epoch_counter: u64,
     /// The node that was absent from an epoch with `may_lack_writes`, until this process serves in one without it.
     pub unmerged_node: Option<NodeId>,
     /// The peers for which `KnownProcesses::is_superseded` holds. Each must withdraw its claim to be caught up.

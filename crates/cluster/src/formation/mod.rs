@@ -247,18 +247,19 @@ impl Formation {
         self.update_and_announce(now_ns, |_| false);
     }
 
+    pub fn handle_merged_epoch(&mut self, counter: u64, now_ns: u64) {
+        self.own.merged_epoch_counter = counter;
+        self.update_and_announce(now_ns, |_| false);
+    }
+
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
     pub fn handle_prepared(&mut self, store: StoreState, now_ns: u64) {
         if matches!(self.own.stage, Stage::Loading | Stage::Stopping) {
-            let had_intact_store =
-                if self.own.stage == Stage::Loading { store.epoch_counter > 0 } else { self.own.has_intact_store };
             self.own.stage = Stage::Waiting;
             self.own.last_epoch_counter = self.own.last_epoch_counter.max(store.epoch_counter);
             self.own.is_caught_up = store.is_caught_up && !self.is_superseded;
-            self.own.has_intact_store =
-                store.is_caught_up || (had_intact_store && store.loss_count == self.store_loss_count);
             if std::mem::replace(&mut self.store_loss_count, store.loss_count) != store.loss_count {
-                self.own.waiver = None;
+                (self.own.waiver, self.own.merged_epoch_counter) = (None, 0);
             }
         }
         self.update_and_announce(now_ns, |_| false);
@@ -274,7 +275,7 @@ impl Formation {
     pub fn handle_joined(&mut self, now_ns: u64) {
         if self.own.stage == Stage::Joining {
             (self.own.stage, self.own.is_caught_up) = (Stage::Serving, true);
-            (self.own.has_intact_store, self.is_superseded) = (true, false);
+            (self.own.merged_epoch_counter, self.is_superseded) = (self.own.last_epoch_counter, false);
             self.own.unmerged_node = self.get_excluded_node().filter(|_| self.may_lack_writes());
             self.readmission.record_serving_epoch(self.get_members(), now_ns);
             self.own.waiver = self.own.waiver.filter(|_| self.get_excluded_node().is_some());

@@ -205,6 +205,11 @@ impl Membership {
         self.apply_event(&mut state, |formation, now_ns| formation.handle_identity(hash, now_ns));
     }
 
+    /// Sets `Announcement::merged_epoch_counter` from the disk, before the first `report_prepared`.
+    pub fn report_merged_epoch(&self, counter: u64) {
+        self.apply_event(&mut self.lock_state(), |formation, now_ns| formation.handle_merged_epoch(counter, now_ns));
+    }
+
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
     pub fn report_prepared(&self, store: StoreState) {
         let mut state = self.lock_state();

@@ -118,9 +118,9 @@ impl Membership {
     pub(super) fn describe_stale_stores(&self, state: &State, absent_node: NodeId) -> String {
         let describe_store = |node: NodeId| {
             let (name, announcement) = (&self.config.nodes[node].name, state.formation.get_announcement(node)?);
-            Some(match announcement.has_intact_store {
-                true => format!("{name}: epoch {}", announcement.last_epoch_counter),
-                false => format!("{name}: empty or damaged"),
+            Some(match announcement.merged_epoch_counter {
+                0 => format!("{name}: empty or damaged"),
+                counter => format!("{name}: epoch {counter}"),
             })
         };
         let members = (0..self.config.nodes.len()).filter(|&node| node != absent_node);

@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow};
 use caldera_requests::{
     RequestAction, RequestBackend, RequestError, RequestFilter, RequestListing, RequestService, Usage, UsageFilter,
-    apply_action,
+    apply_action_to_all_matches,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -48,7 +48,7 @@ pub(super) async fn answer_action(
 ) -> Result<()> {
     let (action, filter): (RequestAction, RequestFilter) = read_message(stream).await?;
     let mut answer: AnswerPart<RequestListing> =
-        async { apply_action(&requests.ok_or(RequestError::Unavailable)?, action, filter).await }.await;
+        async { apply_action_to_all_matches(&requests.ok_or(RequestError::Unavailable)?, action, filter).await }.await;
     if let Ok(listings) = &mut answer {
         if action != RequestAction::List {
             tracing::info!(?action, request_count = listings.len(), "the operator changed saved requests");

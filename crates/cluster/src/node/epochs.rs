@@ -1,5 +1,7 @@
 //! Runs the rank and the request service in each epoch that membership forms.
 
+mod merged_epoch;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +15,7 @@ use futures_util::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::merged_epoch::MergedEpochFile;
 use super::observer::Observer;
 use super::plan::NodePlan;
 use super::rank_thread::RankThread;
@@ -24,6 +27,8 @@ use crate::network::{DataLink, EpochSession, Membership};
 const STOP_TIMEOUT: Duration = Duration::from_secs(120);
 /// A node that was only paused rejoins well within this time, and its streams continue without an error.
 const EXCLUDED_STREAM_TIMEOUT: Duration = Duration::from_secs(10);
+/// On a slower disk, the node serves while that write continues.
+const MERGED_EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const STORE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// An epoch shorter than this adds `RETRY_DELAY_STEP` to the delay before the next, so a lasting fault costs little CPU.
@@ -49,10 +54,17 @@ impl EpochRunner {
         mut sessions: mpsc::UnboundedReceiver<EpochSession>,
     ) -> Result<()> {
         let stopped = self.membership.get_stop_token();
+        let merged_epoch_file = self.get_merged_epoch_file();
+        self.membership
+            .report_merged_epoch(merged_epoch_file.load_counter(self.requests.get_last_epoch_counter()).await);
         stopped.run_until_cancelled(self.copy_store_until(rank_thread.wait_until_loaded())).await.transpose()?;
-        let mut retry_delay = Duration::ZERO;
+        let (mut retry_delay, mut loss_count) = (Duration::ZERO, 0);
         loop {
-            self.membership.report_prepared(self.requests.announce_store_state());
+            let store = self.requests.announce_store_state();
+            if std::mem::replace(&mut loss_count, store.loss_count) != store.loss_count {
+                merged_epoch_file.save_counter(0);
+            }
+            self.membership.report_prepared(store);
             let next_session = async {
                 loop {
                     tokio::select! {
@@ -77,6 +89,10 @@ impl EpochRunner {
             };
             sleep(retry_delay).await;
         }
+    }
+
+    fn get_merged_epoch_file(&self) -> MergedEpochFile {
+        MergedEpochFile::new(&self.config.get_data_directory(self.plan.rank_options.rank))
     }
 
     async fn copy_store_until<T>(&self, event: impl Future<Output = T>) -> T {
@@ -199,6 +215,7 @@ impl EpochRunner {
             while !self.requests.is_serving() {
                 sleep(POLL_INTERVAL).await;
             }
+            let _ = timeout(MERGED_EPOCH_TIMEOUT, self.get_merged_epoch_file().save_counter(counter)).await;
             self.membership.report_joined(id);
             std::future::pending().await
         };

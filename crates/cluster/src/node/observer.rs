@@ -40,6 +40,7 @@ struct Sources {
     requests: Option<RequestService>,
     links: Option<EpochLinks>,
     averages: StepAverages,
+    network_poll_count: u64,
 }
 
 pub struct Observer {
@@ -101,7 +102,7 @@ impl LocalNode for Observer {
     }
 
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
-        let Sources { load_progress, standby_problem, rank_monitor, requests, links, averages } =
+        let Sources { load_progress, standby_problem, rank_monitor, requests, links, averages, network_poll_count } =
             &mut *self.lock_sources();
         let RankOptions { kernels, pool, .. } = &self.plan.rank_options;
         kernels.get_name().clone_into(&mut report.kernels);
@@ -118,6 +119,10 @@ impl LocalNode for Observer {
             progress.compute.is_busy |= monitor.is_in_step();
             progress.compute.progress_count = monitor.get_progress_count();
             progress.network_poll_count = monitor.get_network_poll_count();
+            // Between steps, a follower polls for the next plan, and a leader records progress in its idle loop.
+            let has_polled =
+                std::mem::replace(network_poll_count, progress.network_poll_count) != progress.network_poll_count;
+            progress.compute.is_busy |= links.is_some() && !has_polled;
             let statistics = monitor.get_statistics();
             averages.add_steps(&report.statistics.take().unwrap_or_default(), &statistics);
             let get_ms_per_step =

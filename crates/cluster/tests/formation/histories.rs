@@ -175,13 +175,6 @@ fn check_histories(max_missing_count: usize, rule: CaughtUpRule, max_step_count:
 }
 
 #[test]
-fn no_history_of_five_faults_loses_a_write_or_blocks_a_group() {
-    (0..2)
-        .for_each(|max_missing_count| check_histories(max_missing_count, CaughtUpRule::AtSync, 5).assert_properties());
-}
-
-#[test]
-#[ignore = "takes several minutes"]
 fn no_history_of_six_faults_loses_a_write_or_blocks_a_group() {
     (0..2)
         .for_each(|max_missing_count| check_histories(max_missing_count, CaughtUpRule::AtSync, 6).assert_properties());
