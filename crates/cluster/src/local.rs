@@ -11,6 +11,7 @@ use caldera_system::WaitPolicy;
 
 use crate::certificates::{Authority, CertificateUse};
 use crate::config::{CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
+use crate::installation::AUTHORITY_ID_FILE_NAME;
 use crate::port::PortReservation;
 use crate::resources::{
     check_directory_unlocked, get_available_memory, get_core_count, get_default_kv_disk, get_default_thread_count,
@@ -95,6 +96,8 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
     let authority = Authority::generate(CertificateUse::Cluster)?;
     for (rank, name) in names.into_iter().enumerate().take(rank_count) {
         authority.issue_certificate(&directory.join("certificates"), &name, &[])?;
+        // Each start has a new authority.
+        let _ = std::fs::remove_file(directory.join(&name).join(AUTHORITY_ID_FILE_NAME));
         let api_port = if first_api_port == 0 { reserve_port()? } else { first_api_port + rank as u16 };
         let [control, api] = [reserve_port()?, api_port].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         nodes.push(NodeConfig { name, control, control_dial: None, api, settings: Settings::default() });

@@ -27,6 +27,7 @@ use self::observer::Observer;
 pub use self::plan::NodePlan;
 use self::rank_thread::RankThread;
 use crate::config::ClusterConfig;
+use crate::installation::claim_data_directory;
 use crate::network::{Credentials, Membership};
 use crate::panic_guard::exit_on_panic;
 use crate::resources::{get_available_disk, get_default_kv_disk, lock_directory};
@@ -76,6 +77,7 @@ impl Node {
         let rank = config.get_rank(&name)?;
         let lock = lock_directory(&config.get_data_directory(rank))?;
         let credentials = Credentials::load(&config.get_certificate_directory(rank), &config.nodes[rank].name)?;
+        claim_data_directory(&config, rank)?;
         for name in &config.removed_settings {
             tracing::warn!("the setting {name} has no effect in this version; remove it from the cluster file");
         }

@@ -11,7 +11,7 @@ use caldera_cluster::network::operator::{
     Diagnosis, OperatorClient, describe_file_mismatch, describe_identity_mismatch,
 };
 use caldera_cluster::resources::get_available_disk;
-use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, NodePlan, NodeState};
+use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, NodePlan, NodeState, check_data_directory};
 use caldera_server::ServerOptions;
 use clap::Args;
 use futures_util::future::join_all;
@@ -107,6 +107,9 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
     let data_directory = config.get_data_directory(rank);
     let settings = config.get_settings(rank);
     check_directory(name, "data", &data_directory, findings);
+    if let Err(error) = check_data_directory(config, rank) {
+        findings.add_failure(name, error, "correct the data directory, since the node does not start with it");
+    }
     if let Some(cache_directory) = settings.cache_directory.filter(|path| !path.starts_with(&data_directory)) {
         check_directory(name, "cache", &cache_directory, findings);
     }

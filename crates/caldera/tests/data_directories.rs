@@ -1,0 +1,51 @@
+//! A node refuses a data directory that lacks its requests, or has another installation's keys.
+#![cfg(target_os = "linux")]
+
+#[allow(dead_code)]
+#[path = "operations/site.rs"]
+mod site;
+
+use rustix::process::Signal;
+use site::*;
+
+fn assert_start_is_refused(site: &mut Site, expected_part: &str) {
+    site.start_node(0);
+    wait_until(TIMEOUT, "the node exits", || {
+        assert!(!site.is_healthy(0), "the node serves");
+        site.processes[0].as_mut().unwrap().try_wait().unwrap().is_some()
+    });
+    assert!(std::fs::read_to_string(site.get_path("ws0.log")).unwrap().contains(expected_part));
+    assert!(get_text(site.run_on_machine(0, "doctor --local"), false).contains(expected_part));
+}
+
+#[test]
+fn node_waits_for_the_files_of_its_previous_data_directory() {
+    let mut site = Site::start(1, "mesh", "");
+    let request_path = format!("/v1/requests/{}", site.open_stream(0, 5, 2).id);
+    site.stop_node(0, Signal::TERM);
+    let path = site.get_path("site/cluster.toml");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("data/ws0", "data/moved")).unwrap();
+    for options in ["", " --rotate", " --rotate"] {
+        get_text(site.run_command(&format!("init --output site{options}")), true);
+    }
+    assert_start_is_refused(&mut site, "previous data directory");
+    std::fs::remove_dir_all(site.get_path("data/moved")).unwrap();
+    std::fs::rename(site.get_path("data/ws0"), site.get_path("data/moved")).unwrap();
+    site.start_node(0);
+    site.wait_until_serving();
+    assert_eq!(site.send_get(0, &request_path).unwrap().status(), 200);
+}
+
+#[test]
+fn node_refuses_the_data_directory_of_another_installation() {
+    let mut site = Site::start(1, "mesh", "");
+    site.stop_node(0, Signal::TERM);
+    std::fs::rename(site.get_path("site"), site.get_path("trial")).unwrap();
+    std::fs::create_dir(site.get_path("site")).unwrap();
+    std::fs::copy(site.get_path("trial/cluster.toml"), site.get_path("site/cluster.toml")).unwrap();
+    get_text(site.run_command("init --output site"), true);
+    assert_start_is_refused(&mut site, "another cluster authority");
+    std::fs::remove_file(site.get_path("data/ws0/authority-id")).unwrap();
+    site.start_node(0);
+    site.wait_until_serving();
+}

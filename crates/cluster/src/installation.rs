@@ -1,0 +1,116 @@
+//! Keeps a node from starting on the wrong data directory: a new one beside its old one, or another installation's.
+//!
+//! An installation is identified by its cluster authority. A node saves that ID in its data directory, and each bundle
+//! lists the IDs and the data directories that the installation has had.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+
+use crate::certificates::CertificateUse;
+use crate::config::ClusterConfig;
+use crate::durable_file::replace_file;
+
+pub const HISTORY_FILE_NAME: &str = "history.toml";
+pub(crate) const AUTHORITY_ID_FILE_NAME: &str = "authority-id";
+const STORE_FILE_NAME: &str = "requests.sqlite3";
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct InstallationHistory {
+    authority_ids: BTreeSet<String>,
+    /// By node name. A relative path starts at the bundle.
+    data_directories: BTreeMap<String, BTreeSet<PathBuf>>,
+}
+
+fn compute_authority_id(certificate_directory: &Path) -> Result<String> {
+    let path = CertificateUse::Cluster.get_authority_path(certificate_directory);
+    let certificate =
+        CertificateDer::from_pem_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(blake3::hash(&certificate).to_string())
+}
+
+/// Returns an empty string for a missing file.
+fn read_optional_file(path: &Path) -> Result<String> {
+    match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(String::new()),
+        result => result.with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+impl InstallationHistory {
+    fn load_file(directory: &Path) -> Result<Self> {
+        let path = directory.join(HISTORY_FILE_NAME);
+        toml::from_str(&read_optional_file(&path)?).with_context(|| path.display().to_string())
+    }
+
+    pub fn save_file(&self, directory: &Path) -> Result<()> {
+        replace_file(&directory.join(HISTORY_FILE_NAME), &toml::to_string(self)?, 0o644)
+    }
+
+    /// Adds the authority and the bundles that `caldera init` is about to replace to the history beside `config`.
+    pub fn record_bundles(
+        config: &ClusterConfig,
+        authority_directory: &Path,
+        bundles_directory: &Path,
+    ) -> Result<Self> {
+        let mut history = Self::load_file(&config.directory)?;
+        // Either is missing before the first bundle is written.
+        history.authority_ids.extend(compute_authority_id(authority_directory));
+        for node in &config.nodes {
+            let bundle = bundles_directory.join(&node.name);
+            history.authority_ids.extend(compute_authority_id(&bundle.join("certificates")));
+            if let Ok(previous) = ClusterConfig::load(&bundle)
+                && let Ok(rank) = previous.get_rank(&node.name)
+            {
+                let directory = ClusterConfig { directory: PathBuf::new(), ..previous }.get_data_directory(rank);
+                history.data_directories.entry(node.name.clone()).or_default().insert(directory);
+            }
+        }
+        history.save_file(&config.directory).map(|()| history)
+    }
+}
+
+/// Returns an error if the node `rank` must not start on its data directory.
+pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
+    let (history, directory) = (InstallationHistory::load_file(&config.directory)?, config.get_data_directory(rank));
+    for previous_directory in history.data_directories.get(&config.nodes[rank].name).into_iter().flatten() {
+        let previous_directory = config.directory.join(previous_directory);
+        ensure!(
+            directory.join(STORE_FILE_NAME).exists() || !previous_directory.join(STORE_FILE_NAME).exists(),
+            "this node's saved requests and keys are in its previous data directory {}; move its files to {}",
+            previous_directory.display(),
+            directory.display()
+        );
+    }
+    let path = directory.join(AUTHORITY_ID_FILE_NAME);
+    let saved_id = read_optional_file(&path)?;
+    ensure!(
+        saved_id.is_empty()
+            || history.authority_ids.contains(&saved_id)
+            || saved_id == compute_authority_id(&config.get_certificate_directory(rank))?,
+        "the data directory {} belongs to an installation with another cluster authority; empty it, or delete {} to add \
+         its requests and API keys to this group",
+        directory.display(),
+        path.display()
+    );
+    Ok(())
+}
+
+/// Checks the data directory of the node `rank`, and saves the ID of its authority there.
+pub(crate) fn claim_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
+    check_data_directory(config, rank)?;
+    let path = config.get_data_directory(rank).join(AUTHORITY_ID_FILE_NAME);
+    let authority_id = compute_authority_id(&config.get_certificate_directory(rank))?;
+    // A full disk must not prevent a start.
+    if read_optional_file(&path)? != authority_id
+        && let Err(error) = replace_file(&path, &authority_id, 0o600)
+    {
+        tracing::warn!("cannot save the ID of the cluster authority: {error:#}");
+    }
+    Ok(())
+}
