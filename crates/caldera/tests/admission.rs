@@ -107,7 +107,9 @@ fn get_resident_byte_count(process_id: u32) -> u64 {
 fn sixteen_requests_of_64_000_tokens_queue_or_get_429_when_kv_memory_holds_four() {
     let prompt_token_count = 64_000 - 64;
     // The latency keeps the first requests running until the last is sent.
-    let (group, kv_byte_count) = start_group(4 * 64_000, &["--queue-limit", "8", "--link-latency-us", "5000"]);
+    // The queues of the KV disk have a budget of their own, and their size follows the speed of the disk.
+    let (group, kv_byte_count) =
+        start_group(4 * 64_000, &["--queue-limit", "8", "--link-latency-us", "5000", "--kv-disk", "0"]);
     let idle_byte_count = get_resident_byte_count(group.get_process_id(1));
     let (mut bodies, mut streams) = (Vec::new(), Vec::new());
     for seed in 0..16 {

@@ -71,7 +71,25 @@ impl Checkpoint {
     pub fn open(path: impl AsRef<Path>, options: OpenOptions) -> Result<Self> {
         let checkpoint = Self::open_files(path.as_ref(), options, WeightContent::Weights)?;
         verify_file_tails(&checkpoint)?;
+        checkpoint.verify_indexers_differ()?;
         Ok(checkpoint)
+    }
+
+    /// Some converters copy an indexer into the layers that share its selection. Running those copies would be wrong.
+    fn verify_indexers_differ(&self) -> Result<()> {
+        let mut previous_weights = Vec::new();
+        for indexer in self.model.tensors.layers.iter().filter_map(|layer| layer.latent.as_ref()?.indexer.as_ref()) {
+            let weights = indexer.head_weights.select_rows(0..1).read_values()?;
+            ensure!(
+                weights != previous_weights,
+                "{}: tensor {:?} is a copy of the previous indexer's, so its layer must share that indexer; list the layers \
+                 that have their own in attention.indexer.types (GGUF) or indexer_types (config.json)",
+                self.path.display(),
+                indexer.head_weights.name
+            );
+            previous_weights = weights;
+        }
+        Ok(())
     }
 
     /// Like `open`, for weight files that may end after their headers. The result describes the model, but cannot run it.

@@ -1,5 +1,5 @@
 use caldera_checkpoint::gguf::parse_header;
-use caldera_checkpoint::{GeneratedShape, MetadataValue, WeightType, WeightTypeMix};
+use caldera_checkpoint::{GeneratedAttention, GeneratedShape, MetadataValue, WeightType, WeightTypeMix};
 
 use crate::fixture::{GgufFile, assert_refused, get_preset, open_bytes};
 
@@ -71,4 +71,18 @@ fn overlapping_tensors_are_refused() {
     bytes[field_offset..][..8].fill(0);
     let message = parse_header(&bytes[..], bytes.len() as u64).unwrap_err().to_string();
     assert!(message.contains("\"token_embd.weight\" and \"blk.1.ffn_down.weight\" overlap"), "{message}");
+}
+
+#[test]
+fn copied_indexers_need_a_schedule() {
+    let mut model = GgufFile::generate(&GeneratedShape {
+        layer_count: 2,
+        attention: GeneratedAttention { layer_interval: 1, ..get_preset("tiny-sparse").attention },
+        ..get_preset("tiny-sparse")
+    });
+    model.open().unwrap();
+    let [(first, data), (second, _)] =
+        [0, 1].map(|index| model.remove_tensor(&format!("blk.{index}.indexer.proj.weight")));
+    model.tensors.extend([(first, data.clone()), (second, data)]);
+    assert_refused(model.open(), "attention.indexer.types");
 }
