@@ -4,7 +4,8 @@
 
 **Cause.** The budget forced the bare tag. The model knows it only between line feeds, so it wrote it again, or went on reasoning.
 
-**Fix.** New definitions save the tokens of a line feed, the tag and two line feeds, and the mask forces them to their end. A saved definition ends
+**Fix.** New definitions save the tokens of a line feed, the tag and two line feeds, and the mask forces them to their end. That fixed only one of two prompts, so the
+tag's token is also masked until the content starts. A saved definition ends
 with the tag, so its masks are unchanged. The decoder drops whitespace around the tag. It costs about two output tokens. A model can still choose to
 reason in its content, which no mask can tell from an answer.
 

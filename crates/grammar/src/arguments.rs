@@ -82,7 +82,7 @@ pub fn write_tagged_arguments(
         if !texts.is_empty() {
             let text = writer.add_terminal(&format!("{} {padding}", quote_alternatives(&texts)));
             values.push(writer.add_marked_rule(&text, &[tags.value_end]));
-            // Beside strings, the decoder takes an integer with a point or an exponent for a string.
+            // Beside strings, the decoder takes an integer with an exponent for a string.
             for shape in others.iter_mut().filter(|shape| shape.json_type == JsonType::Integer) {
                 if let Structure::Scalar(terminal) = &mut shape.structure {
                     let plain_integer = add_plain_integer(&mut writer.terminals);
@@ -164,7 +164,7 @@ fn write_properties(
         return Err(describe_format_limit(&format!("has `{key_end}` in the name of an argument")));
     }
     let other_key =
-        writer.add_terminal(&format!("/[^{key_end}]+/ & ~{}", quote_alternatives(&[&names[..], &[""]].concat())));
+        writer.add_terminal(&format!("/[^<{key_end}]+/ & ~{}", quote_alternatives(&[&names[..], &[""]].concat())));
     let mut arguments = String::new();
     let mut write_argument = |name: &str, key: &str, node: NodeId, operator: &str| {
         let shapes = schema.get_shapes(node).to_vec();

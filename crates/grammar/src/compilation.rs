@@ -3,7 +3,7 @@
 //! Several phases of llguidance and of the regular expression libraries have no limit of their own, and a thread cannot
 //! be stopped. A grammar that the child has compiled is also safe to compile in a node.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, Stdio};
 use std::sync::OnceLock;
@@ -73,13 +73,18 @@ fn compile_in_child(input: &GrammarInput, argument: &str) -> io::Result<SchemaRe
     let (input, mut child) = (serde_json::to_vec(input)?, command.spawn()?);
     // If the child exits before it has read everything, its status says why.
     let _ = child.stdin.take().expect("standard input is a pipe").write_all(&input);
-    let output = child.wait_with_output()?;
+    let mut output = Vec::new();
+    let _ = child.stdout.take().expect("standard output is a pipe").read_to_end(&mut output);
+    // A process that has inherited an ignored SIGCHLD gets no status, so a complete result does not need one.
+    let status = child.wait();
+    if let Ok(result) = serde_json::from_slice(&output) {
+        return Ok(result);
+    }
     // Rust aborts after a failed allocation or a stack overflow.
-    let limit_signals = [Signal::XCPU, Signal::ABORT, Signal::SEGV].map(Signal::as_raw);
-    match output.status.signal() {
+    let (status, limit_signals) = (status?, [Signal::XCPU, Signal::ABORT, Signal::SEGV].map(Signal::as_raw));
+    match status.signal() {
         Some(signal) if limit_signals.contains(&signal) => Ok(Err(TOO_COMPLEX.into())),
-        _ if output.status.success() => Ok(serde_json::from_slice(&output.stdout)?),
-        _ => Err(io::Error::other(output.status.to_string())),
+        _ => Err(io::Error::other(status.to_string())),
     }
 }
 

@@ -9,6 +9,7 @@ mod json;
 mod lark;
 mod matcher;
 mod parser;
+mod saved_schemas;
 mod schema;
 mod terminals;
 mod tool_calls;

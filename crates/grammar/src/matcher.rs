@@ -47,6 +47,13 @@ impl TokenConstraint for GrammarConstraint {
             }
             None => None,
         };
+        if definition.reasoning_budget.as_ref().is_some_and(|budget| budget.is_before_content(text_model, generated)) {
+            let is_allowed = |&token_id: &u32| {
+                mask.as_ref().is_none_or(|mask| mask.contains_token(token_id))
+                    && text_model.get_token_bytes(token_id) != REASONING_END.as_bytes()
+            };
+            return Ok(Some((0..text_model.get_token_count() as u32).filter(is_allowed).collect()));
+        }
         let end_token_id =
             definition.reasoning_budget.as_ref().and_then(|budget| budget.find_end_token(text_model, generated));
         Ok(match end_token_id.filter(|&token_id| mask.as_ref().is_none_or(|mask| mask.contains_token(token_id))) {
@@ -57,6 +64,17 @@ impl TokenConstraint for GrammarConstraint {
 }
 
 impl ReasoningBudget {
+    /// Returns whether only whitespace follows `end_token_ids`. A model whose reasoning was cut may then repeat the end tag.
+    fn is_before_content(&self, text_model: &TextModel, generated: &[u32]) -> bool {
+        let excess = generated.get(self.token_count as usize..).filter(|excess| excess.len() < MAX_CLOSING_TOKEN_COUNT);
+        let (excess, get_bytes) = (excess.unwrap_or_default(), |&token_id: &u32| text_model.get_token_bytes(token_id));
+        let whitespace_count =
+            excess.iter().rev().take_while(|token_id| get_bytes(token_id).trim_ascii().is_empty()).count();
+        // Definitions of release 0.5.0 end with the tag, and must keep their masks.
+        self.end_token_ids.last().is_some_and(|token_id| get_bytes(token_id).ends_with(b"\n"))
+            && (0..=whitespace_count).any(|count| excess[..excess.len() - count].ends_with(&self.end_token_ids))
+    }
+
     /// Returns the next token of `end_token_ids`, if the budget is spent and the reasoning was open before them.
     fn find_end_token(&self, text_model: &TextModel, generated: &[u32]) -> Option<u32> {
         let excess =

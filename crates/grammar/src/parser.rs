@@ -15,6 +15,10 @@ use llguidance::panic_utils::catch_unwind;
 use llguidance::toktrie::{ApproximateTokEnv, InferenceCapabilities, SimpleVob, TokEnv, TokRxInfo, TokTrie};
 use llguidance::{Logger, ParserFactory, TokenParser};
 
+use crate::saved_schemas::restore_parsed_numbers;
+
+/// Bounds the Earley items of a reply. Unlike the lexer's work, their number depends only on the tokens.
+const MAX_ITEM_COUNT: usize = 8_000_000;
 /// A parser is replaced when its masks have added this much to the lexer's caches.
 const MAX_CACHE_BYTE_COUNT: usize = 32 << 20;
 
@@ -103,6 +107,9 @@ impl MaskParser {
 struct ParserState {
     parser: TokenParser,
     consumed_token_ids: Vec<u32>,
+    /// The items before each of those tokens, and after the last.
+    item_counts: Vec<usize>,
+    max_item_count: usize,
     /// The lexer's size after the first mask.
     initial_byte_count: Option<usize>,
 }
@@ -125,14 +132,22 @@ impl ParserState {
     fn new(factory: &ParserFactory, grammar: &str, generated: &[u32]) -> Result<Self> {
         let (mut limits, trie) = (factory.limits().clone(), factory.tok_env().tok_trie());
         limits.max_lexer_states += generated.iter().map(|&token_id| trie.token_len(token_id)).sum::<usize>();
-        let grammar = GrammarInit::Serialized(TopLevelGrammar::from_lark(grammar.to_owned()));
+        let (grammar, max_item_count) = restore_parsed_numbers(grammar)
+            .map_or_else(|| (grammar.into(), MAX_ITEM_COUNT), |grammar| (grammar, usize::MAX));
+        let grammar = GrammarInit::Serialized(TopLevelGrammar::from_lark(grammar));
         let parser = factory.create_parser_from_init_ext(
             grammar,
             Logger::new(0, 0),
             InferenceCapabilities::default(),
             limits,
         )?;
-        let mut state = Self { parser, consumed_token_ids: Vec::new(), initial_byte_count: None };
+        let mut state = Self {
+            parser,
+            consumed_token_ids: Vec::new(),
+            item_counts: vec![0],
+            max_item_count,
+            initial_byte_count: None,
+        };
         state.parser.start_without_prompt();
         Ok(state)
     }
@@ -141,13 +156,19 @@ impl ParserState {
         self.parser.parser.lexer_stats().num_bytes
     }
 
-    /// Moves the parser to the end of `generated`. Returns false if the grammar does not allow one of its tokens.
+    /// Moves the parser to the end of `generated`. Returns false if the grammar does not allow one of its tokens,
+    /// or if they exceed `max_item_count`.
     fn consume_tokens(&mut self, generated: &[u32]) -> Result<bool> {
-        let Self { parser, consumed_token_ids, .. } = self;
+        let Self { parser, consumed_token_ids, item_counts, max_item_count, .. } = self;
         let common_length = consumed_token_ids.iter().zip(generated).take_while(|(left, right)| left == right).count();
         parser.rollback(consumed_token_ids.len() - common_length)?;
         consumed_token_ids.truncate(common_length);
+        item_counts.truncate(common_length + 1);
         for &token_id in &generated[common_length..] {
+            let item_count = item_counts[consumed_token_ids.len()];
+            if item_count > *max_item_count {
+                return Ok(false);
+            }
             // With a prefix, the mask is neither read from llguidance's cache nor written to it.
             parser.parser.compute_bias(&EmptyMask(parser.token_env.tok_trie()), &[0]);
             // A draft may be an ID with which the model pads its vocabulary.
@@ -155,11 +176,13 @@ impl ParserState {
                 ensure!(parser.parser.get_error().is_none(), "a limit was exceeded within a token");
                 return Ok(false);
             }
+            let item_total = parser.parser.stats().all_items;
             ensure!(parser.consume_token(token_id)? == 0, "the parser backtracked");
+            item_counts.push(item_count + parser.parser.stats().all_items - item_total);
             parser.check_stop()?;
             consumed_token_ids.push(token_id);
         }
-        Ok(true)
+        Ok(item_counts[generated.len()] <= *max_item_count)
     }
 
     fn compute_mask(&mut self) -> Result<TokenSet> {

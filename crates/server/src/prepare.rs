@@ -133,7 +133,9 @@ impl CompletionRequest {
                 GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
                 GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
                 GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
-                GrammarError::CompilerUnavailable(_) => return ApiError::internal(&error.to_string()),
+                GrammarError::CompilerUnavailable(_) => {
+                    return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "compiler_unavailable", error.to_string());
+                }
             };
             ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
         })?;

@@ -120,10 +120,13 @@ impl ServerState {
     pub async fn run_grammar_job<T: Send + 'static>(
         &self,
         owner: caldera_requests::Owner,
+        body_byte_count: usize,
         job: impl FnOnce(&Services) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let services = Arc::clone(&self.services);
-        self.grammar_workers.run_job(owner, move || job(services.get().ok_or(RequestError::Unavailable)?)).await
+        self.grammar_workers
+            .run_job(owner, body_byte_count, move || job(services.get().ok_or(RequestError::Unavailable)?))
+            .await
     }
 
     /// Runs `render` on a worker thread, and responds with its result.

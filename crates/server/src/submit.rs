@@ -64,6 +64,7 @@ pub async fn create_request(
         let parsed = parsed?;
         let history = load_history(&state, owner, &parsed).await?;
         let is_small = is_small && history.is_empty() && parsed.get_tools().is_empty();
+        let body_byte_count = body.get_bytes().len();
         let needs_compilation = parsed.rules.needs_compilation(parsed.get_tools());
         let submission = Submission {
             endpoint,
@@ -85,7 +86,7 @@ pub async fn create_request(
             prepare_call(services, submission, CompletionRequest { is_background, ..parsed })
         };
         if needs_compilation {
-            state.run_grammar_job(owner, prepare).await
+            state.run_grammar_job(owner, body_byte_count, prepare).await
         } else {
             state.run_job(is_small, prepare).await
         }

@@ -19,7 +19,10 @@ const MAX_DIVISOR: usize = 1 << 14;
 
 const NATURAL: &str = "(0|[1-9][0-9]*)";
 const UNSIGNED: &str = r"(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?";
-const ZERO: &str = r"0(\.0+)?([eE][+-]?[0-9]+)?";
+/// Where no other digit may follow, the zeros are limited. A model whose digit is masked would write them endlessly.
+const TRAILING_ZEROS: &str = "0{0,8}";
+const ZERO_FRACTION: &str = r"(\.0{1,8})?";
+const ZERO: &str = r"0(\.0{1,8})?([eE][+-]?[0-9]+)?";
 const OPTIONAL_EXPONENT: &str = "([eE][+-]?[0-9]+)?";
 
 /// The value 0.`digits` × 10^`order`. `digits` neither starts nor ends with 0, so it is empty for zero.
@@ -73,7 +76,7 @@ impl Decimal {
     }
 
     /// Returns the power of ten of the last significant digit.
-    fn get_scale(&self) -> i32 {
+    pub fn get_scale(&self) -> i32 {
         self.order - self.digits.len() as i32
     }
 
@@ -88,11 +91,11 @@ impl Decimal {
     /// Returns the expression for the digits with the point after the first `order` of them.
     fn format_mantissa(&self, order: i32) -> String {
         match usize::try_from(order) {
-            Ok(0) | Err(_) => format!(r"0\.0{{{}}}{}0*", -order, self.digits),
+            Ok(0) | Err(_) => format!(r"0\.0{{{}}}{}{TRAILING_ZEROS}", -order, self.digits),
             Ok(count) if count < self.digits.len() => {
-                format!(r"{}\.{}0*", &self.digits[..count], &self.digits[count..])
+                format!(r"{}\.{}{TRAILING_ZEROS}", &self.digits[..count], &self.digits[count..])
             }
-            Ok(count) => format!(r"{}0{{{}}}(\.0+)?", self.digits, count - self.digits.len()),
+            Ok(count) => format!(r"{}0{{{}}}{ZERO_FRACTION}", self.digits, count - self.digits.len()),
         }
     }
 }
@@ -111,6 +114,11 @@ pub fn add_plain_integer(terminals: &mut Terminals) -> Terminal {
     terminals.add_regex(format!("-?{NATURAL}"))
 }
 
+/// Has no point. A model that tries the invalid 2.5 could otherwise end it only as `2.5e1`, and 2 is the better result.
+pub fn add_any_integer(terminals: &mut Terminals) -> Terminal {
+    terminals.add_regex(format!(r"-?{NATURAL}([eE]\+?[0-9]+)?"))
+}
+
 pub fn add_constant_number(terminals: &mut Terminals, value: &Decimal) -> Terminal {
     if value.digits.is_empty() {
         return terminals.add_regex(format!("-?{ZERO}"));
@@ -123,13 +131,12 @@ pub fn add_constant_number(terminals: &mut Terminals, value: &Decimal) -> Termin
     terminals.add_regex(format!("{}({})", if value.is_negative { "-" } else { "" }, spellings.join("|")))
 }
 
-/// Returns the numbers that are at least or at most `bound`. With `is_integer`, they have no negative exponent, so that a
-/// digit is masked as soon as it exceeds the bound.
+/// Returns the numbers that are at least or at most `bound`. It may omit those with an exponent below `min_exponent`.
 pub fn add_bounded_number(
     terminals: &mut Terminals,
     comparison: Comparison,
     bound: &Decimal,
-    is_integer: bool,
+    min_exponent: Option<i32>,
 ) -> Terminal {
     // The sign of the numbers that satisfy the bound however large they are, and the other sign.
     let (open_sign, other_sign) = if comparison == Comparison::AtLeast { ("", "-") } else { ("-", "") };
@@ -140,7 +147,7 @@ pub fn add_bounded_number(
     let allows_zero = bound.is_negative == (comparison == Comparison::AtLeast);
     let comparison = if allows_zero { Comparison::AtMost } else { Comparison::AtLeast };
     let sign = bound.is_negative.then(|| terminals.add_regex("-"));
-    let magnitude = add_bounded_magnitude(terminals, comparison, bound, is_integer.then_some(0));
+    let magnitude = add_bounded_magnitude(terminals, comparison, bound, min_exponent);
     let signed = terminals.add_sequence(Vec::from_iter(sign.into_iter().chain([magnitude])));
     if allows_zero { terminals.add_union([through_zero, signed]) } else { signed }
 }
@@ -214,8 +221,8 @@ fn format_exponents(min: Option<i32>, max: Option<i32>) -> Option<String> {
 
 /// Returns the multiples of `divisor`, which is not zero.
 ///
-/// Before an exponent, a significant fraction may follow only one digit, as encoders write it. Otherwise a model that
-/// tries 19.99 for an integer would have to complete it as 19.99e2.
+/// A fraction must be a multiple even without a positive exponent. A model that tries 3.141 for a multiple of 0.01 could
+/// otherwise end it only as `3.141e1`.
 pub fn add_multiple(terminals: &mut Terminals, divisor: &Decimal) -> SchemaResult<Terminal> {
     let mut modulus = (divisor.digits.parse().ok().filter(|&modulus| modulus <= MAX_DIVISOR))
         .ok_or("has a `multipleOf` that is too precise or too large")?;
@@ -229,17 +236,21 @@ pub fn add_multiple(terminals: &mut Terminals, divisor: &Decimal) -> SchemaResul
             let parts = [terminals.add_intersection(digits), terminals.add_regex(rest)];
             spellings.push(terminals.add_sequence(parts));
         };
-        let format_exponents_from = |min| format_exponents(Some(min), None).expect("the range has no end");
-        add_spelling("[1-9][0-9]*".into(), format!(r"0{{{}}}(\.0+)?", scale.max(0)));
-        add_spelling("[1-9][0-9]*".into(), format!(r"(\.0+)?{}", format_exponents_from(scale)));
+        let exponents = format_exponents(Some(scale), None).expect("the range has no end");
+        add_spelling("[1-9][0-9]*".into(), format!("0{{{}}}{ZERO_FRACTION}", scale.max(0)));
+        add_spelling("[1-9][0-9]*".into(), format!("{ZERO_FRACTION}{exponents}"));
         let next_modulus =
             [2, 5].into_iter().find(|&factor| modulus.is_multiple_of(factor)).map(|factor| modulus / factor);
         if scale < 0 {
             let min_count = if next_modulus.is_some() { -scale } else { 1 };
-            add_spelling(format!(r"{NATURAL}\.[0-9]{{{min_count},{}}}", -scale), "0*".into());
+            add_spelling(
+                format!(r"{NATURAL}\.[0-9]{{{min_count},{}}}", -scale),
+                format!(r"{TRAILING_ZEROS}([eE]\+?[0-9]+)?"),
+            );
         }
         for count in 1..=MAX_MANTISSA_DIGIT_COUNT {
-            add_spelling(format!(r"[1-9]\.[0-9]{{{count}}}"), format!("0*{}", format_exponents_from(scale + count)));
+            let Some(exponents) = format_exponents(Some(scale + count), Some(-1)) else { break };
+            add_spelling(format!(r"[1-9]\.[0-9]{{{count}}}"), format!("{TRAILING_ZEROS}{exponents}"));
         }
         let Some(next_modulus) = next_modulus else { break };
         modulus = next_modulus;

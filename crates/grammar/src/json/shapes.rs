@@ -6,7 +6,8 @@ use serde_json::{Map, Number, Value};
 use super::formats::get_format_pattern;
 use super::graph::{Alternative, Condition, GraphBuilder, NodeId};
 use super::numbers::{
-    Comparison, Decimal, add_any_number, add_bounded_number, add_constant_number, add_multiple, add_plain_integer,
+    Comparison, Decimal, add_any_integer, add_any_number, add_bounded_number, add_constant_number, add_multiple,
+    add_plain_integer,
 };
 use super::strings::{add_constant_string, add_matching_string, add_string_of_length};
 use crate::schema::{INVALID_SCHEMA, SchemaResult};
@@ -157,6 +158,11 @@ fn find_nearest_floats(number: &Number) -> Option<[i128; 2]> {
     Some(floats.map(|float| float as i128))
 }
 
+/// Writes an integer in plain digits, which every restriction that allows its value accepts.
+fn format_constant(value: &Value) -> String {
+    value.as_f64().filter(|_| value.is_f64()).map_or_else(|| value.to_string(), |float| float.to_string())
+}
+
 /// Returns the next value beyond `bound` that a client can tell from it, since most parse numbers as binary64.
 fn convert_exclusive_bound(bound: &Number, comparison: Comparison, is_integer: bool) -> Option<Number> {
     let (is_minimum, value) = (comparison == Comparison::AtLeast, bound.as_f64()?);
@@ -223,10 +229,7 @@ impl<'a> GraphBuilder<'a> {
                 return Ok(Some(Shape { json_type, is_restricted: false, structure }));
             }
             JsonType::Boolean => (self.terminals.add_regex("true|false"), Vec::new()),
-            JsonType::Integer => (
-                add_multiple(self.terminals, &Decimal::from(&1.into()))?,
-                self.list_number_restrictions(alternative, true)?,
-            ),
+            JsonType::Integer => (add_any_integer(self.terminals), self.list_number_restrictions(alternative, true)?),
             JsonType::Number => (add_any_number(self.terminals), self.list_number_restrictions(alternative, false)?),
             JsonType::String => (
                 add_string_of_length(self.terminals, CountRange::default()),
@@ -238,14 +241,20 @@ impl<'a> GraphBuilder<'a> {
         let terminal = self.terminals.add_intersection(restrictions);
         let structure = match alternative.constant {
             Some(Value::Number(number)) if may_be_rounded_integer(number) => return Err(ROUNDED_INTEGER.into()),
-            Some(value) if is_restricted && !self.terminals.matches_text(terminal, &value.to_string())? => {
+            Some(value) if is_restricted && !self.terminals.matches_text(terminal, &format_constant(value))? => {
                 return Ok(None);
             }
             None if is_restricted && self.terminals.is_empty(terminal)? => return Ok(None),
             None => Structure::Scalar(terminal),
             Some(Value::String(text)) => Structure::ConstantString(text.clone()),
             Some(Value::Number(number)) if find_nearest_floats(number).is_none() => {
-                Structure::Scalar(add_constant_number(self.terminals, &number.into()))
+                let spellings = add_constant_number(self.terminals, &number.into());
+                // A constant that the schema writes with a point is a float for the client.
+                Structure::Scalar(if number.is_f64() {
+                    spellings
+                } else {
+                    self.terminals.add_intersection([spellings, any_value])
+                })
             }
             Some(value) => Structure::Scalar(self.terminals.add_regex(value.to_string())),
         };
@@ -258,6 +267,10 @@ impl<'a> GraphBuilder<'a> {
         is_integer: bool,
     ) -> SchemaResult<Vec<Terminal>> {
         let (mut restrictions, mut bounds) = (Vec::new(), Vec::new());
+        let read_divisor =
+            |value: &Value| value.as_number().map(Decimal::from).filter(|value| *value != Decimal::default());
+        let divisors = alternative.read_keywords("multipleOf", read_divisor)?;
+        let min_exponent = divisors.iter().map(Decimal::get_scale).chain(is_integer.then_some(0)).max();
         for (comparison, name, exclusive_name) in
             [(Comparison::AtLeast, "minimum", "exclusiveMinimum"), (Comparison::AtMost, "maximum", "exclusiveMaximum")]
         {
@@ -281,10 +294,10 @@ impl<'a> GraphBuilder<'a> {
             if is_integer && may_be_rounded_integer(number) && bound.is_negative() != is_minimum {
                 return Err(ROUNDED_INTEGER.into());
             }
-            let mut terminal = add_bounded_number(self.terminals, comparison, &bound, is_integer);
+            let mut terminal = add_bounded_number(self.terminals, comparison, &bound, min_exponent);
             if let Some(floats) = find_nearest_floats(number) {
                 let float_bound = Decimal::parse_json(&floats[usize::from(is_minimum)].to_string());
-                let floats = add_bounded_number(self.terminals, comparison, &float_bound, is_integer);
+                let floats = add_bounded_number(self.terminals, comparison, &float_bound, min_exponent);
                 let plain_integers = add_plain_integer(self.terminals);
                 let plain_integers = self.terminals.add_intersection([plain_integers, terminal]);
                 terminal = self.terminals.add_union([plain_integers, floats]);
@@ -296,9 +309,7 @@ impl<'a> GraphBuilder<'a> {
         if !bounds.is_sorted() {
             return Ok(vec![self.terminals.add_union([])]);
         }
-        let read_divisor =
-            |value: &Value| value.as_number().map(Decimal::from).filter(|value| *value != Decimal::default());
-        for divisor in alternative.read_keywords("multipleOf", read_divisor)? {
+        for divisor in divisors {
             restrictions.push(add_multiple(self.terminals, &divisor)?);
         }
         Ok(restrictions)

@@ -44,6 +44,7 @@ const PIECES: &[&str] = &[
     "{\"",
     "null",
     "1,",
+    "</arg_value>\n",
 ];
 const SPECIAL_PIECES: &[&str] = &["｜DSML｜", "<|tool_call_begin|>"];
 const FORMATS: [ToolCallFormat; 7] = [
@@ -287,6 +288,8 @@ fn reasoning_is_closed_at_its_budget() {
             generated.push(byte.into());
         }
         assert!(compute_mask(&constraint, &generated).unwrap().is_none_or(|mask| mask.contains_token(b'{'.into())));
+        let end_tag_id = PLAIN_FIRST_PIECE_ID + 1;
+        assert!(!compute_mask(&constraint, &generated).unwrap().unwrap().contains_token(end_tag_id));
     }
 }
 

@@ -60,3 +60,30 @@ fn a_saved_reasoning_budget_forces_only_its_own_tokens() {
         );
     }
 }
+
+/// Version 0.5.0 parsed each constant twice, and could move it to its neighbour both times.
+#[test]
+fn a_saved_definition_keeps_its_rounded_constants() {
+    let constraint = Fixture::new().compiler.start_constraint(&format_released_definition(json!({"const": 1e-24})));
+    let format_text = |digits| format!("0.{}{digits}", "0".repeat(23));
+    assert!(
+        is_text_allowed(&constraint, &format_text("10000000000000001"))
+            && !is_text_allowed(&constraint, &format_text("1"))
+    );
+}
+
+#[test]
+fn an_ambiguous_schema_reaches_its_memory_bound_at_the_same_token_after_an_interruption() {
+    let fixture = Fixture::new();
+    let definition = fixture.define_content(&json!({"anyOf": vec![json!({"items": {"type": "number"}}); 60]})).unwrap();
+    let generated = Vec::from_iter(b"[".iter().chain(b"1,".iter().cycle()).take(100_000).map(|&byte| u32::from(byte)));
+    let uninterrupted = fixture.compiler.start_constraint(&definition);
+    let is_failing = |&length: &usize| compute_mask(&uninterrupted, &generated[..length]).is_err();
+    let end = (0..generated.len()).step_by(1000).find(is_failing).unwrap();
+    let length = end - 1000 + Vec::from_iter(end - 1000..end).partition_point(|length| !is_failing(length));
+    let restored = fixture.compiler.start_constraint(&definition);
+    assert!(
+        compute_mask(&restored, &generated[..length - 1]).is_ok()
+            && compute_mask(&restored, &generated[..length]).is_err()
+    );
+}

@@ -73,3 +73,18 @@ fn a_string_inside_a_json_argument_may_have_any_tags() {
 fn a_string_constant_may_spell_a_number() {
     assert_arguments(json!({"properties": {"claim": {"enum": ["1", 2]}}}), json!({"claim": "1"}), json!({"claim": 3}));
 }
+
+#[test]
+fn an_argument_that_the_decoder_could_misread_is_refused() {
+    let fixture = Fixture::new();
+    for schema in [json!({"const": "</arg_value></parameter>"}), json!({"type": ["string", "integer"], "minimum": 1})] {
+        for format in TAGGED_FORMATS {
+            let result = StrictCall::new(
+                &fixture,
+                create_chat_options(Some(format), 0),
+                &json!({"properties": {"claim": schema}}),
+            );
+            assert_eq!(result.is_ok(), format == ToolCallFormat::Dsml, "{schema}");
+        }
+    }
+}
