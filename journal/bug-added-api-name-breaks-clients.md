@@ -13,6 +13,10 @@ and names the alternatives.
 
 **Rejected.** One certificate for all added names would break the clients of the first name when the second is added.
 
+**Second round.** A model that tested this fix found that an added wildcard displaced the main certificate, and that a
+restore lost the separate file of added names. The main certificate now comes first, and the added names are the subject
+alternative names of the authority's own certificate.
+
 **Cost.** One more file in each bundle.
 
 **Test.** `added_api_names_break_no_existing_client` in `crates/caldera/tests/operations/certificates.rs`.

@@ -11,6 +11,8 @@ form.
 **Fix.** The local check calls the node's own functions for the certificate, the hashes and the tokenizer. A missing or
 reduced group is a failure, unless a node is loading or joining.
 
+A model that tested this fix added a store of a newer format, whose header the local check now reads.
+
 **Cost.** With `model_sha256`, `doctor --local` reads the whole model.
 
 **Tests.** `crates/caldera/tests/operations/doctor.rs`.

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, NameConstraints, SerialNumber,
+    KeyPair, KeyUsagePurpose, NameConstraints, SanType, SerialNumber,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -140,37 +140,27 @@ impl Authority {
 
     /// Returns those of `names` that some earlier certificate of this authority does not permit. A client with that
     /// certificate refuses every server certificate that has one of them.
-    pub fn list_added_names(&self, directory: &Path, names: &[String]) -> Result<Vec<String>> {
-        let Some(permitted_names) = parse_certificate(&self.certificate_pem)?.permitted_names else {
-            return Ok(Vec::new());
-        };
-        let path = self.get_added_names_path(directory);
-        let earlier_names = if path.exists() { read_file(&path)? } else { String::new() };
+    pub fn list_added_names(&self, names: &[String]) -> Result<Vec<String>> {
+        let CertificateFields { permitted_names, dns_names, .. } = parse_certificate(&self.certificate_pem)?;
         let is_added = |name: &&String| {
             let name = get_constraint_name(name);
-            !permitted_names.contains(&name) || earlier_names.lines().any(|line| get_constraint_name(line) == name)
+            permitted_names.as_ref().is_some_and(|names| !names.contains(&name)) || dns_names.contains(&name)
         };
         Ok(names.iter().filter(is_added).cloned().collect())
-    }
-
-    /// Must precede `constrain_names`, after which the certificate no longer shows that `added_names` are new.
-    pub fn save_added_names(&self, directory: &Path, added_names: &[String]) -> Result<()> {
-        replace_file(&self.get_added_names_path(directory), &added_names.join("\n"), 0o644)
-    }
-
-    fn get_added_names_path(&self, directory: &Path) -> PathBuf {
-        self.certificate_use.get_authority_path(directory).with_extension("added-names.txt")
     }
 
     /// Makes the certificate of this authority in `directory` valid only for TLS servers with `host_names`. Returns
     /// whether it changed. The key and the subject stay, so clients that trust an earlier certificate keep working for
     /// the names that it permits. An authority that another program created is left as it is.
-    pub fn constrain_names(&mut self, directory: &Path, host_names: &[String]) -> Result<bool> {
+    pub fn constrain_names(&mut self, directory: &Path, host_names: &[String], added_names: &[String]) -> Result<bool> {
         if self.is_external()? {
             return Ok(false);
         }
         let CertificateFields { issuer_name, encoded_constraints, .. } = parse_certificate(&self.certificate_pem)?;
         let mut parameters = create_authority_parameters(issuer_name);
+        // The certificate records these itself, so that a copy from any node restores them.
+        let create_name = |name: &String| get_constraint_name(name).try_into().map(SanType::DnsName);
+        parameters.subject_alt_names = added_names.iter().map(create_name).collect::<Result<_, _>>()?;
         parameters.name_constraints = Some(create_name_constraints(host_names));
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         parameters.serial_number = Some(create_serial_number());
@@ -257,6 +247,8 @@ struct CertificateFields {
     /// The issuer's common name, which in a self-signed certificate is also the subject's.
     issuer_name: String,
     public_key: Vec<u8>,
+    /// Of the subject. Those of an authority are its added names.
+    dns_names: Vec<String>,
     encoded_constraints: Option<Vec<u8>>,
     /// In the form of `get_constraint_name`. `None` permits all names.
     permitted_names: Option<Vec<String>>,
@@ -275,7 +267,13 @@ fn parse_certificate(certificate_pem: &str) -> Result<CertificateFields> {
         GeneralName::IPAddress(bytes) => Some(IpAddr::from(*bytes.first_chunk::<16>()?).to_string()),
         _ => None,
     };
+    let alternative_names =
+        certificate.subject_alternative_name()?.into_iter().flat_map(|names| &names.value.general_names);
     Ok(CertificateFields {
+        dns_names: alternative_names
+            .filter(|name| matches!(name, GeneralName::DNSName(_)))
+            .filter_map(format_name)
+            .collect(),
         issuer_name: issuer_name.unwrap_or_default().to_owned(),
         public_key: certificate.public_key().subject_public_key.data.to_vec(),
         encoded_constraints: constraints.map(|extension| extension.value.to_vec()),

@@ -29,5 +29,6 @@ pub use options::RequestOptions;
 pub use service::RequestService;
 pub use store::StoreError;
 pub use store::import::import_store;
+pub use store::sqlite::check_store_format;
 pub use store::worker::repair_store;
 pub use usage::{UnixDay, Usage, UsageAccount, UsageCounts, UsageFilter, format_day, parse_day};

@@ -230,7 +230,7 @@ fn write_bundles(
 ) -> Result<()> {
     let cluster_authority = Authority::load_or_create(CertificateUse::Cluster, authority_directory)?;
     let mut api_authority = Authority::load_or_create(CertificateUse::Api, authority_directory)?;
-    let added_names = api_authority.list_added_names(authority_directory, api_names)?;
+    let added_names = api_authority.list_added_names(api_names)?;
     // A client that connects to an IP address sends no server name by which a node could select a certificate.
     if let Some(ip) = added_names.iter().find(|name| name.parse::<IpAddr>().is_ok()) {
         bail!(
@@ -240,14 +240,13 @@ fn write_bundles(
         );
     }
     replace_file(&output.join(API_NAMES_FILE_NAME), &api_names.join("\n"), 0o644)?;
-    api_authority.save_added_names(authority_directory, &added_names)?;
     let list_host_names = |NodeConfig { name, api, control, .. }: &NodeConfig| -> Vec<String> {
         let api_ip = if api.ip().is_unspecified() { control.ip() } else { api.ip() };
         [name.clone(), api_ip.to_string()].into_iter().chain(api_names.iter().cloned()).collect()
     };
     let all_host_names: Vec<_> = config.nodes.iter().flat_map(list_host_names).collect();
-    let has_added_name = !api_authority.list_added_names(authority_directory, &all_host_names)?.is_empty();
-    if api_authority.constrain_names(authority_directory, &all_host_names)? && has_added_name {
+    let has_added_name = !api_authority.list_added_names(&all_host_names)?.is_empty();
+    if api_authority.constrain_names(authority_directory, &all_host_names, &added_names)? && has_added_name {
         println!("The host names that api-ca.crt permits have changed. Clients need the new file for added names.\n");
     }
     let bundles_directory = output.join("bundles");

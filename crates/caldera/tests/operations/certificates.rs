@@ -45,6 +45,12 @@ fn added_api_names_break_no_existing_client() {
         get_text(site.run_command(&format!("init --output site{options}")), true);
         authorities.push(fs::read(site.get_path(AUTHORITY_PATH)).unwrap());
     }
+    // As after a restore from the keys and a node's copies of the certificates.
+    let paths = fs::read_dir(site.get_path("site/authority")).unwrap().map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| path.extension().is_none_or(|extension| extension != "key" && extension != "crt")) {
+        fs::remove_file(path).unwrap();
+    }
+    get_text(site.run_command("init --output site"), true);
     restart_node(&mut site);
     for (authority, expected_count) in authorities.iter().zip([3, 4, 5, 5]) {
         let names = [ip.as_str(), "ws0", "a.b.example", "c.example", "llm.b.example"];

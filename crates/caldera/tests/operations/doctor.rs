@@ -25,6 +25,12 @@ fn local_check_fails_for_each_file_that_stops_the_node() {
     );
     check_failure(|config| config.settings.chat_template = Some("absent.jinja".into()), "absent.jinja");
     get_text(site.run_on_machine(0, "doctor --local"), true);
+
+    let mut header = [0; 100];
+    header[60..72].copy_from_slice(b"\0\0\0\x63\0\0\0\0CAL\x63");
+    std::fs::create_dir_all(site.get_path("data/ws0")).unwrap();
+    std::fs::write(site.get_path("data/ws0/requests.sqlite3"), header).unwrap();
+    check_failure(|_| {}, " 99");
 }
 
 #[test]

@@ -15,7 +15,7 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{Read, Seek, SeekFrom};
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -123,6 +123,24 @@ pub(super) fn open_connection(path: &Path) -> StoreResult<Connection> {
 fn format_version_statements() -> String {
     let application_id = APPLICATION_ID_BASE + i64::from(STORE_FORMAT_VERSION);
     format!("PRAGMA user_version = {STORE_FORMAT_VERSION}; PRAGMA application_id = {application_id}")
+}
+
+/// Fails if the store in `data_directory` is unreadable or of a newer format. Unlike SQLite, this creates no file.
+pub fn check_store_format(data_directory: &Path) -> Result<(), StoreError> {
+    const USER_VERSION_INDEX: usize = 15;
+    const APPLICATION_ID_INDEX: usize = 17;
+    let path = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count: 0 }.get_database_path();
+    let mut header = [[0; 4]; APPLICATION_ID_INDEX + 1];
+    match File::open(path).and_then(|mut file| file.read_exact(header.as_flattened_mut())) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => return Ok(()),
+        result => result?,
+    }
+    let [found, application_id] =
+        [USER_VERSION_INDEX, APPLICATION_ID_INDEX].map(|index| u32::from_be_bytes(header[index]));
+    match found > STORE_FORMAT_VERSION && i64::from(application_id) == APPLICATION_ID_BASE + i64::from(found) {
+        true => Err(StoreError::UnsupportedFormat { found, supported: STORE_FORMAT_VERSION }),
+        false => Ok(()),
+    }
 }
 
 /// Creates the schema in an empty file.

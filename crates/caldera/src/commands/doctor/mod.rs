@@ -124,6 +124,9 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
     }
     let available_disk = get_available_disk(&data_directory).map_err(|error| format!("{error:#}"));
     check_disk(name, &available_disk, findings);
+    if let Err(error) = caldera_requests::check_store_format(&data_directory) {
+        findings.add_failure(name, error, "run the version that wrote the request store, as the user who owns it");
+    }
     let check_model = |plan: NodePlan| {
         // Without the cache, in which another user's files could block the node.
         plan.verify_model_sha256(None)?;
