@@ -45,7 +45,8 @@ def check_error(observations: Observations, error: Json, call: Call) -> None:
 
 def observe_failed_request(observations: Observations, error: Json, call: Call) -> Request:
     """Records the saved requests that `error` names, and returns the one that failed."""
-    if call.operation == "submit" and (choice_count := count_choices(call.body)) > 1:
+    # With `choice_not_found`, some choices are erased, and the server does not know their IDs.
+    if (choice_count := count_choices(call.body)) > 1 and error["code"] != "choice_not_found":
         request_ids = error.get("choice_request_ids", [])
         is_complete = len(set(request_ids)) == choice_count and error["request_id"] in request_ids
         observations.check_rule(Rule.WRONG_CHOICES, is_complete, call, "expected", choice_count, "IDs in", error)
