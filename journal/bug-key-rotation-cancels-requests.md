@@ -17,3 +17,7 @@ while only some nodes run and form no group.
 
 **Tests.** `crates/caldera/tests/operations/keys.rs`: `created_key_is_on_every_disk_when_the_command_returns`.
 `crates/server/src/access/key_tests.rs`: `cancellation_of_a_revoked_owner_stops_when_that_owner_gets_a_key`.
+
+**Second attempt.** A model that tested this fix found that a failed first `keys create` left a revoked record, after
+which a group on loopback required a key that nobody had. Such a record is now withdrawn, and counts for nothing
+(`failed_creation_of_the_first_key_leaves_the_group_open`).

@@ -20,3 +20,7 @@ its metrics when they explain the fault.
 **Tests.** `crates/server/src/access/key_tests.rs`: `failed_read_of_the_file_is_repeated`.
 `crates/caldera/tests/operations/keys.rs`: `refused_handshake_is_no_stopped_group`,
 `revocation_by_name_covers_a_key_that_the_node_receives_meanwhile` and `isolated_node_answers_only_monitoring_keys`.
+
+**Second attempt.** With all nodes stopped, a revocation by name on a stale node still exited with 0 and missed a newer
+key. It now succeeds there only if it has edited the list of every node
+(`revocation_in_a_stopped_group_succeeds_only_with_the_lists_of_all_nodes`).

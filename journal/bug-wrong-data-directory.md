@@ -17,3 +17,5 @@ node cannot move the files itself, since its unit may not write to the old direc
 0.5.0 has used has no ID, and a restore test with the site's own bundles has the site's ID.
 
 **Tests.** `crates/caldera/tests/data_directories.rs`.
+
+**Reproductions.** The tester's two scripts wait for every node to serve, so they now end with a timeout.

@@ -1,7 +1,7 @@
 //! Keeps a node from starting on the wrong data directory: a new one beside its old one, or another installation's.
 //!
-//! An installation is identified by its cluster authority. A node saves that ID in its data directory, and each bundle
-//! lists the IDs and the data directories that the installation has had.
+//! An installation is identified by its cluster authority. A node saves that ID in its data directory, and a file beside
+//! its certificates lists the IDs and the data directories that the installation has had.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
 use crate::durable_file::replace_file;
 
-pub const HISTORY_FILE_NAME: &str = "history.toml";
+const HISTORY_FILE_NAME: &str = "history.toml";
 pub(crate) const AUTHORITY_ID_FILE_NAME: &str = "authority-id";
 const STORE_FILE_NAME: &str = "requests.sqlite3";
 
@@ -77,7 +77,8 @@ impl InstallationHistory {
 
 /// Returns an error if the node `rank` must not start on its data directory.
 pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
-    let (history, directory) = (InstallationHistory::load_file(&config.directory)?, config.get_data_directory(rank));
+    let (history, directory) =
+        (InstallationHistory::load_file(&config.get_certificate_directory(rank))?, config.get_data_directory(rank));
     for previous_directory in history.data_directories.get(&config.nodes[rank].name).into_iter().flatten() {
         let previous_directory = config.directory.join(previous_directory);
         ensure!(

@@ -21,7 +21,7 @@ pub use config::{
     normalize_name,
 };
 pub use durable_file::replace_file;
-pub use installation::{HISTORY_FILE_NAME, InstallationHistory, check_data_directory};
+pub use installation::{InstallationHistory, check_data_directory};
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
 pub use node::{
     DEFAULT_MAX_OUTPUT_TOKEN_COUNT, MemoryDemand, MemoryPlan, ModelInfo, Node, NodeOptions, NodePlan, open_draft_model,

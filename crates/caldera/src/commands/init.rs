@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::resources::check_directory_unlocked;
 use caldera_cluster::{
-    Authority, CLUSTER_FILE_NAME, CableConfig, CableEnd, CertificateUse, ClusterConfig, HISTORY_FILE_NAME,
-    InstallationHistory, NodeConfig, Settings, create_private_directory, normalize_name, replace_file,
+    Authority, CLUSTER_FILE_NAME, CableConfig, CableEnd, CertificateUse, ClusterConfig, InstallationHistory,
+    NodeConfig, Settings, create_private_directory, normalize_name, replace_file,
 };
 use caldera_collective::TopologyKind;
 use caldera_server::ServerOptions;
@@ -132,7 +132,10 @@ pub fn run(arguments: InitArguments) -> Result<()> {
         rotate_authorities(&authority_directory)?;
     }
     write_bundles(&config, output, &authority_directory, &list_api_names(output, api_names)?)?;
-    config.nodes.iter().try_for_each(|node| history.save_file(&output.join("bundles").join(&node.name)))?;
+    config
+        .nodes
+        .iter()
+        .try_for_each(|node| history.save_file(&output.join(format!("bundles/{}/certificates", node.name))))?;
 
     println!("{}", format_cabling_list(&config));
     println!("Copy {}/NAME/ to {BUNDLE_DIRECTORY}/ on each machine.", output.join("bundles").display());
@@ -274,7 +277,7 @@ fn remove_bundles(bundles_directory: &Path) -> std::io::Result<()> {
         if bundle.join("certificates").is_dir() {
             std::fs::remove_dir_all(bundle.join("certificates"))?;
         }
-        let files = [CLUSTER_FILE_NAME, SERVICE_FILE_NAME, HISTORY_FILE_NAME].map(|name| bundle.join(name));
+        let files = [CLUSTER_FILE_NAME, SERVICE_FILE_NAME].map(|name| bundle.join(name));
         files.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)?;
         // This fails, as intended, if the bundle has other files.
         let _ = std::fs::remove_dir(bundle);

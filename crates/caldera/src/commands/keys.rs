@@ -16,6 +16,7 @@ use crate::runtime::block_on;
 use crate::table::format_table;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+const GROUP_SCOPE: &str = "on every node of the group";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
@@ -53,7 +54,7 @@ enum KeysCommand {
     },
     /// List all keys, without their secrets
     List,
-    /// Revoke one key, or all keys of an owner, permanently. Exits with 1 if nodes run and no group confirms it
+    /// Revoke one key, or all keys of an owner, permanently. Exits with 1 unless every node of the group has saved it
     Revoke { id_or_owner: String },
 }
 
@@ -78,7 +79,7 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
                 KeyLimits { is_batch: batch, max_running_count, max_waiting_count, is_monitoring_only: monitoring };
             let mut new_keys = KeyList::default();
             let key = new_keys.create_limited_key(&owner, identity_header.as_deref(), limits)?;
-            let scope = block_on(add_key(&OperatorClient::new(config)?, &files, new_keys, &owner))?;
+            let scope = block_on(add_key(&OperatorClient::new(config)?, &files, new_keys))?;
             writeln!(io::stdout(), "{key}")?;
             eprintln!("The key is valid {scope}. Every request now needs a key.");
         }
@@ -88,21 +89,16 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
             write!(io::stdout(), "{}", format_keys(&keys)?)?;
         }
         KeysCommand::Revoke { id_or_owner } => {
-            let (revoked_count, scope) = block_on(revoke_keys(&OperatorClient::new(config)?, &files, &id_or_owner))?;
-            eprintln!("Revoked {revoked_count} key(s) {scope}.");
+            let revoked_count = block_on(revoke_keys(&OperatorClient::new(config)?, &files, &id_or_owner))?;
+            eprintln!("Revoked {revoked_count} key(s) {GROUP_SCOPE}.");
         }
     }
     Ok(())
 }
 
-/// `new_keys` has one key, of `owner`. No operator may get it before every member has it: a revocation of the owner's
+/// `new_keys` has one key. No operator may get it before every member has it: a revocation of the owner's
 /// previous key would then cancel the owner's requests.
-async fn add_key(
-    client: &OperatorClient,
-    files: &[KeyFile],
-    mut new_keys: KeyList,
-    owner: &str,
-) -> Result<&'static str> {
+async fn add_key(client: &OperatorClient, files: &[KeyFile], mut new_keys: KeyList) -> Result<&'static str> {
     const FAILURE: &str =
         "no key was created, because no group can confirm it; repeat this command on a node that serves";
     wait_for_confirmation(client, |_| Ok(true)).await.context(FAILURE)?;
@@ -115,14 +111,14 @@ async fn add_key(
     save_keys(&new_keys)?;
     let result = wait_for_confirmation(client, |digest| Ok(save_keys(&new_keys)?.contains(&digest))).await;
     if result.is_err() {
-        new_keys.revoke_keys(owner)?;
+        new_keys.withdraw_keys();
         save_keys(&new_keys)?;
     }
     result.context(FAILURE)
 }
 
-/// Returns the number of keys that were active, and where the revocation is in effect.
-async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &str) -> Result<(usize, &'static str)> {
+/// Returns the number of keys that were active.
+async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &str) -> Result<usize> {
     let mut revoked_counts = vec![0; files.len()];
     let mut save_revocation = || {
         let mut digests = Vec::new();
@@ -140,11 +136,16 @@ async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &s
     };
     save_revocation()?;
     // The node may receive further keys of the owner meanwhile.
-    let scope = wait_for_confirmation(client, |digest| Ok(save_revocation()?.contains(&digest))).await.context(
+    let result = wait_for_confirmation(client, |digest| Ok(save_revocation()?.contains(&digest))).await;
+    let check_scope = |scope| {
+        ensure!(scope == GROUP_SCOPE || files.len() == client.get_config().nodes.len(), "no node is running");
+        Ok(())
+    };
+    result.and_then(check_scope).context(
         "the revocation is saved on this machine, but no group has confirmed it, so other nodes may still accept the \
          key; repeat this command on a node that serves",
     )?;
-    Ok((revoked_counts.into_iter().max().unwrap_or(0), scope))
+    Ok(revoked_counts.into_iter().max().unwrap_or(0))
 }
 
 /// Waits until all members of a group have saved a list whose digest `is_expected`, or returns at once if no node runs.
@@ -168,7 +169,7 @@ async fn wait_for_confirmation(
         while let Some(reply) = replies.next().await {
             are_all_stopped &= reply.as_ref().is_err_and(is_stopped);
             match reply {
-                Ok(Some(digest)) if is_expected(digest)? => return Ok("on every node of the group"),
+                Ok(Some(digest)) if is_expected(digest)? => return Ok(GROUP_SCOPE),
                 Ok(Some(_)) => break,
                 _ => {}
             }

@@ -116,3 +116,24 @@ fn key_list_larger_than_a_control_message_reaches_the_peers() {
     (0..2).for_each(|index| site.start_node(index));
     wait_for_status_code(&site, 1, "/v1/requests", &key, 200);
 }
+
+#[test]
+fn failed_creation_of_the_first_key_leaves_the_group_open() {
+    let site = Site::start(2, "mesh", "");
+    // The second node cannot save its keys.
+    std::fs::create_dir(get_key_file(&site, 1).get_path()).unwrap();
+    assert!(get_text(site.run_on_machine(0, "keys create alice --name ws0"), false).contains("no key was created"));
+    assert!(!get_text(site.run_on_machine(0, "keys list --name ws0"), true).contains("alice"));
+    wait_until(TIMEOUT, "no node requires a key", || {
+        (0..2).all(|index| site.send_get(index, "/v1/requests").unwrap().status() == 200)
+    });
+}
+
+#[test]
+fn revocation_in_a_stopped_group_succeeds_only_with_the_lists_of_all_nodes() {
+    let site = Site::install(2, "mesh", "");
+    let keys = [0, 1].map(|index| get_key_file(&site, index).update(|keys| keys.create_key("alice", None)).unwrap());
+    assert!(get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), false).contains("no node is running"));
+    get_text(site.run_on_machine(0, "keys revoke alice"), true);
+    assert!((0..2).all(|index| get_key_file(&site, index).read().unwrap().find_active_record(&keys[index]).is_none()));
+}

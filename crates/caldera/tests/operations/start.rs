@@ -88,7 +88,7 @@ fn node_refuses_less_memory_than_its_plan_or_a_directory_in_use() {
         get_text(site.run_on_machine(1, "node --name ws1"), false).contains("another process uses the data directory")
     );
     // Another machine would not have the previous data directory.
-    std::fs::remove_file(site.get_path("site/bundles/ws1/history.toml")).unwrap();
+    std::fs::remove_file(site.get_path("site/bundles/ws1/certificates/history.toml")).unwrap();
     site.edit_config(1, |config| {
         config.nodes[1].settings.data_directory = Some(site.get_path("other"));
         (config.settings.memory_limit, config.settings.kv_memory) = (Some(ByteSize(1000)), None);

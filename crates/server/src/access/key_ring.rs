@@ -48,7 +48,7 @@ impl KeyRing {
 
     /// Returns whether a key has ever been created. The file exists only then, so a damaged one counts.
     pub fn has_had_keys(&self) -> bool {
-        self.was_file_damaged || !self.get_keys().is_empty()
+        self.was_file_damaged || self.get_keys().list_records().next().is_some()
     }
 
     /// Returns whether a peer may have keys or revocations that this node has not merged since it started.

@@ -47,6 +47,7 @@ pub struct KeyRecord {
     pub name: String,
     /// For the key of a trusted gateway: the header in which the gateway names its user.
     pub identity_header: Option<String>,
+    /// 0 after `KeyList::withdraw_keys`. A merge takes the minimum.
     pub created_unix_s: u64,
     pub is_revoked: bool,
     #[serde(default)]
@@ -143,7 +144,7 @@ impl KeyList {
         let parse_header = |header: &str| header.trim().parse::<HeaderName>().map(|header| header.to_string());
         let identity_header = identity_header.map(parse_header).transpose().map_err(|_| KeyError::InvalidHeader)?;
         let key = format!("{KEY_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()));
-        let created_unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+        let created_unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()).max(1);
         self.0.insert(hash_key(&key), KeyRecord { name, identity_header, created_unix_s, is_revoked: false, limits });
         Ok(key)
     }
@@ -157,6 +158,11 @@ impl KeyList {
         active_counts.reduce(|sum, count| sum + count).ok_or(KeyError::NotFound)
     }
 
+    /// Undoes the creation of every key in this list. Other nodes may have the records, so they stay, but no longer count.
+    pub fn withdraw_keys(&mut self) {
+        self.0.values_mut().for_each(|record| (record.is_revoked, record.created_unix_s) = (true, 0));
+    }
+
     /// Returns a hash of all records, which is equal for two lists that have merged each other.
     pub fn compute_digest(&self) -> u64 {
         let mut hasher = blake3::Hasher::new();
@@ -164,9 +170,10 @@ impl KeyList {
         u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes hold 8"))
     }
 
-    /// Returns (ID, record) for each key, including revoked ones.
+    /// Returns (ID, record) for each key, including revoked ones, but no withdrawn one.
     pub fn list_records(&self) -> impl Iterator<Item = (&str, &KeyRecord)> {
-        self.0.iter().map(|(hash, record)| (get_key_id(hash), record))
+        let records = self.0.iter().filter(|(_, record)| !record.is_revoked || record.created_unix_s > 0);
+        records.map(|(hash, record)| (get_key_id(hash), record))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -185,7 +192,7 @@ impl KeyList {
     /// Returns the names whose keys are all revoked, in order.
     pub(super) fn list_revoked_names(&self) -> Vec<String> {
         let mut are_revoked = BTreeMap::new();
-        for record in self.0.values() {
+        for (_, record) in self.list_records() {
             *are_revoked.entry(&record.name).or_insert(true) &= record.is_revoked;
         }
         are_revoked.into_iter().filter(|&(_, is_revoked)| is_revoked).map(|(name, _)| name.clone()).collect()
