@@ -25,11 +25,23 @@ fn load_model(template: &str) -> Arc<TextModel> {
 
 #[tokio::test]
 async fn request_continues_with_the_same_text_after_a_template_adds_or_removes_a_stop_token() {
+    assert_request_continues(None).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the request did not continue")]
+async fn known_issue_request_with_a_grammar_continues_after_a_template_adds_a_stop_token() {
+    // The scripted engine computes no mask.
+    assert_request_continues(Some("{}")).await;
+}
+
+async fn assert_request_continues(constraint_json: Option<&str>) {
     for (templates, expected_text) in [(["a", "<|im_end|>"], "<|im_end|>"), (["<|im_end|>", "a"], "")] {
         let directory = tempfile::tempdir().unwrap();
         let request = NewRequest {
             idempotency: Some(Idempotency::new(OWNER, b"key", b"")),
             output_options_json: serde_json::to_string(&OutputOptions::default()).unwrap(),
+            constraint_json: constraint_json.map(String::from),
             ..create_request(1, 50_000)
         };
         for (model, token_count) in templates.map(load_model).into_iter().zip([1, 300]) {
@@ -39,12 +51,13 @@ async fn request_continues_with_the_same_text_after_a_template_adds_or_removes_a
             let epoch = RunningEpoch::start(&services).await;
             let (mut stream, mut tokens) = (services[0].submit(request.clone(), Admission::Open).await, Vec::new());
             if let Ok(stream) = &mut stream {
-                read_tokens(stream, &mut tokens, token_count).await;
+                let is_running = services[0].get_request(OWNER, stream.info.id).await.unwrap().status.is_generating();
+                read_tokens(stream, &mut tokens, if is_running { token_count } else { 1 }).await;
             }
             epoch.end_epoch().await;
             let options = serde_json::from_str(&stream.unwrap().info.output_options_json).unwrap();
             assert_eq!(OutputDecoder::new(&model, &options).push(END_OF_TURN_ID, true).text, expected_text);
-            assert!(tokens == compute_reference(&request)[..token_count]);
+            assert!(tokens == compute_reference(&request)[..token_count], "the request did not continue");
         }
     }
 }

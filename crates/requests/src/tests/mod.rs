@@ -10,6 +10,7 @@ mod group;
 mod load;
 mod model;
 mod old_disks;
+mod open_faults;
 mod random_schedules;
 mod release;
 mod retention;

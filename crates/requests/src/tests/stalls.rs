@@ -47,6 +47,17 @@ async fn delivered_tokens_survive_a_blocked_store_thread_a_kill_and_a_model_chan
 
 #[tokio::test]
 async fn call_that_waits_for_a_disk_has_a_deadline() {
+    assert_eq!(poll_blocked_submission(&[0, 29, 2]).await, [None, None, Some(RequestError::Unavailable)]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "no reply within 5 s")]
+async fn known_issue_slow_disk_delays_no_call_for_over_5_s() {
+    assert!(poll_blocked_submission(&[0, 5]).await[1].is_some(), "no reply within 5 s");
+}
+
+/// Returns the error of a submission after each of `intervals_s`, while the store thread is blocked.
+async fn poll_blocked_submission(intervals_s: &[u64]) -> Vec<Option<RequestError>> {
     let directories = create_directories(1);
     let services = open_services(&directories);
     let epoch = RunningEpoch::start(&services).await;
@@ -54,13 +65,13 @@ async fn call_that_waits_for_a_disk_has_a_deadline() {
     let mut call = services[0].submit(create_request(1, 1), Admission::Open);
     pause();
     let mut errors = Vec::new();
-    for elapsed_s in [0, 29, 2] {
+    for &elapsed_s in intervals_s {
         advance(Duration::from_secs(elapsed_s)).await;
         errors.push((&mut call).now_or_never().and_then(Result::err));
     }
     drop(blocker);
     epoch.end_epoch().await;
-    assert_eq!(errors, [None, None, Some(RequestError::Unavailable)]);
+    errors
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use crate::api::*;
 use crate::message::Operation;
 
 /// Returns a suspect whose prefill takes `step_count` steps, and has been that far before, so that only a token clears it.
-fn create_suspect(group: &mut Group, step_count: u32) -> RequestId {
+pub(super) fn create_suspect(group: &mut Group, step_count: u32) -> RequestId {
     let request = NewRequest { prompt: vec![1; step_count as usize], ..create_request(1, 1) };
     let (id, _) = group.submit_request(1, request).unwrap();
     for _ in 0..3 {

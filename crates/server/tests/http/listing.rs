@@ -140,3 +140,15 @@ async fn names_of_all_gateways_select_their_requests_of_version_0_4_0() {
     assert_eq!(select_ids(&keys, &["portal"]).await, []);
     assert_eq!(select_ids(&keys, &["intranet", "portal"]).await, [ids[0]]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the gateway's request is not selected")]
+async fn known_issue_name_of_one_of_two_gateways_selects_its_requests_of_version_0_4_0() {
+    let (server, mut keys) = (TestServer::start(Setup::new(&["a"])).await, KeyList::default());
+    server.group.service.submit(create_saved_request("portal/bob"), Admission::Open).await.unwrap();
+    for name in ["portal", "intranet"] {
+        keys.create_key(name, Some("X-User")).unwrap();
+    }
+    let listings = server.group.service.list_requests(keys.create_identity_filter(vec!["portal".into()])).await;
+    assert_eq!(listings.unwrap().len(), 1, "the gateway's request is not selected");
+}

@@ -1,0 +1,64 @@
+//! Expected failures, each of which asserts the right behaviour for a known issue of the README.
+
+use super::absences::create_keyed_request;
+use super::engine::{OWNER, create_request};
+use super::group::Group;
+use super::scenarios::{COMPLETED, get_status, read_stream, restart_all_nodes};
+use super::waiting::create_suspect;
+use super::{create_id, create_record};
+use crate::api::*;
+use crate::message::Operation;
+use crate::record::Phase;
+use crate::store::StoreCommand;
+
+#[test]
+#[should_panic(expected = "delivered tokens are lost")]
+fn known_issue_power_loss_and_model_change_keep_delivered_tokens() {
+    let mut group = Group::start(2);
+    let (id, call) = group.submit_request(0, create_request(1, 100)).unwrap();
+    group.run_steps(15);
+    let delivered_count = read_stream(&mut group, call).0.len();
+    group.fingerprint.engine = [1; 32];
+    restart_all_nodes(&mut group);
+    assert!(group.get_snapshot(id).unwrap().tokens.len() >= delivered_count, "delivered tokens are lost");
+}
+
+#[test]
+#[should_panic(expected = "the suspect still waits")]
+fn known_issue_suspect_completes_in_epochs_of_less_than_2_s() {
+    let mut group = Group::start(2);
+    let id = create_suspect(&mut group, 10);
+    for _ in 0..50 {
+        group.form_epoch();
+        group.run_steps(70);
+    }
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED), "the suspect still waits");
+}
+
+#[test]
+#[should_panic(expected = "the retry saved a second call")]
+fn known_issue_key_of_a_call_of_version_0_5_0_stays_taken_after_choice_0_is_erased() {
+    let (mut group, first_id, mut later_choice) = (Group::start(1), create_id(100), create_request(1, 5));
+    later_choice.metadata.labels.insert(FIRST_CHOICE_LABEL.into(), first_id.to_string());
+    let operation = Operation::Submit(create_keyed_request().into(), vec![(create_id(101), later_choice.into())]);
+    group.call_operation(first_id, operation).unwrap();
+    group.call_operation(first_id, Operation::Delete).unwrap();
+    assert!(group.submit_request(0, create_keyed_request()).is_err(), "the retry saved a second call");
+}
+
+#[test]
+#[should_panic(expected = "the duplicate is still saved")]
+fn known_issue_interrupted_deletion_erases_a_duplicate_of_version_0_5_0() {
+    let mut group = Group::start(1);
+    group.form_epoch();
+    let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
+    let duplicate = create_record(create_id(100), create_keyed_request(), Phase::Failed(RequestError::Cancelled), 0);
+    group.machines[0].store.execute_command(&StoreCommand::Write(vec![duplicate])).unwrap();
+    group.start_call(0, id, OWNER, Operation::Delete, None).unwrap();
+    while group.get_disk(0).bodies.contains_key(&id) {
+        assert!(group.deliver_next_except(usize::MAX));
+    }
+    restart_all_nodes(&mut group);
+    assert_eq!(group.call_operation(id, Operation::Delete).err(), Some(RequestError::NotFound));
+    assert!(group.get_disk(0).bodies.is_empty(), "the duplicate is still saved");
+}
