@@ -25,6 +25,11 @@ valid start of a call therefore ends the search. If it contains an end marker, i
 prose after it, so it is delivered as text. Taking any balanced object is unsafe too, since a surplus brace would drop
 the later arguments. The old parser stays for saved requests.
 
+The first version took any following brace for a next call, so `{"name": "f"} {"matter": 7}` became a call without
+arguments. A model that tested the fix found that. The next object must now be a call, or start like the previous one.
+The same tester found "10" and "20" joined around a call in Responses input. A line feed now separates them there, and a
+space in a reply whose model wrote no whitespace.
+
 ## Test
 
 `complete_calls_survive_a_cut_or_malformed_sibling`, which cuts five formats at every byte,

@@ -244,6 +244,12 @@ fn a_call_is_never_delivered_without_a_part_of_its_arguments() {
             "<function=f><parameter=k>a</parameter><parameter=k>b</parameter></function>".into(),
         ),
         (ToolCallFormat::Hermes, r#"{"name": "f", "arguments": {"a": 1}}, "b": 2}}"#.into()),
+        (ToolCallFormat::Hermes, r#"{"name": "f", "arguments": {"a": 1}}, {"b": 2}}"#.into()),
+        (ToolCallFormat::Hermes, r#"{"name": "f"} {"b": 2}"#.into()),
+        (ToolCallFormat::Hermes, r#"{"name": "f"} {"name": "Ada", "b": 2}"#.into()),
+        (ToolCallFormat::Hermes, r#"{"name": "f"} [2]"#.into()),
+        (ToolCallFormat::Hermes, r#"[{"name": "f"}] {"b": 2}"#.into()),
+        (ToolCallFormat::Hermes, r#"[{"name": "f"}, {"arguments": {"b": 2}}]"#.into()),
     ] {
         let reply = format!("<tool_call>{body}</tool_call>");
         assert_parsed(&reply, Some(PLAIN_EOS_ID), format, (&reply, 0));

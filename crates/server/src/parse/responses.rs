@@ -171,9 +171,10 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
             {
                 let mut parts = list_parts(reply["content"].take());
                 let mut later_parts = list_parts(take_content(&mut item, "content")?);
-                // The text continues without a separator, as it does with `previous_response_id`.
+                // Text that has its own separator gets no line feed, so the prompt equals that of `previous_response_id`.
                 if let Some(Value::String(text)) = parts.last_mut().map(|part| &mut part["text"])
                     && let Some(Value::String(later_text)) = later_parts.first().map(|part| &part["text"])
+                    && later_text.starts_with(char::is_whitespace)
                 {
                     text.push_str(later_text);
                     later_parts.remove(0);

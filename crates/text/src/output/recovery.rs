@@ -21,6 +21,17 @@ struct Markup {
     is_closed: bool,
 }
 
+/// Why the text of a block ends where it does.
+#[derive(Clone, Copy, PartialEq)]
+enum BlockEnd {
+    /// Further tokens will follow.
+    Pending,
+    /// The token limit.
+    Cut,
+    /// An end marker or the end of the turn.
+    Final,
+}
+
 /// Takes each call from a growing block as soon as it is complete. Some clients read only one call from each token.
 #[derive(Clone, Default)]
 pub(super) struct CallSplitter {
@@ -50,13 +61,13 @@ impl CallSplitter {
         let mut calls = Vec::new();
         while may_be_complete && self.failure_count < MAX_INVALID_CALL_COUNT {
             let markup = format.measure_markup(&block[self.taken_length..]);
-            let parsed =
-                format.parse_first_call(&block[self.taken_length + markup.length..], syntax, !block.starts_with('{'));
-            // Only the text after an object shows that the call has ended.
-            let is_decided =
-                |remainder: &str| format.get_call_markers().is_some() || !skip_separators(remainder).is_empty();
-            let Some((call, remainder)) = parsed.filter(|(_, remainder)| !markup.is_closed && is_decided(remainder))
-            else {
+            let parsed = format.parse_first_call(
+                &block[self.taken_length + markup.length..],
+                syntax,
+                !block.starts_with('{'),
+                BlockEnd::Pending,
+            );
+            let Some((call, remainder)) = parsed.filter(|_| !markup.is_closed) else {
                 self.failure_count += 1;
                 break;
             };
@@ -115,13 +126,14 @@ impl ToolCallFormat {
         }
         let mut blocks = Vec::from_iter((taken_length > 0).then(|| create_markup_block(0..taken_length)));
         let (mut offset, mut invalid_count) = (taken_length, 0);
+        let end = if is_cut { BlockEnd::Cut } else { BlockEnd::Final };
         while invalid_count < MAX_INVALID_CALL_COUNT {
             let markup = self.measure_markup(&text[offset..]);
             let (call_start, follows_call) =
                 (offset + markup.length, blocks.last().is_some_and(|block| block.range.end == offset));
             let rest = &text[call_start..];
             if !markup.is_closed
-                && let Some((call, remainder)) = self.parse_first_call(rest, syntax, has_marker)
+                && let Some((call, remainder)) = self.parse_first_call(rest, syntax, has_marker, end)
             {
                 let call_end = text.len() - remainder.len();
                 blocks.push(CallBlock { range: offset..call_end, calls: vec![call] });
@@ -184,17 +196,35 @@ impl ToolCallFormat {
         text: &'a str,
         syntax: CallSyntax,
         has_marker: bool,
+        end: BlockEnd,
     ) -> Option<(ParsedCall, &'a str)> {
         if self.get_call_markers().is_some() {
             return self.parse_section_call(text, syntax);
         }
         let (object, remainder) = text.split_at(measure_object(text)?);
-        // After a surplus brace, the remaining arguments would follow.
-        let next = skip_separators(remainder);
-        let is_complete =
-            next.is_empty() || self.list_section_markers().chain(["{", "[", "]"]).any(|tag| next.starts_with(tag));
-        let call = parse_json_calls(object, has_marker).filter(|_| is_complete)?.pop()?;
+        let call =
+            parse_json_calls(object, has_marker)?.pop().filter(|_| self.has_all_arguments(object, remainder, end))?;
         (has_marker || syntax.bare_call_names.is_none_or(|names| names.contains(&call.0))).then_some((call, remainder))
+    }
+
+    /// Returns whether `remainder`, the text after the call `object`, is certain not to hold arguments of that call, as it
+    /// does if the model has closed the call too early.
+    fn has_all_arguments(self, object: &str, remainder: &str, end: BlockEnd) -> bool {
+        // Without a marker, only an object with arguments is a call.
+        let has_arguments = parse_json_calls(object, false).is_some();
+        if has_arguments && skip_separators(remainder).starts_with(']') {
+            return true;
+        }
+        let next = remainder.trim_start_matches(|next: char| "[],;".contains(next) || next.is_whitespace());
+        if next.is_empty() {
+            return end != BlockEnd::Pending;
+        }
+        // A next call that is malformed or unfinished shows itself by the same first key.
+        let (opening, next_opening) = (get_opening(object), get_opening(next));
+        let starts_sibling = opening == next_opening || end == BlockEnd::Cut && opening.starts_with(&next_opening);
+        has_arguments && starts_sibling
+            || self.list_section_markers().any(|marker| next.starts_with(marker))
+            || measure_object(next).is_some_and(|length| parse_json_calls(&next[..length], true).is_some())
     }
 
     /// Returns whether further text could complete `text` to a call.
@@ -229,6 +259,12 @@ impl ToolCallFormat {
             .filter_map(|marker| text.match_indices(marker).map(|(offset, _)| offset).find(|&offset| offset > 0))
             .min()
     }
+}
+
+/// Returns `text` up to the end of its first key, without whitespace.
+fn get_opening(text: &str) -> String {
+    let length = text.match_indices(['"', '\'']).nth(1).map_or(text.len(), |(offset, _)| offset + 1);
+    text[..length].split_whitespace().collect()
 }
 
 fn skip_separators(text: &str) -> &str {

@@ -62,7 +62,7 @@ impl WhitespaceTrimmer {
         *self = Self { skips_whitespace: true, ..Self::default() };
     }
 
-    /// Like `trim_here`, but keeps the whitespace of one side if both sides have text, so that no two words are joined.
+    /// Like `trim_here`, but separates text on both sides by the whitespace of one, or else by a space.
     pub(super) fn trim_to_separator(&mut self) {
         match self.has_text {
             true => (self.skips_whitespace, self.holds_separator) = (!self.held_whitespace.is_empty(), true),
@@ -74,6 +74,9 @@ impl WhitespaceTrimmer {
         let text = if self.skips_whitespace { text.trim_start() } else { text };
         let (body, trailing_whitespace) = text.split_at(text.trim_end().len());
         if !body.is_empty() {
+            if self.holds_separator && self.held_whitespace.is_empty() && !body.starts_with(char::is_whitespace) {
+                output.push(' ');
+            }
             (self.skips_whitespace, self.holds_separator, self.has_text) = (false, false, true);
             self.flush_whitespace(output);
             output.push_str(body);

@@ -51,8 +51,8 @@ async fn text_and_calls_keep_their_order_beside_a_stop_string() {
     let joined_reply = r#"A.<tool_call>{"name":"f","arguments":{}}</tool_call>B"#;
     for (pieces, stop_string, expected) in [
         (&["A.", CALL][..], ".\n", json!(["A.", null, "tool_use"])),
-        (&["A.", CALL, "B"], ".B", json!(["A.", null, "B", "tool_use"])),
-        (&[joined_reply], "none", json!(["A.", null, "B", "tool_use"])),
+        (&["A.", CALL, "B"], ".B", json!(["A.", null, " B", "tool_use"])),
+        (&[joined_reply], "none", json!(["A.", null, " B", "tool_use"])),
         (&[joined_reply], ".", json!(["A", "stop_sequence"])),
     ] {
         let server = start_server("<tool_call>", pieces).await;

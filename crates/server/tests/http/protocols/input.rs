@@ -159,22 +159,21 @@ async fn tool_results_stay_with_their_calls() {
     let reply = json!({"role": "assistant", "tool_calls": calls});
     let [first, second, unknown] = ["1", "2", "3"].map(|id| json!({"role": "tool", "tool_call_id": id, "content": id}));
     let prefix = "assistant:|<tool_call>f={}<tool_call>g={};";
-    let [before, after] = ["Let me", " check."].map(|text| json!({"role": "assistant", "content": text}));
+    let create_items = |later_text: &str| {
+        json!([
+            {"role": "assistant", "content": "Let me"},
+            {"type": "function_call", "call_id": "1", "name": "f"},
+            {"role": "assistant", "content": later_text},
+            {"type": "function_call_output", "call_id": "1", "output": "1"},
+        ])
+    };
     assert_prompts(&[
         (CHAT, json!([reply, second, first]), &format!("{prefix}tool:|1;tool:|2;")),
         (CHAT, json!([reply, second, unknown]), &format!("{prefix}tool:|3;tool:|2;")),
         (CHAT, json!([reply, second]), &format!("{prefix}tool:|[Result of the call g {{}}]\n2;")),
         (CHAT, json!([reply, first, first]), &format!("{prefix}tool:|1;tool:|[Result of the call f {{}}]\n1;")),
-        (
-            RESPONSES,
-            json!([
-                before,
-                {"type": "function_call", "call_id": "1", "name": "f"},
-                after,
-                {"type": "function_call_output", "call_id": "1", "output": "1"},
-            ]),
-            "assistant:|Let me check.<tool_call>f={};tool:|1;",
-        ),
+        (RESPONSES, create_items("check."), "assistant:|Let me\ncheck.<tool_call>f={};tool:|1;"),
+        (RESPONSES, create_items(" check."), "assistant:|Let me check.<tool_call>f={};tool:|1;"),
     ])
     .await;
 }
