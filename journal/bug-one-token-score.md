@@ -15,8 +15,8 @@ The request forces the prompt's own token as its output, and shows it without a 
 
 ## Alternatives and costs
 
-A request without tokens would need a new final state in the store. The usage of the reply is exact, but the daily
-totals and the listing count that token twice.
+A request without tokens would need a new final state in the store. The usage of the reply is exact, but the daily totals count
+that token twice.
 
 ## Test
 

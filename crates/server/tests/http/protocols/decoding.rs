@@ -139,3 +139,24 @@ async fn chat_stream_has_no_log_probabilities_in_its_first_chunk() {
         json!([null, "a", 0])
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "the daily usage has 2 prompt tokens")]
+async fn known_issue_scored_prompt_of_one_token_counts_once_in_the_daily_usage() {
+    let server = TestServer::start(Setup::new(&[])).await;
+    fetch_json(server.post(COMPLETIONS, json!({"prompt": "a", "echo": true, "logprobs": 0, "max_tokens": 0})), 200)
+        .await;
+    let token_count = fetch_json(server.get("/v1/usage"), 200).await["data"][0]["prompt_tokens"].take();
+    assert!(token_count == 1, "the daily usage has {token_count} prompt tokens");
+}
+
+/// LlamaIndex reads only the first call of a chunk.
+#[tokio::test]
+#[should_panic(expected = "the chunks have [2] calls")]
+async fn known_issue_calls_inside_reasoning_arrive_in_separate_chunks() {
+    let server = start_server("<tool_call><think>", &["<think>", CALL, CALL]).await;
+    let events = server.open_stream(CHAT, json!({"tools": [{"function": {"name": "f"}}]})).await.read_to_end().await;
+    let calls = list_token_values(&events, "/delta/tool_calls");
+    let call_counts = Vec::from_iter(calls.iter().filter_map(Value::as_array).map(Vec::len));
+    assert!(call_counts == [1, 1], "the chunks have {call_counts:?} calls");
+}
