@@ -19,3 +19,5 @@ bundles breaks whatever reads those files, and a rollback.
 
 **Regression.** The first version compared the issuer with the bundle's `api-ca.crt`. A model that tested it showed that
 an interrupted copy after `--rotate` then pinned the old certificate. No certificate of any `init` counts as the site's own.
+The script that first showed this bug took its "own" certificate from a second `init`, so it no longer passes. The test
+above uses a certificate of another issuer.

@@ -183,6 +183,32 @@ fn machine_rejoins_although_it_cannot_dial_the_last_member() {
     site.wait_until_serving();
 }
 
+/// ws2 must be down. ws0 then stays down, and ws1 gets an empty disk.
+fn restart_without_current_stores(site: &mut Site) {
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    std::fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
+    (1..3).for_each(|index| site.start_node(index));
+    (1..3).for_each(|index| site.wait_for_problem(index, TIMEOUT, "caldera failover --without ws0"));
+}
+
+#[test]
+#[should_panic(expected = "the retry created a second request")]
+fn known_issue_retry_after_failover_on_stale_stores_creates_a_second_request() {
+    let mut site = start_site(3, "mesh", 1);
+    let submit_request = |site: &Site| {
+        let request = site.http.post(site.get_url(1, "/v1/completions")).header("Idempotency-Key", "draft-1");
+        let response = request.json(&serde_json::json!({"prompt": [5], "max_tokens": 1})).send().unwrap();
+        response.error_for_status().ok().map(|response| response.headers()["x-request-id"].clone())
+    };
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    let first_id = submit_request(&site).unwrap();
+    restart_without_current_stores(&mut site);
+    get_text(site.run_on_machine(1, "failover --without ws0 --accept-stale-stores"), true);
+    site.wait_until_serving();
+    assert!(submit_request(&site).is_none_or(|id| id == first_id), "the retry created a second request");
+}
+
 #[test]
 fn failover_refuses_an_empty_store_and_never_denies_a_request_that_the_absent_machine_may_hold() {
     let mut site = start_site(3, "mesh", 1);
@@ -197,10 +223,7 @@ fn failover_refuses_an_empty_store_and_never_denies_a_request_that_the_absent_ma
     site.stop_node(2, Signal::KILL);
     wait_until_reduced(&site, 2);
     let missing_path = submit_request(&mut site);
-    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
-    std::fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
-    (1..3).for_each(|index| site.start_node(index));
-    (1..3).for_each(|index| site.wait_for_problem(index, TIMEOUT, "caldera failover --without ws0"));
+    restart_without_current_stores(&mut site);
     let text = get_text(site.run_on_machine(1, "failover --without ws0"), false);
     assert!(text.contains("ws1: empty or damaged") && !site.is_healthy(1), "{text}");
 

@@ -34,3 +34,14 @@ fn group_of_restarted_nodes_may_lack_writes_until_the_absent_node_has_merged() {
     assert!(!may_lack_writes(history.repair_cuts(false)));
     assert!(!may_lack_writes(history.isolate_node(0)));
 }
+
+/// The replaced nodes cannot tell this from the absence of node 0, and no message passes between the two groups.
+#[test]
+#[should_panic(expected = "two groups serve")]
+fn known_issue_two_replaced_nodes_serve_beside_their_successors() {
+    let mut replaced_side = History::start(3, 1, CaughtUpRule::AtSync);
+    let mut successor_side = replaced_side.repair_cuts(false).isolate_node(0).clone();
+    successor_side.restart_node(1, true).restart_node(2, true).repair_cuts(false);
+    let is_one_group = replaced_side.list_serving_nodes().is_empty() || successor_side.list_serving_nodes().is_empty();
+    assert!(is_one_group, "two groups serve");
+}
