@@ -19,3 +19,7 @@ now also causes a rebuild.
 
 **Tests.** `crates/requests/src/store/tests/page_checksums.rs`. Three tests of images had expected a merge to read a
 damaged page without noticing. They now expect one rebuild, and intact records in every store.
+
+**Second attempt.** A model that tested this fix found that reading all pages of an installed image reported no
+progress, so a slow disk counted as stalled. SQLite's progress handler now reports it
+(`check_of_all_pages_reports_progress`).

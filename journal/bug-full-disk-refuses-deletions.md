@@ -11,7 +11,7 @@ truncation. The check for a nearly full disk ignored SQLite's free pages.
 
 **Fix.** On Linux, 8 MiB for the log and 8 MiB after the database's end are allocated in advance. On a nearly full disk,
 the log is overwritten instead of truncated: first a header with a new salt, then a sync, then zeros. Free pages count
-as free space, for up to three quarters of the minimum.
+as free space, for up to half of the minimum.
 
 **Rejected designs, cost and limits.** Zeroing frames before the header could let a crash replay a prefix of older
 pages. Shrinking the file needs a copy of the store. Every member must sync, so a group still stops once running
@@ -19,3 +19,6 @@ requests have used the 8 MiB and all free pages, or if the file system needs spa
 
 **Tests.** `crates/requests/src/store/tests/disk_faults.rs`:
 `deletion_on_a_nearly_full_disk_releases_no_space_and_survives_a_crash` and `free_pages_count_as_free_disk_space`.
+
+**Second attempt.** A model that tested this fix found that a clean stop removed the log with its space. On a nearly
+full disk it now stays (`clean_stop_on_a_nearly_full_disk_keeps_the_space_of_the_log`).

@@ -59,6 +59,9 @@ const JOIN_CACHE_KIB: u32 = 16 << 10;
 /// their neighbours fit in the disk reserve.
 const MAX_ERASED_PART_COUNT: usize = 256;
 
+/// SQLite reports progress after this many instructions, or pages of a check.
+const PROGRESS_STEP_COUNT: i32 = 64;
+
 /// `frame` defines `key` and `data`, which must stay adjacent.
 const SCHEMA: [&str; 4] = [
     "CREATE TABLE metadata (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
@@ -190,8 +193,15 @@ pub(crate) struct SqliteDatabase {
 impl SqliteDatabase {
     pub fn open(path: &Path, files: StoreFiles, progress_count: Arc<AtomicU64>) -> StoreResult<Self> {
         verify_wal(path)?;
-        let connection = open_connection(path)?;
+        let mut connection = open_connection(path)?;
         verify_schema(&connection)?;
+        // One statement can read the whole file.
+        let handler_count = Arc::clone(&progress_count);
+        let record_progress = move || {
+            handler_count.fetch_add(1, Ordering::Relaxed);
+            false
+        };
+        connection.progress_handler(PROGRESS_STEP_COUNT, Some(record_progress))?;
         let database = Self {
             connection,
             file: File::options().read(true).write(true).open(path)?,
@@ -309,16 +319,24 @@ impl SqliteDatabase {
     pub fn get_reusable_byte_count(&self) -> StoreResult<u64> {
         let page_count: u32 =
             self.connection.prepare_cached("PRAGMA freelist_count")?.query_row([], |row| row.get(0))?;
-        Ok((u64::from(page_count) * PAGE_BYTE_COUNT as u64).min(self.files.min_free_byte_count / 4 * 3))
+        Ok((u64::from(page_count) * PAGE_BYTE_COUNT as u64).min(self.files.min_free_byte_count / 2))
     }
 
-    /// Moves the write-ahead log into the database file, and removes it. No transaction may be open.
+    /// Moves the write-ahead log into the database file, and removes or overwrites it. No transaction may be open.
     pub fn close_cleanly(self) -> StoreResult<()> {
         if get_file_ids(&self.path)?[0] != self.file_ids[0] {
             return self.verify_file_ids();
         }
         self.truncate_wal()?;
-        Ok(self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false).map(drop)?)
+        Ok(self
+            .connection
+            .set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, self.keeps_wal_space())
+            .map(drop)?)
+    }
+
+    /// On a nearly full disk, another program could take each block that the WAL releases.
+    fn keeps_wal_space(&self) -> bool {
+        self.files.get_free_byte_count().is_ok_and(|count| count < self.files.min_free_byte_count)
     }
 
     fn record_progress(&self) {
@@ -412,7 +430,7 @@ impl SqliteDatabase {
 
     /// With an exclusive lock no reader can block the checkpoint. On a nearly full disk, the WAL is overwritten instead.
     pub fn truncate_wal(&self) -> StoreResult<()> {
-        KEEPS_WAL_SPACE.set(self.files.get_free_byte_count().is_ok_and(|count| count < self.files.min_free_byte_count));
+        KEEPS_WAL_SPACE.set(self.keeps_wal_space());
         let result = self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()));
         KEEPS_WAL_SPACE.set(false);
         self.record_progress();

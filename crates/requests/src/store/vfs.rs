@@ -13,7 +13,7 @@ use std::sync::LazyLock;
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 
-use super::files::is_unreadable_block;
+use super::files::{PREALLOCATED_BYTE_COUNT, is_unreadable_block};
 use super::sqlite::PAGE_BYTE_COUNT;
 use super::wal::{FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, create_header};
 
@@ -147,8 +147,9 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, new_byte_count: i64)
             return code;
         }
         pages.header.take_if(|_| new_byte_count == 0);
+        let kept_byte_count = byte_count.min(PREALLOCATED_BYTE_COUNT as i64);
         let write_bytes = |bytes: &[u8], offset: i64| {
-            let length = bytes.len().min((byte_count - offset) as usize) as c_int;
+            let length = bytes.len().min((kept_byte_count - offset) as usize) as c_int;
             default_methods.xWrite.expect(MISSING_METHOD)(file, bytes.as_ptr().cast(), length, offset) == ffi::SQLITE_OK
         };
         // The new header is synced first. Otherwise a crash could leave a valid prefix of frames with older pages.
@@ -157,7 +158,9 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, new_byte_count: i64)
             && KEEPS_WAL_SPACE.get()
             && write_bytes(&create_header(), 0)
             && default_methods.xSync.expect(MISSING_METHOD)(file, ffi::SQLITE_SYNC_FULL) == ffi::SQLITE_OK
-            && (HEADER_BYTE_COUNT as i64..byte_count)
+            && (byte_count == kept_byte_count
+                || default_methods.xTruncate.expect(MISSING_METHOD)(file, kept_byte_count) == ffi::SQLITE_OK)
+            && (HEADER_BYTE_COUNT as i64..kept_byte_count)
                 .step_by(PAGE_BYTE_COUNT)
                 .all(|offset| write_bytes(&[0; PAGE_BYTE_COUNT], offset));
         if is_overwritten {

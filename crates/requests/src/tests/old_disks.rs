@@ -136,3 +136,20 @@ fn rejection_by_a_restored_group_loses_to_the_acknowledged_copy() {
     group.run_steps(120);
     assert!(group.get_snapshot(id).unwrap().tokens == super::engine::compute_reference(&request));
 }
+
+#[test]
+#[should_panic(expected = "the deleted submission returned")]
+fn known_issue_deletion_reaches_an_unacknowledged_submission_of_format_3() {
+    let mut group = Group::start(3);
+    group.start_submission(0, create_keyed_request()).unwrap();
+    sync_only_on(&mut group, 0);
+    let mut removed_disk = group.get_disk(0).clone();
+    removed_disk.rows.values_mut().for_each(|row| row.summary.state.is_provisional = false);
+    group.restart_node(0, Some(Disk::default()));
+    group.form_epoch();
+    let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
+    group.call_operation(id, Operation::Delete).unwrap();
+    group.restart_node(0, Some(removed_disk));
+    group.form_epoch();
+    assert!(group.get_disk(1).bodies.is_empty(), "the deleted submission returned");
+}

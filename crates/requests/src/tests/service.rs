@@ -396,10 +396,13 @@ async fn merge_with_damaged_copy(directories: &[TempDir]) {
     let offset = bytes.windows(6).position(|window| window == b"canary").unwrap();
     bytes[offset] ^= 1;
     std::fs::write(get_store_path(&directories[0]), bytes).unwrap();
-    let epoch = RunningEpoch::spawn_tasks(&services, usize::MAX);
+    let (intact_file, epoch) =
+        (File::open(get_store_path(&directories[1])).unwrap(), RunningEpoch::spawn_tasks(&services, usize::MAX));
     epoch.wait_until_serving_or_ended(&services).await;
     epoch.end_epoch().await;
+    assert_eq!(intact_file.metadata().unwrap().nlink(), 1, "the damaged image was installed");
     RunningEpoch::start(&services).await.end_epoch().await;
+    assert_eq!(intact_file.metadata().unwrap().nlink(), 0, "the repaired image was not installed");
     assert_eq!(Vec::from_iter(services.iter().map(|service| service.announce_store_state().loss_count)), [1, 0]);
     drop(services);
     for bytes in directories.iter().map(|directory| std::fs::read(get_store_path(directory)).unwrap()) {

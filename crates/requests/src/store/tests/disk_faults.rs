@@ -1,6 +1,7 @@
 //! Full disks, interrupted erasures, and files that are replaced while the store is open.
 
 use std::io::{self, Read};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::io::Errno;
 
@@ -175,7 +176,7 @@ fn free_pages_count_as_free_disk_space() {
     let files = StoreFiles { min_free_byte_count: 1 << 60, ..get_files(directory.path()) };
     let commands = [StoreCommand::Write(vec![create_canary_record(0, 100_000)]), create_deletion(&[0])];
     StoreWorker::open(files.clone(), Arc::clone(&counters)).unwrap().execute_batch(&commands).unwrap();
-    assert!((1_000_000..1_300_000).contains(&counters.reusable_byte_count.load(std::sync::atomic::Ordering::Relaxed)));
+    assert!((1_000_000..1_300_000).contains(&counters.reusable_byte_count.load(Ordering::Relaxed)));
     assert_eq!(
         [0, 1 << 60].map(|reusable_byte_count| files.is_nearly_full(reusable_byte_count).unwrap()),
         [true, false]
@@ -211,4 +212,29 @@ fn write_to_a_log_that_was_overwritten_with_an_older_one_is_not_confirmed() {
 fn unreadable_first_page_is_damage() {
     let error = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_IOERR_CORRUPTFS);
     assert!(matches!(rusqlite::Error::SqliteFailure(error, None).into(), StoreError::Corrupt(_)));
+}
+
+#[test]
+fn clean_stop_on_a_nearly_full_disk_keeps_the_space_of_the_log() {
+    let directory = tempdir().unwrap();
+    let files = StoreFiles { min_free_byte_count: u64::MAX, ..get_files(directory.path()) };
+    let command = StoreCommand::Write(vec![create_canary_record(0, 900_000)]);
+    execute_command(&mut StoreWorker::open(files.clone(), Arc::default()).unwrap(), command);
+    assert!(
+        fs::metadata(get_wal_path(&files.get_database_path()))
+            .is_ok_and(|metadata| metadata.len() == MAX_WAL_BYTE_COUNT)
+    );
+    assert!(read_one_record(&mut open_worker(directory.path()), 0).unwrap().is_some());
+}
+
+#[test]
+fn check_of_all_pages_reports_progress() {
+    let (directory, progress_count) = (tempdir().unwrap(), Arc::<AtomicU64>::default());
+    write_large_records(directory.path());
+    let files = get_files(directory.path());
+    let database =
+        sqlite::SqliteDatabase::open(&files.get_database_path(), files, Arc::clone(&progress_count)).unwrap();
+    progress_count.store(0, Ordering::Relaxed);
+    database.verify_pages().unwrap();
+    assert!(progress_count.load(Ordering::Relaxed) > 50);
 }

@@ -130,7 +130,27 @@ fn no_damage_keeps_a_store_of_any_format_from_opening() {
     }
 }
 
-/// The row and the body are as format 3 wrote them: without the new fields, backdated, and with a marker in a payload.
+/// Saves `record`, which has one part of tokens and one of body, without the row fields and the escapes of format 4.
+fn write_format_3_store(directory: &Path, record: &Update) {
+    let files = get_files(directory);
+    execute_command(&mut open_worker(directory), StoreCommand::Write(vec![record.clone()]));
+    let connection = sqlite::open_connection(&files.get_database_path()).unwrap();
+    let read_columns = |table| -> (Vec<u8>, Vec<u8>) {
+        connection.query_row(&format!("SELECT max(key), data FROM {table}"), [], |row| row.try_into()).unwrap()
+    };
+    let (key, data) = read_columns("requests");
+    let row = stored::decode_row(Frame::from_columns(&key, &data).unwrap()).unwrap();
+    let row = Row { max_retention_s: None, forced_token_count: 0, part_count: 2, ..row };
+    connection.execute("UPDATE requests SET data = ?", [stored::encode_row(&row)]).unwrap();
+    let (key, payload) = (&read_columns("chunks").0, &stored::encode_body(record.body.as_ref().unwrap()));
+    let data = Frame { kind: frame::FrameKind::LastPart, key, payload }.encode_data();
+    connection.execute("UPDATE chunks SET data = ? WHERE key = ?", [&data, key]).unwrap();
+    connection.pragma_update(None, "user_version", 3).unwrap();
+    connection.pragma_update(None, "application_id", sqlite::APPLICATION_ID_BASE + 3).unwrap();
+    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+}
+
+/// The request is backdated, and has a marker in its body.
 #[test]
 fn upgrade_and_salvage_of_format_3_give_a_request_its_own_retention_and_its_forced_token_count() {
     let mut request = NewRequest { presentation: vec![0xfe, 0xf9, 0xc1, 9], ..create_request(0, 3) };
@@ -141,22 +161,7 @@ fn upgrade_and_salvage_of_format_3_give_a_request_its_own_retention_and_its_forc
     for is_quarantined in [false, true] {
         let directory = tempdir().unwrap();
         let files = get_files(directory.path());
-        execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![record.clone()]));
-        let connection = sqlite::open_connection(&files.get_database_path()).unwrap();
-        let read_columns = |table| -> (Vec<u8>, Vec<u8>) {
-            connection.query_row(&format!("SELECT max(key), data FROM {table}"), [], |row| row.try_into()).unwrap()
-        };
-        let (key, data) = read_columns("requests");
-        let row = stored::decode_row(Frame::from_columns(&key, &data).unwrap()).unwrap();
-        let row = Row { max_retention_s: None, forced_token_count: 0, part_count: 2, ..row };
-        connection.execute("UPDATE requests SET data = ?", [stored::encode_row(&row)]).unwrap();
-        let (key, payload) = (&read_columns("chunks").0, &stored::encode_body(record.body.as_ref().unwrap()));
-        let data = Frame { kind: frame::FrameKind::LastPart, key, payload }.encode_data();
-        connection.execute("UPDATE chunks SET data = ? WHERE key = ?", [&data, key]).unwrap();
-        connection.pragma_update(None, "user_version", 3).unwrap();
-        connection.pragma_update(None, "application_id", sqlite::APPLICATION_ID_BASE + 3).unwrap();
-        connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
-        drop(connection);
+        write_format_3_store(directory.path(), &record);
         is_quarantined.then(|| files.quarantine_database(true).unwrap());
 
         let mut worker = open_worker(directory.path());
@@ -169,4 +174,27 @@ fn upgrade_and_salvage_of_format_3_give_a_request_its_own_retention_and_its_forc
         assert_eq!((totals[0].counts.prompt_token_count, totals[0].counts.output_token_count), expected_counts);
         execute_command(&mut worker, create_deletion(&[1]));
     }
+}
+
+#[test]
+#[should_panic(expected = "the upgrade reset the age")]
+fn known_issue_upgrade_of_format_3_keeps_the_age_of_a_request_with_its_own_retention() {
+    let (directory, request) = (tempdir().unwrap(), NewRequest { max_retention_s: Some(900), ..create_request(0, 3) });
+    write_format_3_store(
+        directory.path(),
+        &Update { age_ms: 800_000, ..create_record(create_id(1), request, COMPLETED, 3) },
+    );
+    let record = read_one_record(&mut open_worker(directory.path()), 1).unwrap().unwrap();
+    assert!(record.age_ms >= 800_000, "the upgrade reset the age");
+}
+
+#[test]
+#[should_panic(expected = "client bytes became a record")]
+fn known_issue_salvage_of_format_3_ignores_a_frame_in_the_client_bytes_of_a_damaged_request() {
+    let directory = tempdir().unwrap();
+    let request = NewRequest::clone(&create_canary_record(1, 3).body.unwrap().request);
+    let request = NewRequest { presentation: salvage::encode_tombstone(2), ..request };
+    write_format_3_store(directory.path(), &create_record(create_id(1), request, COMPLETED, 3));
+    salvage::damage_body(directory.path(), 1);
+    assert!(read_one_record(&mut open_worker(directory.path()), 2).unwrap().is_none(), "client bytes became a record");
 }

@@ -115,21 +115,26 @@ fn damaged_record_of_a_target_does_not_enter_the_image() {
     let (expected, offsets) = (&records[0], list_id_offsets(&records, records[0].id));
     // The row, its 2 chunks, their index entries and the lookup entry.
     assert_eq!(offsets.len(), 6);
+    let mut installed_count = 0;
     for offset in offsets {
         let directory = tempdir().unwrap();
         let mut target = open_damaged_store(directory.path(), &records, offset + 15);
         install_image(&mut target, &image);
+        let canaries = Vec::from_iter(find_canaries(directory.path()));
         // The image is discarded if the join has read the damaged page, and the store is then rebuilt.
         damage::retry_command(
             &mut target,
             StoreCommand::Read(vec![ReadRange { id: expected.id, includes_body: true, first_index: 0 }]),
         );
         let is_installed = read_one_record(&mut target, 50).unwrap().is_some();
-        assert_eq!(find_canaries(directory.path()).contains(&50), is_installed, "offset {offset}");
+        assert_eq!(canaries, Vec::from_iter(is_installed.then_some(50)), "offset {offset}");
+        installed_count += usize::from(is_installed);
         assert!(is_same_record(&read_one_record(&mut target, 2).unwrap().unwrap(), expected), "offset {offset}");
         let reply = execute_command(&mut target, StoreCommand::FindKey(get_key_hash(expected)));
         assert!(matches!(reply, StoreReply::Key(id) if id == Some(expected.id)), "offset {offset}");
     }
+    // The join reads neither the chunk index nor the lookup entry.
+    assert_eq!(installed_count, 3);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::store::files::get_wal_path;
 use crate::store::frame::{Frame, FrameKind};
 
 /// Returns the key and the `data` column of the tombstone of a request.
-fn encode_tombstone(index: u32) -> Vec<u8> {
+pub(super) fn encode_tombstone(index: u32) -> Vec<u8> {
     let key = &create_id(index).0[..];
     [key, &Frame { kind: FrameKind::Tombstone, key, payload: &[] }.encode_data()].concat()
 }
@@ -16,7 +16,7 @@ fn run_merge(worker: &mut StoreWorker, records: Vec<Update>) {
 }
 
 /// Flips two bits of the request's body, which no salvage corrects.
-fn damage_body(directory: &Path, index: u32) {
+pub(super) fn damage_body(directory: &Path, index: u32) {
     let path = get_files(directory).get_database_path();
     let offset = list_offsets(&path, format!("canary{index:05}").as_bytes())[0];
     (0..2).for_each(|bit_index| flip_bit(&path, offset, bit_index));
