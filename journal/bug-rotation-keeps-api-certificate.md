@@ -8,7 +8,8 @@
 
 **Fix.** `--rotate` replaces the API authority too, unless another program created it.
 
-**Rejected.** A revocation list: the common HTTP clients do not check one.
+**Rejected.** A revocation list: the common HTTP clients do not check one. A mode that changes nothing for clients: the only
+reason to rotate is a lost bundle, which holds the API key too.
 
 **Cost.** Clients need the new `api-ca.crt` after each rotation. A test that expected an unchanged file after `--rotate`
 now expects that of a plain rerun.

@@ -1,6 +1,6 @@
 # A node with a stuck disk never exited
 
-**Found by** a model that tested the core with injected disk faults.
+**Found by** a model that tested the request store with injected disk faults.
 
 **Symptom.** After an `fsync` that did not return, the node was still `stopping` after 150 s. The manual promises an
 exit within 2 minutes.

@@ -83,14 +83,13 @@ A node that leaves an epoch takes a new nonce, which makes every other node leav
 observations and keep the most specific one, so that the log names the node that failed and not a healthy node that
 closed its connections. A panic of a compute, cluster, coordinator or store thread ends the process.
 
-- A long layer is told from a hang by its CPU time (on Linux). The timeout starts once that exceeds the expected time of
-  8 layers, scaled from the previous step. So a hung compute thread in a large prefill can delay the refusal of requests
-  beyond 2 s, although no token is sent meanwhile. In a process's first step, and while KV memory is committed, the
-  bound is 30 s.
+- Until 0.5.0, a long layer was told from a hang by its CPU time, which could delay the refusal by 30 s. Kernels now
+  [count their progress](bug-hung-thread-delays-refusal.md).
 - One disk write that takes over 1.4 s looks like a hang, and is called a **stall**. It ends the epoch, and that node
   doubles its timeout, so that slow work completes after a few attempts. From 1.4 s into a stall until it ends, every
   node answers new calls and `/health` with 503. Calls in progress may wait until the write or the epoch ends, and open
   streams may continue. The timeout is reset after 30 s without a stall. While a group forms it is 20 s.
 - A node that is cut off holds calls for up to 1.4 s before it refuses them. It answers none, since that needs every
   member.
-- If a cable carries heartbeats but no data connection, all nodes keep preferring the full list, and no group serves.
+- If a cable carries heartbeats but no data connection, a group [forms without one of its ends](bug-cable-without-data.md),
+  where the settings permit it.

@@ -1,9 +1,9 @@
 # Prometheus alert rules for the conditions in docs/operations.md. List this file under `rule_files`, and scrape every
 # node of a group in one job whose name starts with "caldera".
 #
-# Each node reports its own view of the group, and an isolated node sees all others as missing. The rules for a missing,
-# refused, loading or stuck node therefore need at least half of the scraped nodes to agree. For an excluded, full,
-# duplicate, stalling or straggling node, one node's view is enough.
+# Each node reports its own view of the group, and an isolated node sees all others as missing. A rule therefore names a
+# node only if at least half of the scraped nodes agree. The exception is a duplicate process, which only the nodes of
+# lower rank can see.
 groups:
   - name: caldera
     rules:
@@ -36,7 +36,7 @@ groups:
           summary: "The group has refused new requests for an hour. Restart it, or run `caldera drain --cancel`."
 
       - alert: CalderaGroupReduced
-        expr: max by (job, node) (caldera_node_excluded) == 1
+        expr: avg by (job, node) (caldera_node_excluded) >= 0.5
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -49,7 +49,7 @@ groups:
           summary: "The group stopped more than 4 times in 15 minutes. The nodes' logs have the reasons."
 
       - alert: CalderaDiskFull
-        expr: max by (job, node) (caldera_node_disk_full) == 1
+        expr: avg by (job, node) (caldera_node_disk_full) >= 0.5
         labels: { severity: critical }
         annotations:
           summary: "The data volume of {{ $labels.node }} is nearly full, so new requests are refused. Free some space."
@@ -90,7 +90,7 @@ groups:
           summary: "A second process uses the name {{ $labels.node }}. Stop one of the two."
 
       - alert: CalderaNodeStalling
-        expr: max by (job, node) (avg_over_time(caldera_node_excluded_from_steps[5m])) > 0.2
+        expr: avg by (job, node) (avg_over_time(caldera_node_excluded_from_steps[5m]) > bool 0.2) >= 0.5
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -98,7 +98,7 @@ groups:
 
       # The metric is 0 while the group is idle.
       - alert: CalderaNodeStraggler
-        expr: max by (job, node) (avg_over_time(caldera_node_straggler[5m])) > 0.2
+        expr: avg by (job, node) (avg_over_time(caldera_node_straggler[5m]) > bool 0.2) >= 0.5
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -221,6 +221,10 @@ def test_rules_use_real_metrics_and_fire_on_edited_values(tmp_path: Path) -> Non
     for pattern, value, expected_alert in EDITED_CASES:
         edits = {series: f"{value}x{SAMPLE_COUNT}" for series in samples if re.match(pattern, series)}
         assert find_alert_mismatch(samples | edits, {expected_alert}, tmp_path) is None
+    pattern = f'caldera_node_(excluded|disk_full|straggler).*instance="node-2"{NODE_PATTERN}'
+    one_view = {series: f"1x{SAMPLE_COUNT}" for series in samples if re.match(pattern, series)}
+    assert len(one_view) == 4
+    assert find_alert_mismatch(samples | one_view, set(), tmp_path) is None
 
 
 def test_every_alert_has_a_case() -> None:
