@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by a model that followed open leads. With an empty final message, or one that ended inside `<think>`, the
+Found by a model that tested the API. With an empty final message, or one that ended inside `<think>`, the
 reasoning and its tags were content, and stop strings cut them.
 
 ## Cause

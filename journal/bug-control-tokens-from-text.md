@@ -22,8 +22,8 @@ pieces, and a noncharacter delimits each alias.
 ## Alternatives and costs
 
 Breaking every `<` from the start would change templates that search a message for a tag, so their tags stay intact. A
-chat that has such a character is rendered once more, which was not timed. Templates that assemble a token in other
-ways, such as by filtering a key and then wrapping it, are not covered.
+chat that has such a character is rendered once more, which was not timed. A template may also filter a key and then wrap it, so a key is broken
+if it has all letters of a spelling in order.
 
 The first version kept only the first character of such a tag intact. GLM has the special token `/nothink`, so it broke
 the slash of an assistant's `</think>`. On 1,500 random conversations each, SmolLM3 and Granite gave the IDs of 0.5.0.

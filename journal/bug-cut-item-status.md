@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by a model that followed open leads. `response.output_item.done` said `completed` for an item that the final
+Found by a model that tested the API. `response.output_item.done` said `completed` for an item that the final
 response called `incomplete`.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by a model that followed open leads. A call without `stream` that failed after 270 s had no top-level `type`.
+Found by a model that tested the API. A call without `stream` that failed after 270 s had no top-level `type`.
 
 ## Cause
 

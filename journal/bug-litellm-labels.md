@@ -20,5 +20,5 @@ The server cannot detect a label that it does not receive. The first guess, that
 
 ## Test
 
-`test_litellm_forwards_the_labels_of_every_api` failed with the old configuration. The original reproduction has that
-configuration built in, so it cannot show the fix.
+`test_litellm_forwards_the_labels_of_every_api` failed with the old configuration. A reproduction that has that
+configuration built in cannot show the fix.

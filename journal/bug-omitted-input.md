@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by three models that tested the APIs, the templates and open leads. A short and a long text gave the same count of
+Found by three models that tested the APIs and the templates. A short and a long text gave the same count of
 prompt tokens: for a document, a search result or a file in a tool result, a document's title, `is_error`, a system part
 of type `input_text`, and tools under SmolLM3's `/system_override`.
 

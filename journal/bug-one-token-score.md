@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by a model that followed open leads. With `echo`, `logprobs` and `max_tokens: 0`, such a prompt got 400, and so
+Found by a model that tested the API. With `echo`, `logprobs` and `max_tokens: 0`, such a prompt got 400, and so
 did its whole array.
 
 ## Cause
@@ -15,7 +15,7 @@ The request forces the prompt's own token as its output, and shows it without a 
 
 ## Alternatives and costs
 
-A request without tokens would need a new final state in the store. The usage of the reply is exact, but the daily totals count
+A request without tokens would need a new final state in the store. The usage of the reply is exact, but the daily totals and the listing count
 that token twice.
 
 ## Test

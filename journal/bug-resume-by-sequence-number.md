@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by a model that followed open leads. A client had index 5,900, resumed by sequence number, and lost the leader.
+Found by a model that tested the API. A client had index 5,900, resumed by sequence number, and lost the leader.
 The error named index 255, and the documented resume repeated 5,645 indexes.
 
 ## Cause

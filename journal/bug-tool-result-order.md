@@ -16,8 +16,7 @@ sorting is not enough, and a misplaced result starts with the name and arguments
 
 ## Alternatives and costs
 
-The first version missed SmolLM3, whose calls had already been moved into the content; the original reproduction caught
-that. Refusing a missing result, as OpenAI does, would block a history that the user cannot edit. Such prompts now
+The first version missed SmolLM3, whose calls had already been moved into the content. Refusing a missing result, as OpenAI does, would block a history that the user cannot edit. Such prompts now
 differ from those of Transformers.
 
 ## Test

@@ -11,13 +11,14 @@ All of `metadata` became labels, and the settings that a response repeats are sa
 
 ## Fix
 
-`user_id` is no label in Messages. A response has `null` for `safety_identifier`, and for `prompt_cache_key`, which
+The label `user_id` of Messages is saved as a hash, which a filter for the text matches.
+A response has `null` for `safety_identifier`, and for `prompt_cache_key`, which
 often holds the same value.
 
 ## Alternatives and costs
 
-New Messages requests can no longer be listed or deleted by `metadata[user_id]`. A hashed label would keep that, but
-each filter would have to match two forms, since older requests and the other APIs have the text.
+The first version removed the label. A deletion by it then erased nothing, without an error, as a model that reviewed
+the manual found. A listing now shows the hash.
 
 ## Test
 

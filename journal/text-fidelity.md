@@ -43,7 +43,7 @@ A template that writes `<` and `>` around keys turns the key `|im_end|` or `tool
 | Mark the template's own spellings instead | Templates build `<\|user\|>` from the role, so unmarked spellings must count too |
 | Escape parts of the spellings in the rendered text; if the template itself has that word, only when the text stays equal | Chosen. It costs one more rendering for each such word, and the template bounds their number |
 
-The limit: a word that the template both looks up and wraps, such as a key `name` in a model with a token `<name>`, is not escaped.
+The limit: a word that the template both looks up and wraps, such as a key `name` in a model with a token `<name>`, cannot be escaped, so such a request gets 400.
 
 ## The word cache
 

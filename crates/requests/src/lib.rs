@@ -24,7 +24,9 @@ mod usage;
 pub use api::*;
 pub use catch_up::CopySource;
 pub use epoch::*;
-pub use listing::{RequestAction, RequestFilter, RequestListing, apply_action, apply_action_to_all_matches};
+pub use listing::{
+    RequestAction, RequestFilter, RequestListing, apply_action, apply_action_to_all_matches, hash_label_value,
+};
 pub use options::RequestOptions;
 pub use service::RequestService;
 pub use store::StoreError;

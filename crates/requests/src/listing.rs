@@ -10,6 +10,13 @@ use serde::{Deserialize, Serialize};
 use crate::api::{Owner, RequestBackend, RequestError, RequestId, RequestMetadata, RequestStatus};
 use crate::record::encode_value;
 
+const HASH_PREFIX: &str = "blake3:";
+
+/// Returns a label value that a filter for `value` matches, and that does not hold its text.
+pub fn hash_label_value(value: &str) -> String {
+    format!("{HASH_PREFIX}{}", blake3::hash(value.as_bytes()))
+}
+
 /// Concurrent calls share their disk syncs.
 const CONCURRENT_CALL_COUNT: usize = 16;
 
@@ -82,7 +89,12 @@ impl RequestFilter {
             |identity: &String| *identity == metadata.key_name || Owner::from_identity(identity.as_bytes()) == *owner;
         let is_gateway_user = |owners: &Vec<Owner>| metadata.is_key_unknown() && !owners.contains(owner);
         let has_labels = |labels: Vec<(&str, &str)>| {
-            self.labels.iter().all(|(name, value)| labels.binary_search(&(name, value)).is_ok())
+            self.labels.iter().all(|(name, value)| {
+                let saved = labels.binary_search_by_key(&name.as_str(), |label| label.0).map(|index| labels[index].1);
+                saved.is_ok_and(|saved| {
+                    saved == value || saved.starts_with(HASH_PREFIX) && saved == hash_label_value(value)
+                })
+            })
         };
         (self.ids.is_empty() || self.ids.iter().any(|&other| other == *id || Some(other) == metadata.first_choice_id))
             && self.owner.is_none_or(|other| other == *owner)

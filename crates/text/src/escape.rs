@@ -135,18 +135,32 @@ impl Escaper {
         self.sorted_suffixes.get(index).is_some_and(|suffix| suffix.starts_with(lowercase_text))
     }
 
+    /// Returns the spellings that are intact in `text`.
+    fn list_spellings(&self, text: &str) -> HashSet<&str> {
+        self.matcher.find_overlapping_iter(text).map(|found| self.sorted_spellings[found.pattern()].as_str()).collect()
+    }
+
     /// Returns those of `texts` that are inside a spelling that is intact in `rendered_text`.
-    pub(crate) fn find_fragments<'a>(&self, texts: Vec<&'a str>, rendered_text: &str) -> Vec<&'a str> {
-        let pattern_ids: HashSet<_> =
-            self.matcher.find_overlapping_iter(rendered_text).map(|found| found.pattern()).collect();
-        let mut fragments = texts;
-        fragments.retain(|text| {
+    pub(crate) fn find_fragments<'a>(&self, mut texts: Vec<&'a str>, rendered_text: &str) -> Vec<&'a str> {
+        let spellings = self.list_spellings(rendered_text);
+        texts.retain(|text| {
             let text = text.to_ascii_lowercase();
-            !text.is_empty()
-                && self.is_infix(&text)
-                && pattern_ids.iter().any(|&id| self.sorted_spellings[id].contains(&text))
+            !text.is_empty() && self.is_infix(&text) && spellings.iter().any(|spelling| spelling.contains(&text))
         });
-        fragments
+        texts
+    }
+
+    /// Returns those of `keys` that have, in order, all letters and digits of a spelling that is intact in
+    /// `rendered_text`. A filter of the template may have reduced such a key to that spelling's word.
+    pub(crate) fn find_reducible_keys<'a>(&self, keys: &'a HashSet<String>, rendered_text: &str) -> Vec<&'a str> {
+        let spellings = self.list_spellings(rendered_text);
+        let is_reducible = |key: &&str| {
+            spellings.iter().any(|spelling| {
+                let mut bytes = key.bytes().map(|byte| byte.to_ascii_lowercase());
+                spelling.bytes().filter(u8::is_ascii_alphanumeric).all(|byte| bytes.any(|own| own == byte))
+            })
+        };
+        keys.iter().map(String::as_str).filter(is_reducible).collect()
     }
 }
 

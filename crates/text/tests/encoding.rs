@@ -209,6 +209,20 @@ fn a_key_that_the_template_looks_up_and_wraps_to_a_control_token_is_refused() {
     assert_eq!(encode("(").unwrap().token_ids.iter().filter(|&&id| id == TOOL_CALL_ID).count(), 1);
 }
 
+/// Returns the number of `<tool_call>` tokens from a template that has one, and that filters and wraps `key`.
+fn count_tokens_from_key(key: &str) -> usize {
+    let template = "<tool_call>{% for key in data %}<{{ key | replace('-', '_') | replace('old', '') }}>{% endfor %}";
+    let mut request = create_request("user", "");
+    request["arguments"] = json!({"data": {key: 1}});
+    let token_ids = encode_request(&load_model(&create_metadata(template)), &request).unwrap().token_ids;
+    token_ids.iter().filter(|&&id| id == TOOL_CALL_ID).count()
+}
+
+#[test]
+fn a_key_that_the_template_filters_and_wraps_is_no_control_token() {
+    assert_eq!(["tool-call", "tool_coldall", "oldtool-call"].map(count_tokens_from_key), [1; 3]);
+}
+
 #[test]
 fn continuation_keeps_the_leading_space_of_sentencepiece() {
     let model = load_model(&create_metadata("{{ messages[0].content }}"));

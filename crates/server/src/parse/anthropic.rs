@@ -1,6 +1,7 @@
 //! Anthropic's Messages API.
 
 use caldera_grammar::{OutputRules, ToolChoice};
+use caldera_requests::hash_label_value;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
@@ -18,7 +19,9 @@ const TOOL_ERROR_TEXT: &str = "[The tool call failed.]";
 
 pub fn parse_message_request(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
     // Like `user`, it is saved only as a hash.
-    request.labels.retain(|name, _| normalize_name(name) != "user_id");
+    for (_, value) in request.labels.iter_mut().filter(|(name, _)| normalize_name(name) == "user_id") {
+        *value = hash_label_value(value);
+    }
     let messages = parse_messages(body)?;
     let mut chat = Chat {
         continues_final_message: messages

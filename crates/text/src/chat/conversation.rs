@@ -34,6 +34,7 @@ pub(super) struct Conversation<'a> {
     variables: Vec<(&'a str, TemplateValue)>,
     /// The client's short strings and keys.
     pub short_texts: HashSet<String>,
+    pub keys: HashSet<String>,
     /// Whether client text has the first character of a control token's spelling.
     pub has_initial_character: bool,
     fuel: usize,
@@ -115,6 +116,7 @@ impl<'a> Conversation<'a> {
             tools,
             variables,
             has_initial_character: converter.has_initial_character.get(),
+            keys: converter.keys.into_inner(),
             short_texts: converter.short_texts.into_inner(),
             fuel: BASE_FUEL + FUEL_PER_VALUE * value_count + FUEL_PER_BYTE * byte_count,
             max_output_byte_count: BASE_OUTPUT_BYTE_COUNT

@@ -41,6 +41,9 @@ impl ChatTemplate {
                 rules.broken_fragments.insert(fragment);
             }
         }
+        // A key that the template names is one that it may look up.
+        let reducible_keys = escaper.find_reducible_keys(&conversation.keys, &text);
+        rules.broken_fragments.extend(reducible_keys.into_iter().filter(|key| !self.source.contains(key)));
         if !rules.broken_fragments.is_empty() {
             text = render_with(&rules)?;
         }

@@ -46,6 +46,8 @@ pub(super) struct ValueConverter<'a> {
     pub byte_count: Cell<usize>,
     /// The short strings and keys, without surrounding whitespace.
     pub short_texts: RefCell<HashSet<String>>,
+    /// All keys, without surrounding whitespace.
+    pub keys: RefCell<HashSet<String>>,
 }
 
 impl<'a> ValueConverter<'a> {
@@ -59,6 +61,7 @@ impl<'a> ValueConverter<'a> {
             value_count,
             byte_count,
             short_texts: RefCell::default(),
+            keys: RefCell::default(),
         }
     }
 
@@ -74,6 +77,7 @@ impl<'a> ValueConverter<'a> {
 
     fn convert_object<'k>(&self, members: impl IntoIterator<Item = (&'k String, TemplateValue)>) -> TemplateValue {
         TemplateValue::from_pairs(members.into_iter().flat_map(|(key, value)| {
+            self.keys.borrow_mut().insert(key.trim().to_owned());
             let is_marked = self.rules.marked_keys.contains(&key.trim());
             let marked_copy = is_marked.then(|| (format!("{KEY_MARKER}{}", key.trim()), value.clone()));
             [(self.escape_text(key, &[]), value)].into_iter().chain(marked_copy)

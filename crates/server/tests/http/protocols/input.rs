@@ -195,6 +195,10 @@ async fn user_identifiers_are_not_saved_as_text() {
     let bytes: Vec<u8> = files.filter(|path| path.is_file()).flat_map(|path| std::fs::read(path).unwrap()).collect();
     let is_saved = |text: &str| memchr::memmem::find(&bytes, text.as_bytes()).is_some();
     assert_eq!((is_saved("label-P-1042"), is_saved(user_name)), (true, false));
+    for (name, expected_count) in [("colleague@example.test", 0), (user_name, 1)] {
+        let deletion = server.build_request(reqwest::Method::DELETE, &format!("/v1/requests?metadata[User_ID]={name}"));
+        assert_eq!(fetch_json(deletion, 200).await["data"].as_array().unwrap().len(), expected_count);
+    }
 }
 
 #[tokio::test]
