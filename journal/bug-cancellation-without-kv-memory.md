@@ -8,6 +8,10 @@ request kept 20 to 87 of its 90 delivered tokens.
 **Fix.** The request stops, but stays `cancelling`. The first call about it in a group with enough memory generates the
 lost tokens.
 
+**Wrong guess.** A release limit could lie beyond the KV capacity, so the first version waited for memory that had never
+existed. A model that tested it saw `cancelling` for ever after one kill. Limits now stay within the capacity, which
+`cancellation_near_the_kv_capacity_finishes_after_a_crash` shows.
+
 **Cost.** If the memory never returns, it is `cancelling` until it expires.
 
 **Test.** `cancellation_waits_for_the_kv_memory_that_its_lost_tokens_need`, in `crates/requests/src/tests/waiting.rs`.

@@ -11,6 +11,12 @@ output of a cancelled or failed request ends at the larger of that and its own f
 alone would have hidden delivered tokens in the second case. The extra tokens stay in the record, so the join is
 unchanged.
 
+**Wrong guess.** The first version took a missing count for 0, and saved the count before the final write had released
+the rest. A model that tested it saw delivered tokens hidden after a restore. An unknown count now disables the limit, a
+final write counts all tokens, and the token log holds only released ones. So an output can still grow if the absent
+leader had ended the request, or if 0.5.0 saved it. By reading, a restore can still hide tokens that a stalled write
+released just before its disk left the group.
+
 **The second case has no fix.** Clients were told two different final states, and one of them must change. Preferring
 `completed` would be worse: a leader that dies with an unconfirmed completion leaves the same record, so an ordinary
 failover would then undo a confirmed cancellation. The merged request keeps all delivered tokens.

@@ -4,15 +4,16 @@
 
 **Cause.** The permit that bounded results ended before the body was sent.
 
-**Fix.** The results of over 64 KiB on a node share a budget of 256 MiB until they are sent. Above it, an owner who
-already has such a result gets 503 `too_many_results` at once, with the ID of the saved request. Other owners are not
-affected.
+**Fix.** On each node, the results of over 64 KiB of one API key share a budget of 256 MiB until they are sent, and one
+owner may use 192 MiB of it. Above that, a result gets 503 `too_many_results` at once, with the ID of the saved request.
 
 **Wrong guess.** The first version made a result wait, and disconnected clients that had read nothing for 2 s. A model
 that tested it showed both faults: one owner's four downloads delayed another's call by 27 s, and socket buffers hid
 seconds of reading, so 12 of 32 steady readers were cut off.
 
-**Cost.** The bound is the budget plus one result for each owner. Without API keys, all clients are one owner.
+The second version had one budget for the node, and exempted one result of each owner. Another model showed that two
+owners could then fail a third's calls, and that the users of a gateway had no bound.
 
-**Test.** `full_budget_refuses_only_large_results_of_an_owner_with_an_unread_one`, in
-`crates/server/src/unsent_results.rs`.
+**Cost.** The bound grows with the number of keys, and two users of a gateway can use up its budget.
+
+**Test.** `unread_results_are_bounded_for_each_key_and_owner`, in `crates/server/src/unsent_results.rs`.

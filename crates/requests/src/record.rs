@@ -93,7 +93,8 @@ pub(crate) struct State {
     /// The request is not yet acknowledged, or with `Phase::Deleted`, a merge has rejected it. Such a state loses to
     /// every other. See `crate::marker`.
     pub is_provisional: bool,
-    /// The tokens that a leader has released. A join takes the maximum. `None` in a state of store format 3 or earlier.
+    /// The tokens that a leader has released, or that this write releases. A join takes the maximum.
+    /// `None` means unknown, as in store format 3 or earlier, and a join keeps that.
     pub released_count: Option<u32>,
 }
 
@@ -159,7 +160,7 @@ impl State {
         let mut joined = if get_key(other) > get_key(self) { other.clone() } else { self.clone() };
         if !joined.is_deleted() {
             joined.retry_epoch_counter = self.retry_epoch_counter.max(other.retry_epoch_counter);
-            joined.released_count = self.released_count.max(other.released_count);
+            joined.released_count = self.released_count.zip(other.released_count).map(|(own, other)| own.max(other));
             joined.is_cancelling |= self.is_cancelling || other.is_cancelling;
             joined.is_cancelling |= !joined.is_cancelled() && (self.is_cancelled() || other.is_cancelled());
         }

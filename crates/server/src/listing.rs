@@ -5,7 +5,7 @@ use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use axum::response::Response;
 use caldera_requests::{
-    Owner, RequestAction, RequestFilter, RequestId, RequestListing, apply_action, apply_action_to_all_matches,
+    RequestAction, RequestFilter, RequestId, RequestListing, apply_action, apply_action_to_all_matches,
 };
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -16,6 +16,7 @@ use crate::codec::encode_json;
 use crate::error::ApiError;
 use crate::limits::MAX_SMALL_BODY_BYTE_COUNT;
 use crate::routes::SharedState;
+use crate::unsent_results::ResultAccount;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -24,7 +25,7 @@ const MAX_PAGE_SIZE: usize = 1000;
 pub struct Selection {
     /// Selects the caller's requests that have each `metadata[NAME]=VALUE`.
     filter: RequestFilter,
-    owner: Owner,
+    account: ResultAccount,
     other_parameters: Vec<(String, String)>,
 }
 
@@ -46,7 +47,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Selection {
                 None => other_parameters.push((name, value)),
             }
         }
-        Ok(Self { filter, owner, other_parameters })
+        let account = ResultAccount { key_name: Caller::from_parts(parts)?.get_key_name(), owner };
+        Ok(Self { filter, account, other_parameters })
     }
 }
 
@@ -77,7 +79,7 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
     let has_more = first_index + page_size < listings.len();
     let page = Vec::from_iter(listings.into_iter().skip(first_index).take(page_size));
     let is_small = page.iter().map(|listing| listing.metadata.labels.len()).sum::<usize>() <= MAX_SMALL_BODY_BYTE_COUNT;
-    state.render_json(selection.owner, is_small, move |_| Ok(render_page(&page, has_more))).await
+    state.render_json(selection.account, is_small, move |_| Ok(render_page(&page, has_more))).await
 }
 
 fn render_page(page: &[RequestListing], has_more: bool) -> Box<RawValue> {

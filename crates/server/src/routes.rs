@@ -10,7 +10,7 @@ use axum::http::{HeaderName, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
-use caldera_requests::{Admission, Owner, RequestError, RequestId, RequestSnapshot};
+use caldera_requests::{Admission, RequestError, RequestId, RequestSnapshot};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -28,7 +28,7 @@ use crate::parse::Endpoint;
 use crate::saved::{cancel_request, delete_request, get_request, get_response, resume_request};
 use crate::submit::create_request;
 use crate::tokenize::{count_input_tokens, describe_tokenizer, detokenize_tokens, tokenize_prompt};
-use crate::unsent_results::UnsentResults;
+use crate::unsent_results::{ResultAccount, UnsentResults};
 use crate::usage::list_usage;
 use crate::workers::{FairWorkerPool, Priority, WorkerPool};
 use crate::{GroupView, KeyRing, ServerOptions, Services, pages};
@@ -132,12 +132,12 @@ impl ServerState {
     /// Runs `render` on a worker thread, and responds with its result.
     pub async fn render_output(
         &self,
-        owner: Owner,
+        account: ResultAccount,
         id: RequestId,
         token_count: usize,
         render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        match self.render_json(owner, token_count <= MAX_SMALL_TOKEN_COUNT, render).await {
+        match self.render_json(account, token_count <= MAX_SMALL_TOKEN_COUNT, render).await {
             Ok(response) => Ok((create_id_headers(id), response).into_response()),
             Err(error) => Err(error.with_position(id, -1)),
         }
@@ -146,24 +146,24 @@ impl ServerState {
     /// Like `run_job`, for a response whose size depends on saved requests.
     pub async fn render_json(
         &self,
-        owner: Owner,
+        account: ResultAccount,
         is_small: bool,
         render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
         let json: Box<str> = self.run_job(is_small, render).await?.into();
         let length_header = [(CONTENT_LENGTH, json.len())];
-        let body = self.unsent_results.create_body(owner, json.into())?;
+        let body = self.unsent_results.create_body(account, json.into())?;
         Ok(([(CONTENT_TYPE, "application/json")], length_header, body).into_response())
     }
 
     pub async fn render_snapshot(
         &self,
-        owner: Owner,
+        account: ResultAccount,
         snapshot: RequestSnapshot,
         render: fn(&Output) -> Box<RawValue>,
     ) -> Result<Response, ApiError> {
         let (id, token_count) = (snapshot.info.id, snapshot.tokens.len());
-        self.render_output(owner, id, token_count, move |services| {
+        self.render_output(account, id, token_count, move |services| {
             Ok(render(&Output::from_snapshot(&services.text, snapshot)?))
         })
         .await

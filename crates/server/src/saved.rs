@@ -23,6 +23,7 @@ use crate::routes::{ServerState, SharedState};
 use crate::source::OutputSource;
 use crate::stream::{FINAL_EVENT_ID, StreamOptions, respond_with_events};
 use crate::trace::CallStart;
+use crate::unsent_results::ResultAccount;
 
 type Parameters = Query<Vec<(String, String)>>;
 
@@ -51,7 +52,13 @@ impl RequestPath {
     async fn render_snapshot(&self, state: &Arc<ServerState>, snapshot: RequestSnapshot) -> Result<Response, ApiError> {
         let render_response = |output: &Output| render_result(std::slice::from_ref(output));
         let render: fn(&Output) -> Box<RawValue> = if self.is_response { render_response } else { render_request };
-        state.render_snapshot(self.owner, snapshot, render).await
+        state
+            .render_snapshot(
+                ResultAccount { key_name: self.caller.get_key_name(), owner: self.owner },
+                snapshot,
+                render,
+            )
+            .await
     }
 
     async fn open_stream(

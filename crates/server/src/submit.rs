@@ -26,6 +26,7 @@ use crate::routes::{ServerState, SharedState};
 use crate::source::OutputSource;
 use crate::stream::{StreamOptions, respond_with_events};
 use crate::trace::CallStart;
+use crate::unsent_results::ResultAccount;
 
 pub async fn create_request(
     State(state): SharedState,
@@ -115,6 +116,7 @@ pub async fn create_request(
     if is_streamed {
         return Ok(respond_with_events(state, sources, StreamOptions::default()));
     }
+    let account = ResultAccount { key_name: caller.get_key_name(), owner };
     if !responds_early {
         let (header_delay, keep_alive_interval) =
             (state.max_header_delay.saturating_sub(start.get_elapsed_time()), state.keep_alive_interval);
@@ -126,7 +128,7 @@ pub async fn create_request(
                 extract_summary(&outputs[0])?;
             }
             let token_count = outputs.iter().map(|output| output.tokens.len()).sum();
-            state.render_output(owner, first_info.id, token_count, move |_| Ok(render_result(&outputs))).await
+            state.render_output(account, first_info.id, token_count, move |_| Ok(render_result(&outputs))).await
         };
         return respond_with_result(endpoint, first_info.id, header_delay, keep_alive_interval, result).await;
     }
@@ -142,9 +144,9 @@ pub async fn create_request(
     };
     match is_accepted {
         true => {
-            Ok((StatusCode::ACCEPTED, state.render_snapshot(owner, snapshot, render_request).await?).into_response())
+            Ok((StatusCode::ACCEPTED, state.render_snapshot(account, snapshot, render_request).await?).into_response())
         }
-        false => state.render_snapshot(owner, snapshot, |output| render_result(std::slice::from_ref(output))).await,
+        false => state.render_snapshot(account, snapshot, |output| render_result(std::slice::from_ref(output))).await,
     }
 }
 

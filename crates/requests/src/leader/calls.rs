@@ -112,12 +112,16 @@ impl Leader {
     /// Returns the record to write.
     fn insert_new_entry(&mut self, id: RequestId, request: Arc<NewRequest>) -> Update {
         let order = Version { epoch_counter: self.epoch.counter, sequence: self.allocate_sequence() };
-        let state = State { is_provisional: true, ..State::new(order, Phase::Running(CrashHistory::default())) };
+        let state = State {
+            is_provisional: true,
+            released_count: Some(0),
+            ..State::new(order, Phase::Running(CrashHistory::default()))
+        };
         let body = Body { request, fingerprint: self.settings.fingerprint, order, epoch_id: self.epoch.id };
         let mut record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
         let mut entry = Entry::from_record(record.clone()).expect("the record has a body");
         entry.is_submission_confirmed = false;
-        entry.state.release_limit = entry.compute_release_limit();
+        entry.state.release_limit = entry.compute_release_limit(self.scheduler.get_limits().kv_token_capacity);
         record.state = entry.state.clone();
         self.entries.insert(id, entry);
         record

@@ -16,7 +16,6 @@ pub(super) const EXPIRED: Phase = Phase::Failed(RequestError::Deleted);
 
 impl Leader {
     pub(super) fn erase_request(&mut self, id: RequestId) {
-        self.retain_listing(id);
         // The write cancels the generation first, since a purge skips the pages of a running one.
         self.write_phases(vec![(id, Phase::Deleted)]);
         self.scheduler.purge_requests(vec![id.0]);

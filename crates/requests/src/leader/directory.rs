@@ -82,17 +82,6 @@ impl Leader {
         }
     }
 
-    /// Keeps `id` listed until its tombstone is confirmed, which the leader's own store has earlier.
-    pub(super) fn retain_listing(&mut self, id: RequestId) {
-        let entry = &self.entries[&id];
-        self.directory.get_or_insert_default().update_listing(
-            id,
-            &entry.body,
-            &entry.state,
-            entry.released_count as u32,
-        );
-    }
-
     fn request_directory_rows(&mut self) {
         let directory = self.directory.get_or_insert_default();
         (directory.has_pending_command, directory.covered_call_count) = (true, directory.waiting_calls.len());
@@ -142,9 +131,10 @@ impl Leader {
             is_complete || matches!(&call.call.operation, Operation::List { filter, .. } if filter.is_running_only)
         };
         let ready_calls = Vec::from_iter(directory.waiting_calls.extract_if(..directory.covered_call_count, is_ready));
-        // These may be newer than the store's reply, or not be confirmed yet.
-        for entry in self.entries.values().filter(|entry| entry.state.is_running()) {
-            directory.update_listing(entry.id, &entry.body, &entry.state, entry.released_count as u32);
+        // The store's reply may lack a start, or have an end or a tombstone that is not confirmed yet.
+        for entry in self.entries.values() {
+            let state = if entry.state.is_running() { &entry.state } else { &entry.confirmed_state };
+            directory.update_listing(entry.id, &entry.body, state, entry.released_count as u32);
         }
         for RankCall { rank, call } in ready_calls {
             let Operation::List { filter, after } = call.operation else { continue };

@@ -33,6 +33,8 @@ pub(super) struct Entry {
     pub body: Arc<Body>,
     /// Confirmed once `unconfirmed_write_count` is 0.
     pub state: State,
+    /// `state` when `unconfirmed_write_count` was last 0.
+    pub confirmed_state: State,
     pub tokens: Vec<Token>,
     /// Tokens that clients may see.
     pub released_count: usize,
@@ -88,6 +90,7 @@ impl Entry {
             released_count: record.tokens.len(),
             confirmed_limit: record.state.release_limit,
             inherited_limit: record.state.release_limit,
+            confirmed_state: record.state.clone(),
             state: record.state,
             saved_count: record.tokens.len(),
             backup_count: record.tokens.len(),
@@ -149,7 +152,9 @@ impl Entry {
     /// Returns the state and the tokens that the other nodes do not have.
     pub fn take_backup_update(&mut self) -> Update {
         self.backup_version = self.state.version;
-        self.state.released_count = (!self.state.is_deleted()).then_some(self.released_count as u32);
+        // No write follows the final one, whose confirmation releases all tokens.
+        let released_count = if self.state.is_running() { self.released_count } else { self.tokens.len() };
+        self.state.released_count = self.state.released_count.and(Some(released_count as u32));
         let first_index = std::mem::replace(&mut self.backup_count, self.tokens.len());
         let tokens = self.tokens[first_index..].to_vec();
         Update { first_index: first_index as u32, tokens, ..Update::from_state(self.id, self.state.clone()) }

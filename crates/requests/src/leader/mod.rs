@@ -100,7 +100,7 @@ pub(crate) struct Leader {
     /// Submissions that wait for the lookup of their idempotency key.
     key_calls: BTreeMap<[u8; 32], Vec<RankCall>>,
     pending: BTreeMap<u64, Pending>,
-    /// `Some` from the first listing or erasure.
+    /// `Some` from the first listing.
     directory: Option<Directory>,
     /// The source of correlation IDs, generation IDs and admission order.
     last_sequence: u64,
@@ -443,6 +443,7 @@ impl Leader {
     /// Writes the new phases with all unsaved tokens, and stops the requests that no longer run.
     fn write_phases_and_markers(&mut self, phases: Vec<(RequestId, Phase)>, markers: Vec<Update>) {
         let (counter, mut updates) = (self.epoch.counter, Vec::new());
+        let kv_token_capacity = self.scheduler.get_limits().kv_token_capacity;
         for (id, phase) in phases {
             let entry = self.get_entry(id);
             let (keeps_age, is_counted) = (!entry.state.is_running(), !entry.state.is_provisional);
@@ -454,7 +455,7 @@ impl Leader {
                 (entry.tokens, entry.saved_count, entry.released_count) = (Vec::new(), 0, 0);
             } else {
                 entry.state.phase = phase;
-                entry.state.release_limit = entry.compute_release_limit();
+                entry.state.release_limit = entry.compute_release_limit(kv_token_capacity);
                 entry.state.increment_version(counter);
             }
             updates.push(Update { deleted_usage, keeps_age, ..entry.take_unsaved_update() });
@@ -467,10 +468,12 @@ impl Leader {
     }
 
     fn confirm_write(&mut self, id: RequestId) {
-        self.get_entry(id).unconfirmed_write_count -= 1;
-        if self.get_entry(id).unconfirmed_write_count > 0 {
+        let entry = self.get_entry(id);
+        entry.unconfirmed_write_count -= 1;
+        if entry.unconfirmed_write_count > 0 {
             return;
         }
+        entry.confirmed_state = entry.state.clone();
         if self.trial_id == Some(id) {
             self.start_trial(id);
         }

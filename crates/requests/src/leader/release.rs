@@ -47,24 +47,27 @@ impl Entry {
         prompt_length.saturating_sub(processed_count) <= MAX_FINAL_PREFILL_TOKEN_COUNT.min(processed_count)
     }
 
-    /// Returns the limit to write with the current state.
-    pub(super) fn compute_release_limit(&self) -> u32 {
+    /// Returns the limit to write with the current state. It stays within `kv_token_capacity`, so that a cancellation
+    /// can reach it.
+    pub(super) fn compute_release_limit(&self, kv_token_capacity: usize) -> u32 {
         let is_in_long_prefill = self.tokens.is_empty()
             && self.body.request.prompt.len() > MAX_SHORT_PROMPT_TOKEN_COUNT
             && !self.is_near_first_token();
         if !self.state.is_running() || self.state.is_cancelling || is_in_long_prefill {
             return self.get_final_limit();
         }
-        self.inherited_limit.max(self.get_token_count() + HEADROOM_TOKEN_COUNT)
+        let free_count = kv_token_capacity.saturating_sub(self.body.request.prompt.len() + self.tokens.len());
+        self.inherited_limit.max(self.get_token_count() + free_count.min(HEADROOM_TOKEN_COUNT as usize) as u32)
     }
 
     fn can_raise_limit(&self) -> bool {
         self.state.is_running() && !self.state.is_cancelling && self.unconfirmed_write_count == 0
     }
 
-    fn is_near_limit(&self) -> bool {
+    fn is_near_limit(&self, kv_token_capacity: usize) -> bool {
         (!self.tokens.is_empty() || self.is_near_first_token())
             && self.get_token_count() + MIN_HEADROOM_TOKEN_COUNT > self.state.release_limit
+            && self.compute_release_limit(kv_token_capacity) > self.state.release_limit
     }
 
     /// Returns whether a request that is being cancelled has every token that a client may have received.
@@ -84,8 +87,9 @@ impl Leader {
     /// If one request is near its limit, raises the limits of all that have unsaved tokens, so that one sync serves all.
     pub(super) fn raise_release_limits(&mut self) {
         let candidates = self.entries.values().filter(|entry| entry.can_raise_limit());
-        if candidates.clone().any(Entry::is_near_limit) {
-            let entries = candidates.filter(|entry| entry.is_near_limit() || entry.tokens.len() > entry.saved_count);
+        let is_near_limit = |entry: &Entry| entry.is_near_limit(self.scheduler.get_limits().kv_token_capacity);
+        if candidates.clone().any(is_near_limit) {
+            let entries = candidates.filter(|entry| is_near_limit(entry) || entry.tokens.len() > entry.saved_count);
             let phases = entries.map(|entry| (entry.id, entry.state.phase.clone())).collect();
             self.write_phases(phases);
         }

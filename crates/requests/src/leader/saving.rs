@@ -21,12 +21,13 @@ const INTERVAL_PER_DURATION: u32 = 5;
 const LOGGING_NODE_COUNT: usize = 2;
 
 impl Leader {
-    /// A request's last token is left to the write of its final state.
+    /// Logs the released tokens. A request's last token is left to the write of its final state.
     pub(super) fn log_tokens(&mut self) {
         let mut runs = Vec::new();
         for entry in self.entries.values_mut().filter(|entry| entry.generation_id.is_some()) {
-            let first_index = std::mem::replace(&mut entry.logged_count, entry.tokens.len());
-            let tokens = entry.tokens.iter().skip(first_index).take_while(|token| token.finish.is_none());
+            let first_index = std::mem::replace(&mut entry.logged_count, entry.released_count);
+            let tokens =
+                entry.tokens[first_index..entry.released_count].iter().take_while(|token| token.finish.is_none());
             let run = TokenRun { id: entry.id, first_index: first_index as u32, tokens: tokens.cloned().collect() };
             runs.extend((!run.tokens.is_empty()).then_some(run));
         }

@@ -20,7 +20,7 @@ use crate::record::{Update, encode_value};
 const CHECKSUM_CONTEXT: &str = "caldera token log 0.5.0";
 const CHECKSUM_BYTE_COUNT: usize = 16;
 
-/// Consecutive tokens of a running request, without its last one.
+/// Consecutive released tokens of a running request, without its last one.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TokenRun {
     pub id: RequestId,
@@ -130,7 +130,9 @@ impl TokenLog {
     pub fn replay_runs(&self, store: &mut Store<impl Database>) -> StoreResult<()> {
         for TokenRun { id, first_index, tokens } in self.runs.iter().cloned() {
             if let Some(row) = store.read_row(id)?.filter(|row| row.summary.state.is_running()) {
-                store.apply_update(&Update { first_index, tokens, ..Update::from_state(id, row.summary.state) })?;
+                let mut update = Update { first_index, tokens, ..Update::from_state(id, row.summary.state) };
+                update.state.released_count = update.state.released_count.and(Some(update.get_end_index()));
+                store.apply_update(&update)?;
             }
         }
         Ok(())

@@ -112,3 +112,17 @@ async fn expired_request_is_deleted_but_not_listed() {
     epoch.end_epoch().await;
     assert_eq!((listings.len(), remaining_count), (0, 0));
 }
+
+#[test]
+fn first_listing_shows_no_unconfirmed_cancellation_or_deletion() {
+    for operation in [Operation::Cancel, Operation::Delete] {
+        let mut group = Group::start(2);
+        let (id, _) = group.submit_request(0, create_request(1, 100)).unwrap();
+        group.start_call(0, id, OWNER, operation, None).unwrap();
+        let call = start_listing(&mut group, RequestFilter::default(), None);
+        run_store_round(&mut group);
+        group.deliver_all_except(1);
+        assert_eq!([0, 1].map(|rank| group.get_disk(rank).rows[&id].summary.state.is_running()), [false, true]);
+        assert_eq!(take_page(&mut group, call).unwrap().listings[0].status, RequestStatus::Running);
+    }
+}

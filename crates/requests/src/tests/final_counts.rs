@@ -40,22 +40,30 @@ fn cancelled_request_gains_no_token_that_the_absent_leader_never_released() {
 
 #[test]
 fn cancellation_on_a_restored_disk_hides_no_token_that_a_newer_disk_delivered() {
-    assert_eq!(merge_completed_with_cancelled_copy().tokens.len(), 600);
+    for (has_stalled_disk, is_format_3) in [(false, false), (true, false), (false, true)] {
+        assert_eq!(merge_completed_with_cancelled_copy(has_stalled_disk, is_format_3).tokens.len(), 600);
+    }
 }
 
 #[test]
 #[should_panic(expected = "the final state changed")]
 fn known_issue_completed_request_stays_completed_after_a_cancellation_on_a_restored_disk() {
-    assert_eq!(merge_completed_with_cancelled_copy().status, COMPLETED, "the final state changed");
+    assert_eq!(merge_completed_with_cancelled_copy(false, false).status, COMPLETED, "the final state changed");
 }
 
-fn merge_completed_with_cancelled_copy() -> RequestSnapshot {
+fn merge_completed_with_cancelled_copy(has_stalled_disk: bool, is_format_3: bool) -> RequestSnapshot {
     let mut group = Group::start(2);
     let (id, call) = group.submit_request(0, create_request(1, 600)).unwrap();
     let old_disk = group.get_disk(0).clone();
-    group.run_steps(600);
+    for _ in 0..600 {
+        group.run_engine_step();
+        group.deliver_engine_events();
+        group.deliver_all_except(if has_stalled_disk { 1 } else { usize::MAX });
+    }
+    group.deliver_all();
     assert_eq!(read_stream(&mut group, call).0.len(), 600);
-    let new_disk = group.get_disk(0).clone();
+    let mut new_disk = group.get_disk(0).clone();
+    new_disk.rows.get_mut(&id).unwrap().summary.state.released_count.take_if(|_| is_format_3);
     (0..2).for_each(|rank| group.restart_node(rank, Some(old_disk.clone())));
     group.form_epoch();
     assert_eq!(cancel_request(&mut group, id), 256);

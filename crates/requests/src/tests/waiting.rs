@@ -101,3 +101,17 @@ fn full_queue_does_not_refuse_the_stream_of_a_choice_that_its_call_has_saved() {
         assert_eq!(group.wait_for_reply(CallHandle { rank: 0, call_id: call_id.unwrap() }).is_ok(), is_admitted);
     }
 }
+
+#[test]
+fn cancellation_near_the_kv_capacity_finishes_after_a_crash() {
+    let mut group = Group::start(2);
+    group.kv_token_capacity = Some(100);
+    group.form_epoch();
+    let (id, _) = group.submit_request(0, create_request(1, 5000)).unwrap();
+    group.run_steps(50);
+    restart_all_nodes(&mut group);
+    group.start_call(0, id, OWNER, Operation::Cancel, None).unwrap();
+    group.run_steps(100);
+    let RequestSnapshot { status, tokens, .. } = group.get_snapshot(id).unwrap();
+    assert_eq!((status, tokens.len()), (RequestStatus::Failed(RequestError::Cancelled), 99));
+}
