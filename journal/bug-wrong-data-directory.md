@@ -16,6 +16,16 @@ beside an earlier one with a store, and a directory with an unknown ID.
 node cannot move the files itself, since its unit may not write to the old directory. A directory that only version
 0.5.0 has used has no ID, and a restore test with the site's own bundles has the site's ID.
 
+**Mistakes in the first fix.** Another model found that a refused start created the new directory, so that `mv` nested
+the old one in it, and the node served an empty store after all. The check now precedes the creation, and covers that
+location. One flipped bit in the ID also stopped the node, with advice to empty its directory. Nearly equal IDs now
+match, and the message first names the remedy that keeps the data.
+
+A rotation whose `history.toml` lacks the last authority, as from an older backup or with the `init` of 0.5.0, still
+stops each node until `authority-id` is deleted. Accepting a directory with the same node names and addresses was
+considered, but a trial on the same machines has those too. A refusal with a remedy is the lesser fault beside
+silently valid keys.
+
 **Tests.** `crates/caldera/tests/data_directories.rs`.
 
-**Reproductions.** The tester's two scripts wait for every node to serve, so they now end with a timeout.
+**Reproductions.** The two scripts that first showed it wait for every node to serve, so they cannot see a refusal.

@@ -29,7 +29,11 @@ fn node_waits_for_the_files_of_its_previous_data_directory() {
         get_text(site.run_command(&format!("init --output site{options}")), true);
     }
     assert_start_is_refused(&mut site, "previous data directory");
-    std::fs::remove_dir_all(site.get_path("data/moved")).unwrap();
+    assert!(!site.get_path("data/moved").exists(), "`mv OLD NEW` would move the directory into the new one");
+    std::fs::create_dir(site.get_path("data/moved")).unwrap();
+    std::fs::rename(site.get_path("data/ws0"), site.get_path("data/moved/ws0")).unwrap();
+    assert_start_is_refused(&mut site, "data/moved/ws0; move its files");
+    std::fs::rename(site.get_path("data/moved/ws0"), site.get_path("data/ws0")).unwrap();
     std::fs::rename(site.get_path("data/ws0"), site.get_path("data/moved")).unwrap();
     site.start_node(0);
     site.wait_until_serving();
@@ -48,4 +52,17 @@ fn node_refuses_the_data_directory_of_another_installation() {
     std::fs::remove_file(site.get_path("data/ws0/authority-id")).unwrap();
     site.start_node(0);
     site.wait_until_serving();
+}
+
+#[test]
+fn flipped_bit_in_the_authority_id_does_not_stop_the_node() {
+    let mut site = Site::start(1, "mesh", "");
+    site.stop_node(0, Signal::TERM);
+    let path = site.get_path("data/ws0/authority-id");
+    let authority_id = std::fs::read(&path).unwrap();
+    std::fs::write(&path, [&[authority_id[0] ^ 0x80], &authority_id[1..]].concat()).unwrap();
+    get_text(site.run_on_machine(0, "doctor --local"), true);
+    site.start_node(0);
+    site.wait_until_serving();
+    assert_eq!(std::fs::read(path).unwrap(), authority_id);
 }

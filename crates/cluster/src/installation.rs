@@ -18,6 +18,8 @@ use crate::durable_file::replace_file;
 const HISTORY_FILE_NAME: &str = "history.toml";
 pub(crate) const AUTHORITY_ID_FILE_NAME: &str = "authority-id";
 const STORE_FILE_NAME: &str = "requests.sqlite3";
+/// A saved ID that differs from a known one in at most this many of its 64 digits is damaged, and not another ID.
+const MAX_DAMAGED_DIGIT_COUNT: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -34,10 +36,10 @@ fn compute_authority_id(certificate_directory: &Path) -> Result<String> {
     Ok(blake3::hash(&certificate).to_string())
 }
 
-/// Returns an empty string for a missing file.
-fn read_optional_file(path: &Path) -> Result<String> {
-    match std::fs::read_to_string(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(String::new()),
+/// Returns no bytes for a missing file.
+fn read_optional_file(path: &Path) -> Result<Vec<u8>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
         result => result.with_context(|| format!("cannot read {}", path.display())),
     }
 }
@@ -45,7 +47,7 @@ fn read_optional_file(path: &Path) -> Result<String> {
 impl InstallationHistory {
     fn load_file(directory: &Path) -> Result<Self> {
         let path = directory.join(HISTORY_FILE_NAME);
-        toml::from_str(&read_optional_file(&path)?).with_context(|| path.display().to_string())
+        toml::from_slice(&read_optional_file(&path)?).with_context(|| path.display().to_string())
     }
 
     pub fn save_file(&self, directory: &Path) -> Result<()> {
@@ -79,8 +81,11 @@ impl InstallationHistory {
 pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
     let (history, directory) =
         (InstallationHistory::load_file(&config.get_certificate_directory(rank))?, config.get_data_directory(rank));
-    for previous_directory in history.data_directories.get(&config.nodes[rank].name).into_iter().flatten() {
-        let previous_directory = config.directory.join(previous_directory);
+    let previous_paths = history.data_directories.get(&config.nodes[rank].name).into_iter().flatten();
+    // `mv` puts the previous directory inside the new one if that exists.
+    let list_locations =
+        |path: &PathBuf| [config.directory.join(path), directory.join(path.file_name().unwrap_or_default())];
+    for previous_directory in previous_paths.flat_map(list_locations) {
         ensure!(
             directory.join(STORE_FILE_NAME).exists() || !previous_directory.join(STORE_FILE_NAME).exists(),
             "this node's saved requests and keys are in its previous data directory {}; move its files to {}",
@@ -90,25 +95,27 @@ pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
     }
     let path = directory.join(AUTHORITY_ID_FILE_NAME);
     let saved_id = read_optional_file(&path)?;
+    let is_saved = |id: &String| {
+        id.bytes().zip(&saved_id).filter(|(digit, saved)| digit == *saved).count() + MAX_DAMAGED_DIGIT_COUNT >= id.len()
+    };
     ensure!(
         saved_id.is_empty()
-            || history.authority_ids.contains(&saved_id)
-            || saved_id == compute_authority_id(&config.get_certificate_directory(rank))?,
-        "the data directory {} belongs to an installation with another cluster authority; empty it, or delete {} to add \
-         its requests and API keys to this group",
+            || history.authority_ids.iter().any(is_saved)
+            || is_saved(&compute_authority_id(&config.get_certificate_directory(rank))?),
+        "the data directory {} was used with another cluster authority, which the bundle's {HISTORY_FILE_NAME} does not \
+         list. If it has this group's requests and API keys, delete {}. If it is from another installation, move it away",
         directory.display(),
         path.display()
     );
     Ok(())
 }
 
-/// Checks the data directory of the node `rank`, and saves the ID of its authority there.
+/// Saves the ID of the authority in the data directory of the node `rank`. `check_data_directory` must have passed.
 pub(crate) fn claim_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
-    check_data_directory(config, rank)?;
     let path = config.get_data_directory(rank).join(AUTHORITY_ID_FILE_NAME);
     let authority_id = compute_authority_id(&config.get_certificate_directory(rank))?;
     // A full disk must not prevent a start.
-    if read_optional_file(&path)? != authority_id
+    if read_optional_file(&path)? != authority_id.as_bytes()
         && let Err(error) = replace_file(&path, &authority_id, 0o600)
     {
         tracing::warn!("cannot save the ID of the cluster authority: {error:#}");

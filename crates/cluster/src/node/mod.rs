@@ -27,7 +27,7 @@ use self::observer::Observer;
 pub use self::plan::NodePlan;
 use self::rank_thread::RankThread;
 use crate::config::ClusterConfig;
-use crate::installation::claim_data_directory;
+use crate::installation::{check_data_directory, claim_data_directory};
 use crate::network::{Credentials, Membership};
 use crate::panic_guard::exit_on_panic;
 use crate::resources::{get_available_disk, get_default_kv_disk, lock_directory};
@@ -75,8 +75,10 @@ impl Node {
         NodeOptions { config, name }: NodeOptions,
     ) -> Result<(Arc<Membership>, impl Future<Output = Result<Self>>)> {
         let rank = config.get_rank(&name)?;
-        let lock = lock_directory(&config.get_data_directory(rank))?;
         let credentials = Credentials::load(&config.get_certificate_directory(rank), &config.nodes[rank].name)?;
+        // Locking creates the directory, which a refused start must not do.
+        check_data_directory(&config, rank)?;
+        let lock = lock_directory(&config.get_data_directory(rank))?;
         claim_data_directory(&config, rank)?;
         for name in &config.removed_settings {
             tracing::warn!("the setting {name} has no effect in this version; remove it from the cluster file");
