@@ -13,12 +13,15 @@ binary64 value, because a client parses `1e-999` as 0. A constant beyond 64 bits
 a float and rounded. An integer that binary64 cannot hold now has only its plain digits.
 
 **A part that was undone.** That version also allowed `1.5e1` for an integer. A mask cannot know whether `2.5` starts `2.5e3`, so a model that tried the invalid 2.5
-had to go on. A testing model showed that SmolLM2-360M then wrote zeros up to its token limit, in 4 of 9 prompts. That is worse than losing `1.5e6`, which no test
+had to go on. SmolLM2-360M then wrote zeros up to its token limit, in 4 of 9 prompts. That is worse than losing `1.5e6`, which no test
 has seen for an integer. An integer now has no point, a fraction must be a multiple without its exponent, and at most 8 zeros follow where no other digit can.
 Those spellings had also made small bounded multiples "too complex".
 
-**Saved requests.** The same tester found that `float_roundtrip` also changed how llguidance reads the constants of saved grammars, such as `1e-24`.
+**Saved requests.** `float_roundtrip` also changed how llguidance reads the constants of saved grammars, such as `1e-24`.
 `saved_schemas.rs` gives it the numbers that the earlier parser produced.
+
+**Large divisors.** The automaton for a multiple grows with the divisor, so 4096 and 199.99 were at first refused. Above 256 in its significant digits, llguidance
+computes the remainder, as before, and no exponent is available.
 
 **Cost.** A bounded `number` keeps that ambiguity. The invalid 150 under `"maximum": 100` ends as, for example, `150e-1` instead of 15, after at most 43 digits.
 

@@ -19,6 +19,9 @@ the failure at token 23,941.
 One dependence remains: a mask that exceeds the limits in the reference could succeed on caches that drafts have filled. The request
 then continues with valid tokens. No test has produced that.
 
+**Expensive masks (open).** The fuel of a mask is now 40 times as large, since a slow mask delays only its own request. An accepted schema can still exceed a limit in
+a later state, which no compilation can enumerate.
+
 **Threads.** Reading showed a second way to the same error. Each queued request had a thread, and a refused thread failed every
 mask. A request now gets a thread only for slow masks, and loses it after an idle second. Without threads, masks are late.
 

@@ -16,6 +16,8 @@ pub struct Terminal(usize);
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Expression {
     Regex(String),
+    /// Numbers without an exponent that are multiples of (digits, fraction digit count).
+    Multiple(u32, u32),
     Sequence(Vec<Terminal>),
     Union(Vec<Terminal>),
     Intersection(Vec<Terminal>),
@@ -80,6 +82,11 @@ impl Terminals {
         self.add_expression(Expression::Regex(regex.into()))
     }
 
+    /// Returns the numbers without an exponent that are multiples of `digits` / 10^`fraction_digit_count`.
+    pub fn add_plain_multiple(&mut self, digits: u32, fraction_digit_count: u32) -> Terminal {
+        self.add_expression(Expression::Multiple(digits, fraction_digit_count))
+    }
+
     pub fn add_sequence(&mut self, parts: impl Into<Vec<Terminal>>) -> Terminal {
         self.add_expression(Expression::Sequence(parts.into()))
     }
@@ -117,7 +124,9 @@ impl Terminals {
         }
         let mut expression = self.expressions[terminal.0].clone();
         let parts = match &mut expression {
-            Expression::Regex(_) => unreachable!("each character of a string has an unquoted form"),
+            Expression::Regex(_) | Expression::Multiple(..) => {
+                unreachable!("each character of a string has an unquoted form")
+            }
             Expression::Sequence(parts) | Expression::Union(parts) | Expression::Intersection(parts) => &mut parts[..],
             Expression::Complement(part) | Expression::Repetition(part, _) => std::slice::from_mut(part),
         };
@@ -155,6 +164,9 @@ impl Terminals {
         let mut build = |&part: &Terminal| self.build_expression(part, builder, built).map(RegexAst::ExprRef);
         let tree = match &self.expressions[terminal.0] {
             Expression::Regex(regex) => RegexAst::Regex(regex.clone()),
+            &Expression::Multiple(digits, count) => {
+                RegexAst::Concat(vec![RegexAst::Regex("-?".into()), RegexAst::MultipleOf(digits, count)])
+            }
             Expression::Sequence(parts) => RegexAst::Concat(parts.iter().map(build).collect::<Result<_, _>>()?),
             Expression::Union(parts) => RegexAst::Or(parts.iter().map(build).collect::<Result<_, _>>()?),
             Expression::Intersection(parts) => RegexAst::And(parts.iter().map(build).collect::<Result<_, _>>()?),
@@ -182,6 +194,9 @@ impl Terminals {
             };
             let expression = match &self.expressions[terminal.0] {
                 Expression::Regex(regex) => format!("/{regex}/"),
+                Expression::Multiple(digits, count) => {
+                    format!(r#"%regex {{"type": "number", "multipleOf": {digits}e-{count}}}"#)
+                }
                 Expression::Sequence(parts) if parts.is_empty() => r#""""#.into(),
                 Expression::Union(parts) if parts.is_empty() => r"/[^\s\S]/".into(),
                 Expression::Sequence(parts) => join(parts, " "),

@@ -15,7 +15,9 @@ const MAX_MANTISSA_DIGIT_COUNT: i32 = 21;
 /// Bounds the significant digits of a multiple of anything but a power of ten.
 const MAX_MULTIPLE_DIGIT_COUNT: usize = 24;
 /// Bounds the significant digits of `multipleOf`, read as an integer.
-const MAX_DIVISOR: usize = 1 << 14;
+const MAX_DIVISOR: u32 = 100_000_000;
+/// A larger divisor would need too large an automaton, so llguidance computes its remainders, and allows no exponent.
+const MAX_AUTOMATON_DIVISOR: usize = 256;
 
 const NATURAL: &str = "(0|[1-9][0-9]*)";
 const UNSIGNED: &str = r"(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?";
@@ -116,7 +118,9 @@ pub fn add_plain_integer(terminals: &mut Terminals) -> Terminal {
 
 /// Has no point. A model that tries the invalid 2.5 could otherwise end it only as `2.5e1`, and 2 is the better result.
 pub fn add_any_integer(terminals: &mut Terminals) -> Terminal {
-    terminals.add_regex(format!(r"-?{NATURAL}([eE]\+?[0-9]+)?"))
+    // With a larger exponent, clients would parse an integer as infinity.
+    let exponents = format_exponents(Some(0), Some(300)).expect("the range is not empty");
+    terminals.add_regex(format!("-?{NATURAL}({exponents})?"))
 }
 
 pub fn add_constant_number(terminals: &mut Terminals, value: &Decimal) -> Terminal {
@@ -224,8 +228,16 @@ fn format_exponents(min: Option<i32>, max: Option<i32>) -> Option<String> {
 /// A fraction must be a multiple even without a positive exponent. A model that tries 3.141 for a multiple of 0.01 could
 /// otherwise end it only as `3.141e1`.
 pub fn add_multiple(terminals: &mut Terminals, divisor: &Decimal) -> SchemaResult<Terminal> {
-    let mut modulus = (divisor.digits.parse().ok().filter(|&modulus| modulus <= MAX_DIVISOR))
-        .ok_or("has a `multipleOf` that is too precise or too large")?;
+    let Ok(mut modulus @ ..=MAX_AUTOMATON_DIVISOR) = divisor.digits.parse() else {
+        let scale = divisor.get_scale();
+        return match format!("{}{}", divisor.digits, "0".repeat(scale.max(0) as usize)).parse() {
+            // The remainders have 32 bits.
+            Ok(digits @ ..=MAX_DIVISOR) if scale >= -8 => {
+                Ok(terminals.add_plain_multiple(digits, scale.min(0).unsigned_abs()))
+            }
+            _ => Err("has a `multipleOf` that is too precise or too large".into()),
+        };
+    };
     let (mut spellings, sign) = (vec![terminals.add_regex(ZERO)], terminals.add_regex("-?"));
     // Each pass takes the numbers whose last significant digit has at least this power of ten. Each power above that of the
     // divisor supplies a factor 2 or 5, which the digits then need not have.

@@ -1,5 +1,6 @@
 //! Samples random outputs within the masks, and checks them with the output decoder.
 
+mod known_issues;
 mod recovery;
 mod spellings;
 mod tagged_arguments;

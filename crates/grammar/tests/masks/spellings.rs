@@ -294,7 +294,7 @@ fn multiples_formats_and_references_are_exact() {
     let fixture = Fixture::new();
     let integer = json!({"type": "integer", "$anchor": "count"});
     for (schema, valid_texts, invalid_texts) in [
-        (json!({"type": "integer"}), "15 15E3 1e+21 -0", "1.5 15.0 1e-1 01"),
+        (json!({"type": "integer"}), "15 15E3 1e+21 -0", "1.5 15.0 1e-1 01 9e2458"),
         (json!({"multipleOf": 0.01}), "19.99 19.990 1.5 3 1e-2 1.23e1 1e21", "19.991 1e-3 1.2345e1"),
         (json!({"multipleOf": 0.25}), "1.5 1.50 -0.75 2.5e-1 5e-1 3 0", "1.3 0.125 2.5e-2 1e-1"),
         (json!({"multipleOf": 0.07}), "0.07 0.7 14 1.4e-1 7e300", "0.08 1 7e-3"),
@@ -302,7 +302,10 @@ fn multiples_formats_and_references_are_exact() {
         (json!({"enum": [1.0, 2.5], "minimum": 0}), "1 1.0 2.50", "2"),
         (json!({"minimum": 0, "maximum": 1e30}), "3.0 -0.0 1.5e17 6.02e23", "1.7976931348623157e308"),
         (json!({"multipleOf": 15}), "15 -45 30.0 3e1 15e21 123456789012345678901230", "5 3 20 1e21 1.5"),
-        (json!({"multipleOf": 1024}), "1024 3072 1e10", "512 1e9 1025"),
+        (json!({"multipleOf": 256}), "256 3072 1e8", "128 1e7 257"),
+        (json!({"type": "integer", "multipleOf": 65536}), "65536 -196608 0", "4096 65537"),
+        (json!({"type": "integer", "multipleOf": 4096, "minimum": 4096, "maximum": 1048576}), "8192 1048576", "0 4097"),
+        (json!({"multipleOf": 199.99}), "199.99 399.98 19999", "200 199.98"),
         (json!({"multipleOf": 2000}), "2000 10000 2e3 1e4", "1000 200 3e3"),
         (json!({"exclusiveMinimum": 0, "maximum": 1}), "5e-324 1 100e-2 0.001e3", "0 1e-999 101e-2 0.002e3"),
         // A client would round these integers if they had a point or an exponent.

@@ -1,0 +1,33 @@
+//! Valid values that the masks do not allow. README.md lists them.
+
+use super::spellings::StrictCall;
+use super::*;
+
+#[test]
+#[should_panic(expected = "the valid integer is masked")]
+fn known_issue_integer_may_have_a_point_and_an_exponent() {
+    let fixture = Fixture::new();
+    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&json!({"type": "integer"})).unwrap());
+    assert!(is_text_allowed(&constraint, "1.5e6"), "the valid integer is masked");
+}
+
+#[test]
+#[should_panic(expected = "the valid string is masked")]
+fn known_issue_unquoted_string_may_have_its_end_tag_at_the_end_of_a_line() {
+    let (fixture, parameters) = (Fixture::new(), json!({"properties": {"text": {"type": "string"}}}));
+    let call = StrictCall::new(&fixture, create_chat_options(Some(ToolCallFormat::Glm), 0), &parameters).unwrap();
+    let reply = "<tool_call>chart<arg_key>text</arg_key><arg_value>a</arg_value>\nb</arg_value></tool_call>";
+    assert_eq!(call.decode_arguments(reply), Some(json!({"text": "a</arg_value>\nb"})), "the valid string is masked");
+}
+
+#[test]
+#[should_panic(expected = "the accepted schema has no mask")]
+fn known_issue_accepted_schema_has_a_mask_for_every_valid_prefix() {
+    let fixture = Fixture::new();
+    let definition = fixture.define_content(&json!({"anyOf": vec![json!({"items": {"type": "number"}}); 40]})).unwrap();
+    let generated = Vec::from_iter(format!("[{}", "1,".repeat(50_000)).bytes().map(u32::from));
+    assert!(
+        compute_mask(&fixture.compiler.start_constraint(&definition), &generated).is_ok(),
+        "the accepted schema has no mask"
+    );
+}
