@@ -67,6 +67,7 @@ fn eight_ranks_with_less_memory_than_the_model_load_within_ten_percent_of_the_pr
     site.wait_until_serving();
     // The buffers of activations are allocated by the first steps that need them.
     site.open_stream(0, 800, 2).read_tokens(2).unwrap();
+    let mut is_plan_reached = false;
     for index in 0..8 {
         let plan = NodePlan::new(&site.load_config(index), index).unwrap();
         let log = std::fs::read_to_string(site.get_path(&format!("ws{index}.log"))).unwrap();
@@ -75,9 +76,12 @@ fn eight_ranks_with_less_memory_than_the_model_load_within_ten_percent_of_the_pr
         let peak_kib = process_status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
         let peak = ByteSize::kib(peak_kib.unwrap().parse().unwrap());
         let planned = ByteSize((plan.weight_byte_count + plan.buffer_byte_count) as u64) + kv_memory;
-        assert!(peak.0.abs_diff(planned.0) <= planned.0 / 10, "ws{index} used {peak}, and planned {planned}");
+        assert!(peak.0 <= planned.0 + planned.0 / 10, "ws{index} used {peak}, and planned {planned}");
+        is_plan_reached |= peak.0 >= planned.0 - planned.0 / 10;
         assert!(peak <= memory_limit, "ws{index} used {peak} of {memory_limit}");
     }
+    // The peaks of equal nodes differ by up to 20 MiB, and the plan must describe the greatest.
+    assert!(is_plan_reached, "every node used less than 90% of its plan");
 }
 
 #[test]

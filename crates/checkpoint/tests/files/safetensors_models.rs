@@ -184,3 +184,50 @@ fn zero_rows_at_the_end_of_a_file_must_be_padding() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "k_proj.weight_scale_inv")]
+fn known_issue_mimo_flash_loads_with_fp8_scales_for_each_kv_head() {
+    let config = json!({
+        "model_type": "mimo_v2_flash", "vocab_size": 256, "hidden_size": 128, "intermediate_size": 128, "num_hidden_layers": 1,
+        "num_attention_heads": 8, "num_key_value_heads": 4, "head_dim": 192, "v_head_dim": 128, "max_position_embeddings": 4096,
+        "n_routed_experts": 8, "num_experts_per_tok": 2, "moe_intermediate_size": 32, "tie_word_embeddings": true,
+        "quantization_config": {"quant_method": "fp8", "weight_block_size": [128, 128]},
+    });
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("config.json"), config.to_string()).unwrap();
+    let open_with_scales = |scale_row_count| {
+        let shapes: [&[usize]; 11] = [
+            &[256, 128],
+            &[128],
+            &[128],
+            &[128],
+            &[1536, 128],
+            &[768, 128],
+            &[512, 128],
+            &[128, 1024],
+            &[128; 2],
+            &[128; 2],
+            &[128; 2],
+        ];
+        let tensors = TENSOR_SHAPES.map(|(name, _)| format!("model.{name}.weight")).into_iter().zip(shapes);
+        let (mut header, mut end, scale_shape) = (Map::new(), 0, [scale_row_count, 1]);
+        for (name, shape) in
+            tensors.chain([("model.layers.0.self_attn.k_proj.weight_scale_inv".into(), &scale_shape[..])])
+        {
+            let ((dtype, size), start) =
+                (if name.ends_with("k_proj.weight") { ("F8_E4M3", 1) } else { ("F32", 4) }, end);
+            end += size * shape.iter().product::<usize>();
+            header.insert(name, json!({"dtype": dtype, "shape": shape, "data_offsets": [start, end]}));
+        }
+        let header = Value::Object(header).to_string();
+        fs::write(
+            directory.path().join("model.safetensors"),
+            [&header.len().to_le_bytes(), header.as_bytes(), &vec![0x38; end]].concat(),
+        )
+        .unwrap();
+        open_path(directory.path())
+    };
+    assert!(open_with_scales(6).is_ok(), "a uniform grid is refused");
+    open_with_scales(8).unwrap();
+}

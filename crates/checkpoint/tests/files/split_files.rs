@@ -115,3 +115,14 @@ fn pinned_hashes_detect_a_part_of_another_model() {
     hashes.insert("other.gguf".to_owned(), hash);
     assert!(verify_hashes(&hashes).unwrap_err().contains("\"other.gguf\" is not a file of the model"));
 }
+
+#[test]
+#[should_panic(expected = "the mixed parts load")]
+fn known_issue_part_of_another_quantization_is_refused() {
+    let other_shape = GeneratedShape { weight_types: WeightTypeMix::Uniform(WeightType::Q8_0), ..get_preset("tiny") };
+    let directory = tempfile::tempdir().unwrap();
+    let other_part = fs::read(&write_parts(&GgufFile::generate(&other_shape), 5, directory.path())[2]).unwrap();
+    let paths = write_parts(&GgufFile::generate(&get_preset("tiny")), 5, directory.path());
+    fs::write(&paths[2], other_part).unwrap();
+    assert!(open_path(&paths[0]).is_err(), "the mixed parts load");
+}

@@ -136,6 +136,16 @@ mod tests {
 
     #[test]
     fn defaults_leave_room_for_the_measured_peak() {
+        assert_room_for_the_measured_peak(None);
+    }
+
+    #[test]
+    #[should_panic(expected = "the peak exceeds")]
+    fn known_issue_configured_kv_memory_leaves_room_for_the_measured_peak() {
+        assert_room_for_the_measured_peak(Some(ByteSize::mib(900)));
+    }
+
+    fn assert_room_for_the_measured_peak(kv_memory: Option<ByteSize>) {
         // Each of 2 ranks peaked this far above its weights and KV (journal/bug-memory-exceeds-limit.md).
         const PEAK_BYTE_COUNT: usize = 800 << 20;
         let shape = GeneratedShape { layer_count: 2, ..GeneratedShape::from_name("wide-moe").unwrap() };
@@ -145,11 +155,15 @@ mod tests {
                 work_shares: &[1; 2],
                 other_byte_count: crate::NodePlan::predict_buffer_byte_count(checkpoint.get_config()),
                 available_memory: ByteSize::mib(available_mib),
+                kv_memory,
                 ..create_demand(&checkpoint)
             };
-            let plan = demand.plan_memory().unwrap();
+            let plan = match demand.plan_memory() {
+                Err(_) if kv_memory.is_some() => continue,
+                result => result.unwrap(),
+            };
             let byte_count = plan.weight_byte_count + plan.standby_byte_count + plan.kv_byte_count + PEAK_BYTE_COUNT;
-            assert!(byte_count as u64 <= demand.available_memory.0, "{available_mib} MiB: {plan:?}");
+            assert!(byte_count as u64 <= demand.available_memory.0, "the peak exceeds {available_mib} MiB: {plan:?}");
         }
     }
 
