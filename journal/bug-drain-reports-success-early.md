@@ -22,6 +22,7 @@ supersedes it.
 
 **Regression.** A model that tested this fix found that a drain, which the restart of all members had ended, returned
 with a node that had been paused meanwhile. A node that has missed an epoch now drops a drain that no other member holds.
+A third model found that this also dropped a drain that had arrived before the first epoch. Only later epochs count now.
 
 **Cost.** After a drain, the group refuses until the last node has restarted. Before, each restarted node accepted.
 

@@ -25,6 +25,7 @@ RENDERED_REPLIES = {
     "**Claim 1:** a `b*c*` (**x**).": "Claim 1: a b*c* (x).",
     "# Claims\n## >99%": "Claims >99%",
     "```first line\n```js\na\n```\n# B\n```": "first line ```js a ``` # B",
+    "```first line\n```js\na\n```": "first line ```js a ```",
     "```\n    ```\n# B\n```": "``` # B",
     "|a|b|\n|-|-|\n|`a|b`|`<br>`|\n| |x| | 2 |\n|c<br>d|e|\n|y| < 1": "a b a|b <br> | |x| | 2 | c d e |y| < 1",
 }

@@ -93,3 +93,15 @@ fn drain_waits_for_a_running_request_that_the_scheduler_does_not_hold() {
     let text = get_text(drain.wait_with_output().unwrap(), true);
     assert!(text.contains("ws1 has restarted") && text.ends_with("The group is drained.\n"), "{text}");
 }
+
+#[test]
+fn drain_that_reached_one_node_before_the_group_formed_stays() {
+    let mut site = Site::start(3, "mesh", "");
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    site.start_node(0);
+    site.wait_for_problem(0, TIMEOUT, "missing");
+    assert!(get_text(site.run_on_machine(0, "drain"), false).contains("1 of 3 nodes now refuse"));
+    (1..3).for_each(|index| site.start_node(index));
+    wait_until_group_forms(&site, None);
+    assert_eq!(list_error_codes(&site), vec![json!("group_draining"); 3]);
+}

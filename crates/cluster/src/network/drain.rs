@@ -38,6 +38,9 @@ impl Membership {
         if command > *own_command {
             tracing::info!(is_draining = command.is_draining, "the operator changed the drain state");
             *own_command = command;
+            let epoch =
+                state.formation.get_own_announcement().epoch.as_ref().or(state.formation.find_epoch_without_self());
+            state.drain_epoch_counter = epoch.map(|epoch| epoch.counter);
         }
         let command = self.update_drain_state(&mut state);
         let load = self.local.get_requests().and_then(|requests| requests.get_leader_load());
@@ -53,7 +56,7 @@ impl Membership {
 
     /// A drain has ended if this node has missed an epoch, and none of that epoch's members still holds it.
     pub(super) fn review_drain_at_epoch_start(&self, state: &mut State, epoch: &Epoch) {
-        let previous_counter = std::mem::replace(&mut state.last_started_epoch_counter, epoch.counter);
+        let previous_counter = state.drain_epoch_counter.replace(epoch.counter).unwrap_or(epoch.counter);
         let was_absent = epoch.counter > previous_counter + 1 && self.config.nodes.len() >= MIN_FAILOVER_NODE_COUNT;
         let mut peer_reports = epoch.members.without(self.rank).iter().filter_map(|node| state.reports[node].as_ref());
         if was_absent && !peer_reports.any(|report| report.drain_command.is_draining) {

@@ -94,7 +94,8 @@ pub(super) struct State {
     pub refusals: Vec<Option<(String, u64)>>,
     pub dial_errors: BTreeMap<ChannelId, String>,
     pub ended_epoch_count: u64,
-    pub last_started_epoch_counter: u64,
+    /// The latest epoch of which this node has known while it held its drain command.
+    pub drain_epoch_counter: Option<u64>,
     pub last_formation_ns: Option<u64>,
     /// The latest published keys, encoded.
     pub api_key_frames: Vec<Vec<u8>>,
@@ -158,7 +159,7 @@ impl Membership {
             refusals: vec![None; rank_count],
             dial_errors: BTreeMap::new(),
             ended_epoch_count: 0,
-            last_started_epoch_counter: 0,
+            drain_epoch_counter: None,
             last_formation_ns: None,
             api_key_frames: Vec::new(),
             straggler_detector: StragglerDetector::default(),
