@@ -1,7 +1,7 @@
 # Calls and streams waited without a reason or a bound
 
-**Found by** a model that ran the known limits. A stream on an excluded node waited for all of `outage_grace_s` while
-the others served. With one disk at 20 IOPS, submissions waited for 9 s, and nothing bounded that.
+**Found by** a model that tested the documented limits. A stream on an excluded node waited for all of `outage_grace_s`
+while the others served. With one disk at 20 IOPS, submissions waited for 9 s, and nothing bounded that.
 
 **Cause.** A node ended its streams only by the grace period, and a call only by the end of its epoch.
 

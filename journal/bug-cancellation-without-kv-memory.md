@@ -1,7 +1,7 @@
 # A cancellation dropped delivered tokens for lack of KV memory
 
-**Found by** a model that tested the core. After a power loss and a restart with too little `kv_memory`, a cancelled
-request kept 20 to 87 of its 90 delivered tokens.
+**Found by** a model that tested the request service. After a power loss and a restart with too little `kv_memory`, a
+cancelled request kept 20 to 87 of its 90 delivered tokens.
 
 **Cause.** After `outage_grace_s`, the leader ended the cancellation without the lost tokens.
 

@@ -1,7 +1,7 @@
 # A deletion by label missed a request that only the leader had deleted
 
-**Found by** a model that tested the core. A deletion by ID overlapped a deletion by label, which answered 200. The
-leader died, and the others served the request.
+**Found by** a model that tested the request service. A deletion by ID overlapped a deletion by label, which answered
+200. The leader died, and the others served the request.
 
 **Cause.** The first listing of an epoch read the leader's store, which already had the unconfirmed tombstone.
 

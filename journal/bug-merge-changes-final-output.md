@@ -1,8 +1,8 @@
 # A merge changed a cancelled or completed request
 
-**Found by** a model that tested the core: a cancelled request grew from 7 to 15 tokens when the old leader returned. A
-model that ran the known limits showed a second case: a request completed, all disks were restored from an earlier
-snapshot, it was cancelled there, and it stayed `cancelled` when the newer disk returned.
+**Found by** a model that tested the request service: a cancelled request grew from 7 to 15 tokens when the old leader
+returned. A model that tested the documented limits showed a second case: a request completed, all disks were restored
+from an earlier snapshot, it was cancelled there, and it stayed `cancelled` when the newer disk returned.
 
 **Cause.** A join takes the longest output and the latest state.
 

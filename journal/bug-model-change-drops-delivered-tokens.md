@@ -1,7 +1,7 @@
 # A slow disk, a kill and a model change lost delivered tokens
 
-**Found by** a model that ran the known limits. With the store threads stopped for 0.5 s before the kill, 110 of 220
-delivered tokens stayed.
+**Found by** a model that tested the documented limits. With the store threads stopped for 0.5 s before the kill, 110 of
+220 delivered tokens stayed.
 
 **Cause.** The token log needs no sync, but its writes queued behind the store's syncs. It also skipped tokens that a
 pending write held, which left a gap if that write stalled. Another model cannot generate the lost tokens again.

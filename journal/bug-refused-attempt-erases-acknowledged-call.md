@@ -2,7 +2,8 @@
 
 **Found by** models that tested the clients, recorded histories and the store. Two attempts of a call with `n` shared an
 `Idempotency-Key` at a nearly full queue. One got 429 and the other 200, and then every choice was 404. A model that
-tested the core later showed the same loss without an overlap, through a leader that returned with the tombstone.
+tested the request service later showed the same loss without an overlap, through a leader that returned with the
+tombstone.
 
 **Cause.** The server submitted each choice alone, and undid a refusal by deleting the choices that it had created. The
 other attempt had already joined them.
@@ -27,3 +28,7 @@ call](bug-merge-splits-call.md).
 **Tests.** `concurrent_attempts_join_one_call_that_exceeds_the_limit_of_an_empty_queue`,
 `refused_call_starts_no_choice_and_adds_no_usage` and `call_that_can_never_fit_the_limit_of_its_key_is_not_retryable`,
 in `crates/server/tests/http/call_atomicity.rs`.
+
+Two reproductions cannot see the fix. One sends `n = 4` with `--max-waiting=2`, which is now always refused; with `n =
+3`, none of 3,624 acknowledged attempts was erased. The other waits for the tombstone of the undo, which is no longer
+written.

@@ -1,7 +1,7 @@
 # A response chain grew beyond the size of a message
 
-**Found by** models that tested limits and followed open leads. Each call added 15 MiB of reasoning that the template
-omits. Near 180 MiB, a submission ended the epoch, and above 256 MiB a returning node could not copy the store.
+**Found by** models that tested limits and the API. Each call added 15 MiB of reasoning that the template omits. Near
+180 MiB, a submission ended the epoch, and above 256 MiB a returning node could not copy the store.
 
 **Cause.** Each response saves its whole conversation, and only the rendered prompt had a limit.
 

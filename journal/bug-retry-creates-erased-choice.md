@@ -1,6 +1,6 @@
 # A retry generated an erased choice again, with other text
 
-**Found by** a model that followed open leads. After choice 1 of an unseeded call had expired, a retry returned the same
+**Found by** a model that tested the API. After choice 1 of an unseeded call had expired, a retry returned the same
 completion ID with other tokens.
 
 **Cause.** Each choice was a submission with its own idempotency key, and an unknown key creates a request, with a new

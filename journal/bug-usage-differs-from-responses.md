@@ -1,8 +1,8 @@
 # The usage totals differed from the responses
 
-**Found by** models that recorded histories, tested the operator commands and ran the known limits. A scored prompt
-counted as output, the prompt of a call with `n` counted once for each choice, and a request left the totals when a
-leader returned with an unconfirmed deletion.
+**Found by** models that recorded histories, tested the operator commands and tested the documented limits. A scored
+prompt counted as output, the prompt of a call with `n` counted once for each choice, and a request left the totals when
+a leader returned with an unconfirmed deletion.
 
 **Causes.** The totals knew neither forced tokens nor repeated prompts. In the last case, both sides had added another
 request to one marker, and the merge kept the larger.

@@ -33,9 +33,8 @@ impl FromStr for RequestId {
     type Err = RequestError;
 
     /// Returns `NotFound` for a malformed ID, since no request has it. Letter case and surrounding spaces are ignored.
-    /// So is the order that a listing's cursor has after a dot.
     fn from_str(text: &str) -> Result<Self, RequestError> {
-        let text = text.split_once('.').map_or(text, |(id, _)| id).trim().to_ascii_lowercase();
+        let text = text.trim().to_ascii_lowercase();
         let digits = text.strip_prefix("req-").filter(|digits| digits.len() == 32).ok_or(RequestError::NotFound)?;
         u128::from_str_radix(digits, 16).map(|value| Self(value.to_be_bytes())).map_err(|_| RequestError::NotFound)
     }

@@ -1,11 +1,14 @@
 //! `GET /v1/requests` and `DELETE /v1/requests`, which select the caller's own requests by label.
 
+use std::collections::VecDeque;
+use std::sync::{Mutex, PoisonError};
+
 use axum::Json;
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use axum::response::Response;
 use caldera_requests::{
-    RequestAction, RequestFilter, RequestId, RequestListing, apply_action, apply_action_to_all_matches,
+    Owner, RequestAction, RequestFilter, RequestId, RequestListing, apply_action, apply_action_to_all_matches,
 };
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -20,6 +23,27 @@ use crate::unsent_results::ResultAccount;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
+
+const MAX_REMEMBERED_PAGE_COUNT: usize = 4096;
+
+/// The (owner, ID, order) that ended the latest pages of this node, so that a `last_id` outlives its request.
+#[derive(Default)]
+pub struct PageEnds(Mutex<VecDeque<(Owner, RequestId, AdmissionOrder)>>);
+
+type AdmissionOrder = (u64, u64);
+
+impl PageEnds {
+    fn insert_listing(&self, listing: &RequestListing) {
+        let mut ends = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        ends.push_front((listing.owner, listing.id, listing.order));
+        ends.truncate(MAX_REMEMBERED_PAGE_COUNT);
+    }
+
+    fn find_order(&self, owner: Owner, id: RequestId) -> Option<AdmissionOrder> {
+        let ends = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        ends.iter().find_map(|&(end_owner, end_id, order)| ((end_owner, end_id) == (owner, id)).then_some(order))
+    }
+}
 
 /// The query of a call.
 pub struct Selection {
@@ -53,7 +77,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Selection {
 }
 
 pub async fn list_requests(State(state): SharedState, selection: Selection) -> Result<Response, ApiError> {
-    let create_cursor_error = || ApiError::invalid_parameter("after", "the `last_id` of the previous page");
+    let create_cursor_error =
+        || ApiError::invalid_parameter("after", "the `next_after` or `last_id` of the previous page");
     let (mut page_size, mut after) = (DEFAULT_PAGE_SIZE, None);
     for (name, value) in selection.other_parameters {
         match name.as_str() {
@@ -70,7 +95,11 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
     let listings = apply_action(&*state.get_services()?.backend, RequestAction::List, selection.filter).await?;
     let first_index = match after {
         Some(cursor) => {
-            let (order, id) = find_cursor_order(&cursor, &listings).ok_or_else(create_cursor_error)?;
+            let find_order = |id| {
+                let listed_order = listings.iter().find(|listing| listing.id == id).map(|listing| listing.order);
+                listed_order.or_else(|| state.page_ends.find_order(selection.account.owner, id))
+            };
+            let (order, id) = parse_cursor(&cursor, find_order).ok_or_else(create_cursor_error)?;
             // Requests from unrelated disks can have equal orders, and are then listed by ID.
             listings.partition_point(|listing| (listing.order, id) >= (order, listing.id))
         }
@@ -78,6 +107,7 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
     };
     let has_more = first_index + page_size < listings.len();
     let page = Vec::from_iter(listings.into_iter().skip(first_index).take(page_size));
+    page.last().into_iter().for_each(|listing| state.page_ends.insert_listing(listing));
     let is_small = page.iter().map(|listing| listing.metadata.labels.len()).sum::<usize>() <= MAX_SMALL_BODY_BYTE_COUNT;
     state.render_json(selection.account, is_small, move |_| Ok(render_page(&page, has_more))).await
 }
@@ -89,23 +119,26 @@ fn render_page(page: &[RequestListing], has_more: bool) -> Box<RawValue> {
         /// Encoded one by one, since a `Value` takes many times the memory of its labels.
         data: Vec<Box<RawValue>>,
         last_id: Option<String>,
+        next_after: Option<String>,
         has_more: bool,
     }
-    let format_cursor = |&RequestListing { id, order: (epoch_counter, sequence), .. }| match has_more {
-        true => format!("{id}.{epoch_counter}.{sequence}"),
-        false => id.to_string(),
-    };
+    let last_id = page.last().map(|listing| listing.id.to_string());
+    let next_after = (page.last().filter(|_| has_more))
+        .map(|RequestListing { id, order: (epoch_counter, sequence), .. }| format!("{id}.{epoch_counter}.{sequence}"));
     let data = page.iter().map(|listing| encode_json(&render_listing(listing))).collect();
-    encode_json(&Page { object: "list", data, last_id: page.last().map(format_cursor), has_more })
+    encode_json(&Page { object: "list", data, last_id, next_after, has_more })
 }
 
-/// `cursor` is the ID of one of `listings`, or an ID with its order, which stays valid when that request is erased.
-fn find_cursor_order(cursor: &str, listings: &[RequestListing]) -> Option<((u64, u64), RequestId)> {
+/// `cursor` is an ID with its order, or an ID whose order `find_order` returns.
+fn parse_cursor(
+    cursor: &str,
+    find_order: impl Fn(RequestId) -> Option<AdmissionOrder>,
+) -> Option<(AdmissionOrder, RequestId)> {
     let mut parts = cursor.trim().splitn(3, '.');
     let id: RequestId = parts.next()?.parse().ok()?;
     let order = match parts.next() {
         Some(epoch_counter) => (epoch_counter.parse().ok()?, parts.next()?.parse().ok()?),
-        None => listings.iter().find(|listing| listing.id == id)?.order,
+        None => find_order(id)?,
     };
     Some((order, id))
 }

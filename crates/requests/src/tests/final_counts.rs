@@ -23,8 +23,18 @@ fn count_cancelled_tokens(group: &mut Group, id: RequestId) -> usize {
 
 #[test]
 fn cancelled_request_gains_no_token_that_the_absent_leader_never_released() {
+    assert_cancelled_output_is_final(2000);
+}
+
+#[test]
+#[should_panic(expected = "the cancelled output grew")]
+fn known_issue_cancelled_request_gains_no_token_of_an_unconfirmed_completion() {
+    assert_cancelled_output_is_final(300);
+}
+
+fn assert_cancelled_output_is_final(max_token_count: u32) {
     let mut group = Group::start(3);
-    let (id, _) = group.submit_request(0, create_request(1, 2000)).unwrap();
+    let (id, _) = group.submit_request(0, create_request(1, max_token_count)).unwrap();
     for _ in 0..400 {
         group.run_engine_step();
         group.deliver_engine_events();
@@ -35,7 +45,7 @@ fn cancelled_request_gains_no_token_that_the_absent_leader_never_released() {
     assert_eq!(cancel_request(&mut group, id), 256);
     group.readmit_node();
     group.form_epoch();
-    assert_eq!(count_cancelled_tokens(&mut group, id), 256);
+    assert_eq!(count_cancelled_tokens(&mut group, id), 256, "the cancelled output grew");
 }
 
 #[test]

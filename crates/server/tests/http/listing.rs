@@ -115,7 +115,10 @@ async fn paging_continues_after_the_last_request_of_a_page_is_deleted() {
     fetch_json(server.build_request(Method::DELETE, &format!("/v1/requests/{}", ids[1].as_str().unwrap())), 200).await;
     server.end_epoch().await;
     server.start_epoch().await;
-    for (cursor, expected_ids) in [(&page["last_id"], &ids[2..]), (&ids[2], &ids[3..])] {
+    assert_eq!(page["last_id"], ids[1]);
+    for (cursor, expected_ids) in
+        [(&page["last_id"], &ids[2..]), (&page["next_after"], &ids[2..]), (&ids[2], &ids[3..])]
+    {
         let request = server.get(&format!("/v1/requests?after={}", cursor.as_str().unwrap()));
         assert_eq!(list_ids(&fetch_json(request, 200).await), expected_ids);
     }
