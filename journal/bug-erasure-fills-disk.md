@@ -19,6 +19,6 @@ stated 1.5.
 **Tests.** `crates/requests/src/store/tests/disk_faults.rs`: `erasure_of_large_requests_fits_in_the_reserve` and
 `salvage_does_not_keep_the_store_in_its_log`. Both logs reached 23 MB before.
 
-**Reproductions.** The tester's upgrade script waits for status 200 from `/health`, and times out. The upgrade of its
+**Reproductions.** The upgrade's reproduction waits for status 200 from `/health`, and times out. The upgrade of its
 175 MiB takes 8 s and every sampled request is readable, but the new store of 273 MiB leaves 236 MiB free, so `/health`
 rightly reports `disk_full`.

@@ -17,3 +17,10 @@ needs a FUSE file system, with which it was run before and after the fix.
 zeros, and then erase it. A file with an unreadable block now never counts as fully read, and is read again before the
 first epoch, after at least 2 s. An unreadable first sector still ended each start, because SQLite reports it with
 another code.
+
+**Third attempt.** One retry was not enough. An older peer counted as new enough, since the file's own epoch counter was
+in its unreadable part, and a kept file that became readable undid a deletion at the next start. A merge now needs two
+intact peers, or the only one, to pass over such a file. Otherwise it fails for up to 60 s, and the file is then never
+imported again. The file's age is saved beside it, since each restart had reset it. Damage that is found at the start
+now also counts as a loss, so `failover` refuses that store. The tests are in `quarantine.rs`, and in
+`unreadable_store_is_erased_beside_an_intact_one_and_kept_beside_an_empty_one`.

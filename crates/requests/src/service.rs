@@ -235,8 +235,12 @@ impl RequestService {
             let _guard = PanicGuard::new();
             wakeup_receiver.iter().for_each(|()| token_log.append_queued_runs());
         })?;
+        let mut node = RequestNode::new(settings);
+        if worker.may_have_lost_records() {
+            node.handle_store_error(&StoreError::Corrupt("a salvage may have lost records".into()));
+        }
         let shared = Arc::new(Shared {
-            locked: Mutex::new(Locked { node: RequestNode::new(settings), connections: None }),
+            locked: Mutex::new(Locked { node, connections: None }),
             started_at: Instant::now(),
             store_jobs: jobs.clone(),
             store_counters,

@@ -54,7 +54,7 @@ enum KeysCommand {
     },
     /// List all keys, without their secrets
     List,
-    /// Revoke one key, or all keys of an owner, permanently. Exits with 1 unless every node of the group has saved it
+    /// Revoke one key, or all keys of an owner, permanently. Exits with 1 if a running node may still accept such a key, or a stopped one may have another
     Revoke { id_or_owner: String },
 }
 
@@ -89,8 +89,8 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
             write!(io::stdout(), "{}", format_keys(&keys)?)?;
         }
         KeysCommand::Revoke { id_or_owner } => {
-            let revoked_count = block_on(revoke_keys(&OperatorClient::new(config)?, &files, &id_or_owner))?;
-            eprintln!("Revoked {revoked_count} key(s) {GROUP_SCOPE}.");
+            let (revoked_count, scope) = block_on(revoke_keys(&OperatorClient::new(config)?, &files, &id_or_owner))?;
+            eprintln!("Revoked {revoked_count} key(s) {scope}.");
         }
     }
     Ok(())
@@ -117,8 +117,8 @@ async fn add_key(client: &OperatorClient, files: &[KeyFile], mut new_keys: KeyLi
     result.context(FAILURE)
 }
 
-/// Returns the number of keys that were active.
-async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &str) -> Result<usize> {
+/// Returns the number of keys that were active, and where the revocation is in effect.
+async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &str) -> Result<(usize, &'static str)> {
     let mut revoked_counts = vec![0; files.len()];
     let mut save_revocation = || {
         let mut digests = Vec::new();
@@ -137,15 +137,19 @@ async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &s
     save_revocation()?;
     // The node may receive further keys of the owner meanwhile.
     let result = wait_for_confirmation(client, |digest| Ok(save_revocation()?.contains(&digest))).await;
+    // A stopped node on another machine may have further keys of an owner, but an ID names one key.
+    let has_id = |keys: KeyList| keys.list_records().any(|(id, _)| id.eq_ignore_ascii_case(id_or_owner.trim()));
+    let has_all_keys =
+        files.len() == client.get_config().nodes.len() || files.iter().any(|file| file.read().is_ok_and(has_id));
     let check_scope = |scope| {
-        ensure!(scope == GROUP_SCOPE || files.len() == client.get_config().nodes.len(), "no node is running");
-        Ok(())
+        ensure!(scope == GROUP_SCOPE || has_all_keys, "no node is running");
+        Ok(scope)
     };
-    result.and_then(check_scope).context(
+    let scope = result.and_then(check_scope).context(
         "the revocation is saved on this machine, but no group has confirmed it, so other nodes may still accept the \
          key; repeat this command on a node that serves",
     )?;
-    Ok(revoked_counts.into_iter().max().unwrap_or(0))
+    Ok((revoked_counts.into_iter().max().unwrap_or(0), scope))
 }
 
 /// Waits until all members of a group have saved a list whose digest `is_expected`, or returns at once if no node runs.

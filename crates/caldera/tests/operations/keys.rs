@@ -134,6 +134,10 @@ fn revocation_in_a_stopped_group_succeeds_only_with_the_lists_of_all_nodes() {
     let site = Site::install(2, "mesh", "");
     let keys = [0, 1].map(|index| get_key_file(&site, index).update(|keys| keys.create_key("alice", None)).unwrap());
     assert!(get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), false).contains("no node is running"));
+    let id = get_key_file(&site, 0).read().unwrap().list_records().next().unwrap().0.to_owned();
+    assert!(
+        get_text(site.run_on_machine(0, &format!("keys revoke {id} --name ws0")), true).contains("No node is running")
+    );
     get_text(site.run_on_machine(0, "keys revoke alice"), true);
     assert!((0..2).all(|index| get_key_file(&site, index).read().unwrap().find_active_record(&keys[index]).is_none()));
 }

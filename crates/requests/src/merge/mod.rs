@@ -146,8 +146,12 @@ impl Merge {
         if self.buckets.is_empty() {
             let counters = std::mem::take(&mut self.intact_epoch_counters);
             let epoch_counter = counters.iter().flatten().copied().max().unwrap_or(0);
+            // A group lacks at most one node. Two members are all nodes, or formation has checked their stores.
+            let intact_count = counters.iter().flatten().filter(|&&counter| counter > 0).count();
+            let is_current = intact_count >= (self.rank_count - 1).clamp(1, 2);
             let damaged_ranks = (0..self.rank_count).filter(|&rank| counters[rank].is_none());
-            let reports = damaged_ranks.map(|rank| (rank, StoreCommand::ReportIntactStore { epoch_counter }));
+            let reports =
+                damaged_ranks.map(|rank| (rank, StoreCommand::ReportIntactStore { epoch_counter, is_current }));
             return self.start_step(Step::ReadRunning, reports.chain([(LEADER_RANK, StoreCommand::ReadRunning)]));
         }
         let step = match self.step {

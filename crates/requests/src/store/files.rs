@@ -17,7 +17,7 @@ const REPLACED_PREFIX: &str = "requests.replaced-";
 const IMAGE_NAME: &str = "requests.image";
 const TOKEN_LOG_NAME: &str = "requests.tokens";
 const WAL_SUFFIX: &str = "-wal";
-/// Of an empty file beside a quarantined database that a merge has not replaced.
+/// Of the file beside a quarantined database that a merge has not replaced.
 const PARTIAL_EXTENSION: &str = "partial";
 
 /// Released when another program fills the disk, so that running requests can still finish.
@@ -104,8 +104,8 @@ pub(super) fn get_wal_path(database_path: &Path) -> PathBuf {
     path.into()
 }
 
-pub(super) fn is_partial_database(path: &Path) -> bool {
-    path.with_added_extension(PARTIAL_EXTENSION).exists()
+pub(super) fn get_partial_state_path(database_path: &Path) -> PathBuf {
+    database_path.with_added_extension(PARTIAL_EXTENSION)
 }
 
 /// Returns the device and inode numbers of a database and of its WAL, or `None` for a file that does not exist.
@@ -229,11 +229,6 @@ impl StoreFiles {
         Ok(paths)
     }
 
-    pub fn mark_partial_database(&self, path: &Path) -> io::Result<()> {
-        open_private_file(&path.with_added_extension(PARTIAL_EXTENSION))?;
-        self.sync_directory()
-    }
-
     pub fn get_image_path(&self) -> PathBuf {
         self.directory.join(IMAGE_NAME)
     }
@@ -272,8 +267,7 @@ impl StoreFiles {
     pub fn erase_database(&self, path: &Path, record_progress: &dyn Fn()) -> io::Result<()> {
         const CHUNK_BYTE_COUNT: u64 = 16 << 20;
         let target = self.directory.join(format!("{IMAGE_NAME}-{:016x}", rand::random::<u64>()));
-        let list_paths =
-            |path: &Path| [get_wal_path(path), path.to_owned(), path.with_added_extension(PARTIAL_EXTENSION)];
+        let list_paths = |path: &Path| [get_wal_path(path), path.to_owned(), get_partial_state_path(path)];
         for (source, target) in list_paths(path).into_iter().zip(list_paths(&target)) {
             if source.exists() {
                 fs::rename(source, target)?;

@@ -98,6 +98,8 @@ pub(crate) enum StoreCommand {
     /// Gives a store that may have lost records the highest `intact_epoch_counter` of the merge.
     ReportIntactStore {
         epoch_counter: u64,
+        /// One of the intact stores was in the last group, whatever the counters say.
+        is_current: bool,
     },
     /// Removes the quarantined files, and an image that was not installed.
     FinishMerge,

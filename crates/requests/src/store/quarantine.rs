@@ -2,29 +2,71 @@
 //!
 //! The first merge erases it if the store has each of its records, or if another node's store is intact and as new.
 //! Otherwise it stays, without the text of the copied records, until the store has the others or they would have expired.
+//!
+//! A read error may be transient and hides what the file holds. Unless the other stores are known to be current, no merge
+//! completes until the file is readable or `READ_TIMEOUT` has passed.
 
-use std::path::PathBuf;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use super::files::{StoreFiles, is_partial_database};
+use serde::{Deserialize, Serialize};
+
+use super::files::{StoreFiles, get_partial_state_path, open_private_file};
 use super::salvage::{SalvageReport, erase_salvaged_frames, salvage_records};
 use super::sqlite::SqliteDatabase;
-use super::{Store, StoreResult};
+use super::{Store, StoreError, StoreResult};
 
 /// A file with an unreadable block is read again after at least this time, since the error may be transient.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Saved beside a file that its first merge did not replace. After that merge, the other stores may be copies of this one.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct PartialState {
+    /// The uptime for which the file has been kept.
+    age: Duration,
+    /// The group has served without the file's unreadable blocks, so reading them later could undo a deletion.
+    skips_salvage: bool,
+}
+
+impl PartialState {
+    fn load_file(database_path: &Path) -> io::Result<Option<Self>> {
+        match std::fs::read(get_partial_state_path(database_path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => Ok(Some(serde_json::from_slice(&result?).unwrap_or_default())),
+        }
+    }
+}
 
 struct QuarantinedFile {
     path: PathBuf,
     report: SalvageReport,
     salvaged_at: Instant,
+    is_retried: bool,
+    /// With the age at `salvaged_at`.
+    partial_state: Option<PartialState>,
+}
+
+impl QuarantinedFile {
+    /// The padding lets each save overwrite the last in place, which needs no free space.
+    fn save_partial_state(&mut self) -> io::Result<()> {
+        let state = *self.partial_state.get_or_insert_default();
+        let json = serde_json::to_string(&PartialState { age: state.age + self.salvaged_at.elapsed(), ..state })?;
+        let mut file = open_private_file(&get_partial_state_path(&self.path))?;
+        file.write_all(format!("{json:128}").as_bytes())?;
+        file.sync_all()
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Quarantine {
     files: Vec<QuarantinedFile>,
     /// From `StoreCommand::ReportIntactStore`, or 0.
-    pub intact_epoch_counter: u64,
+    intact_epoch_counter: u64,
+    /// When merges stop waiting for an unreadable file.
+    pub read_deadline: Option<Instant>,
 }
 
 impl Quarantine {
@@ -36,7 +78,12 @@ impl Quarantine {
     ) -> StoreResult<Self> {
         let mut quarantine = Self::default();
         for path in files.list_quarantined_databases()? {
-            let report = salvage_records(&path, store, record_progress).inspect_err(|error| {
+            let partial_state = PartialState::load_file(&path)?;
+            let result = match partial_state {
+                Some(PartialState { skips_salvage: true, .. }) => Ok(SalvageReport::default()),
+                _ => salvage_records(&path, store, record_progress),
+            };
+            let report = result.inspect_err(|error| {
                 tracing::error!(
                     %error,
                     file = %path.display(),
@@ -44,7 +91,13 @@ impl Quarantine {
                      if another node has its own store"
                 );
             })?;
-            quarantine.files.push(QuarantinedFile { path, report, salvaged_at: Instant::now() });
+            quarantine.files.push(QuarantinedFile {
+                path,
+                report,
+                salvaged_at: Instant::now(),
+                is_retried: false,
+                partial_state,
+            });
         }
         Ok(quarantine)
     }
@@ -55,10 +108,30 @@ impl Quarantine {
         store: &mut Store<SqliteDatabase>,
         record_progress: &dyn Fn(),
     ) -> StoreResult<()> {
-        for file in self.files.iter_mut().filter(|file| file.report.has_unreadable_block) {
+        for file in self.files.iter_mut().filter(|file| file.report.has_unreadable_block && !file.is_retried) {
             std::thread::sleep(READ_RETRY_DELAY.saturating_sub(file.salvaged_at.elapsed()));
-            file.report =
-                SalvageReport { has_unreadable_block: false, ..salvage_records(&file.path, store, record_progress)? };
+            (file.report, file.is_retried) = (salvage_records(&file.path, store, record_progress)?, true);
+        }
+        Ok(())
+    }
+
+    /// Takes `StoreCommand::ReportIntactStore`. After an error, the worker opens the store and salvages the files again.
+    pub fn record_intact_store(&mut self, epoch_counter: u64, is_current: bool) -> StoreResult<()> {
+        self.intact_epoch_counter = epoch_counter;
+        for file in self.files.iter_mut().filter(|file| file.report.has_unreadable_block) {
+            if is_current && file.partial_state.is_none() {
+                continue;
+            }
+            let has_timed_out =
+                Instant::now() >= *self.read_deadline.get_or_insert_with(|| Instant::now() + READ_TIMEOUT);
+            file.partial_state.get_or_insert_default().skips_salvage = has_timed_out;
+            file.save_partial_state()?;
+            if !has_timed_out {
+                return Err(StoreError::Io(format!(
+                    "{} has an unreadable block and may be the only copy; retrying for up to {READ_TIMEOUT:?}",
+                    file.path.display()
+                )));
+            }
         }
         Ok(())
     }
@@ -74,13 +147,13 @@ impl Quarantine {
         store: &mut Store<SqliteDatabase>,
         record_progress: &dyn Fn(),
     ) -> StoreResult<()> {
+        self.read_deadline = None;
         for mut file in std::mem::take(&mut self.files) {
             let mut has_all_records = file.report.has_found_all_ids;
             for &id in &file.report.lost_ids {
                 has_all_records &= store.read_row(id)?.is_some();
             }
-            // After the first merge, the other stores may be copies of this one.
-            let is_first_merge = !is_partial_database(&file.path);
+            let is_first_merge = file.partial_state.is_none();
             if has_all_records || (is_first_merge && self.intact_epoch_counter >= file.report.epoch_counter.max(1)) {
                 files.erase_database(&file.path, record_progress)?;
                 continue;
@@ -88,7 +161,7 @@ impl Quarantine {
             if std::mem::take(&mut file.report.has_copied_content) {
                 erase_salvaged_frames(&file.path, store, record_progress)?;
             }
-            files.mark_partial_database(&file.path)?;
+            file.save_partial_state()?;
             tracing::error!(
                 file = %file.path.display(),
                 "keeping a request store that cannot be read in full for request_retention_s, since no other node had its \
@@ -105,7 +178,59 @@ impl Quarantine {
         retention: Duration,
         record_progress: &dyn Fn(),
     ) -> StoreResult<()> {
-        let mut expired_files = self.files.extract_if(.., |file| file.salvaged_at.elapsed() >= retention);
+        self.files
+            .iter_mut()
+            .filter(|file| file.partial_state.is_some())
+            .try_for_each(QuarantinedFile::save_partial_state)?;
+        let mut expired_files = self.files.extract_if(.., |file| {
+            file.partial_state.is_some_and(|state| state.age + file.salvaged_at.elapsed() >= retention)
+        });
         Ok(expired_files.try_for_each(|file| files.erase_database(&file.path, record_progress))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    /// Returns a new store beside one quarantined file without a readable record.
+    fn open_quarantine(directory: &Path) -> (StoreFiles, Store<SqliteDatabase>, Quarantine) {
+        let files = StoreFiles { directory: directory.into(), min_free_byte_count: 0 };
+        std::fs::write(directory.join("requests.corrupt-0"), [1; 8192]).unwrap();
+        let database = SqliteDatabase::open(&files.create_database_file().unwrap(), files.clone(), Arc::default());
+        let mut store = Store::open(database.unwrap()).unwrap();
+        let quarantine = Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
+        (files, store, quarantine)
+    }
+
+    #[test]
+    fn unreadable_file_without_a_current_peer_delays_the_merge_and_is_never_imported_later() {
+        let directory = tempfile::tempdir().unwrap();
+        let (files, mut store, mut quarantine) = open_quarantine(directory.path());
+        quarantine.files[0].report.has_unreadable_block = true;
+        // The peers of the third merge may have copied this store.
+        let results = [true, false, true].map(|is_current| quarantine.record_intact_store(9, is_current).is_ok());
+        assert_eq!(results, [true, false, false]);
+        quarantine.read_deadline = Some(Instant::now());
+        quarantine.record_intact_store(9, true).unwrap();
+        quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+
+        std::fs::write(&quarantine.files[0].path, include_bytes!("tests/fixtures/format-3-phases.sqlite3")).unwrap();
+        Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
+        assert_eq!(store.compute_digest(), 0);
+    }
+
+    #[test]
+    fn age_of_a_kept_file_survives_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        for expected_count in [1, 0] {
+            let (files, mut store, mut quarantine) = open_quarantine(directory.path());
+            quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+            quarantine.files[0].salvaged_at -= Duration::from_secs(600);
+            quarantine.erase_expired_files(&files, Duration::from_secs(1000), &|| {}).unwrap();
+            assert_eq!(files.list_quarantined_databases().unwrap().len(), expected_count);
+        }
     }
 }

@@ -104,6 +104,10 @@ impl StoreWorker {
         Ok(worker)
     }
 
+    pub fn may_have_lost_records(&self) -> bool {
+        self.quarantine.may_have_lost_records()
+    }
+
     pub fn get_epoch_counter(&self) -> u64 {
         self.store.as_ref().map_or(0, Store::get_epoch_counter)
     }
@@ -191,8 +195,8 @@ impl StoreWorker {
                 StoreCommand::Image(ImageCommand::Discard) => self.discard_image()?,
                 StoreCommand::Image(ImageCommand::Write { offset, bytes, .. }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
-                StoreCommand::ReportIntactStore { epoch_counter } => {
-                    self.quarantine.intact_epoch_counter = *epoch_counter
+                &StoreCommand::ReportIntactStore { epoch_counter, is_current } => {
+                    self.quarantine.record_intact_store(epoch_counter, is_current)?
                 }
                 StoreCommand::FinishMerge => {
                     self.commit_store(&mut store)?;
@@ -357,7 +361,9 @@ impl StoreWorker {
             tracing::info!(from, to = STORE_FORMAT_VERSION, "upgrading the format of the request store");
             store.upgrade_format_3()?;
         }
+        let read_deadline = self.quarantine.read_deadline;
         self.quarantine = Quarantine::salvage_files(&self.files, &mut store, &|| self.record_progress())?;
+        self.quarantine.read_deadline = read_deadline;
         let digest = store.compute_digest();
         if !self.expected_digests.is_empty() && !self.expected_digests.contains(&digest) {
             return Err(StoreError::Corrupt("its files no longer hold what this process has written".into()));

@@ -433,6 +433,7 @@ async fn unreadable_store_is_erased_beside_an_intact_one_and_kept_beside_an_empt
             RunningEpoch::start(&open_services(&directories)).await.end_epoch().await;
         }
         std::fs::write(get_store_path(&directories[damaged_rank]), [1; 8192]).unwrap();
+        assert_eq!(open_services(&directories)[damaged_rank].announce_store_state().loss_count, 1);
         for _ in 0..2 {
             RunningEpoch::start(&open_services(&directories)).await.end_epoch().await;
         }

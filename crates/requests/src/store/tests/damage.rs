@@ -245,7 +245,7 @@ fn unreadable_file_is_erased_only_if_its_first_merge_has_an_intact_store() {
             let commands = [
                 StoreCommand::BeginEpoch { counter: epoch_counter + 1 },
                 StoreCommand::Write(vec![create_canary_record(2, 1)]),
-                StoreCommand::ReportIntactStore { epoch_counter },
+                StoreCommand::ReportIntactStore { epoch_counter, is_current: false },
                 StoreCommand::FinishMerge,
             ];
             open_worker(directory.path()).execute_batch(&commands).unwrap();
