@@ -13,14 +13,15 @@ position of that replay.
 ## Fix
 
 Before it sends the headers, the node reads the saved tokens in one call and finds the index of the event. A failure
-before that is a plain 503. If the event is beyond the saved tokens, as after a crash, and the stream fails before it
-gets there, no node knows the index. The error then has `null`, and its sequence number is still exact. A sequence
+before that is a plain 503. If the event is beyond the saved tokens, as after a crash, the node holds
+the headers until its token has been generated again, and answers 503 after 270 s. A sequence
 number for a request of another API was ignored, which also repeated tokens; it now gets 400.
 
 ## Alternatives and costs
 
 Holding the headers until the replay reaches the event needs no second read, but would leave a client without
-keep-alives through a queue and a prefill. The fix decodes the saved tokens twice for each such resume.
+keep-alives through a queue and a prefill. So only a resume beyond the saved tokens waits.
+The first version sent a `null` index in that case, which broke the promise that an error names one. The fix decodes the saved tokens twice for each such resume.
 
 ## Test
 

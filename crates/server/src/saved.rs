@@ -12,15 +12,16 @@ use axum::response::{IntoResponse, Response};
 use caldera_requests::{Owner, RequestAction, RequestError, RequestFilter, RequestId, RequestSnapshot, apply_action};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::Services;
 use crate::access::{Caller, get_identifier};
-use crate::codec::{ResumePoint, locate_event, render_request, render_result};
+use crate::codec::{ResumePoint, create_codec, locate_event, render_request, render_result};
 use crate::error::ApiError;
 use crate::output::Output;
 use crate::presentation::RequestView;
 use crate::routes::{ServerState, SharedState};
-use crate::source::OutputSource;
+use crate::source::{OutputEvent, OutputSource};
 use crate::stream::{FINAL_EVENT_ID, StreamOptions, respond_with_events};
 use crate::trace::CallStart;
 use crate::unsent_results::ResultAccount;
@@ -67,11 +68,48 @@ impl RequestPath {
         headers: &HeaderMap,
         options: StreamOptions,
     ) -> Result<Response, ApiError> {
-        let (start, backend) = (CallStart::new(headers), &state.get_services()?.backend);
-        let stream =
-            backend.open_stream(self.owner, self.id, options.resume_point.token_index, state.get_admission()).await?;
-        let source = OutputSource::new(&state, &self.caller, start, stream)?;
+        let source = self.open_source(&state, headers, options.resume_point.token_index).await?;
         Ok(respond_with_events(state, vec![source], options))
+    }
+
+    async fn open_source(
+        &self,
+        state: &Arc<ServerState>,
+        headers: &HeaderMap,
+        token_index: Option<u32>,
+    ) -> Result<OutputSource, ApiError> {
+        let (start, backend) = (CallStart::new(headers), &state.get_services()?.backend);
+        let stream = backend.open_stream(self.owner, self.id, token_index, state.get_admission()).await?;
+        OutputSource::new(state, &self.caller, start, stream)
+    }
+
+    async fn find_resume_point(&self, state: &ServerState, sequence_number: u64) -> Result<ResumePoint, ApiError> {
+        let _permit = state.snapshot_slots.acquire().await;
+        let snapshot = state.get_services()?.backend.get_request(self.owner, self.id).await?;
+        let job =
+            move |services: &Services| locate_event(&Output::from_snapshot(&services.text, snapshot)?, sequence_number);
+        state.run_job(false, job).await
+    }
+
+    /// Follows the request until it has the event of `sequence_number`, whose token a crash has lost, or has finished.
+    async fn wait_for_event(
+        &self,
+        state: &Arc<ServerState>,
+        headers: &HeaderMap,
+        sequence_number: u64,
+    ) -> Result<OutputSource, ApiError> {
+        let mut source = self.open_source(state, headers, None).await?;
+        let previous_event = ResumePoint { sequence_number: sequence_number.checked_sub(1), ..ResumePoint::default() };
+        let mut codec = create_codec(Arc::clone(&source.request), previous_event);
+        codec.encode_start();
+        loop {
+            match source.receive_event().await {
+                Some(OutputEvent::Token(token)) if codec.encode_token(&token).is_empty() => {}
+                Some(OutputEvent::Queued(_) | OutputEvent::Progress { .. }) => {}
+                Some(OutputEvent::Failed(error)) => return Err(error),
+                _ => return Ok(source),
+            }
+        }
     }
 
     /// Returns the filter for all choices of the call that this ID names, unless `result` shows that it has no later one.
@@ -143,12 +181,19 @@ pub async fn get_response(
         return get_request(state, target).await;
     }
     // An error event names the client's last index, also if the stream fails before its replay has reached that.
+    let mut _regenerating_source = None;
     if let Some(sequence_number) = options.resume_point.sequence_number {
-        let _permit = state.snapshot_slots.acquire().await;
-        let snapshot = state.get_services()?.backend.get_request(target.owner, target.id).await?;
-        let job =
-            move |services: &Services| locate_event(&Output::from_snapshot(&services.text, snapshot)?, sequence_number);
-        options.resume_point = state.run_job(false, job).await?;
+        options.resume_point = target.find_resume_point(&state, sequence_number).await?;
+        if options.resume_point.is_beyond_saved_tokens {
+            // The source keeps the request running until the client's own stream is open.
+            let regeneration = target.wait_for_event(&state, &headers, sequence_number);
+            _regenerating_source =
+                Some(timeout(state.max_header_delay, regeneration).await.map_err(|_| RequestError::Unavailable)??);
+            options.resume_point = target.find_resume_point(&state, sequence_number).await?;
+        }
+        if options.resume_point.is_beyond_saved_tokens {
+            return Err(RequestError::Unavailable.into());
+        }
     }
     target.open_stream(state.0, &headers, options).await
 }

@@ -150,7 +150,10 @@ impl<F: BlockProtocol> BlockCodec<F> {
         if summary.stop_cause.is_some() && codec.encode_end(summary).is_empty() {
             point.token_index = codec.last_delivered_index;
         }
-        ResumePoint { is_beyond_saved_tokens: codec.event_count <= sequence_number, ..point }
+        ResumePoint {
+            is_beyond_saved_tokens: summary.stop_cause.is_none() && codec.event_count <= sequence_number,
+            ..point
+        }
     }
 
     /// Numbers the events, and encodes those that the client lacks. `is_delivered` says that it has all of them.
@@ -211,15 +214,7 @@ impl<F: BlockProtocol> Codec for BlockCodec<F> {
     fn encode_error(&mut self, error: ApiError) -> SseEvent {
         let replayed_number = self.event_count.checked_sub(1);
         let last_number = replayed_number.max(self.resume_point.sequence_number).map_or(-1, |number| number as i64);
-        let id = self.request.id;
-        if self.resume_point.is_beyond_saved_tokens && replayed_number < self.resume_point.sequence_number {
-            // A resume after too low an index would repeat tokens.
-            let message = format!("{} (request {id}, last sequence number {last_number})", error.message);
-            let mut event = F::render_error(&ApiError { message, position: Some((id, -1)), ..error });
-            event["error"]["last_delivered_index"] = Value::Null;
-            return Self::encode_event(event, last_number);
-        }
-        let error = error.with_position(id, self.last_delivered_index.map_or(-1, i64::from));
+        let error = error.with_position(self.request.id, self.last_delivered_index.map_or(-1, i64::from));
         Self::encode_event(F::render_error(&error), last_number)
     }
 }

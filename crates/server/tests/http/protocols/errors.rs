@@ -21,15 +21,34 @@ async fn failed_resume_by_sequence_number_never_names_an_index_below_the_clients
     let last_event = stream.read_events(TOKEN_COUNT + 4).await.pop().unwrap();
     assert_eq!(last_event["token_index"], TOKEN_COUNT - 1);
     let last_number = last_event["sequence_number"].as_u64().unwrap();
-    // After a crash, the client can have events whose tokens the group has yet to generate again.
-    for (number, expected_index) in [(last_number, json!(TOKEN_COUNT - 1)), (last_number + 3, Value::Null)] {
-        let path = format!("{RESPONSES}/{}?stream=true&starting_after={number}", stream.id);
-        let resumed = EventStream::open(server.get(&path)).await;
-        server.end_epoch().await;
-        let [event] = &resumed.read_to_end().await[..] else { panic!("expected only an error event") };
-        assert_eq!(event["error"].get("last_delivered_index"), Some(&expected_index));
-        assert_eq!((&event["sequence_number"], &event["error"]["request_id"]), (&json!(number), &json!(stream.id)));
-        server.start_epoch().await;
+    let path = format!("{RESPONSES}/{}?stream=true&starting_after={last_number}", stream.id);
+    let resumed = EventStream::open(server.get(&path)).await;
+    server.end_epoch().await;
+    let [event] = &resumed.read_to_end().await[..] else { panic!("expected only an error event") };
+    assert_eq!(event["error"]["last_delivered_index"], TOKEN_COUNT - 1);
+    assert_eq!((&event["sequence_number"], &event["error"]["request_id"]), (&json!(last_number), &json!(stream.id)));
+}
+
+/// After a crash, the client can have events whose tokens the group has yet to generate again.
+#[tokio::test]
+async fn resume_beyond_the_saved_tokens_is_acknowledged_only_once_its_index_is_known() {
+    let setup =
+        Setup { configure: |options| options.max_header_delay = Duration::ZERO, ..Setup::new(&["a", "b", "c"]) };
+    for (setup, stall_index) in [(setup, Some(1)), (Setup::new(&["a", "b", "c"]), None)] {
+        let server = TestServer::start(setup).await;
+        server.lock_script().stall_index = Some(1);
+        let mut stream =
+            EventStream::open(server.post_exactly(RESPONSES, json!({"input": "Hi", "stream": true}))).await;
+        assert_eq!(stream.read_events(5).await[4]["token_index"], 0);
+        let id = stream.id.clone();
+        drop(stream);
+        server.wait_for_status(&id, "interrupted").await;
+        server.lock_script().stall_index = stall_index;
+        let resume = server.get(&format!("{RESPONSES}/{id}?stream=true&starting_after=5"));
+        match stall_index {
+            Some(_) => drop(fetch_error(resume, 503, "group_unavailable").await),
+            None => assert_eq!(EventStream::open(resume).await.read_to_end().await[0]["token_index"], 2),
+        }
     }
 }
 
