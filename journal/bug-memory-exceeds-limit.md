@@ -14,7 +14,7 @@ These peaks are from one run each, with 1 thread, 48 MiB of KV, a prompt of 6,50
 | `glm-5`, 2 layers | 8 | 1.9 GiB | 1.9 GiB |
 
 **Fix, in part.** The default KV memory and the default standby copies now leave a reserve, which `predict_peak_reserve` estimates from the shape. The reserve
-is no condition for a start, since it describes the largest steps, and would refuse small machines that never reach them. So the peak can still exceed the limit if
+never takes the KV of one full context, and is no condition for a start, since it describes the largest steps, and would refuse small machines that never reach them. So the peak can still exceed the limit if
 `kv_memory` or `standby_copies` is set, or if the memory is smaller than the reserve. The requests and their grammars are not planned either.
 
 **Two unsteady tests.** The peaks of 8 equal nodes differ by up to 20 MiB, in mapped files and in anonymous memory, so one often fell below 90% of the plan. Neither earlier

@@ -95,12 +95,18 @@ impl MemoryDemand<'_> {
         let queue_limit = if self.has_kv_disk { self.kv_memory.map_or(default_limit, |size| size.0) } else { 0 };
         let queue_byte_count = predict_queue_byte_count(queue_limit.try_into()?);
         let fixed_memory = ByteSize(used_byte_count + queue_byte_count as u64);
-        let page_byte_count = config.get_kv_shape(self.kv_type, share.kv_heads.len()).get_page_byte_count();
         let reserve = predict_peak_reserve(config, share, self.other_byte_count + latent_byte_count);
         let max_kv_byte_count = available_memory.0.saturating_sub(fixed_memory.0 + reserve as u64);
         let mut kv_byte_count = plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0;
+        let page_byte_count = config.get_kv_shape(self.kv_type, share.kv_heads.len()).get_page_byte_count();
         if self.kv_memory.is_none() {
-            kv_byte_count = max_kv_byte_count.clamp(kv_byte_count / 100 * MIN_DEFAULT_KV_PERCENT, kv_byte_count);
+            // The reserve never shortens the longest request. A rank without heads counts its pages as if it had one.
+            let limiting_page_byte_count =
+                page_byte_count.max(config.get_kv_shape(self.kv_type, 1).get_page_byte_count());
+            let context_byte_count =
+                (config.context_length.div_ceil(PAGE_TOKEN_COUNT) * limiting_page_byte_count) as u64;
+            let min_kv_byte_count = context_byte_count.max(kv_byte_count / 100 * MIN_DEFAULT_KV_PERCENT);
+            kv_byte_count = kv_byte_count.min(max_kv_byte_count.max(min_kv_byte_count));
         }
         Ok(MemoryPlan {
             has_standby_copies,
