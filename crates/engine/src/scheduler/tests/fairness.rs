@@ -61,7 +61,7 @@ fn a_prompt_that_waits_for_memory_does_not_block_the_longer_prompt_of_another_ac
         let mut simulation = Simulation::new(750, disable_speculation());
         for id in 0..6 {
             simulation
-                .submit_generation(Generation { policy, ..create_generation(id, 0, &create_prompt(id, 8000), 3000) });
+                .submit_generation(Generation { policy, ..create_generation(id, 0, &create_prompt(id, 8000), 1500) });
         }
         (0..5).for_each(|id| _ = simulation.run_until_first_token(id));
         simulation.submit_request(6, other_owner, &create_prompt(6, 8200), 5);
