@@ -3,12 +3,14 @@
 from collections import defaultdict
 
 from call_rules import check_call
+from drain_rules import check_drain
 from entries import FOREIGN_OWNER, History
 from listing_rules import check_listing, check_usage
 from observations import Observations, Request
-from operation_rules import check_drain, check_fault
+from operation_rules import check_fault
 from output_rules import check_output
 from request_rules import check_cancellation, check_erasure, check_interruption, check_outcome, check_retries
+from result_rules import check_cache_hits
 from rules import Rule, Violation
 
 
@@ -39,6 +41,7 @@ def check_history(history: History) -> list[Violation]:
         if call.operation == "usage" and call.status == 200 and call.is_answered:
             check_usage(observations, call)
     check_requests(observations)
+    check_cache_hits(observations)
     for listing in history.listings:
         check_listing(observations, listing)
     for fault in history.faults:

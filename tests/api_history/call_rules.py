@@ -1,12 +1,25 @@
 """Rules for one call. Streams, results and pages of a listing have their own modules."""
 
-from entries import FOREIGN_OWNER, Call
+from entries import FOREIGN_OWNER, REVOKED_OWNER, Call, Command
 from error_rules import check_error, observe_failed_request
 from listing_rules import check_page
 from observations import CLIENT_DELAY_S, Observations
 from result_rules import check_result
 from rules import Rule
-from stream_rules import StreamChecker
+from stream_rules import StreamChecker, count_token_events
+
+REVOCATION_LIMIT_S = 1.0
+
+
+def check_revocation(observations: Observations, call: Call, revocation: Command) -> None:
+    check, deadline = observations.check_rule, revocation.ended_at + REVOCATION_LIMIT_S
+    is_refused = call.status in (401, 503)
+    check(Rule.REVOKED_KEY_SERVED, is_refused or call.started_at < revocation.ended_at, call, "status", call.status)
+    if call.events and call.events[-1].received_at > deadline:
+        check(Rule.LATE_REVOCATION, call.events[-1].received_at < deadline + CLIENT_DELAY_S, call, revocation)
+        deadline = observations.find_delivery_deadline(call.rank, deadline)
+        token_count = count_token_events([event for event in call.events if event.received_at > deadline])
+        check(Rule.REVOKED_KEY_SERVED, token_count == 0, call, "gets", token_count, "tokens after", revocation)
 
 
 def check_call(observations: Observations, call: Call) -> None:
@@ -18,10 +31,11 @@ def check_call(observations: Observations, call: Call) -> None:
     if call.owner == FOREIGN_OWNER:
         check(Rule.FOREIGN_ACCESS, call.status in (404, 503), call, "status", call.status)
         return
+    if call.owner == REVOKED_OWNER:
+        check(Rule.REVOKED_KEY_SERVED, call.status in (401, 503), call, "status", call.status)
+        return
     if revocation := observations.revocations.get(call.owner):
-        check(Rule.REVOKED_KEY_SERVED, call.error or call.started_at < revocation.ended_at, call, "status", call.status)
-        deadline = revocation.ended_at + 1.0 + CLIENT_DELAY_S
-        check(Rule.LATE_REVOCATION, not call.events or call.events[-1].received_at < deadline, call, revocation)
+        check_revocation(observations, call, revocation)
     if error := call.error:
         check_error(observations, error, call)
         headers = call.response_headers

@@ -1,4 +1,4 @@
-"""Shows that every rule can fail, by planting defects in copies of the recorded histories."""
+"""Shows that every rule can fail a run, by planting defects in copies of the recorded histories."""
 
 import dataclasses
 import pickle
@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 
 from api_checker import check_history
 from entries import History
-from planted_defects import DEFECTS
+from planted_defects import DEFECTS, SPEED_DEFECTS
 from rules import Rule
 
 
@@ -17,14 +17,16 @@ def split_by_session(history: History) -> Iterator[History]:
         yield dataclasses.replace(history, calls=calls, listings=[], expected_results=expected_results)
 
 
-def detects_defect(pickled_history: bytes, rule: Rule, plant_defect: Callable[[History], object]) -> bool:
+def detects_defect(
+    pickled_history: bytes, rule: Rule, plant_defect: Callable[[History], object], has_speed_limits: bool
+) -> bool:
     history = pickle.loads(pickled_history)
     try:
         plant_defect(history)
     except StopIteration:
         return False
     new_violations = set(check_history(history)) - set(check_history(pickle.loads(pickled_history)))
-    return any(violation.rule == rule for violation in new_violations)
+    return any(violation.rule == rule and violation.fails_run(has_speed_limits) for violation in new_violations)
 
 
 def list_missed_defects(histories: list[History]) -> list[str]:
@@ -32,8 +34,9 @@ def list_missed_defects(histories: list[History]) -> list[str]:
     # A single session is checked much faster than a whole history.
     parts = [part for history in histories for part in split_by_session(history)] + histories
     pickled_parts = [pickle.dumps(part) for part in parts]
-    missed = [f"{rule} has no entry in DEFECTS" for rule in Rule if rule not in dict(DEFECTS)]
-    for index, (rule, plant_defect) in enumerate(DEFECTS):
-        if not any(detects_defect(part, rule, plant_defect) for part in pickled_parts):
-            missed.append(f"DEFECTS[{index}] does not violate {rule}")
+    missed = [f"{rule} has no planted defect" for rule in Rule if rule not in dict(DEFECTS + SPEED_DEFECTS)]
+    for name, defects, has_speed_limits in (("DEFECTS", DEFECTS, False), ("SPEED_DEFECTS", SPEED_DEFECTS, True)):
+        for index, (rule, plant_defect) in enumerate(defects):
+            if not any(detects_defect(part, rule, plant_defect, has_speed_limits) for part in pickled_parts):
+                missed.append(f"{name}[{index}] does not fail a run with {rule} and {has_speed_limits=}")
     return missed

@@ -16,6 +16,8 @@ API_PATHS = {
 AUDITED_OWNER = "audited"
 # This owner only tries to access the requests of others.
 FOREIGN_OWNER = "foreign"
+# The calls of this pseudo-owner use a key whose revocation has returned.
+REVOKED_OWNER = "revoked"
 
 
 class Event(NamedTuple):
@@ -29,7 +31,7 @@ class Event(NamedTuple):
 class Call:
     """One HTTP request and everything that its client received."""
 
-    # submit, resume, get, cancel, delete, delete_label, list, usage, or conflict: another body with a used key.
+    # submit, resume, get, cancel, delete, delete_label, list, usage, health, or conflict: another body with a used key.
     operation: str
     owner: str
     method: str
@@ -47,6 +49,8 @@ class Call:
     page_limit: int = 0
     # The prompt was sent before, but by another owner, with another salt, or in a request that is now deleted.
     expects_cache_miss: bool = False
+    # The start of a completed call with the same owner and prompt, whose KV pages this call should find.
+    cache_filled_at: float | None = None
     # Sent after all sessions have ended.
     is_final: bool = False
     rank: int = 0
@@ -91,6 +95,17 @@ class Fault:
     healed_at: float = 0.0
     # When all nodes served again.
     serving_at: float = 0.0
+    # When the last signal had been sent or the last link cut.
+    injected_at: float = 0.0
+
+
+@dataclass
+class EpochSample:
+    """A serving node reported this epoch at some instant of the interval."""
+
+    started_at: float
+    ended_at: float
+    epoch: int
 
 
 @dataclass
@@ -104,6 +119,12 @@ class Command:
     ended_at: float = 0.0
     output: str = ""
     failures: list[str] = field(default_factory=list)
+    first_output_at: float = 0.0
+
+    @property
+    def confirmed_at(self) -> float:
+        """With its first line of output, a drain confirms that all nodes refuse new requests."""
+        return max(self.started_at, self.first_output_at)
 
 
 @dataclass
@@ -151,12 +172,15 @@ class History:
     settings: Settings = field(default_factory=Settings)
     calls: list[Call] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    epoch_samples: list[EpochSample] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)
     expected_results: list[ExpectedResult] = field(default_factory=list)
 
 
-def write_entry(file: TextIO, entry: Settings | Call | Fault | Command | Listing | ExpectedResult) -> None:
+def write_entry(
+    file: TextIO, entry: Settings | Call | Fault | EpochSample | Command | Listing | ExpectedResult
+) -> None:
     print(json.dumps([type(entry).__name__, vars(entry)]), file=file)
 
 
@@ -170,6 +194,8 @@ def read_history(path: Path) -> History:
                 history.calls.append(Call(**values | {"events": [Event(*event) for event in values["events"]]}))
             case ["Fault", values]:
                 history.faults.append(Fault(**values))
+            case ["EpochSample", values]:
+                history.epoch_samples.append(EpochSample(**values))
             case ["Command", values]:
                 history.commands.append(Command(**values))
             case ["Listing", values]:

@@ -1,5 +1,6 @@
 """What the calls of a history show about each request. The rule modules fill and query it."""
 
+import itertools
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -89,6 +90,26 @@ class Observations:
 
     def is_near_fault(self, start: float, end: float) -> bool:
         return bool(self.list_faults(start - 1.5, end))
+
+    def list_epoch_changes(self, start: float, end: float) -> list[tuple[float, float]]:
+        """Returns the bounds of each epoch change that may be in the interval, from a fault or from overload."""
+        return [
+            (earlier.started_at, later.ended_at)
+            for earlier, later in itertools.pairwise(self.history.epoch_samples)
+            if earlier.epoch != later.epoch and earlier.started_at <= end and start <= later.ended_at
+        ]
+
+    def find_round_trip_end(self, rank: int, start: float) -> float:
+        """Returns when `rank` first answered a call that was sent after `start`."""
+        calls = (call for call in self.history.calls if call.rank == rank and call.status and start < call.started_at)
+        return min((call.answered_at for call in calls), default=math.inf)
+
+    def find_delivery_deadline(self, rank: int, sent_at: float) -> float:
+        """Returns when the client has read the events that `rank` had at `sent_at`, at any speed of the two.
+
+        Such events can arrive together with the first response, so this allows two consecutive round trips.
+        """
+        return self.find_round_trip_end(rank, self.find_round_trip_end(rank, sent_at))
 
     def observe_request(self, request_id: str, call: Call, session: str = "") -> Request:
         """Records that `call` found the request. A listing must pass `session`, and acknowledges nothing."""

@@ -1,9 +1,11 @@
-"""Rules for what clients see during a fault or a drain."""
+"""Rules for what clients see during a fault."""
 
 from checker import FAILOVER_LIMIT_S, HALT_LIMIT_S
-from entries import Command, Fault
+from entries import Fault
+from node_group import RANKS
 from observations import CLIENT_DELAY_S, KEEP_ALIVE_S, Observations
 from rules import Rule
+from stream_rules import count_token_events
 
 
 def count_new_tokens(observations: Observations, start: float, end: float) -> int:
@@ -11,10 +13,27 @@ def count_new_tokens(observations: Observations, start: float, end: float) -> in
     return sum(start < time < end for request in requests for time in request.first_delivery_times.values())
 
 
+def check_outage(observations: Observations, fault: Fault) -> None:
+    """A node that is in no group has lost its lease after HALT_LIMIT_S, however slow the machine is."""
+    check, start = observations.check_rule, max(fault.started_at, fault.injected_at) + HALT_LIMIT_S
+    has_failover = len(fault.ranks) <= observations.settings.max_missing_nodes
+    for rank in fault.ranks if has_failover else RANKS:
+        deadline = observations.find_delivery_deadline(rank, start)
+        for call in (call for call in observations.history.calls if call.rank == rank and call.status):
+            if start < call.started_at and call.answered_at < fault.healed_at:
+                check(
+                    Rule.SERVED_DURING_OUTAGE, call.status in (401, 503), call, "status", call.status, "during", fault
+                )
+            events = [event for event in call.events if deadline < event.received_at < fault.healed_at]
+            token_count = count_token_events(events)
+            check(Rule.TOKEN_DURING_OUTAGE, token_count == 0, call, "gets", token_count, "tokens during", fault)
+
+
 def check_fault(observations: Observations, fault: Fault) -> None:
     check, start, end = observations.check_rule, fault.started_at + HALT_LIMIT_S, fault.healed_at
     if fault.action == "terminate" or end < start:
         return
+    check_outage(observations, fault)
     token_count = count_new_tokens(observations, start + 0.15, end)
     if len(fault.ranks) <= observations.settings.max_missing_nodes:
         is_short = end < fault.started_at + FAILOVER_LIMIT_S + CLIENT_DELAY_S
@@ -32,24 +51,3 @@ def check_fault(observations: Observations, fault: Fault) -> None:
             check(Rule.LATE_OUTAGE_ERROR, open_s < observations.settings.outage_grace_s, call, "outlasts", fault)
             has_comment = any(text == "waiting for the group" for _, text in call.comments)
             check(Rule.LATE_OUTAGE_COMMENT, has_comment or open_s < KEEP_ALIVE_S, call, "has no comment on", fault)
-
-
-def check_drain(observations: Observations, drain: Command, cancellation: Command) -> None:
-    check, end = observations.check_rule, cancellation.started_at
-    refused_resumes = [
-        call
-        for call in observations.history.calls
-        if call.operation == "resume"
-        and call.error.get("code") == "group_draining"
-        and drain.started_at < call.ended_at
-    ]
-    for request in observations.requests.values():
-        is_accepted = drain.ended_at < request.submission.started_at and request.acknowledged_at < end
-        check(Rule.INCOMPLETE_DRAIN, not is_accepted, request, "is accepted after", drain)
-        running_states = [state for state in request.states if state.status == "running" and state.ended_at < end]
-        running_at = max((state.started_at for state in running_states), default=0.0)
-        check(Rule.INCOMPLETE_DRAIN, running_at < drain.ended_at, request, "runs at", running_at, "after", drain)
-        # A drain continues interrupted requests for as long as it waits for any other.
-        for call in refused_resumes:
-            is_running = request.acknowledged_at < call.started_at and call.ended_at < running_at
-            check(Rule.RETRY_REFUSED_BY_DRAIN, not is_running, call, "gets group_draining while", request, "runs")

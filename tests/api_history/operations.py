@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import partial
 
 from client import Client
-from entries import Command, Fault, Settings, write_entry
+from entries import REVOKED_OWNER, Call, Command, Fault, Settings, write_entry
 from injector import MAX_READMISSION_DELAY_S, OUTAGE_S, RECOVERY_TIMEOUT_S, limit_time
 from node_group import RANKS
 from workload import Workload
@@ -37,11 +37,11 @@ class Operator:
             write_entry(self.recorder.history_file, self.faults.pop(0))
 
     @contextlib.contextmanager
-    def record_fault(self, fault: Fault) -> Iterator[None]:
-        """The body starts the fault and waits. The caller must heal it directly after the body."""
+    def record_fault(self, fault: Fault) -> Iterator[Fault]:
+        """The body starts the fault, sets `injected_at` and waits. The caller must heal it directly after the body."""
         self.faults.append(fault)
         self.workload.fault_started.set()
-        yield
+        yield fault
         self.workload.fault_started.clear()
         fault.healed_at = time.monotonic()
 
@@ -53,8 +53,9 @@ class Operator:
         self, ranks: Iterable[int], duration_s: float, *disk_changes: Callable[[], Awaitable[None]]
     ) -> None:
         ranks = list(ranks)
-        with self.record_fault(Fault("kill", ranks, time.monotonic())):
+        with self.record_fault(Fault("kill", ranks, time.monotonic())) as fault:
             await self.group.kill_nodes(ranks)
+            fault.injected_at = time.monotonic()
             for change_disk in disk_changes:
                 await change_disk()
             await asyncio.sleep(duration_s)
@@ -88,23 +89,27 @@ class Operator:
 
     async def terminate_node(self) -> None:
         rank = self.generator.choice(RANKS)
-        with self.record_fault(Fault("terminate", [rank], time.monotonic())):
+        with self.record_fault(Fault("terminate", [rank], time.monotonic())) as fault:
             self.group.processes[rank].terminate()
+            fault.injected_at = time.monotonic()
             await asyncio.to_thread(self.group.processes[rank].wait, RECOVERY_TIMEOUT_S)
             await self.group.kill_nodes([rank])
         self.group.start_nodes([rank])
 
     async def pause_node(self) -> None:
         rank = self.generator.choice(RANKS)
-        with self.group.pause_node(rank), self.record_fault(Fault("pause", [rank], time.monotonic())):
+        fault = Fault("pause", [rank], time.monotonic())
+        with self.group.pause_node(rank), self.record_fault(fault):
+            fault.injected_at = time.monotonic()
             await asyncio.sleep(max(OUTAGE_S, self.choose_duration()))
 
     async def isolate_node(self) -> None:
         rank = self.generator.choice(RANKS)
         links = [link for link in self.group.cables + self.group.control_links if rank in link.ranks]
-        with self.record_fault(Fault("cut", [rank], time.monotonic())):
+        with self.record_fault(Fault("cut", [rank], time.monotonic())) as fault:
             for link in links:
                 link.cut(RANKS)
+            fault.injected_at = time.monotonic()
             await asyncio.sleep(max(OUTAGE_S, self.choose_duration()))
         for link in links:
             link.heal()
@@ -119,6 +124,9 @@ class Operator:
             process = await asyncio.create_subprocess_exec(
                 *command_line, stdout=subprocess.PIPE, stderr=subprocess.PIPE
             )
+            assert process.stdout
+            if first_line := await process.stdout.readline():
+                command.first_output_at = command.first_output_at or time.monotonic()
             output, error_output = await process.communicate()
             if process.returncode == 0:
                 break
@@ -126,7 +134,7 @@ class Operator:
             if time.monotonic() > command.started_at + RECOVERY_TIMEOUT_S:
                 raise ChildProcessError(f"{command_line} failed for {RECOVERY_TIMEOUT_S} s: {command.failures[-1]}")
             await asyncio.sleep(0.5)
-        command.output, command.ended_at = output.decode(), time.monotonic()
+        command.output, command.ended_at = (first_line + output).decode(), time.monotonic()
         write_entry(self.recorder.history_file, command)
         return command.output
 
@@ -139,20 +147,28 @@ class Operator:
         output = await self.run_command("create_key", owner, "keys", "create", owner)
         self.recorder.api_keys[owner] = output.split()[-1]
 
+    async def probe_revoked_key(self, api_key: str) -> None:
+        self.recorder.api_keys[REVOKED_OWNER] = api_key
+        call = Call("list", REVOKED_OWNER, "GET", "/v1/requests")
+        await asyncio.gather(*(self.recorder.send_once(call, rank=rank) for rank in RANKS))
+
     async def rotate_key(self) -> None:
         rows = [line.split() for line in (await self.run_command("list_keys", "", "keys", "list")).splitlines()]
         old_ids = [row[0] for row in rows if row[1:3] == ["bob", "active"]]
         if not old_ids:
             raise ValueError(f"caldera keys list has no active key of bob: {rows}")
+        old_key = self.recorder.api_keys["bob"]
         await self.create_key("bob")
         for key_id in old_ids:
             await self.run_command("revoke_old_key", "bob", "keys", "revoke", key_id)
+        await self.probe_revoked_key(old_key)
 
     async def revoke_owner(self) -> None:
         owner, next_owner = self.workload.temporary_owner, f"temporary{len(self.recorder.api_keys)}"
         await self.run_command("revoke_owner", owner, "keys", "revoke", owner)
         await self.kill_worker()
         await self.wait_until_serving()
+        await self.probe_revoked_key(self.recorder.api_keys[owner])
         async with limit_time(f"the unfinished requests of the revoked owner {owner} are cancelled"):
             while True:
                 output = await self.run_command("list_revoked", owner, "requests", "list", f"--owner={owner}")

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from bodies import count_choices, extract_output
-from entries import AUDITED_OWNER, FOREIGN_OWNER, Call, Command, Event, Fault, History, Json, Listing
+from entries import AUDITED_OWNER, FOREIGN_OWNER, REVOKED_OWNER, Call, Command, Event, Fault, History, Json, Listing
 from rules import Rule
 
 
@@ -121,8 +121,63 @@ def run_after_close(history: History) -> None:
     append_status(history, "running")
 
 
-def refuse_resume_during_drain(history: History) -> None:
+def accept_during_drain(history: History, is_confirmed: bool) -> Call:
+    call = find_result(history)
+    drain_during_call(history, call)
+    drain = history.commands[-2]
+    drain.started_at, drain.ended_at = call.started_at - 1, call.ended_at
+    drain.first_output_at = call.started_at - 0.1 if is_confirmed else call.ended_at
+    return call
+
+
+def append_health_refusal(history: History, rank: int, time: float, code: str = "group_unavailable") -> None:
+    call = Call("health", "alice", "GET", "/health", rank=rank, started_at=time)
+    call.answered_at = call.ended_at = time + 0.01
+    history.calls.append(refuse_call(call, 503, code))
+
+
+def accept_after_refusal(history: History) -> None:
+    call = accept_during_drain(history, is_confirmed=False)
+    append_health_refusal(history, call.rank, call.started_at - 0.1, "group_draining")
+
+
+def precede_with_round_trips(history: History, call: Call) -> Call:
+    for offset_s in (0.2, 0.1):
+        append_health_refusal(history, call.rank, call.started_at - offset_s)
+    return call
+
+
+def revoke_during_stream(history: History) -> None:
+    revoke_before_stream(history)
+    precede_with_round_trips(history, find_stream(history)).started_at -= 4
+    # Only the open stream may violate the rule.
+    history.calls = [find_stream(history), *history.calls[-2:]]
+    history.listings.clear()
+
+
+def refuse_after_close(history: History) -> None:
+    stream = append_replay(history, ending="closed", events=[])
     refusal = refuse_call(append_replay(history), 503, "group_draining")
+    drain_during_call(history, refusal)
+    history.commands[-2].started_at = stream.started_at - 0.1
+    history.epoch_samples.clear()
+
+
+def refuse_retry_of_running_request(history: History) -> None:
+    stream = find_stream(history)
+    refuse_during_drain(history, "submit")
+    # Without a final state, the retry may be that of an interrupted request.
+    stream.ending, stream.events = "closed", []
+    history.calls = [stream, *history.calls[-2:]]
+    history.listings.clear()
+
+
+def report_health_during_outage(history: History) -> None:
+    surround_with_outage(history, append_copy(history, Call("health", "alice", "GET", "/health", status=200)))
+
+
+def refuse_during_drain(history: History, operation: str) -> None:
+    refusal = refuse_call(append_copy(history, find_stream(history), operation=operation), 503, "group_draining")
     drain_during_call(history, append_status(history, "running"))
     history.commands[-2].started_at = refusal.started_at - 0.1
 
@@ -159,6 +214,15 @@ def report_cache_hit(history: History) -> None:
     call.result["usage"]["prompt_tokens_details"]["cached_tokens"] = 64
 
 
+def report_cache_misses(history: History, miss_count: int) -> None:
+    history.faults.clear()
+    history.epoch_samples.clear()
+    for _ in range(miss_count):
+        call = append_copy(history, find_result(history))
+        call.cache_filled_at = call.started_at
+        call.result["usage"]["prompt_tokens_details"]["cached_tokens"] = 0
+
+
 def change_usage(history: History) -> None:
     call = find_call(history, "usage", lambda call: call.is_final and call.owner == AUDITED_OWNER)
     call.result["data"][0]["completion_tokens"] += 1
@@ -170,6 +234,7 @@ def change_expected_results(history: History, **members: Any) -> None:
         expected.result.get("choices", [{}])[0].update(members)
 
 
+# These must fail a run even with `--no-speed-limits`.
 DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.WRONG_TOKEN_INDEX, lambda history: (events := find_stream(history).events).insert(5, events[5])),
     (Rule.WRONG_TOKEN_INDEX, lambda history: find_stream(history).events.pop(5)),
@@ -201,7 +266,10 @@ DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.WRONG_ABSENT_NODES, lambda history: surround_with_outage(history, find_call(history, "delete"))),
     (Rule.FOREIGN_ACCESS, lambda history: append_replay(history, owner=FOREIGN_OWNER)),
     (Rule.REVOKED_KEY_SERVED, revoke_before_stream),
+    (Rule.REVOKED_KEY_SERVED, revoke_during_stream),
+    (Rule.REVOKED_KEY_SERVED, lambda history: append_replay(history, owner=REVOKED_OWNER)),
     (Rule.FORBIDDEN_CACHE_HIT, report_cache_hit),
+    (Rule.LOW_CACHE_HIT_RATE, lambda history: report_cache_misses(history, 3)),
     (Rule.CONFLICT_ACCEPTED, lambda history: append_copy(history, find_result(history), operation="conflict")),
     (Rule.REVISED_RESULT, lambda history: append_snapshot_choice(history).update(finish_reason="other")),
     (Rule.LOST_REQUEST, lambda history: refuse_call(append_snapshot(history), 404, "request_not_found")),
@@ -224,7 +292,9 @@ DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
         Rule.RETRY_REFUSED_BY_DRAIN,
         lambda history: refuse_call(append_copy(history, find_stream(history)), 503, "group_draining"),
     ),
-    (Rule.RETRY_REFUSED_BY_DRAIN, refuse_resume_during_drain),
+    (Rule.RETRY_REFUSED_BY_DRAIN, lambda history: refuse_during_drain(history, "resume")),
+    (Rule.RETRY_REFUSED_BY_DRAIN, refuse_retry_of_running_request),
+    (Rule.RETRY_REFUSED_BY_DRAIN, refuse_after_close),
     (Rule.REFUSED_REQUEST_SAVED, refuse_all_submissions),
     (Rule.WRONG_TOKEN, lambda history: change_expected_results(history, token_ids=[-1])),
     (Rule.WRONG_TOKEN, lambda history: history.commands.append(Command("reference", "", 0, failures=["1 differs"]))),
@@ -239,13 +309,26 @@ DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.WRONG_USAGE, change_usage),
     (Rule.INCOMPLETE_DRAIN, lambda history: drain_during_call(history, find_result(history))),
     (Rule.INCOMPLETE_DRAIN, lambda history: drain_during_call(history, append_status(history, "running"))),
+    (Rule.INCOMPLETE_DRAIN, lambda history: accept_during_drain(history, is_confirmed=True)),
+    (Rule.INCOMPLETE_DRAIN, accept_after_refusal),
+    (Rule.LATE_EXPIRY, lambda history: append_snapshot(history, history.settings.request_retention_s + 200)),
+    (Rule.SERVED_DURING_OUTAGE, lambda history: surround_with_outage(history, find_result(history))),
+    (Rule.SERVED_DURING_OUTAGE, report_health_during_outage),
+    (
+        Rule.TOKEN_DURING_OUTAGE,
+        lambda history: surround_with_outage(history, precede_with_round_trips(history, find_stream(history))),
+    ),
+]
+# These must fail a run that has speed limits.
+SPEED_DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.LATE_HALT, lambda history: surround_with_outage(history, find_stream(history))),
     (Rule.LATE_REFUSAL, lambda history: surround_with_outage(history, find_result(history))),
     (Rule.LATE_OUTAGE_ERROR, lambda history: stall_stream(history, 2)),
     (Rule.LATE_OUTAGE_COMMENT, lambda history: stall_stream(history, 2)),
     (Rule.LATE_REVOCATION, revoke_before_stream),
     (Rule.LATE_INTERRUPTION, run_after_close),
-    (Rule.LATE_EXPIRY, lambda history: append_snapshot(history, 2 * 86400)),
+    (Rule.LATE_DRAIN, lambda history: accept_during_drain(history, is_confirmed=False)),
+    (Rule.CACHE_MISS, lambda history: report_cache_misses(history, 1)),
     (Rule.SLOW_FAILOVER, lambda history: stall_stream(history, 1)),
     (Rule.SILENT_STREAM, lambda history: stall_stream(history, 1)),
     (Rule.SHORT_TIMINGS, delay_result),

@@ -1,6 +1,7 @@
 """An HTTP client that writes each call to the history. It validates nothing, so that the checker sees raw results."""
 
 import asyncio
+import contextlib
 import dataclasses
 import json
 import random
@@ -9,7 +10,7 @@ from collections.abc import Callable
 from typing import TextIO
 
 import aiohttp
-from entries import Call, Event, write_entry
+from entries import Call, EpochSample, Event, write_entry
 from node_group import RANKS, NodeGroup
 from proxy import HOST
 
@@ -60,9 +61,9 @@ class Recorder:
         self.history_file = history_file
         self.api_keys: dict[str, str] = {}
 
-    async def send_once(self, template: Call, on_event: EventHandler | None = None) -> Call:
-        """Sends a copy of `template` to a random node."""
-        rank = random.choice(RANKS)
+    async def send_once(self, template: Call, on_event: EventHandler | None = None, rank: int | None = None) -> Call:
+        """Sends a copy of `template` to `rank`, by default to a random one."""
+        rank = random.choice(RANKS) if rank is None else rank
         call = dataclasses.replace(template, rank=rank, started_at=time.monotonic(), events=[], comments=[])
         url = f"http://{HOST}:{self.group.get_api_port(rank)}{call.path}"
         headers = call.headers | {"Authorization": f"Bearer {self.api_keys[call.owner]}"}
@@ -86,6 +87,15 @@ class Recorder:
         call.ended_at = time.monotonic()
         write_entry(self.history_file, call)
         return call
+
+    async def sample_epoch(self) -> None:
+        """Records nothing if the chosen node does not serve."""
+        url, started_at = f"http://{HOST}:{self.group.get_api_port(random.choice(RANKS))}/v1/cluster", time.monotonic()
+        headers = {"Authorization": f"Bearer {self.api_keys['alice']}"}
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with self.http_client.get(url, headers=headers) as response:
+                if response.ok and (status := await response.json())["state"] != "forming":
+                    write_entry(self.history_file, EpochSample(started_at, time.monotonic(), status["epoch"]))
 
     async def send_until_answered(self, template: Call, on_event: EventHandler | None = None) -> Call:
         while True:

@@ -9,6 +9,7 @@ from rules import Rule
 # With scarce KV memory, a request beyond this length may be interrupted with `kv_capacity_exceeded`.
 MIN_KV_CAPACITY_TOKENS = 1000
 EXPIRY_DELAY_LIMIT_S = 60
+EXPIRY_DELAY_PER_CRASH_S = 5
 
 
 def check_erasure(observations: Observations, request: Request) -> None:
@@ -41,10 +42,21 @@ def check_outcome(observations: Observations, request: Request) -> None:
     check(Rule.REQUEST_FAILED, "failed" not in statuses, request, "has the status failed")
     kept_count, delivered_count = min(counts, default=math.inf), request.delivered_count
     check(Rule.LOST_TOKENS, kept_count >= delivered_count, request, "keeps", kept_count, "of", delivered_count)
-    faults = observations.list_faults(final_at, request.last_present_at)
-    age_s = request.last_present_at - final_at - sum(fault.serving_at - fault.started_at + 5 for fault in faults)
+    check_expiry(observations, request, final_at)
+
+
+def check_expiry(observations: Observations, request: Request, final_at: float) -> None:
+    """The age counts only time in which the group served, so an outage from overload cannot violate the limit."""
+    end = request.last_present_at
+    faults = observations.list_faults(final_at, end)
+    outages = [(fault.started_at, fault.serving_at) for fault in faults]
+    outages += [
+        bounds for bounds in observations.list_epoch_changes(final_at, end) if not observations.list_faults(*bounds)
+    ]
+    crash_count = sum(fault.action == "kill" for fault in faults)
+    age_s = end - final_at - sum(last - first for first, last in outages) - crash_count * EXPIRY_DELAY_PER_CRASH_S
     max_age_s = observations.settings.request_retention_s + EXPIRY_DELAY_LIMIT_S
-    check(Rule.LATE_EXPIRY, age_s < max_age_s, request, f"exists {age_s:.0f} s after its end")
+    observations.check_rule(Rule.LATE_EXPIRY, age_s < max_age_s, request, f"exists {age_s:.0f} s after its end")
 
 
 def check_cancellation(observations: Observations, request: Request) -> None:
@@ -62,11 +74,15 @@ def check_cancellation(observations: Observations, request: Request) -> None:
             check(Rule.CANCELLATION_UNDONE, not statuses & {"running", "interrupted"}, call, request, "is", statuses)
 
 
-def may_be_interrupted(observations: Observations, request: Request, time: float) -> bool:
-    submission = request.submission
+def may_exceed_kv_capacity(observations: Observations, request: Request) -> bool:
     prompt_count = request.prompt_token_count or request.listed_prompt_token_count or math.inf
     output_count = max([request.delivered_count, *(state.token_count or 0 for state in request.states)])
-    if observations.settings.has_scarce_kv_memory and prompt_count + output_count > MIN_KV_CAPACITY_TOKENS:
+    return observations.settings.has_scarce_kv_memory and prompt_count + output_count > MIN_KV_CAPACITY_TOKENS
+
+
+def may_be_interrupted(observations: Observations, request: Request, time: float) -> bool:
+    submission = request.submission
+    if may_exceed_kv_capacity(observations, request):
         return True
     if submission.body.get("background"):
         return False
@@ -111,4 +127,9 @@ def check_retries(observations: Observations, session: str, requests: list[Reque
             is_retry = any(other.status in (200, 202) and other.answered_at < call.started_at for other in calls)
             # A drained group continues no interrupted request.
             is_interrupted = any(may_be_interrupted(observations, request, call.ended_at) for request in requests)
+            ended_count = sum(
+                any(state.status in FINAL_STATUSES and state.ended_at < call.started_at for state in request.states)
+                for request in acknowledged
+            )
+            is_interrupted &= ended_count < count_choices(call.body)
             check(Rule.RETRY_REFUSED_BY_DRAIN, not is_retry or is_interrupted, call, call.error)

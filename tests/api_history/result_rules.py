@@ -1,4 +1,4 @@
-"""Rules for one unstreamed result."""
+"""Rules for unstreamed results."""
 
 from bodies import count_choices, list_choices, remove_members
 from entries import Call, Json
@@ -7,6 +7,7 @@ from rules import Rule
 
 # Unrelated prompts share fewer tokens than this, which come from the chat template.
 SHARED_TOKEN_LIMIT = 20
+MIN_CACHE_MISS_COUNT = 3
 
 
 def check_timings(observations: Observations, timings: Json, call: Call, received_at: float) -> None:
@@ -15,6 +16,24 @@ def check_timings(observations: Observations, timings: Json, call: Call, receive
     observations.check_rule(Rule.WRONG_TIMINGS, call.operation == "submit" and total_s < duration_s + 0.02, *details)
     if not observations.list_faults(call.started_at, received_at):
         observations.check_rule(Rule.SHORT_TIMINGS, total_s > duration_s - 1.0, *details)
+
+
+def check_cache_hits(observations: Observations) -> None:
+    """Other requests can evict the pages of a delayed probe, so a single miss violates only a speed limit."""
+    check, hit_count, miss_count = observations.check_rule, 0, 0
+    if observations.settings.has_scarce_kv_memory:
+        return
+    for call in observations.history.calls:
+        if call.cache_filled_at is None or call.status != 200 or not call.is_answered:
+            continue
+        start, end, usage = call.cache_filled_at, call.ended_at, call.result["usage"]
+        has_outage = observations.list_faults(start, end) or observations.list_epoch_changes(start, end)
+        if not has_outage and end - start < observations.settings.request_retention_s:
+            is_hit = usage["prompt_tokens_details"]["cached_tokens"] == usage["prompt_tokens"] - 1
+            check(Rule.CACHE_MISS, is_hit, call, usage)
+            hit_count, miss_count = hit_count + is_hit, miss_count + (not is_hit)
+    is_low = miss_count >= MIN_CACHE_MISS_COUNT and miss_count > hit_count
+    check(Rule.LOW_CACHE_HIT_RATE, not is_low, "repeated prompts", f"{hit_count=} {miss_count=}")
 
 
 def get_status(result: Json) -> str:

@@ -27,6 +27,7 @@ class Rule(StrEnum):
     FOREIGN_ACCESS = auto()
     REVOKED_KEY_SERVED = auto()
     FORBIDDEN_CACHE_HIT = auto()
+    LOW_CACHE_HIT_RATE = auto()
     CONFLICT_ACCEPTED = auto()
     REVISED_RESULT = auto()
     # The life cycle of a request
@@ -41,6 +42,7 @@ class Rule(StrEnum):
     DUPLICATE_REQUEST = auto()
     RETRY_REFUSED_BY_DRAIN = auto()
     REFUSED_REQUEST_SAVED = auto()
+    LATE_EXPIRY = auto()
     # Output
     WRONG_TOKEN = auto()
     WRONG_RESULT = auto()
@@ -52,7 +54,9 @@ class Rule(StrEnum):
     WRONG_LISTING = auto()
     INCOMPLETE_LISTING = auto()
     WRONG_USAGE = auto()
-    # Drains
+    # Outages and drains
+    SERVED_DURING_OUTAGE = auto()
+    TOKEN_DURING_OUTAGE = auto()
     INCOMPLETE_DRAIN = auto()
     # Speed limits
     LATE_HALT = auto()
@@ -61,17 +65,21 @@ class Rule(StrEnum):
     LATE_OUTAGE_COMMENT = auto()
     LATE_REVOCATION = auto()
     LATE_INTERRUPTION = auto()
-    LATE_EXPIRY = auto()
+    LATE_DRAIN = auto()
+    CACHE_MISS = auto()
     SLOW_FAILOVER = auto()
     SILENT_STREAM = auto()
     SHORT_TIMINGS = auto()
     SPURIOUS_OUTAGE = auto()
 
 
-# An overloaded machine violates these, so they are only reported.
+# An overloaded machine violates these, so `--no-speed-limits` only reports them.
 SPEED_RULES = list(Rule)[list(Rule).index(Rule.LATE_HALT) :]
 
 
 class Violation(NamedTuple):
     rule: Rule
     description: str
+
+    def fails_run(self, has_speed_limits: bool) -> bool:
+        return has_speed_limits or self.rule not in SPEED_RULES

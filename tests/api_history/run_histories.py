@@ -9,8 +9,8 @@ from pathlib import Path
 from api_checker import check_history
 from checker_validation import list_missed_defects
 from entries import History, read_history
-from planted_defects import DEFECTS
-from rules import SPEED_RULES, Rule
+from planted_defects import DEFECTS, SPEED_DEFECTS
+from rules import Rule
 from scenarios import SCENARIOS, record_history
 
 EXAMPLE_COUNT = 3
@@ -26,19 +26,21 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=1, help="determines the faults and the workload, but not their interleaving")
     add("--round-count", type=int, default=1, help="how often each scenario repeats its steps")
     add("--check-only", action="store_true", help="check the histories that --output-directory already has")
+    add("--no-speed-limits", action="store_true", help="only report the limits that depend on the machine's speed")
     return parser.parse_args()
 
 
-def report_violations(history: History) -> int:
-    """Returns the number of violations, without those of speed limits."""
+def report_violations(history: History, has_speed_limits: bool = True) -> int:
+    """Prints all violations, and returns the number of those that fail the run."""
     violations = check_history(history)
     print(f"{len(history.calls)} calls, {len(history.expected_results)} requests, {len(history.faults)} faults")
     for rule in Rule:
-        if descriptions := [violation.description for violation in violations if violation.rule == rule]:
-            print(f"{'speed limit' if rule in SPEED_RULES else 'VIOLATION'} {rule}: {len(descriptions)} times")
-            for description in descriptions[:EXAMPLE_COUNT]:
-                print(f"    {description[:MAX_EXAMPLE_LENGTH]}")
-    return sum(violation.rule not in SPEED_RULES for violation in violations)
+        if matches := [violation for violation in violations if violation.rule == rule]:
+            label = "VIOLATION" if matches[0].fails_run(has_speed_limits) else "speed limit"
+            print(f"{label} {rule}: {len(matches)} times")
+            for violation in matches[:EXAMPLE_COUNT]:
+                print(f"    {violation.description[:MAX_EXAMPLE_LENGTH]}")
+    return sum(violation.fails_run(has_speed_limits) for violation in violations)
 
 
 def main() -> int:
@@ -50,7 +52,7 @@ def main() -> int:
             scenario = SCENARIOS[name]._replace(steps=SCENARIOS[name].steps * arguments.round_count)
             asyncio.run(record_history(scenario, arguments.binary.resolve(), history_path, f"{arguments.seed} {name}"))
         histories.append(read_history(history_path))
-        violation_count += report_violations(histories[-1])
+        violation_count += report_violations(histories[-1], has_speed_limits=not arguments.no_speed_limits)
         if violation_count == 0:
             for data_directory in history_path.parent.glob("data-*"):
                 shutil.rmtree(data_directory)
@@ -60,7 +62,8 @@ def main() -> int:
     missed_defects = list_missed_defects(histories)
     for description in missed_defects:
         print(f"MISSED {description}")
-    print(f"{len(missed_defects)} of {len(DEFECTS)} planted defects missed")
+    print(f"{len(missed_defects)} of {len(DEFECTS + SPEED_DEFECTS)} planted defects missed")
+    print(f"{len(SPEED_DEFECTS)} of the planted defects fail only a run with speed limits")
     return 1 if violation_count or missed_defects else 0
 
 

@@ -73,6 +73,7 @@ async def run_steps(scenario: Scenario, recorder: Recorder, seed: str) -> None:
     await operator.wait_until_serving()
     for owner in [*workload.owners, workload.temporary_owner, FOREIGN_OWNER]:
         await operator.create_key(owner)
+    await recorder.sample_epoch()
     async with asyncio.TaskGroup() as tasks:
         clients = tasks.create_task(workload.run_clients(seed))
         await wait_for_sessions(workload)
@@ -90,6 +91,7 @@ async def run_steps(scenario: Scenario, recorder: Recorder, seed: str) -> None:
         async with limit_time("all requests expire", CALL_TIMEOUT_S):
             await workload.wait_for_expiry()
     await operator.wait_until_serving()
+    await recorder.sample_epoch()
 
 
 async def record_history(scenario: Scenario, binary: Path, history_path: Path, seed: str) -> None:

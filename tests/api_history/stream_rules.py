@@ -11,6 +11,10 @@ from result_rules import check_timings
 from rules import Rule
 
 
+def count_token_events(events: list[Event]) -> int:
+    return sum("token_index" in choice for event in events if event.data for choice in list_choices(event.data))
+
+
 class StreamChecker:
     def __init__(self, observations: Observations, call: Call) -> None:
         self.observations = observations

@@ -1,4 +1,4 @@
-"""The concurrent clients of a run: sessions, prefix cache probes, listings, deletions by label, and a final audit."""
+"""The concurrent clients of a run: sessions, probes, listings, deletions by label, and a final audit."""
 
 import asyncio
 import itertools
@@ -7,6 +7,7 @@ import string
 import time
 
 from entries import API_PATHS, AUDITED_OWNER, Call, Json, Listing, Settings, write_entry
+from node_group import RANKS
 from recorder import Recorder
 from session import MATTER_COUNT, Session
 
@@ -32,6 +33,20 @@ class Workload:
         async with asyncio.TaskGroup() as tasks:
             for index, run_client in enumerate(clients):
                 tasks.create_task(run_client(random.Random(f"{seed} {index}")))
+            tasks.create_task(self.run_epoch_probes())
+            for rank in RANKS:
+                tasks.create_task(self.run_health_probes(rank))
+
+    async def run_epoch_probes(self) -> None:
+        while not self.is_stopping:
+            await self.recorder.sample_epoch()
+            await asyncio.sleep(0.2)
+
+    async def run_health_probes(self, rank: int) -> None:
+        while not self.is_stopping:
+            if self.fault_started.is_set():
+                await self.recorder.send_once(Call("health", "alice", "GET", "/health"), rank=rank)
+            await asyncio.sleep(0.2)
 
     async def run_sessions(self, generator: random.Random) -> None:
         while not self.is_stopping:
@@ -46,9 +61,9 @@ class Workload:
             await asyncio.sleep(0.3)
 
     async def probe_cache(self, generator: random.Random) -> None:
-        """Sends a unique prompt twice, such that the second call must not get the KV pages of the first."""
+        """Sends a unique prompt twice. Only in the variant `kept` may the second call get the KV pages of the first."""
         variant, api = (
-            generator.choice(["deleted", "deleted", "owner", "salt"]),
+            generator.choice(["kept", "kept", "deleted", "deleted", "owner", "salt"]),
             generator.choice(["completions", "chat"]),
         )
         prompt = "".join(generator.choices(string.ascii_uppercase, k=generator.choice([100, 300])))
@@ -61,6 +76,11 @@ class Workload:
 
         first = await self.recorder.send_once(create_submission("alice"))
         if first.status != 200:
+            return
+        if variant == "kept":
+            second = create_submission("alice")
+            second.cache_filled_at = first.started_at
+            await self.recorder.send_once(second)
             return
         await asyncio.sleep(generator.choice([0, 0, 1]))
         if variant == "deleted":
@@ -112,6 +132,7 @@ class Workload:
         await self.recorder.send_until_answered(Call("usage", owner, "GET", "/v1/usage", is_final=True))
 
     async def wait_for_expiry(self) -> None:
-        for owner in self.owners:
+        for owner in [*self.owners, self.temporary_owner]:
             while await self.list_requests(owner):
+                await self.recorder.sample_epoch()
                 await asyncio.sleep(0.2)
