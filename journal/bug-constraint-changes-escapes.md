@@ -18,6 +18,13 @@ escapes that its own encoder needs.
 conditions, and equal lists share one, so references need no copies. Saved requests keep their `%json` grammars and their masks.
 DeepSeek V3.2 may now also write a restricted string without quotes, as it does unconstrained.
 
+**A regression of that fix.** A model that reviewed it found that Granite selects a backslash when its preferred token is masked, and then spells
+`thumbs_down` in escapes. A constant now has no escapes for ASCII letters, digits, spaces, `_`, `-` and `.`. An optional name keeps them where an additional
+property may start, since that key allows the backslash anyway.
+
+**Open.** Granite also answers `\u597d` (good) instead of 坏 (bad) if the prompt lacks the labels. We tried masking the escapes of a constant that starts outside ASCII.
+Over Granite and SmolLM2-360M, correct classifications rose from 13 to 16 of 24, but correct copies of a value from `json.dumps` fell from 12 to 3 of 12. Those escapes therefore stay.
+
 **Cost.** One run on a busy machine, with SmolLM3's vocabulary. The first mask includes the compilation.
 
 | Schema | Saved bytes, before and after | First mask, ms | Later masks, mean ms |

@@ -23,6 +23,23 @@ Those spellings had also made small bounded multiples "too complex".
 **Large divisors.** The automaton for a multiple grows with the divisor, so 4096 and 199.99 were at first refused. Above 256 in its significant digits, llguidance
 computes the remainder, as before, and no exponent is available.
 
-**Cost.** A bounded `number` keeps that ambiguity. The invalid 150 under `"maximum": 100` ends as, for example, `150e-1` instead of 15, after at most 43 digits.
+**A regression of that fix.** It allowed any mantissa that an exponent could bring into the range. A model that reviewed the fix found that Granite then
+started `95` for "95 percent" between 0 and 1, and had to add an exponent. A mantissa must now satisfy the bounds itself, except below a minimum and in a range of small values.
+Granite 3.1 1B at temperature 0, with values rounded:
 
-**Tests.** `grammar/tests/masks/spellings.rs`.
+| Prompt and range | 0.5.0 | Any mantissa | Now |
+|---|---|---|---|
+| 95 percent, 0 to 1 | 0.95 | 9.5e-9 | 0.95 |
+| 25%, 0 to 1 | 0.25 | 2.5e-4 | 0.25 |
+| 8 out of 10, 0 to 1 | 0.8 | 8e-7 | 0.8 |
+| -40%, -1 to 1 | -0.4 | -4e-4 | -0.4 |
+| 1e-6, 0 to 1 | Zeros up to the token limit | 1e-6 | 1e-6 |
+| 2.5e-9, 0 to 100 | 2.5 | 2.5e-9 | 2.5e-9 |
+| 2.5e-9, 0 to 1 | 2.5e-14 | 2.5e-9 | 2.5e-14 |
+| 1.5e-7, 0 to 1 | Zeros up to the token limit | 1.5e-7 | Zeros up to the token limit |
+| 25%, 1e-9 to 1 | 0.25 | 2.5e-4 | 2.5e-5 |
+
+**Open.** The last three rows. A mask cannot tell whether `2` starts 25 or `2.5e-9`. The last row shows that it is not enough to allow only an encoder's
+one digit before the point. We judged scores and percentages to be the common use of 0 to 1.
+
+**Tests.** `spellings.rs`, `prefixes.rs` and `known_issues.rs` in `grammar/tests/masks`.

@@ -19,7 +19,7 @@ pub use self::graph::{NodeId, ROOT_NODE};
 pub use self::numbers::add_plain_integer;
 use self::shapes::ArrayShape;
 pub use self::shapes::{JsonType, ObjectShape, Shape, Structure};
-use self::strings::add_constant_string;
+use self::strings::{add_constant_string, add_restricted_constant};
 use crate::lark::GrammarWriter;
 use crate::schema::SchemaResult;
 
@@ -100,7 +100,7 @@ impl CompiledSchema {
         for shape in shapes {
             match &shape.structure {
                 Structure::Scalar(terminal) => scalars.push(*terminal),
-                Structure::ConstantString(text) => scalars.push(add_constant_string(&mut writer.terminals, text)),
+                Structure::ConstantString(text) => scalars.push(add_restricted_constant(&mut writer.terminals, text)),
                 Structure::Array(array) => alternatives.push(self.format_array(writer, array)),
                 Structure::Object(object) => alternatives.push(self.format_object(writer, object)?),
             }
@@ -153,7 +153,10 @@ impl CompiledSchema {
         }));
         let mut is_rest_optional = true;
         for (index, property) in properties.iter().enumerate().rev() {
-            let key = add_constant_string(&mut writer.terminals, &property.name);
+            // Where an unnamed member may start, its key allows every escape, and masking the rest would change the name.
+            let allows_unnamed_member = unnamed_member.is_some() && is_rest_optional && !property.is_required;
+            let add_key = if allows_unnamed_member { add_constant_string } else { add_restricted_constant };
+            let key = add_key(&mut writer.terminals, &property.name);
             let Some(member) = format_member(writer, key, property.value) else { continue };
             let write_members = |count: usize| {
                 let may_end = is_rest_optional && counts.contains_count(count + 1);

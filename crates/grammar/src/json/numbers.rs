@@ -2,6 +2,9 @@
 //!
 //! A mask that forbids the exponent after a mantissa changes the value. No regular expression can relate an exponent to a
 //! mantissa of any length, so only the mantissa before an exponent is limited, to more digits than any encoder writes.
+//!
+//! A mask that allows a mantissa outside the bounds changes the value too: a model that starts the invalid 95 under a
+//! maximum of 1 can end it only with an exponent, which is then arbitrary. See `add_mantissas`.
 
 use std::cmp::Ordering;
 
@@ -18,8 +21,13 @@ const MAX_MULTIPLE_DIGIT_COUNT: usize = 24;
 const MAX_DIVISOR: u32 = 100_000_000;
 /// A larger divisor would need too large an automaton, so llguidance computes its remainders, and allows no exponent.
 const MAX_AUTOMATON_DIVISOR: usize = 256;
+/// Python writes a smaller magnitude with an exponent.
+const MIN_PLAIN_MAGNITUDE: f64 = 1e-4;
+/// A range up to this magnitude is too small for percentages and ratings.
+const MAX_SMALL_RANGE_MAGNITUDE: &str = "0.01";
 
 const NATURAL: &str = "(0|[1-9][0-9]*)";
+const NORMALIZED_MANTISSA: &str = r"[1-9](\.[0-9]+)?";
 const UNSIGNED: &str = r"(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?";
 /// Where no other digit may follow, the zeros are limited. A model whose digit is masked would write them endlessly.
 const TRAILING_ZEROS: &str = "0{0,8}";
@@ -135,12 +143,19 @@ pub fn add_constant_number(terminals: &mut Terminals, value: &Decimal) -> Termin
     terminals.add_regex(format!("{}({})", if value.is_negative { "-" } else { "" }, spellings.join("|")))
 }
 
+/// Returns whether encoders write `bound` with a negative exponent. An exclusive bound of 0 is subnormal, and does not count.
+pub fn has_negative_exponent(bound: &Number) -> bool {
+    bound.as_f64().is_some_and(|value| value.is_normal() && value.abs() < MIN_PLAIN_MAGNITUDE)
+}
+
 /// Returns the numbers that are at least or at most `bound`. It may omit those with an exponent below `min_exponent`.
+/// `has_small_bound` is true if `has_negative_exponent` holds for either bound of the range.
 pub fn add_bounded_number(
     terminals: &mut Terminals,
     comparison: Comparison,
     bound: &Decimal,
     min_exponent: Option<i32>,
+    has_small_bound: bool,
 ) -> Terminal {
     // The sign of the numbers that satisfy the bound however large they are, and the other sign.
     let (open_sign, other_sign) = if comparison == Comparison::AtLeast { ("", "-") } else { ("-", "") };
@@ -151,17 +166,43 @@ pub fn add_bounded_number(
     let allows_zero = bound.is_negative == (comparison == Comparison::AtLeast);
     let comparison = if allows_zero { Comparison::AtMost } else { Comparison::AtLeast };
     let sign = bound.is_negative.then(|| terminals.add_regex("-"));
-    let magnitude = add_bounded_magnitude(terminals, comparison, bound, min_exponent);
+    let values = add_bounded_magnitude(terminals, comparison, bound, |terminals, min_order, max_order| {
+        add_orders(terminals, min_order, max_order, min_exponent)
+    });
+    let parts = [add_mantissas(terminals, comparison, bound, has_small_bound), terminals.add_regex(OPTIONAL_EXPONENT)];
+    let spellings = terminals.add_sequence(parts);
+    let magnitude = terminals.add_intersection([values, spellings]);
     let signed = terminals.add_sequence(Vec::from_iter(sign.into_iter().chain([magnitude])));
     if allows_zero { terminals.add_union([through_zero, signed]) } else { signed }
 }
 
-/// Returns positive numbers. One that has the order of `bound` is compared by its digits.
+/// Returns the mantissas that satisfy the magnitude of `bound` themselves, and those that scientific notation needs for
+/// the large values above a minimum or for a range of small values.
+fn add_mantissas(
+    terminals: &mut Terminals,
+    comparison: Comparison,
+    bound: &Decimal,
+    has_small_bound: bool,
+) -> Terminal {
+    let within_bound = add_bounded_magnitude(terminals, comparison, bound, add_plain_orders);
+    let magnitude = Decimal { is_negative: false, digits: bound.digits.clone(), order: bound.order };
+    let has_small_values = has_small_bound || magnitude <= Decimal::parse_json(MAX_SMALL_RANGE_MAGNITUDE);
+    let scientific = match comparison {
+        // An integer below the minimum forces no exponent, since more digits can follow.
+        Comparison::AtLeast => terminals.add_regex(format!("{NORMALIZED_MANTISSA}|[1-9][0-9]*")),
+        Comparison::AtMost if has_small_values => terminals.add_regex(NORMALIZED_MANTISSA),
+        Comparison::AtMost => return within_bound,
+    };
+    terminals.add_union([within_bound, scientific])
+}
+
+/// Returns positive numbers, in the spellings that `add_spellings` returns for a minimum and a maximum order. One that has
+/// the order of `bound` is compared by its digits.
 fn add_bounded_magnitude(
     terminals: &mut Terminals,
     comparison: Comparison,
     bound: &Decimal,
-    min_exponent: Option<i32>,
+    add_spellings: impl Fn(&mut Terminals, Option<i32>, Option<i32>) -> Terminal,
 ) -> Terminal {
     let (any_rest, is_minimum) = ("[0-9.eE+-]*", comparison == Comparison::AtLeast);
     let mut digits = if is_minimum { any_rest.into() } else { format!("[0.]*{OPTIONAL_EXPONENT}") };
@@ -174,11 +215,25 @@ fn add_bounded_magnitude(
         digits = format!(r"(\.?({digit}{digits}{decided}){ended})");
     }
     let digits = terminals.add_regex(format!("[0.]*{digits}"));
-    let equal_order = add_orders(terminals, Some(bound.order), Some(bound.order), min_exponent);
+    let equal_order = add_spellings(terminals, Some(bound.order), Some(bound.order));
     let equal_order = terminals.add_intersection([equal_order, digits]);
     let (min_order, max_order) = if is_minimum { (Some(bound.order + 1), None) } else { (None, Some(bound.order - 1)) };
-    let other_orders = add_orders(terminals, min_order, max_order, min_exponent);
+    let other_orders = add_spellings(terminals, min_order, max_order);
     terminals.add_union([equal_order, other_orders])
+}
+
+/// Returns the positive numbers without an exponent whose `Decimal::order` is in `min_order..=max_order`.
+fn add_plain_orders(terminals: &mut Terminals, min_order: Option<i32>, max_order: Option<i32>) -> Terminal {
+    let format_counts = |min: Option<i32>, max: Option<i32>| {
+        let max_text = max.map(|max| max.to_string()).unwrap_or_default();
+        max.is_none_or(|max| max >= 0).then(|| format!("{{{},{max_text}}}", min.unwrap_or(0).max(0)))
+    };
+    let large = format_counts(min_order.map(|order| order - 1), max_order.map(|order| order - 1))
+        .map(|counts| format!(r"[1-9][0-9]{counts}(\.[0-9]+)?"));
+    let small = format_counts(max_order.map(|order| -order), min_order.map(|order| -order))
+        .map(|counts| format!(r"0\.0{counts}[1-9][0-9]*"));
+    let spellings = Vec::from_iter(large.into_iter().chain(small).map(|regex| terminals.add_regex(regex)));
+    terminals.add_union(spellings)
 }
 
 /// Returns the positive numbers whose `Decimal::order` is in `min_order..=max_order`.
@@ -188,15 +243,7 @@ fn add_orders(
     max_order: Option<i32>,
     min_exponent: Option<i32>,
 ) -> Terminal {
-    let format_counts = |min: Option<i32>, max: Option<i32>| {
-        let max_text = max.map(|max| max.to_string()).unwrap_or_default();
-        max.is_none_or(|max| max >= 0).then(|| format!("{{{},{max_text}}}", min.unwrap_or(0).max(0)))
-    };
-    let large = format_counts(min_order.map(|order| order - 1), max_order.map(|order| order - 1))
-        .map(|counts| format!(r"[1-9][0-9]{counts}(\.[0-9]+)?"));
-    let small = format_counts(max_order.map(|order| -order), min_order.map(|order| -order))
-        .map(|counts| format!(r"0\.0{counts}[1-9][0-9]*"));
-    let mut spellings = Vec::from_iter(large.into_iter().chain(small).map(|regex| terminals.add_regex(regex)));
+    let mut spellings = vec![add_plain_orders(terminals, min_order, max_order)];
     for order in -MAX_MANTISSA_DIGIT_COUNT..=MAX_MANTISSA_DIGIT_COUNT {
         let [min, max] = [min_order, max_order].map(|bound| bound.map(|bound| bound - order));
         let Some(exponents) = format_exponents(min.max(min_exponent), max) else { continue };

@@ -7,7 +7,7 @@ use super::formats::get_format_pattern;
 use super::graph::{Alternative, Condition, GraphBuilder, NodeId};
 use super::numbers::{
     Comparison, Decimal, add_any_integer, add_any_number, add_bounded_number, add_constant_number, add_multiple,
-    add_plain_integer,
+    add_plain_integer, has_negative_exponent,
 };
 use super::strings::{add_constant_string, add_matching_string, add_string_of_length};
 use crate::schema::{INVALID_SCHEMA, SchemaResult};
@@ -271,6 +271,7 @@ impl<'a> GraphBuilder<'a> {
             |value: &Value| value.as_number().map(Decimal::from).filter(|value| *value != Decimal::default());
         let divisors = alternative.read_keywords("multipleOf", read_divisor)?;
         let min_exponent = divisors.iter().map(Decimal::get_scale).chain(is_integer.then_some(0)).max();
+        let mut tightest_bounds = Vec::new();
         for (comparison, name, exclusive_name) in
             [(Comparison::AtLeast, "minimum", "exclusiveMinimum"), (Comparison::AtMost, "maximum", "exclusiveMaximum")]
         {
@@ -286,18 +287,23 @@ impl<'a> GraphBuilder<'a> {
                 let exclusive = exclusive.map(|bound| bound.ok_or(INVALID_SCHEMA)).transpose()?;
                 numbers.extend(inclusive.cloned().into_iter().chain(exclusive));
             }
-            let is_minimum = comparison == Comparison::AtLeast;
             numbers.sort_by_key(|number| Decimal::from(number));
-            let Some(number) = (if is_minimum { numbers.last() } else { numbers.first() }) else { continue };
+            let tightest = if comparison == Comparison::AtLeast { numbers.last() } else { numbers.first() };
+            tightest_bounds.extend(tightest.map(|number| (comparison, number.clone())));
+        }
+        let has_small_bound = tightest_bounds.iter().any(|(_, number)| has_negative_exponent(number));
+        for &(comparison, ref number) in &tightest_bounds {
+            let is_minimum = comparison == Comparison::AtLeast;
             let bound = Decimal::from(number);
             // A bound that excludes zero forces large values, whereas the other kind only describes an integer type.
             if is_integer && may_be_rounded_integer(number) && bound.is_negative() != is_minimum {
                 return Err(ROUNDED_INTEGER.into());
             }
-            let mut terminal = add_bounded_number(self.terminals, comparison, &bound, min_exponent);
+            let mut terminal = add_bounded_number(self.terminals, comparison, &bound, min_exponent, has_small_bound);
             if let Some(floats) = find_nearest_floats(number) {
                 let float_bound = Decimal::parse_json(&floats[usize::from(is_minimum)].to_string());
-                let floats = add_bounded_number(self.terminals, comparison, &float_bound, min_exponent);
+                let floats =
+                    add_bounded_number(self.terminals, comparison, &float_bound, min_exponent, has_small_bound);
                 let plain_integers = add_plain_integer(self.terminals);
                 let plain_integers = self.terminals.add_intersection([plain_integers, terminal]);
                 terminal = self.terminals.add_union([plain_integers, floats]);

@@ -1,4 +1,5 @@
-//! Terminals for JSON strings. Each character may be written as itself or with any of its escapes.
+//! Terminals for JSON strings. Each character may be written as itself or with any of its escapes, except in
+//! `add_restricted_constant`.
 
 use llguidance::regex_to_lark;
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look};
@@ -27,6 +28,20 @@ enum Boundary {
 pub fn add_constant_string(terminals: &mut Terminals, text: &str) -> Terminal {
     let characters = add_characters(terminals, text);
     add_quotes(terminals, &characters)
+}
+
+/// Returns `text` without escapes for the ASCII characters of words and identifiers. No encoder writes those escapes, so a
+/// model selects one only because its preferred token is masked.
+pub fn add_restricted_constant(terminals: &mut Terminals, text: &str) -> Terminal {
+    let mut parts = Vec::new();
+    for character in text.chars() {
+        if character.is_ascii_alphanumeric() || " _-.".contains(character) {
+            parts.push(terminals.add_regex(format!("[{character}]")));
+        } else {
+            parts.extend(add_characters(terminals, &character.to_string()));
+        }
+    }
+    add_quotes(terminals, &parts)
 }
 
 pub fn add_string_of_length(terminals: &mut Terminals, lengths: CountRange) -> Terminal {

@@ -1,4 +1,4 @@
-//! Valid values that the masks do not allow. README.md lists them.
+//! Valid values that the masks do not allow, and prefixes that lead a model to a wrong value. README.md lists them.
 
 use super::spellings::StrictCall;
 use super::*;
@@ -30,4 +30,30 @@ fn known_issue_accepted_schema_has_a_mask_for_every_valid_prefix() {
         compute_mask(&fixture.compiler.start_constraint(&definition), &generated).is_ok(),
         "the accepted schema has no mask"
     );
+}
+
+#[test]
+#[should_panic(expected = "the valid number is masked")]
+fn known_issue_mantissa_may_exceed_a_maximum_below_ten() {
+    let fixture = Fixture::new();
+    let definition = fixture.define_content(&json!({"minimum": 0, "maximum": 1})).unwrap();
+    assert!(is_text_allowed(&fixture.compiler.start_constraint(&definition), "2.5e-9"), "the valid number is masked");
+}
+
+#[test]
+#[should_panic(expected = "the mantissa forces an exponent")]
+fn known_issue_range_with_a_small_bound_forces_no_exponent() {
+    let fixture = Fixture::new();
+    let definition = fixture.define_content(&json!({"minimum": 1e-9, "maximum": 1})).unwrap();
+    let mask = compute_mask(&fixture.compiler.start_constraint(&definition), &b"2.5".map(u32::from));
+    assert!(mask.is_err(), "the mantissa forces an exponent");
+}
+
+#[test]
+#[should_panic(expected = "hexadecimal digits select the constant")]
+fn known_issue_escape_does_not_select_among_constants() {
+    let fixture = Fixture::new();
+    let definition = fixture.define_content(&json!({"enum": ["好", "坏"]})).unwrap();
+    let mask = compute_mask(&fixture.compiler.start_constraint(&definition), &br#""\u5"#.map(u32::from));
+    assert!(mask.is_err(), "hexadecimal digits select the constant");
 }

@@ -35,9 +35,18 @@ enum Encoder {
 }
 
 impl Encoder {
-    fn encode_value(self, value: &Value) -> String {
+    /// Avoids the spellings that docs/api.md lists as not available for the constants and bounds of `schema`.
+    fn encode_value(self, value: &Value, schema: &Value) -> String {
         let (comma, colon) = [(", ", ": "), (",", ":"), ("\r\n,\t", " : ")][self as usize];
         match value {
+            Value::String(text) if schema.to_string().contains(&value.to_string()) => {
+                let is_literal = |c: char| c.is_ascii_alphanumeric() || " _-.".contains(c);
+                let encode = |c| if is_literal(c) { c.to_string() } else { self.encode_character(c) };
+                format!("\"{}\"", String::from_iter(text.chars().map(encode)))
+            }
+            Value::Number(number) if number.as_f64().unwrap().abs() < 1.0 && has_mantissa_bound(schema) => {
+                number.as_f64().unwrap().to_string()
+            }
             Value::String(text) => format!("\"{}\"", String::from_iter(text.chars().map(|c| self.encode_character(c)))),
             Value::Number(number) => match (number.as_i128(), self) {
                 (Some(integer), Self::Escaping) if integer.abs() < 1 << 53 => format!("{integer}E+0"),
@@ -45,10 +54,11 @@ impl Encoder {
                 (None, _) => self.encode_float(number.as_f64().unwrap()),
             },
             Value::Array(items) => {
-                format!("[{}]", Vec::from_iter(items.iter().map(|item| self.encode_value(item))).join(comma))
+                format!("[{}]", Vec::from_iter(items.iter().map(|item| self.encode_value(item, schema))).join(comma))
             }
             Value::Object(members) => {
-                let encode_member = |(key, value)| self.encode_value(&json!(key)) + colon + &self.encode_value(value);
+                let encode_member =
+                    |(key, value)| self.encode_value(&json!(key), schema) + colon + &self.encode_value(value, schema);
                 format!("{{{}}}", Vec::from_iter(members.iter().map(encode_member)).join(comma))
             }
             _ => value.to_string(),
@@ -76,6 +86,17 @@ impl Encoder {
             (Self::Escaping, _) => scientific,
         }
     }
+}
+
+/// Returns whether `schema` has a bound that can mask a mantissa with one digit before its point.
+fn has_mantissa_bound(schema: &Value) -> bool {
+    let is_mantissa_bound =
+        |(name, sign): (&str, f64)| schema[name].as_f64().is_some_and(|bound| (0.01..10.0).contains(&(bound * sign)));
+    [("maximum", 1.0), ("exclusiveMaximum", 1.0), ("minimum", -1.0), ("exclusiveMinimum", -1.0)]
+        .into_iter()
+        .any(is_mantissa_bound)
+        || schema.as_object().is_some_and(|members| members.values().any(has_mantissa_bound))
+        || schema.as_array().is_some_and(|items| items.iter().any(has_mantissa_bound))
 }
 
 struct Generator(ChaCha8Rng);
@@ -140,10 +161,11 @@ impl Generator {
 }
 
 /// Returns a reply that calls the function `chart`.
-fn format_call(format: ToolCallFormat, encoder: Encoder, arguments: &Value) -> String {
-    let json = encoder.encode_value(arguments);
+fn format_call(format: ToolCallFormat, encoder: Encoder, arguments: &Value, parameters: &Value) -> String {
+    let json = encoder.encode_value(arguments, parameters);
     let format_members = |format_member: fn(&str, String, bool) -> String| -> String {
-        let unquote = |value: &Value| value.as_str().map_or_else(|| encoder.encode_value(value), String::from);
+        let unquote =
+            |value: &Value| value.as_str().map_or_else(|| encoder.encode_value(value, parameters), String::from);
         arguments
             .as_object()
             .unwrap()
@@ -214,8 +236,8 @@ impl<'a> StrictCall<'a> {
     /// Asserts that the masks allow `arguments` in all spellings if `is_valid`, and otherwise in none.
     pub fn assert_validity(&self, arguments: &Value, is_valid: bool, parameters: &Value) {
         for encoder in [Encoder::Python, Encoder::JavaScript] {
-            let reply = format_call(self.chat.tool_call_format.unwrap(), encoder, arguments);
-            let expected: Value = encoder.encode_value(arguments).parse().unwrap();
+            let reply = format_call(self.chat.tool_call_format.unwrap(), encoder, arguments, parameters);
+            let expected: Value = encoder.encode_value(arguments, parameters).parse().unwrap();
             match self.decode_arguments(&reply) {
                 decoded if is_valid => assert_eq!(decoded, Some(expected), "{parameters}: {reply}"),
                 // Without quotes, an invalid value may spell a valid one of another type.
@@ -251,9 +273,8 @@ fn content_masks_allow_exactly_the_valid_values_in_every_spelling() {
         for value in (0..30).map(|_| generator.generate_value(2)) {
             let is_valid = validator.is_valid(&value);
             counts_by_validity[usize::from(is_valid)] += 1;
-            for text in
-                [Encoder::Python, Encoder::JavaScript, Encoder::Escaping].map(|encoder| encoder.encode_value(&value))
-            {
+            for encoder in [Encoder::Python, Encoder::JavaScript, Encoder::Escaping] {
+                let text = encoder.encode_value(&value, if is_valid { &schema } else { &Value::Null });
                 let is_allowed = constraint.as_ref().is_some_and(|constraint| is_text_allowed(constraint, &text));
                 assert_eq!(is_allowed, is_valid, "{schema}: {text}");
             }
@@ -307,7 +328,8 @@ fn multiples_formats_and_references_are_exact() {
         (json!({"type": "integer", "multipleOf": 4096, "minimum": 4096, "maximum": 1048576}), "8192 1048576", "0 4097"),
         (json!({"multipleOf": 199.99}), "199.99 399.98 19999", "200 199.98"),
         (json!({"multipleOf": 2000}), "2000 10000 2e3 1e4", "1000 200 3e3"),
-        (json!({"exclusiveMinimum": 0, "maximum": 1}), "5e-324 1 100e-2 0.001e3", "0 1e-999 101e-2 0.002e3"),
+        (json!({"exclusiveMinimum": 0, "maximum": 1}), "0.5e-323 1 0.001e3", "0 1e-999 101e-2 0.002e3"),
+        (json!({"exclusiveMinimum": 0, "maximum": 100}), "5e-324 100e-2", "4e-324 11e1"),
         // A client would round these integers if they had a point or an exponent.
         (json!({"const": 9007199254740993u64}), "9007199254740993", "9007199254740993.0 9.007199254740993e15"),
         (json!({"minimum": 9007199254740993u64}), "9007199254740993 9007199254740994.0 1e16", "9007199254740993.0"),
