@@ -23,15 +23,20 @@ const GOLDEN_HASHES: [[&str; MODEL_NAMES.len()]; 2] = [
     [
         "acf83b96226488fe96b3ab5c6ac9334cb5ea0eea987aa1cea097a1f8c4879f97",
         "8318601d92b8057673e07695d1ccb18ca601b0aaf699a2bdf133afc0d4ffe20c",
-        "6d69f0008f91f4ce284ca10fc1c742984fe719e510e8fe1c51e15af70aeab9cc",
+        "677a44bfcf26d50f9f930f7271900569706272973a1e86b09f1b6ad099cb8724",
         "b2a96759ab75df95b9bf1da5cf4ebe49a6c79fc3d6aa10de4272246df60c22ee",
     ],
     [
         "94a9c655e33ff286df234ddc1df84b68ab1a11d99d21922d5c82dda08575783e",
         "80e14406cc0d0a091816b9c521125a4b10a1f87ce529d4cf4009085f7d0cd613",
-        "9221a6de7fa86a258f7834578c0c87e609961926bc0ecae941b756dc418f1d2a",
+        "580dd559af695b30e2badaef69d4e240a433e1a0eb68b22b86d6047e8bdf0c92",
         "99e4a0d95b84bbd956e37fa60fb534e2c1bd80b8886909cf524cc326491337dc",
     ],
+];
+/// The hashes of `tiny-sparse` as `Architecture::Deepseek32`, whose latent norms have another epsilon, for `Precision::ALL`.
+const DEEPSEEK32_GOLDEN_HASHES: [&str; 2] = [
+    "6d69f0008f91f4ce284ca10fc1c742984fe719e510e8fe1c51e15af70aeab9cc",
+    "9221a6de7fa86a258f7834578c0c87e609961926bc0ecae941b756dc418f1d2a",
 ];
 /// Sequence 0 exceeds a chunk of 512 tokens and two attention spans.
 const SEQUENCE_LENGTHS: [usize; 3] = [523, 270, 9];
@@ -220,7 +225,7 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
     rows_by_sequence.concat()
 }
 
-fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
+fn compute_group_logits(model: &TestModel, architecture: Architecture, scenario: &Scenario) -> Vec<f32> {
     let (config, sequences) = (model.checkpoint.get_config(), create_sequences(scenario.is_prefix_cached));
     let (rank_count, assignment) = (scenario.rank_count, scenario.assignment);
     let partition = Partition::with_work_shares(config, &vec![1; rank_count], assignment.standby_nodes).unwrap();
@@ -243,7 +248,8 @@ fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
         }
         let kernels = Kernels::from_name(scenario.kernel_names[rank % scenario.kernel_names.len()]).unwrap();
         let numerics = Numerics::resolve(&model.checkpoint, Some(scenario.precision), None);
-        let shard = ModelShard { config: get_golden_config(config), share, weights, kernels, numerics };
+        let shard =
+            ModelShard { config: ModelConfig { architecture, ..config.clone() }, share, weights, kernels, numerics };
         // The communicator is returned, so its sockets stay open until every rank has finished.
         (run_rank(&shard, scenario, &steps, &mut communicator), communicator)
     };
@@ -262,14 +268,6 @@ fn compute_group_logits(model: &TestModel, scenario: &Scenario) -> Vec<f32> {
     logits
 }
 
-/// The golden hashes are older than GLM-5's own epsilon for the latent norms. In a loaded configuration, the architecture
-/// selects nothing else.
-fn get_golden_config(config: &ModelConfig) -> ModelConfig {
-    let architecture =
-        if config.architecture == Architecture::GlmDsa { Architecture::Deepseek32 } else { config.architecture };
-    ModelConfig { architecture, ..config.clone() }
-}
-
 fn compute_hash(logits: &[f32]) -> String {
     assert!(logits.iter().all(|logit| logit.is_finite()));
     blake3::hash(bytemuck::cast_slice(logits)).to_string()
@@ -277,9 +275,14 @@ fn compute_hash(logits: &[f32]) -> String {
 
 fn assert_golden_logits(scenarios: impl IntoIterator<Item = Scenario>) {
     let models = MODEL_NAMES.map(TestModel::generate);
+    let get_architecture = |model: &TestModel| model.checkpoint.get_config().architecture;
+    let sparse_model = models.iter().find(|model| get_architecture(model) == Architecture::GlmDsa).unwrap();
     for scenario in scenarios {
-        let hashes = models.each_ref().map(|model| compute_hash(&compute_group_logits(model, &scenario)));
+        let hash_logits = |model, architecture| compute_hash(&compute_group_logits(model, architecture, &scenario));
+        let hashes = models.each_ref().map(|model| hash_logits(model, get_architecture(model)));
         assert_eq!(hashes, GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
+        let deepseek32_hash = hash_logits(sparse_model, Architecture::Deepseek32);
+        assert_eq!(deepseek32_hash, DEEPSEEK32_GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
     }
 }
 
@@ -295,10 +298,7 @@ fn the_reference_gives_the_golden_logits() {
         };
         compute_hash(&create_sequences(false).map(compute_logits).concat())
     });
-    // The reference reads its configuration from the file, so `tiny-sparse` has GLM-5's epsilon.
-    let mut expected_hashes = GOLDEN_HASHES[Precision::Standard as usize];
-    expected_hashes[2] = "677a44bfcf26d50f9f930f7271900569706272973a1e86b09f1b6ad099cb8724";
-    assert_eq!(hashes, expected_hashes);
+    assert_eq!(hashes, GOLDEN_HASHES[Precision::Standard as usize]);
 }
 
 /// Saved requests hold this hash, and continue only if it is unchanged.
