@@ -5,6 +5,7 @@ mod support;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use caldera_checkpoint::{GeneratedShape, generate_model};
+use caldera_engine::predict_queue_byte_count;
 use serde_json::{Value, json};
 use support::{EventStream, TestGroup, create_body, wait_until};
 use tempfile::TempDir;
@@ -105,11 +106,23 @@ fn get_resident_byte_count(process_id: u32) -> u64 {
 
 #[test]
 fn sixteen_requests_of_64_000_tokens_queue_or_get_429_when_kv_memory_holds_four() {
+    assert_long_requests_stay_within_budget(true);
+}
+
+/// The queues of the KV disk grow if the disk is slow, so only this configuration has a tight bound.
+#[test]
+fn queued_requests_take_no_kv_memory_without_a_kv_disk() {
+    assert_long_requests_stay_within_budget(false);
+}
+
+fn assert_long_requests_stay_within_budget(has_kv_disk: bool) {
     let prompt_token_count = 64_000 - 64;
     // The latency keeps the first requests running until the last is sent.
-    // The queues of the KV disk have a budget of their own, and their size follows the speed of the disk.
-    let (group, kv_byte_count) =
-        start_group(4 * 64_000, &["--queue-limit", "8", "--link-latency-us", "5000", "--kv-disk", "0"]);
+    let mut options = vec!["--queue-limit", "8", "--link-latency-us", "5000"];
+    if !has_kv_disk {
+        options.extend(["--kv-disk", "0"]);
+    }
+    let (group, kv_byte_count) = start_group(4 * 64_000, &options);
     let idle_byte_count = get_resident_byte_count(group.get_process_id(1));
     let (mut bodies, mut streams) = (Vec::new(), Vec::new());
     for seed in 0..16 {
@@ -129,8 +142,11 @@ fn sixteen_requests_of_64_000_tokens_queue_or_get_429_when_kv_memory_holds_four(
         "{} acknowledged, {max_session_count} sessions, RSS grew by {growth_byte_count} of {kv_byte_count}",
         outputs.len()
     );
+    // The write queue also holds pages that have left the KV memory, so it may have those of every request.
+    let computed_byte_count = kv_byte_count as usize / 4 * outputs.len();
+    let queue_byte_count = if has_kv_disk { predict_queue_byte_count(computed_byte_count) as u64 } else { 0 };
     // The KV of all acknowledged requests would be three times the budget. The margin is for activations and requests.
-    assert!(growth_byte_count < 2 * kv_byte_count);
+    assert!(growth_byte_count < 2 * kv_byte_count + queue_byte_count);
     assert!(outputs.iter().all(|token_ids| token_ids.len() == 64) && (1..=4).contains(&max_session_count));
     assert_eq!(group.get_cluster_status(0)["ended_epoch_count"], 0);
     wait_until_released(&group);

@@ -28,22 +28,32 @@ fn cube_forms_in_reverse_order_with_an_address_for_each_cable_end_and_mixed_kern
     assert_eq!((status.links.len(), addresses.len(), status.nodes[5].kernels.as_deref()), (12, 24, Some("portable")));
 }
 
+/// Sets the node's `chat_template` to a new named pipe, and returns its path.
+fn set_template_pipe(site: &Site, index: usize) -> std::path::PathBuf {
+    let path = site.get_path(&format!("template-{index}.jinja"));
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    site.edit_config(index, |config| config.settings.chat_template = Some(path.clone()));
+    path
+}
+
+fn wait_until_weights_are_loaded(site: &Site, index: usize) {
+    wait_until(TIMEOUT, "the node itself reports its hash and weights as loaded", || {
+        site.send_get(index, "/v1/cluster").is_ok() && site.get_status(index).nodes[index].load_progress == Some(1.0)
+    });
+}
+
 /// The node blocks on a named pipe in place of its chat template.
 #[test]
 fn slow_node_is_loading_and_not_missing() {
     let mut site = Site::install(2, "mesh", "");
-    let path = site.get_path("template.jinja");
-    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
-    site.edit_config(1, |config| config.settings.chat_template = Some(path.clone()));
+    set_template_pipe(&site, 1);
     (0..2).for_each(|index| site.start_node(index));
     site.wait_for_problem(0, TIMEOUT, "loading: ws1 (rank 1)");
     std::thread::sleep(HALT_TIMEOUT);
     let node = &site.get_status(0).nodes[1];
     assert_eq!((node.state, node.pid), (NodeState::Loading, Some(site.get_pid(1))));
     assert!(node.load_progress.is_some());
-    wait_until(TIMEOUT, "the node itself reports its hash and weights as loaded", || {
-        site.get_status(1).nodes[1].load_progress == Some(1.0)
-    });
+    wait_until_weights_are_loaded(&site, 1);
     for (path, expected_status) in [("/", 200), ("/metrics", 200), ("/health", 503), ("/v1/models", 503)] {
         assert_eq!(site.send_get(1, path).unwrap().status(), expected_status, "{path}");
     }
@@ -58,16 +68,22 @@ fn eight_ranks_with_less_memory_than_the_model_load_within_ten_percent_of_the_pr
     let mut site = Site::install_with_shape("narrow-96", 8, "mesh", "");
     let memory_limit = ByteSize(std::fs::metadata(site.get_path("model.gguf")).unwrap().len() * 19 / 20);
     let kv_memory = ByteSize::mib(8);
+    // A node peaks while it builds its tokenizer, and by less if its weights are still loading. A named pipe as the chat
+    // template delays the tokenizer until the weights are resident, so that every node has the greatest peak.
+    let template_paths: Vec<_> = (0..8).map(|index| set_template_pipe(&site, index)).collect();
     for index in 0..8 {
         site.edit_config(index, |config| {
             (config.settings.memory_limit, config.settings.kv_memory) = (Some(memory_limit), Some(kv_memory));
         });
         site.start_node(index);
     }
+    for (index, path) in template_paths.iter().enumerate() {
+        wait_until_weights_are_loaded(&site, index);
+        std::fs::write(path, "{{ messages[0].content }}").unwrap();
+    }
     site.wait_until_serving();
     // The buffers of activations are allocated by the first steps that need them.
     site.open_stream(0, 800, 2).read_tokens(2).unwrap();
-    let mut is_plan_reached = false;
     for index in 0..8 {
         let plan = NodePlan::new(&site.load_config(index), index).unwrap();
         let log = std::fs::read_to_string(site.get_path(&format!("ws{index}.log"))).unwrap();
@@ -76,12 +92,10 @@ fn eight_ranks_with_less_memory_than_the_model_load_within_ten_percent_of_the_pr
         let peak_kib = process_status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
         let peak = ByteSize::kib(peak_kib.unwrap().parse().unwrap());
         let planned = ByteSize((plan.weight_byte_count + plan.buffer_byte_count) as u64) + kv_memory;
-        assert!(peak.0 <= planned.0 + planned.0 / 10, "ws{index} used {peak}, and planned {planned}");
-        is_plan_reached |= peak.0 >= planned.0 - planned.0 / 10;
+        println!("ws{index} used {peak}, and planned {planned}");
+        assert!(peak.0.abs_diff(planned.0) <= planned.0 / 10, "ws{index} used {peak}, and planned {planned}");
         assert!(peak <= memory_limit, "ws{index} used {peak} of {memory_limit}");
     }
-    // The peaks of equal nodes differ by up to 20 MiB, and the plan must describe the greatest.
-    assert!(is_plan_reached, "every node used less than 90% of its plan");
 }
 
 #[test]
