@@ -52,13 +52,14 @@ pub struct MemoryPlan {
     pub kv_byte_count: usize,
     /// The KV of one token, or 0 for a rank without heads.
     pub kv_token_byte_count: usize,
-    /// Whether the unplanned memory suffices for the largest steps.
-    has_peak_reserve: bool,
+    /// The part of the default KV memory that went to the reserve for peaks. `kv_byte_count` excludes it.
+    kv_reduction_byte_count: usize,
 }
 
 impl MemoryPlan {
+    /// Ignores the reserve for peaks, which must not remove the standby copies that a failover needs.
     fn count_kv_tokens(&self) -> usize {
-        self.kv_byte_count / self.kv_token_byte_count.max(1)
+        (self.kv_byte_count + self.kv_reduction_byte_count) / self.kv_token_byte_count.max(1)
     }
 }
 
@@ -76,7 +77,6 @@ impl MemoryDemand<'_> {
             .plan_alternative(true, own_memory)
             .ok()
             .filter(|plan| plan.count_kv_tokens() >= min_token_count)
-            .filter(|plan| plan.has_peak_reserve || self.standby_copies.is_some())
             .unwrap_or(plain))
     }
 
@@ -97,7 +97,8 @@ impl MemoryDemand<'_> {
         let fixed_memory = ByteSize(used_byte_count + queue_byte_count as u64);
         let reserve = predict_peak_reserve(config, share, self.other_byte_count + latent_byte_count);
         let max_kv_byte_count = available_memory.0.saturating_sub(fixed_memory.0 + reserve as u64);
-        let mut kv_byte_count = plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0;
+        let unreduced_kv_byte_count = plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0;
+        let mut kv_byte_count = unreduced_kv_byte_count;
         let page_byte_count = config.get_kv_shape(self.kv_type, share.kv_heads.len()).get_page_byte_count();
         if self.kv_memory.is_none() {
             // The reserve never shortens the longest request. A rank without heads counts its pages as if it had one.
@@ -115,7 +116,7 @@ impl MemoryDemand<'_> {
             latent_byte_count,
             queue_byte_count,
             kv_byte_count: kv_byte_count.try_into()?,
-            has_peak_reserve: kv_byte_count <= max_kv_byte_count,
+            kv_reduction_byte_count: (unreduced_kv_byte_count - kv_byte_count).try_into()?,
             kv_token_byte_count: page_byte_count / PAGE_TOKEN_COUNT,
         })
     }
@@ -141,17 +142,23 @@ mod tests {
     }
 
     #[test]
-    fn defaults_leave_room_for_the_measured_peak() {
-        assert_room_for_the_measured_peak(None);
+    fn default_kv_memory_leaves_room_for_the_measured_peak() {
+        assert_room_for_the_measured_peak(None, Some(false));
+    }
+
+    #[test]
+    #[should_panic(expected = "the peak exceeds")]
+    fn known_issue_default_standby_copies_leave_room_for_the_measured_peak() {
+        assert_room_for_the_measured_peak(None, None);
     }
 
     #[test]
     #[should_panic(expected = "the peak exceeds")]
     fn known_issue_configured_kv_memory_leaves_room_for_the_measured_peak() {
-        assert_room_for_the_measured_peak(Some(ByteSize::mib(900)));
+        assert_room_for_the_measured_peak(Some(ByteSize::mib(900)), Some(false));
     }
 
-    fn assert_room_for_the_measured_peak(kv_memory: Option<ByteSize>) {
+    fn assert_room_for_the_measured_peak(kv_memory: Option<ByteSize>, standby_copies: Option<bool>) {
         // Each of 2 ranks peaked this far above its weights and KV (journal/bug-memory-exceeds-limit.md).
         const PEAK_BYTE_COUNT: usize = 800 << 20;
         let shape = GeneratedShape { layer_count: 2, ..GeneratedShape::from_name("wide-moe").unwrap() };
@@ -162,6 +169,7 @@ mod tests {
                 other_byte_count: crate::NodePlan::predict_buffer_byte_count(checkpoint.get_config()),
                 available_memory: ByteSize::mib(available_mib),
                 kv_memory,
+                standby_copies,
                 ..create_demand(&checkpoint)
             };
             let plan = match demand.plan_memory() {
@@ -170,6 +178,28 @@ mod tests {
             };
             let byte_count = plan.weight_byte_count + plan.standby_byte_count + plan.kv_byte_count + PEAK_BYTE_COUNT;
             assert!(byte_count as u64 <= demand.available_memory.0, "the peak exceeds {available_mib} MiB: {plan:?}");
+        }
+    }
+
+    #[test]
+    fn peak_reserve_keeps_the_standby_copies_and_the_longest_request() {
+        for shape_name in ["tiny", "narrow-96"] {
+            let shape = GeneratedShape { vocabulary_size: 32_768, ..GeneratedShape::from_name(shape_name).unwrap() };
+            let checkpoint = Checkpoint::from_shape(&shape).unwrap();
+            let demand = MemoryDemand { work_shares: &[1; 2], ..create_demand(&checkpoint) };
+            let MemoryPlan { weight_byte_count, standby_byte_count, .. } = demand.plan_memory().unwrap();
+            let fixed_memory = ByteSize((weight_byte_count + standby_byte_count) as u64);
+            for free_mib in (10..2000).step_by(50) {
+                let available_memory = fixed_memory + ByteSize::mib(free_mib);
+                let plan = MemoryDemand { available_memory, ..demand }.plan_memory().unwrap();
+                assert!(plan.has_standby_copies, "{shape_name} with {free_mib} MiB: {plan:?}");
+                let kv_byte_count = plan_kv_memory(fixed_memory, None, available_memory).unwrap().0 as usize;
+                let max_length = checkpoint.get_config().context_length.min(kv_byte_count / plan.kv_token_byte_count);
+                assert!(
+                    plan.kv_byte_count >= max_length * plan.kv_token_byte_count,
+                    "{shape_name} with {free_mib} MiB: {plan:?}"
+                );
+            }
         }
     }
 
