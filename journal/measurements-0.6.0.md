@@ -1,0 +1,35 @@
+# What the fixes of 0.6.0 cost
+
+Several fixes touch the step or the submission path. A submission and a deletion each take two synced writes instead of
+one, and the store checks each page. A schema compiles in a child process. Kernels count their progress, and the token
+log has a thread of its own. They were measured together, not one by one.
+
+**Method.** Release builds of 704a429 and dab555d ran in alternation, three times each, on one virtual machine with 32
+EPYC vCPUs and nothing else. A cell lists the runs in order.
+
+```sh
+caldera generate-model model.gguf --shape narrow-96
+caldera bench workload drafting --model model.gguf --link-latency-us 50 --link-gbps 80 --seed 12
+```
+
+| `drafting`, 8 ranks | 0.5.0 | dab555d |
+|---|---|---|
+| Slowest request, tokens/s | 22.3, 24.4, 25.4 | 24.4, 24.7, 26.7 |
+| Median request, tokens/s | 27.8, 30.4, 32.4 | 29.6, 31.0, 31.4 |
+| Median first token, s | 0.41, 0.31, 0.23 | 0.27, 0.25, 0.25 |
+
+No cost shows within the variation. An earlier series with 2e4c0dc and seed 11, on a busier host, gave the slowest
+request 21.5, 0.9 and 21.3 tokens/s with 0.5.0, and 25.0, 20.1 and 23.4 with the fixes. The host withheld about a third of
+the requested CPU time in the run with 0.9.
+
+The next table has the median of 60 sequential HTTP calls to a follower of
+`caldera up --ranks 8 --threads 1 --wait park`, with the model `tiny`. The schema has a string and an integer from 1 to 99.
+
+| Call, ms | 0.5.0 | dab555d |
+|---|---|---|
+| Completion of one token | 8.3, 6.9, 7.4 | 8.0, 7.4, 7.4 |
+| The same with a schema | 11.0, 9.5, 9.4 | 28.2, 26.8, 27.6 |
+| Deletion | 7.8, 7.5, 7.1 | 8.4, 7.7, 7.9 |
+
+A schema costs about 18 ms more. The second write does not show on this disk. On a disk with slow syncs it should add
+one sync's time, which was not measured. Nor was `patents-16` on `full-width`.
