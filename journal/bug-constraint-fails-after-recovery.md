@@ -26,3 +26,5 @@ a later state, which no compilation can enumerate.
 mask. A request now gets a thread only for slow masks, and loses it after an idle second. Without threads, masks are late.
 
 **Tests.** `grammar/tests/masks/recovery.rs` and `sampling/tests/mask_threads.rs`.
+The second one aborted in 88 of 800 concurrent runs, because it limited the address space while the shared threads were
+still starting. It now waits for them, and passed 800 of 800.

@@ -39,6 +39,21 @@ fn read_status_field(name: &str) -> u64 {
     value.split_whitespace().next().unwrap().parse().unwrap()
 }
 
+/// A thread maps its signal stack and its allocator's arena when it starts, which must not happen under a limit.
+fn wait_until_shared_threads_are_idle() {
+    let is_idle = |name: &str| {
+        let mut tasks = std::fs::read_dir("/proc/self/task").unwrap();
+        tasks.any(|task| {
+            std::fs::read_to_string(task.unwrap().path().join("stat")).unwrap().contains(&format!("({name}) S"))
+        })
+    };
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !(is_idle("quick-masks") && is_idle("mask-spawner")) {
+        assert!(Instant::now() < deadline, "the shared threads did not start");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
 /// Leaves `action` 1 MiB of address space, which is less than the stack of a thread.
 fn run_without_new_threads<T>(action: impl FnOnce() -> T) -> T {
     let limit = getrlimit(Resource::As);
@@ -60,6 +75,7 @@ fn queued_requests_have_no_threads_and_a_lack_of_threads_fails_no_mask() {
     let thread_count = read_status_field("Threads:");
     let constraints = start_constraints();
     assert!(read_status_field("Threads:") <= thread_count + 2);
+    wait_until_shared_threads_are_idle();
     // The second mask of each constraint is for a thread of its own.
     run_without_new_threads(|| constraints.iter().chain(&constraints).map(plan_row).for_each(assert_mask));
     rows.into_iter().for_each(assert_mask);
