@@ -51,7 +51,8 @@ fn assert_cancelled_output_is_final(max_token_count: u32) {
 #[test]
 fn cancellation_on_a_restored_disk_hides_no_token_that_a_newer_disk_delivered() {
     for (has_stalled_disk, is_format_3) in [(false, false), (true, false), (false, true)] {
-        assert_eq!(merge_completed_with_cancelled_copy(has_stalled_disk, is_format_3).tokens.len(), 600);
+        let snapshot = merge_completed_with_cancelled_copy(has_stalled_disk, is_format_3);
+        assert_eq!((snapshot.status, snapshot.tokens.len()), (RequestStatus::Failed(RequestError::Cancelled), 600));
     }
 }
 
