@@ -24,3 +24,13 @@ intact peers, or the only one, to pass over such a file. Otherwise it fails for 
 imported again. The file's age is saved beside it, since each restart had reset it. Damage that is found at the start
 now also counts as a loss, so `failover` refuses that store. The tests are in `quarantine.rs`, and in
 `unreadable_store_is_erased_beside_an_intact_one_and_kept_beside_an_empty_one`.
+
+**The timeout was not final.** A model that tested the store restarted a peer after the 60 s. The file still counted as
+unreadable in memory, so the next merge started a new timeout and overwrote the saved decision. That caused another
+outage, or imported deleted requests. The timeout now clears that flag. The earlier test had restarted only the file's
+own node. `later_merge_neither_waits_for_nor_imports_a_file_that_has_timed_out` failed before the fix.
+
+**A kept file blocked `failover`.** The same model found that each start counted a kept file as a new loss, so `failover`
+called a current store "empty or damaged". The state beside the file now records that a merge has completed, and a start
+counts only files without that record. `kept_file_counts_as_a_loss_at_each_start_until_its_first_merge` failed before
+the fix.

@@ -236,7 +236,7 @@ impl RequestService {
             wakeup_receiver.iter().for_each(|()| token_log.append_queued_runs());
         })?;
         let mut node = RequestNode::new(settings);
-        if worker.may_have_lost_records() {
+        if worker.has_unmerged_loss() {
             node.handle_store_error(&StoreError::Corrupt("a salvage may have lost records".into()));
         }
         let shared = Arc::new(Shared {

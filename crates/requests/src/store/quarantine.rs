@@ -29,6 +29,9 @@ struct PartialState {
     age: Duration,
     /// The group has served without the file's unreadable blocks, so reading them later could undo a deletion.
     skips_salvage: bool,
+    /// The store has completed a merge since the file was quarantined.
+    #[serde(default)]
+    is_merged: bool,
 }
 
 impl PartialState {
@@ -50,6 +53,10 @@ struct QuarantinedFile {
 }
 
 impl QuarantinedFile {
+    fn may_have_lost_records(&self) -> bool {
+        !self.report.has_found_all_ids || !self.report.lost_ids.is_empty()
+    }
+
     /// The padding lets each save overwrite the last in place, which needs no free space.
     fn save_partial_state(&mut self) -> io::Result<()> {
         let state = *self.partial_state.get_or_insert_default();
@@ -132,12 +139,20 @@ impl Quarantine {
                     file.path.display()
                 )));
             }
+            // The timeout is final: no later merge waits for this file or reads it again.
+            file.report.has_unreadable_block = false;
         }
         Ok(())
     }
 
     pub fn may_have_lost_records(&self) -> bool {
-        self.files.iter().any(|file| !file.report.has_found_all_ids || !file.report.lost_ids.is_empty())
+        self.files.iter().any(QuarantinedFile::may_have_lost_records)
+    }
+
+    /// Returns whether the store may have lost records since its last merge.
+    pub fn has_unmerged_loss(&self) -> bool {
+        let is_merged = |file: &QuarantinedFile| file.partial_state.is_some_and(|state| state.is_merged);
+        self.files.iter().any(|file| file.may_have_lost_records() && !is_merged(file))
     }
 
     /// Call it when `store` has committed a whole merge.
@@ -161,6 +176,7 @@ impl Quarantine {
             if std::mem::take(&mut file.report.has_copied_content) {
                 erase_salvaged_frames(&file.path, store, record_progress)?;
             }
+            file.partial_state.get_or_insert_default().is_merged = true;
             file.save_partial_state()?;
             tracing::error!(
                 file = %file.path.display(),
@@ -218,6 +234,23 @@ mod tests {
         quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
 
         std::fs::write(&quarantine.files[0].path, include_bytes!("tests/fixtures/format-3-phases.sqlite3")).unwrap();
+        Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
+        assert_eq!(store.compute_digest(), 0);
+    }
+
+    #[test]
+    fn later_merge_neither_waits_for_nor_imports_a_file_that_has_timed_out() {
+        let directory = tempfile::tempdir().unwrap();
+        let (files, mut store, mut quarantine) = open_quarantine(directory.path());
+        quarantine.files[0].report.has_unreadable_block = true;
+        quarantine.read_deadline = Some(Instant::now());
+        for is_current in [false, true, false] {
+            quarantine.record_intact_store(0, is_current).unwrap();
+            quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+        }
+
+        std::fs::write(&quarantine.files[0].path, include_bytes!("tests/fixtures/format-3-phases.sqlite3")).unwrap();
+        quarantine.retry_unreadable_files(&mut store, &|| {}).unwrap();
         Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
         assert_eq!(store.compute_digest(), 0);
     }

@@ -104,8 +104,8 @@ impl StoreWorker {
         Ok(worker)
     }
 
-    pub fn may_have_lost_records(&self) -> bool {
-        self.quarantine.may_have_lost_records()
+    pub fn has_unmerged_loss(&self) -> bool {
+        self.quarantine.has_unmerged_loss()
     }
 
     pub fn get_epoch_counter(&self) -> u64 {

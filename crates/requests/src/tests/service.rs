@@ -426,6 +426,18 @@ async fn damaged_store_does_not_replace_the_only_good_copy_of_a_record() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn kept_file_counts_as_a_loss_at_each_start_until_its_first_merge() {
+    let directories = create_directories(1);
+    std::fs::write(get_store_path(&directories[0]), [1; 8192]).unwrap();
+    let get_loss_count = || open_services(&directories)[0].announce_store_state().loss_count;
+    assert_eq!([get_loss_count(), get_loss_count()], [1, 1]);
+    RunningEpoch::start(&open_services(&directories)).await.end_epoch().await;
+    assert_eq!(get_loss_count(), 0);
+    std::fs::write(get_store_path(&directories[0]), [1; 8192]).unwrap();
+    assert_eq!(get_loss_count(), 1);
+}
+
+#[tokio::test]
 async fn unreadable_store_is_erased_beside_an_intact_one_and_kept_beside_an_empty_one() {
     for (damaged_rank, has_intact_store) in [(0, true), (1, true), (0, false)] {
         let directories = create_directories(2);
