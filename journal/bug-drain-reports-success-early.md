@@ -24,6 +24,12 @@ supersedes it.
 with a node that had been paused meanwhile. A node that has missed an epoch now drops a drain that no other member holds.
 A third model found that this also dropped a drain that had arrived before the first epoch. Only later epochs count now.
 
+**During an outage.** A model that tested the store found that a drain issued between two epochs still returned with a
+paused node: the node recorded no epoch for it, so it never counted as absent. It now records the highest last epoch
+that it and its connected peers announce, if at least two announce one, since an epoch lacks at most one node. A node that
+is alone when the command arrives cannot tell the epochs before the command from those after it, and keeps the drain.
+`ended_drain_that_was_issued_during_an_outage_does_not_return_with_an_absent_node` failed before the fix.
+
 **Cost.** After a drain, the group refuses until the last node has restarted. Before, each restarted node accepted.
 
 **Tests.** `crates/caldera/tests/operations/drain.rs`.

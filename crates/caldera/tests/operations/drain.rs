@@ -73,6 +73,26 @@ fn ended_drain_does_not_return_with_an_absent_node() {
 }
 
 #[test]
+fn ended_drain_that_was_issued_during_an_outage_does_not_return_with_an_absent_node() {
+    let mut site = start_site(6, "mesh", 1);
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    wait_until(TIMEOUT, "the epoch ends", || (2..6).all(|index| site.get_status(index).epoch.is_none()));
+    let text = get_text(site.run_on_machine(2, "drain"), false);
+    assert!(text.contains("4 of 6 nodes now refuse"), "{text}");
+    site.send_signal(5, Signal::STOP);
+    (0..2).for_each(|index| site.start_node(index));
+    for index in 2..5 {
+        wait_until_group_forms(&site, Some(5));
+        site.stop_node(index, Signal::KILL);
+        site.start_node(index);
+    }
+    wait_until_group_forms(&site, Some(5));
+    site.send_signal(5, Signal::CONT);
+    wait_until_group_forms(&site, None);
+    assert_eq!(list_error_codes(&site), vec![Value::Null; 6]);
+}
+
+#[test]
 fn drain_waits_for_a_running_request_that_the_scheduler_does_not_hold() {
     let mut site = Site::start(2, "mesh", SLOW_LINKS);
     let mut stream = site.open_stream(0, 10, 20_000);

@@ -38,15 +38,26 @@ impl Membership {
         if command > *own_command {
             tracing::info!(is_draining = command.is_draining, "the operator changed the drain state");
             *own_command = command;
-            let epoch =
-                state.formation.get_own_announcement().epoch.as_ref().or(state.formation.find_epoch_without_self());
-            state.drain_epoch_counter = epoch.map(|epoch| epoch.counter);
+            state.drain_epoch_counter = self.find_latest_epoch_counter(&state);
         }
         let command = self.update_drain_state(&mut state);
         let load = self.local.get_requests().and_then(|requests| requests.get_leader_load());
         let load = load.filter(|load| load.is_draining && state.formation.is_serving(get_monotonic_ns()));
         drop(state);
         DrainReply { status: self.get_status(), command, running_count: load.map(|load| load.running_count) }
+    }
+
+    /// Returns the counter of the group's current or last epoch, or `None` if this node cannot know it.
+    fn find_latest_epoch_counter(&self, state: &State) -> Option<u64> {
+        let formation = &state.formation;
+        if let Some(epoch) = formation.get_own_announcement().epoch.as_ref().or(formation.find_epoch_without_self()) {
+            return Some(epoch.counter);
+        }
+        // An epoch lacks at most one node, so one of any two was in the last. A loading or empty node announces 0.
+        let announcements = (0..self.config.nodes.len()).filter_map(|node| formation.get_announcement(node));
+        let counters: Vec<_> =
+            announcements.map(|node| node.last_epoch_counter).filter(|&counter| counter > 0).collect();
+        counters.iter().copied().max().filter(|_| counters.len() >= 2)
     }
 
     pub(super) fn find_drain_command(&self, state: &State) -> DrainCommand {
