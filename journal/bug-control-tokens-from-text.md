@@ -28,6 +28,13 @@ if it has all letters of a spelling in order.
 The first version kept only the first character of such a tag intact. GLM has the special token `/nothink`, so it broke
 the slash of an assistant's `</think>`. On 1,500 random conversations each, SmolLM3 and Granite gave the IDs of 0.5.0.
 
+Breaking every key with a spelling's letters changed `dictsort`, `length` and `startswith`: with `<s>`, for any key with
+an s. A model that tested the templates found that, and that `split('.')` removed the break of `x.im_end`. Such keys are
+now broken once, and then after every word character. Each rendering is kept only if it has fewer spellings, and gets
+400 if its text differs too. That costs two renderings, which were not timed.
+`a_key_with_the_letters_of_a_control_token_is_sorted_and_filtered_unchanged` and
+`a_key_whose_prefix_the_template_removes_is_no_control_token` failed before this change.
+
 ## Test
 
 `a_template_cannot_join_client_text_to_a_control_token`,

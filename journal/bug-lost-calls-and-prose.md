@@ -30,6 +30,13 @@ arguments. A model that tested the fix found that. The next object must now be a
 The same tester found "10" and "20" joined around a call in Responses input. A line feed now separates them there, and a
 space in a reply whose model wrote no whitespace.
 
+An equal first key was both too weak and too strict, as a model that tested that rule found. `{"name": "Ada", "b": 2}`
+counted as a next call, and so did any text after `]`, so arguments were still lost. A call without arguments before a
+cut call became content. The next object now needs a call's keys up to that of its arguments, or up to the cut, and only
+prose may follow `]`. So a call is sent a few tokens later, and the last one of an array with the token after `]`. A cut
+inside `{"name": "Ada` remains ambiguous, and keeps the call. `arguments_after_a_bracket_or_a_name_key_make_the_call_malformed`
+and `a_call_survives_a_truncated_sibling_with_other_keys` failed before this change.
+
 ## Test
 
 `complete_calls_survive_a_cut_or_malformed_sibling`, which cuts five formats at every byte,

@@ -26,6 +26,8 @@ pub(crate) fn is_escape_character(character: char) -> bool {
 pub(crate) struct EscapeRules<'a> {
     /// Whole texts to break.
     pub broken_fragments: HashSet<&'a str>,
+    /// Whole texts to break after each word character, so that every part of them has a break.
+    pub fully_broken_texts: HashSet<&'a str>,
     /// An object with one of these keys gets a copy of that member, with `KEY_MARKER` before the key.
     pub marked_keys: Vec<&'a str>,
     /// `Some` puts a break after every first character of a spelling, unless it is inside one of these tags.
@@ -85,6 +87,9 @@ impl Escaper {
                 list_tags(text).filter(is_intact).flat_map(|(offset, tag)| offset..offset + tag.len()).collect();
             let offsets = text.match_indices(self.get_initial_characters()).map(|(offset, _)| offset);
             starts.extend(offsets.filter(|offset| !intact_offsets.contains(offset)));
+        }
+        if rules.fully_broken_texts.contains(trimmed) {
+            starts.extend(text.match_indices(is_word_character).map(|(offset, _)| offset));
         }
         // The break of a word follows its first character, which keeps the order of sorted keys.
         let mut fragment_start = is_fragment.then(|| text.len() - text.trim_start().len());

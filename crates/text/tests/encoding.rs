@@ -224,6 +224,25 @@ fn a_key_that_the_template_filters_and_wraps_is_no_control_token() {
 }
 
 #[test]
+fn a_key_whose_prefix_the_template_removes_is_no_control_token() {
+    let model = load_model(&create_metadata("<tool_call>{% for key in data %}<{{ key.split('.')[-1] }}>{% endfor %}"));
+    let mut request = create_request("user", "");
+    request["arguments"] = json!({"data": {"x.tool_call": 1}});
+    let token_ids = encode_request(&model, &request).unwrap().token_ids;
+    assert_eq!(token_ids.iter().filter(|&&id| id == TOOL_CALL_ID).count(), 1);
+}
+
+#[test]
+fn a_key_with_the_letters_of_a_control_token_is_sorted_and_filtered_unchanged() {
+    let template = "<tool_call>{% for key, value in (data or {}) | dictsort if not key.startswith('$') %}\
+        {{ key | length }},{% endfor %}";
+    let mut request = create_request("user", "");
+    request["arguments"] = json!({"data": {"zone": 1, "$tool-calls": 1, "tool-calls": 1}});
+    let encode_with = |template| encode_request(&load_model(&create_metadata(template)), &request).unwrap().token_ids;
+    assert_eq!(encode_with(template), encode_with("<tool_call>10,4,"));
+}
+
+#[test]
 fn continuation_keeps_the_leading_space_of_sentencepiece() {
     let model = load_model(&create_metadata("{{ messages[0].content }}"));
     let [token_id] = model.encode_prompt("a", false).unwrap()[..] else { panic!("expected one token") };
@@ -400,7 +419,8 @@ fn granite_call_with_a_plain_marker_is_parsed_and_can_be_sent_back() {
     let deltas =
         [PLAIN_FIRST_PIECE_ID, PLAIN_FIRST_PIECE_ID + 1, PLAIN_EOS_ID].map(|id| decoder.push(id, id == PLAIN_EOS_ID));
     assert!(deltas.iter().all(|delta| delta.text.is_empty()));
-    let ToolCall { name, arguments, .. } = &deltas[1].tool_calls[0];
+    // Only the token after `]` shows that no further arguments follow.
+    let ToolCall { name, arguments, .. } = &deltas[2].tool_calls[0];
     request["messages"][0] =
         json!({"role": "assistant", "tool_calls": [{"function": {"name": name, "arguments": arguments}}]});
     let expected = r#"Respond with <|tool_call|>.<|tool_call|>[{"name": "f", "arguments": {"city": "Boston"}}]f"#;

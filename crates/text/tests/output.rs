@@ -259,6 +259,35 @@ fn a_call_is_never_delivered_without_a_part_of_its_arguments() {
 }
 
 #[test]
+fn arguments_after_a_bracket_or_a_name_key_make_the_call_malformed() {
+    for body in [
+        r#"{"name": "f", "arguments": {"a": 1}}, {"name": "Ada", "b": 2}}"#,
+        r#"{"name": "f", "arguments": {}} {"name": "Ada", "b": 2}"#,
+        r#"[{"name": "f", "arguments": {"a": 1}}], "b": 2}}]"#,
+        r#"[{"name": "f", "arguments": {}}] {"b": 2}"#,
+    ] {
+        let reply = format!("<tool_call>{body}</tool_call>");
+        assert_parsed(&reply, Some(PLAIN_EOS_ID), ToolCallFormat::Hermes, (&reply, 0));
+        let truncated_reply = &reply[..reply.find('2').unwrap()];
+        assert!(parse_reply(truncated_reply, None, ToolCallFormat::Hermes).1.is_empty(), "{truncated_reply}");
+    }
+}
+
+#[test]
+fn a_call_survives_a_truncated_sibling_with_other_keys() {
+    for (first, second) in [
+        (r#"{"name": "f"}"#, r#"{"name": "f", "arguments": {"a": 1}}"#),
+        (r#"{"name": "f", "arguments": null}"#, r#"{"name": "f", "arguments": {"a": 1}}"#),
+        (r#"{"name": "f", "arguments": {"a": 1}}"#, r#"{"arguments": {"a": 2}, "name": "f"}"#),
+    ] {
+        for length in 0..second.len() {
+            let reply = format!("<tool_call>[{first}, {}", &second[..length]);
+            assert_parsed(&reply, None, ToolCallFormat::Hermes, ("", 1));
+        }
+    }
+}
+
+#[test]
 fn tags_inside_the_strings_of_a_json_argument_are_text() {
     let dsml_tags = [
         format!("{DSML_INVOKE_START}find\">"),

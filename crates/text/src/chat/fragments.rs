@@ -41,11 +41,26 @@ impl ChatTemplate {
                 rules.broken_fragments.insert(fragment);
             }
         }
-        // A key that the template names is one that it may look up.
-        let reducible_keys = escaper.find_reducible_keys(&conversation.keys, &text);
-        rules.broken_fragments.extend(reducible_keys.into_iter().filter(|key| !self.source.contains(key)));
         if !rules.broken_fragments.is_empty() {
             text = render_with(&rules)?;
+        }
+        // A key that the template names is one that it may look up.
+        let mut reducible_keys = escaper.find_reducible_keys(&conversation.keys, &text);
+        reducible_keys.retain(|key| !self.source.contains(key));
+        // A single break affects the fewest filters, but a filter may remove it with the key's prefix.
+        for is_fully_broken in [false, true].into_iter().filter(|_| !reducible_keys.is_empty()) {
+            let mut candidate_rules = rules.clone();
+            match is_fully_broken {
+                true => candidate_rules.fully_broken_texts.extend(&reducible_keys),
+                false => candidate_rules.broken_fragments.extend(&reducible_keys),
+            }
+            let candidate = render_with(&candidate_rules)?;
+            if escaper.count_spellings(&candidate) < escaper.count_spellings(&text) {
+                if remove_escapes(&candidate) != remove_escapes(&text) {
+                    return Err(create_assembly_error());
+                }
+                (rules, text) = (candidate_rules, candidate);
+            }
         }
         for variants in variants_by_fragment.into_values() {
             let mut candidate_rules = rules.clone();

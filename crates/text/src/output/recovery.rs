@@ -68,7 +68,11 @@ impl CallSplitter {
                 BlockEnd::Pending,
             );
             let Some((call, remainder)) = parsed.filter(|_| !markup.is_closed) else {
-                self.failure_count += 1;
+                // The opening of the next call decides about this one, and its length bounds these passes.
+                let rest = &block[self.taken_length + markup.length..];
+                let may_await_sibling = block.len() > scanned_length
+                    && measure_object(rest).is_some_and(|length| rest.len() - length <= OPENING_BYTE_COUNT);
+                self.failure_count += usize::from(!may_await_sibling);
                 break;
             };
             (self.taken_length, self.failure_count) = (block.len() - remainder.len(), 0);
@@ -212,17 +216,15 @@ impl ToolCallFormat {
     fn has_all_arguments(self, object: &str, remainder: &str, end: BlockEnd) -> bool {
         // Without a marker, only an object with arguments is a call.
         let has_arguments = parse_json_calls(object, false).is_some();
-        if has_arguments && skip_separators(remainder).starts_with(']') {
+        let is_prose = |text: &str| text.trim_start().starts_with(|first| !"{}[],:\"'".contains(first));
+        if has_arguments && skip_separators(remainder).strip_prefix(']').is_some_and(is_prose) {
             return true;
         }
         let next = remainder.trim_start_matches(|next: char| "[],;".contains(next) || next.is_whitespace());
         if next.is_empty() {
             return end != BlockEnd::Pending;
         }
-        // A next call that is malformed or unfinished shows itself by the same first key.
-        let (opening, next_opening) = (get_opening(object), get_opening(next));
-        let starts_sibling = opening == next_opening || end == BlockEnd::Cut && opening.starts_with(&next_opening);
-        has_arguments && starts_sibling
+        starts_sibling_call(next, object, has_arguments, end)
             || self.list_section_markers().any(|marker| next.starts_with(marker))
             || measure_object(next).is_some_and(|length| parse_json_calls(&next[..length], true).is_some())
     }
@@ -261,10 +263,36 @@ impl ToolCallFormat {
     }
 }
 
-/// Returns `text` up to the end of its first key, without whitespace.
-fn get_opening(text: &str) -> String {
-    let length = text.match_indices(['"', '\'']).nth(1).map_or(text.len(), |(offset, _)| offset + 1);
-    text[..length].split_whitespace().collect()
+/// Returns whether `text` starts another call after the call `object`. That call may be malformed or unfinished, so only
+/// its keys up to that of its arguments decide. A `name` key alone could be an argument of `object`.
+fn starts_sibling_call(text: &str, object: &str, has_arguments: bool, end: BlockEnd) -> bool {
+    const QUOTES: [char; 2] = ['"', '\''];
+    const ARGUMENT_KEYS: [&str; 2] = ["arguments", "parameters"];
+    let object_keys = object.split(QUOTES).skip(1).step_by(4).take_while(|key| !ARGUMENT_KEYS.contains(key));
+    let leading_keys = Vec::from_iter(object_keys.chain(["name"]));
+    let pieces = Vec::from_iter(text[..text.floor_char_boundary(OPENING_BYTE_COUNT)].split(QUOTES).map(str::trim));
+    let mut has_name = false;
+    // A member with a string value has 4 pieces: the text before its key, the key, the colon and the value.
+    for (index, &piece) in pieces.iter().enumerate() {
+        let is_expected = match index % 4 {
+            0 if index == 0 => piece == "{",
+            0 => ",".starts_with(piece),
+            1 if index + 1 == pieces.len() => {
+                leading_keys.iter().chain(&ARGUMENT_KEYS).any(|key| key.starts_with(piece))
+            }
+            1 if ARGUMENT_KEYS.contains(&piece) => return has_name || has_arguments,
+            1 => {
+                has_name |= piece == "name";
+                leading_keys.contains(&piece)
+            }
+            2 => ":".starts_with(piece),
+            _ => true,
+        };
+        if !is_expected {
+            return false;
+        }
+    }
+    end == BlockEnd::Cut && text.len() <= OPENING_BYTE_COUNT
 }
 
 fn skip_separators(text: &str) -> &str {
