@@ -23,6 +23,12 @@ Holding the headers until the replay reaches the event needs no second read, but
 keep-alives through a queue and a prefill. So only a resume beyond the saved tokens waits.
 The first version sent a `null` index in that case, which broke the promise that an error names one. The fix decodes the saved tokens twice for each such resume.
 
+A model that tested that wait found that its errors named no request or index. A final error now has the ID and the
+index of the saved events, and its message calls that a lower bound.
+`final_error_of_a_resume_beyond_the_saved_tokens_names_its_position` covers it. A 503 still has neither, which a
+`known_issue_` test records: the manual tells clients to resume after the index of a 503 that has an ID, and too low an
+index would repeat tokens.
+
 ## Test
 
 `failed_resume_by_sequence_number_never_names_an_index_below_the_clients` got 255 instead of 19,999 before the fix.

@@ -112,6 +112,17 @@ impl RequestPath {
         }
     }
 
+    /// `saved_index` is only a lower bound of the client's index. A retryable error gets no position, because clients
+    /// resume after it, which would repeat tokens.
+    fn add_saved_position(&self, error: ApiError, saved_index: Option<u32>) -> ApiError {
+        if error.is_retryable() {
+            return error;
+        }
+        let message =
+            format!("{}; `starting_after` is beyond the saved tokens, so the index is a lower bound", error.message);
+        ApiError { message, ..error }.with_position(self.id, saved_index.map_or(-1, i64::from))
+    }
+
     /// Returns the filter for all choices of the call that this ID names, unless `result` shows that it has no later one.
     /// Later choices can outlive choice 0, and must be found also when that cannot be read.
     fn create_call_filter(
@@ -187,8 +198,9 @@ pub async fn get_response(
         if options.resume_point.is_beyond_saved_tokens {
             // The source keeps the request running until the client's own stream is open.
             let regeneration = target.wait_for_event(&state, &headers, sequence_number);
-            _regenerating_source =
-                Some(timeout(state.max_header_delay, regeneration).await.map_err(|_| RequestError::Unavailable)??);
+            let result = timeout(state.max_header_delay, regeneration).await.map_err(|_| RequestError::Unavailable)?;
+            let saved_index = options.resume_point.token_index;
+            _regenerating_source = Some(result.map_err(|error| target.add_saved_position(error, saved_index))?);
             options.resume_point = target.find_resume_point(&state, sequence_number).await?;
         }
         if options.resume_point.is_beyond_saved_tokens {

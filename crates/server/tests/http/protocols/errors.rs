@@ -29,22 +29,48 @@ async fn failed_resume_by_sequence_number_never_names_an_index_below_the_clients
     assert_eq!((&event["sequence_number"], &event["error"]["request_id"]), (&json!(last_number), &json!(stream.id)));
 }
 
+/// Returns a server whose request has only token 0, that request's ID, and the path of a resume after token 1.
+async fn start_interrupted_response(setup: Setup) -> (TestServer, String, String) {
+    let server = TestServer::start(setup).await;
+    server.lock_script().stall_index = Some(1);
+    let mut stream = EventStream::open(server.post_exactly(RESPONSES, json!({"input": "Hi", "stream": true}))).await;
+    assert_eq!(stream.read_events(5).await[4]["token_index"], 0);
+    let id = stream.id.clone();
+    drop(stream);
+    server.wait_for_status(&id, "interrupted").await;
+    let path = format!("{RESPONSES}/{id}?stream=true&starting_after=5");
+    (server, id, path)
+}
+
+#[tokio::test]
+async fn final_error_of_a_resume_beyond_the_saved_tokens_names_its_position() {
+    let (server, id, path) = start_interrupted_response(Setup::new(&["a", "b", "c"])).await;
+    let resume_task = tokio::spawn(fetch_error(server.get(&path), 409, "request_cancelled"));
+    server.wait_for_status(&id, "running").await;
+    fetch_json(server.post_exactly(&format!("/v1/requests/{id}/cancel"), json!({})), 200).await;
+    let error = resume_task.await.unwrap();
+    assert_eq!((&error["request_id"], &error["last_delivered_index"]), (&json!(id), &json!(0)));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the error names no request")]
+async fn known_issue_retryable_error_of_a_resume_beyond_the_saved_tokens_names_its_request() {
+    let setup =
+        Setup { configure: |options| options.max_header_delay = Duration::ZERO, ..Setup::new(&["a", "b", "c"]) };
+    let (server, id, path) = start_interrupted_response(setup).await;
+    let error = fetch_error(server.get(&path), 503, "group_unavailable").await;
+    assert_eq!(error["request_id"], id, "the error names no request");
+}
+
 /// After a crash, the client can have events whose tokens the group has yet to generate again.
 #[tokio::test]
 async fn resume_beyond_the_saved_tokens_is_acknowledged_only_once_its_index_is_known() {
     let setup =
         Setup { configure: |options| options.max_header_delay = Duration::ZERO, ..Setup::new(&["a", "b", "c"]) };
     for (setup, stall_index) in [(setup, Some(1)), (Setup::new(&["a", "b", "c"]), None)] {
-        let server = TestServer::start(setup).await;
-        server.lock_script().stall_index = Some(1);
-        let mut stream =
-            EventStream::open(server.post_exactly(RESPONSES, json!({"input": "Hi", "stream": true}))).await;
-        assert_eq!(stream.read_events(5).await[4]["token_index"], 0);
-        let id = stream.id.clone();
-        drop(stream);
-        server.wait_for_status(&id, "interrupted").await;
+        let (server, _, path) = start_interrupted_response(setup).await;
         server.lock_script().stall_index = stall_index;
-        let resume = server.get(&format!("{RESPONSES}/{id}?stream=true&starting_after=5"));
+        let resume = server.get(&path);
         match stall_index {
             Some(_) => drop(fetch_error(resume, 503, "group_unavailable").await),
             None => assert_eq!(EventStream::open(resume).await.read_to_end().await[0]["token_index"], 2),
