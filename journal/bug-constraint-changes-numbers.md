@@ -42,4 +42,8 @@ Granite 3.1 1B at temperature 0, with values rounded:
 **Open.** The last three rows. A mask cannot tell whether `2` starts 25 or `2.5e-9`. The last row shows that it is not enough to allow only an encoder's
 one digit before the point. We judged scores and percentages to be the common use of 0 to 1.
 
+**Constants under a large divisor.** llguidance matches a fraction only with all digits of the divisor's, so `multipleOf` 0.0625 removed 0.25 from an `enum`, as a
+model that tested schemas found. A constant is now also tried with zeros appended. `multiples_formats_and_references_are_exact` failed without that. Other numbers
+still need those zeros and have no exponent, which two `known_issue_` tests record.
+
 **Tests.** `spellings.rs`, `prefixes.rs` and `known_issues.rs` in `grammar/tests/masks`.

@@ -21,6 +21,8 @@ const MAX_MULTIPLE_DIGIT_COUNT: usize = 24;
 const MAX_DIVISOR: u32 = 100_000_000;
 /// A larger divisor would need too large an automaton, so llguidance computes its remainders, and allows no exponent.
 const MAX_AUTOMATON_DIVISOR: usize = 256;
+/// Bounds the digits after the point of a divisor above `MAX_AUTOMATON_DIVISOR`.
+pub const MAX_DIVISOR_FRACTION_DIGIT_COUNT: i32 = 8;
 /// Python writes a smaller magnitude with an exponent.
 const MIN_PLAIN_MAGNITUDE: f64 = 1e-4;
 /// A range up to this magnitude is too small for percentages and ratings.
@@ -279,7 +281,7 @@ pub fn add_multiple(terminals: &mut Terminals, divisor: &Decimal) -> SchemaResul
         let scale = divisor.get_scale();
         return match format!("{}{}", divisor.digits, "0".repeat(scale.max(0) as usize)).parse() {
             // The remainders have 32 bits.
-            Ok(digits @ ..=MAX_DIVISOR) if scale >= -8 => {
+            Ok(digits @ ..=MAX_DIVISOR) if scale >= -MAX_DIVISOR_FRACTION_DIGIT_COUNT => {
                 Ok(terminals.add_plain_multiple(digits, scale.min(0).unsigned_abs()))
             }
             _ => Err("has a `multipleOf` that is too precise or too large".into()),

@@ -6,8 +6,8 @@ use serde_json::{Map, Number, Value};
 use super::formats::get_format_pattern;
 use super::graph::{Alternative, Condition, GraphBuilder, NodeId};
 use super::numbers::{
-    Comparison, Decimal, add_any_integer, add_any_number, add_bounded_number, add_constant_number, add_multiple,
-    add_plain_integer, has_negative_exponent,
+    Comparison, Decimal, MAX_DIVISOR_FRACTION_DIGIT_COUNT, add_any_integer, add_any_number, add_bounded_number,
+    add_constant_number, add_multiple, add_plain_integer, has_negative_exponent,
 };
 use super::strings::{add_constant_string, add_matching_string, add_string_of_length};
 use crate::schema::{INVALID_SCHEMA, SchemaResult};
@@ -241,7 +241,7 @@ impl<'a> GraphBuilder<'a> {
         let terminal = self.terminals.add_intersection(restrictions);
         let structure = match alternative.constant {
             Some(Value::Number(number)) if may_be_rounded_integer(number) => return Err(ROUNDED_INTEGER.into()),
-            Some(value) if is_restricted && !self.terminals.matches_text(terminal, &format_constant(value))? => {
+            Some(value) if is_restricted && !self.matches_constant(terminal, value)? => {
                 return Ok(None);
             }
             None if is_restricted && self.terminals.is_empty(terminal)? => return Ok(None),
@@ -259,6 +259,18 @@ impl<'a> GraphBuilder<'a> {
             Some(value) => Structure::Scalar(self.terminals.add_regex(value.to_string())),
         };
         create(structure, is_restricted)
+    }
+
+    /// The terminal of a large divisor matches a fraction only with as many digits as the divisor's, so zeros are appended.
+    fn matches_constant(&mut self, terminal: Terminal, value: &Value) -> SchemaResult<bool> {
+        let text = format_constant(value);
+        let max_zero_count = if value.is_number() && text.contains('.') { MAX_DIVISOR_FRACTION_DIGIT_COUNT } else { 0 };
+        for zero_count in 0..=max_zero_count as usize {
+            if self.terminals.matches_text(terminal, &format!("{text}{}", "0".repeat(zero_count)))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn list_number_restrictions(

@@ -57,3 +57,26 @@ fn known_issue_escape_does_not_select_among_constants() {
     let mask = compute_mask(&fixture.compiler.start_constraint(&definition), &br#""\u5"#.map(u32::from));
     assert!(mask.is_err(), "hexadecimal digits select the constant");
 }
+
+/// `allowed_text` and `masked_text` are two spellings of one multiple of `divisor`.
+fn assert_multiple_is_allowed(divisor: Value, allowed_text: &str, masked_text: &str) {
+    let fixture = Fixture::new();
+    let definition = fixture.define_content(&json!({"multipleOf": divisor})).unwrap();
+    assert!(is_text_allowed(&fixture.compiler.start_constraint(&definition), allowed_text));
+    assert!(
+        is_text_allowed(&fixture.compiler.start_constraint(&definition), masked_text),
+        "the valid multiple is masked"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the valid multiple is masked")]
+fn known_issue_multiple_of_a_large_divisor_may_have_an_exponent() {
+    assert_multiple_is_allowed(json!(1024), "10000000000", "1e10");
+}
+
+#[test]
+#[should_panic(expected = "the valid multiple is masked")]
+fn known_issue_multiple_of_a_large_divisor_may_have_a_shorter_fraction() {
+    assert_multiple_is_allowed(json!(199.99), "1999.90", "1999.9");
+}
