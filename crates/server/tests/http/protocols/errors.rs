@@ -55,10 +55,12 @@ async fn final_error_of_a_resume_beyond_the_saved_tokens_names_its_position() {
 #[tokio::test]
 #[should_panic(expected = "the error names no request")]
 async fn known_issue_retryable_error_of_a_resume_beyond_the_saved_tokens_names_its_request() {
-    let setup =
-        Setup { configure: |options| options.max_header_delay = Duration::ZERO, ..Setup::new(&["a", "b", "c"]) };
-    let (server, id, path) = start_interrupted_response(setup).await;
-    let error = fetch_error(server.get(&path), 503, "group_unavailable").await;
+    let setup = Setup { grace_period: Duration::ZERO, ..Setup::new(&["a", "b", "c"]) };
+    let (mut server, id, path) = start_interrupted_response(setup).await;
+    let resume_task = tokio::spawn(fetch_error(server.get(&path), 503, "group_unavailable"));
+    server.wait_for_status(&id, "running").await;
+    server.end_epoch().await;
+    let error = resume_task.await.unwrap();
     assert_eq!(error["request_id"], id, "the error names no request");
 }
 
