@@ -35,6 +35,8 @@ static ALLOCATOR: CountingAllocator = CountingAllocator;
 fn steady_state_does_not_allocate() {
     let barrier = Barrier::new(6);
     let counts = run_group(&Topology::cliques(6).unwrap(), |communicator, pool| {
+        // A thread allocates its progress counters at its first wait for a frame, which may come after any warm-up.
+        pool.run(|_| caldera_system::record_network_poll());
         let (mut values, mut message) = ([vec![0; 9_000], vec![0; 500]], vec![0; 100]);
         let (outgoing, mut incoming) = (vec![vec![0; 3_000]; 6], vec![Vec::new(); 6]);
         let mut run_steps = || {
