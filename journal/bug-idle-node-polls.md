@@ -19,3 +19,13 @@ Each figure is of one run of 4 s on four nodes:
 `idle_nodes_use_under_two_percent_of_a_core_with_or_without_a_group` is unchanged, and fails at such times.
 
 **Test.** `node_without_a_group_wakes_its_epoch_loop_under_30_times_per_second` failed without the fix. The leader's interval has no test of its own.
+
+## Two more polls
+
+Of an idle leader's 458 wake-ups in 4 s, 77 came from the task that watches steps. Each poll of the key file also woke three threads,
+some of them twice. The task now waits for the next watched step. One thread polls the key file, and the task that cancels revoked
+owners' requests waits for a change of the keys.
+
+**Cost.** One more thread. The first pass after a revocation can now come earlier, so a third pass keeps the last one as late as before.
+
+**Test.** `idle_leader_polls_neither_for_steps_nor_for_revocations`.

@@ -4,6 +4,7 @@
 //! Nothing is sent while steps advance. See journal/excluded-nodes.md.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use caldera_collective::{Communicator, LinkMonitor};
@@ -13,8 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::scheduler::ExcludedStatus;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(3);
-/// Applies once no step was watched for `IDLE_NS`.
-const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The ticks stop once no step was watched for this time.
 const IDLE_NS: u64 = 1_000_000_000;
 /// A node is silent if all others have answered, and it has not for this time or for twice the slowest recent answer.
 const MIN_SILENCE_TIMEOUT_NS: u64 = 10_000_000;
@@ -65,6 +65,9 @@ struct ControlState {
     /// The duration of the slowest recent answer, and when it arrived.
     slowest_answer: (u64, u64),
     last_watch_ns: u64,
+    /// No tick is due until the next `begin_watch`.
+    is_idle: bool,
+    idle_waker: Option<Waker>,
     status: Option<(NodeId, ExcludedStatus)>,
 }
 
@@ -102,13 +105,14 @@ impl EpochControl {
         }
     }
 
-    /// Must be called on the leader, and again after the returned time.
+    /// Must be called on the leader, and again after the returned time and `wait_while_idle`.
     pub fn handle_tick(&self, now_ns: u64) -> Duration {
         let followers = self.members.without(self.node);
-        let (message, is_idle) = {
+        let message = {
             let mut state = self.lock_state();
             let message = state.check_step(followers, self.links.count_received_frames(), now_ns);
-            (message, now_ns.saturating_sub(state.last_watch_ns) > IDLE_NS)
+            state.is_idle = now_ns.saturating_sub(state.last_watch_ns) > IDLE_NS;
+            message
         };
         if let Some(message) = message {
             if let ControlMessage::Abandon { step_id } = message {
@@ -116,13 +120,28 @@ impl EpochControl {
             }
             followers.iter().for_each(|node| (self.send_message)(node, message));
         }
-        if is_idle { IDLE_TICK_INTERVAL } else { TICK_INTERVAL }
+        TICK_INTERVAL
+    }
+
+    /// If the last tick found no recent step, waits for the next watched one. Only one task may wait.
+    pub async fn wait_while_idle(&self) {
+        std::future::poll_fn(|context| {
+            let mut state = self.lock_state();
+            state.idle_waker = state.is_idle.then(|| context.waker().clone());
+            if state.is_idle { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await;
     }
 
     /// Until `end_watch`, the step is abandoned if one of `candidates` goes silent.
     pub(crate) fn begin_watch(&self, step_id: u64, candidates: NodeSet, ping_delay_ns: u64) {
         let step = WatchedStep { step_id, candidates, ping_delay_ns, progress: None, ping: None, silent_node: None };
-        self.lock_state().step = Some(step).filter(|_| !candidates.is_empty());
+        let mut state = self.lock_state();
+        state.step = Some(step).filter(|_| !candidates.is_empty());
+        if state.step.is_some() {
+            state.is_idle = false;
+            state.idle_waker.take().into_iter().for_each(Waker::wake);
+        }
     }
 
     /// Returns the node because of which the step was abandoned.

@@ -55,7 +55,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use crate::access::key_ring::KeyRing;
 pub use crate::access::keys::{KeyError, KeyFile, KeyLimits, KeyList, KeyRecord};
 pub use crate::access::node_origins::NodeOrigin;
-use crate::access::revocation::enforce_revocations;
+use crate::access::revocation::{enforce_revocations, start_key_file_poller};
 pub use crate::error::ApiError;
 pub use crate::options::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, ServerOptions};
 pub use crate::parse::{CompletionRequest, Endpoint, Prompt, extract_prompt, parse_request};
@@ -139,6 +139,7 @@ impl Server {
         let listener = tokio::net::TcpListener::from_std(self.listener).map_err(ServeError::Start)?;
         let state = routes::ServerState::new(&self.options, self.keys, group, services).map_err(ServeError::Start)?;
         let state = Arc::new(state);
+        let _key_file_poller = start_key_file_poller(Arc::clone(&state.access.keys)).map_err(ServeError::Start)?;
         let _revocations = AbortOnDropHandle::new(tokio::spawn(enforce_revocations(Arc::clone(&state))));
         let connection_limit = self.options.connection_limit;
         listener::accept_connections(listener, self.tls, routes::create_router(state), connection_limit, shutdown)

@@ -139,25 +139,38 @@ fn get_cpu_time(pid: u32) -> Duration {
     Duration::from_nanos(std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().filter_map(read_thread).sum())
 }
 
-/// Unlike CPU time, this count does not rise with the machine's load.
+/// Returns the wake-ups of the live threads with one of `names`. Unlike CPU time, they do not rise with the machine's load.
+fn count_wakeups(pid: u32, names: &[&str]) -> u64 {
+    let read_thread = |entry: std::io::Result<std::fs::DirEntry>| {
+        let status = std::fs::read_to_string(entry.ok()?.path().join("status")).ok()?;
+        let get_field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap().trim();
+        names.contains(&get_field("Name:")).then(|| get_field("voluntary_ctxt_switches:").parse::<u64>().unwrap())
+    };
+    let counts = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().filter_map(read_thread);
+    counts.reduce(|sum, count| sum + count).expect("a thread has one of the names")
+}
+
+fn wait_for_wakeup_rate(pid: u32, names: &[&str], limit_per_s: u64) {
+    wait_until(TIMEOUT, &format!("the threads {names:?} wake under {limit_per_s} times per second"), || {
+        let previous_count = count_wakeups(pid, names);
+        std::thread::sleep(Duration::from_secs(3));
+        count_wakeups(pid, names) - previous_count < 3 * limit_per_s
+    });
+}
+
+#[test]
+fn idle_leader_polls_neither_for_steps_nor_for_revocations() {
+    let mut site = Site::start(3, "mesh", "");
+    let stream = site.open_stream(0, 5, 5);
+    site.finish_stream(stream);
+    wait_for_wakeup_rate(site.get_pid(0), &["epochs", "api-keys"], 8);
+}
+
 #[test]
 fn node_without_a_group_wakes_its_epoch_loop_under_30_times_per_second() {
     let mut site = Site::start(2, "mesh", "");
     site.stop_node(1, Signal::KILL);
-    let threads = std::fs::read_dir(format!("/proc/{}/task", site.get_pid(0))).unwrap();
-    let status_path = (threads.map(|entry| entry.unwrap().path().join("status")))
-        .find(|path| std::fs::read_to_string(path).is_ok_and(|status| status.starts_with("Name:\tepochs\n")))
-        .unwrap();
-    let count_wakeups = || {
-        let status = std::fs::read_to_string(&status_path).unwrap();
-        let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
-        count.unwrap().trim().parse::<u64>().unwrap()
-    };
-    wait_until(TIMEOUT, "the epoch loop wakes under 90 times in 3 s", || {
-        let previous_count = count_wakeups();
-        std::thread::sleep(Duration::from_secs(3));
-        count_wakeups() - previous_count < 90
-    });
+    wait_for_wakeup_rate(site.get_pid(0), &["epochs"], 30);
 }
 
 #[test]
@@ -207,13 +220,18 @@ fn node_uses_only_configured_addresses_and_drops_unauthenticated_connections() {
     let config = site.load_config(1);
     let mut stream = site.open_stream(1, 10, 400);
     stream.read_tokens(1).unwrap();
-    let sockets = list_tcp_sockets(site.get_pid(1));
-    let listeners: BTreeSet<_> =
-        sockets.iter().filter(|(_, remote)| remote.port() == 0).map(|(local, _)| *local).collect();
-    assert_eq!(listeners, config.list_listen_addresses(1).into_iter().chain([config.nodes[1].api]).collect());
-    let dialed: BTreeSet<_> =
-        sockets.iter().filter(|(local, _)| !listeners.contains(local)).map(|(_, remote)| *remote).collect();
-    assert_eq!(dialed, [config.nodes[0].control, config.find_cable(1, 0).unwrap().1.address].into());
+    let listeners: BTreeSet<_> = config.list_listen_addresses(1).into_iter().chain([config.nodes[1].api]).collect();
+    let dialed = BTreeSet::from([config.nodes[0].control, config.find_cable(1, 0).unwrap().1.address]);
+    // A read of the table skips rows if other processes close sockets meanwhile.
+    wait_until(TIMEOUT, "the table has all configured sockets", || {
+        let sockets = list_tcp_sockets(site.get_pid(1));
+        let actual_listeners: BTreeSet<_> =
+            sockets.iter().filter(|(_, remote)| remote.port() == 0).map(|(local, _)| *local).collect();
+        let actual_dialed: BTreeSet<_> =
+            sockets.iter().filter(|(local, _)| !listeners.contains(local)).map(|(_, remote)| *remote).collect();
+        assert!(actual_listeners.is_subset(&listeners) && actual_dialed.is_subset(&dialed), "{sockets:?}");
+        actual_listeners == listeners && actual_dialed == dialed
+    });
 
     let payloads: [&[u8]; 4] = [b"", b"GET / HTTP/1.1\r\n\r\n", &[0xff; 4096], &[0x16, 3, 1, 0xff, 0xff]];
     let mut connections = Vec::new();

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Lines};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -52,7 +52,8 @@ impl Site {
     }
 
     pub fn install_with_shape(shape: &str, machine_count: usize, topology: &str, settings: &str) -> Self {
-        static NEXT_SITE_INDEX: AtomicU32 = AtomicU32::new(0);
+        // It is one byte of the addresses, so it wraps. Sites with equal addresses still differ in their ports.
+        static NEXT_SITE_INDEX: AtomicU8 = AtomicU8::new(0);
         // With few cores, only one group runs at a time.
         static EXCLUSIVE_LOCK: Mutex<()> = Mutex::new(());
         let has_few_cores = caldera_cluster::resources::get_core_count() < 8;

@@ -50,6 +50,7 @@ impl Membership {
         let watch_steps = async move {
             loop {
                 tokio::time::sleep(watched_control.handle_tick(get_monotonic_ns())).await;
+                watched_control.wait_while_idle().await;
             }
         };
         let is_leader = communicator.get_topology().get_leader() == self.rank;

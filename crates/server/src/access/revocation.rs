@@ -1,6 +1,8 @@
 //! Cancels the unfinished requests of each owner who has no active key left.
 
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use caldera_requests::{RequestAction, apply_action};
@@ -11,15 +13,33 @@ use crate::routes::ServerState;
 
 /// How soon a change to this node's key file takes effect without a request, and a failed cancellation is repeated.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The second pass finds a request that was authenticated just before the revocation, and saved after the first pass.
-const PASS_COUNT: usize = 2;
+/// A later pass finds a request that was authenticated just before the revocation, and saved after the first pass.
+const PASS_COUNT: usize = 3;
+
+/// Reloads the key file until the returned sender is dropped.
+///
+/// A thread wakes once for each poll. A task would also wake the runtime's workers, for its timers and for the result.
+pub fn start_key_file_poller(keys: Arc<KeyRing>) -> io::Result<mpsc::Sender<Infallible>> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().name("api-key-poller".to_owned()).spawn(move || {
+        while receiver.recv_timeout(POLL_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+            keys.reload_file();
+        }
+    })?;
+    Ok(sender)
+}
 
 /// Every node does this, also when it starts, so no failure can leave such a request running.
 pub async fn enforce_revocations(state: Arc<ServerState>) {
     let (mut revoked_names, mut remaining_pass_count) = (Vec::new(), 0);
     let keys = &state.access.keys;
+    let mut key_changes = keys.subscribe_keys();
+    key_changes.mark_changed();
     loop {
-        sleep(POLL_INTERVAL).await;
+        match remaining_pass_count == 0 || revoked_names.is_empty() {
+            true => key_changes.changed().await.expect("the key ring owns the sender"),
+            false => sleep(POLL_INTERVAL).await,
+        }
         state.access.reload_keys().await;
         let names = keys.get_keys().list_revoked_names();
         if names != revoked_names {
