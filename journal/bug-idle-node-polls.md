@@ -28,4 +28,15 @@ owners' requests waits for a change of the keys.
 
 **Cost.** One more thread. The first pass after a revocation can now come earlier, so a third pass keeps the last one as late as before.
 
-**Test.** `idle_leader_polls_neither_for_steps_nor_for_revocations`.
+**Result.** One run of 4 s, with both versions side by side. The newer one also has a new hang detection, which needs no timer of its own.
+
+| Node | Before | After |
+|---|---|---|
+| Leader | 61 ms, 433 wake-ups | 43 ms, 287 |
+| Follower | 47 ms, 339 | 35 ms, 250 |
+| Without a group | 54 ms, 377 | 44 ms, 278 |
+
+A host on which a wake-up costs 1.8 times as much as in this run would still exceed the test's 80 ms.
+
+**Test.** `idle_leader_polls_neither_for_steps_nor_for_revocations` failed without the wait for the next step. It was not run with only
+the old poll of the key file.
