@@ -17,11 +17,13 @@ pub fn get_format_pattern(name: &str) -> Option<String> {
         "time" => TIME.into(),
         "date-time" => format!("{DATE}[Tt]{TIME}"),
         "duration" => {
-            // RFC 3339 lacks the sign and the fraction. pydantic writes both, and masking them would change the value.
-            let [date, time] = [["Y", "M", "D"], ["H", "M", r"(\.\d+)?S"]].map(|[large, medium, small]| {
-                format!(r"(\d+{large}(\d+{medium})?(\d+{small})?|\d+{medium}(\d+{small})?|\d+{small})")
+            // RFC 3339 lacks the sign and the last component's fraction. pydantic reads both, and masking them would
+            // change the value.
+            let last = r"\d+(\.\d+)?";
+            let [date, time] = [["Y", "M", "D"], ["H", "M", "S"]].map(|[large, medium, small]| {
+                format!(r"({last}{large}|(\d+{large})?({last}{medium}|(\d+{medium})?{last}{small}))")
             });
-            format!(r"-?P(\d+W|{date}(T{time})?|T{time})")
+            format!(r"-?P({last}W|{date}|(\d+Y)?(\d+M)?(\d+D)?T{time})")
         }
         "email" => {
             let atom = r"[\w!#$%&'*+/=?^`{|}~-]+";

@@ -352,8 +352,8 @@ fn multiples_formats_and_references_are_exact() {
         (json!({"format": "date-time"}), r#""2024-02-01T23:59:60.5\u002B01:00""#, r#""2024-02-01T24:00:00Z""#),
         (
             json!({"format": "duration"}),
-            r#""P20Y" "P1DT2H3S" "P3W" "PT2.25S" "-P1Y35DT0.5S""#,
-            r#""P" "PT" "P1H" "PT2.S" "P1.5D""#,
+            r#""P20Y" "P1DT2H3S" "P3W" "PT2.25S" "-P1Y35DT0.5S" "PT1.5H" "P1.5D" "P0.5W" "P1DT1H2.5M""#,
+            r#""P" "PT" "P1H" "PT2.S" "P1DT" "PT1.5H30M" "P1.5DT1H""#,
         ),
         (json!({"format": "email"}), r#""a.b+c@example.com" "a@[10.0.0.1]""#, r#""a@" "a..b@c" "a@-b""#),
         (
