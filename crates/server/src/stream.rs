@@ -44,9 +44,14 @@ impl StreamOptions {
     /// Returns the options of a submission with `headers`.
     pub fn from_headers(headers: &HeaderMap) -> Self {
         // The stream helpers of OpenAI's Node.js SDK count the log-probabilities of a choice's first chunk twice.
-        let needs_opening_chunk = headers.contains_key("x-stainless-helper-method")
-            && headers.get("x-stainless-lang").is_some_and(|language| language == "js");
-        Self { resume_point: ResumePoint { needs_opening_chunk, ..ResumePoint::default() }, ..Self::default() }
+        // Those of its Python SDK do so for every choice but the first.
+        let min_opening_choice_index = match headers.get("x-stainless-lang") {
+            _ if !headers.contains_key("x-stainless-helper-method") => None,
+            Some(language) if language == "js" => Some(0),
+            Some(language) if language == "python" => Some(1),
+            _ => None,
+        };
+        Self { resume_point: ResumePoint { min_opening_choice_index, ..ResumePoint::default() }, ..Self::default() }
     }
 }
 

@@ -186,10 +186,11 @@ pub struct CompletionCodec {
 
 impl CompletionCodec {
     pub fn new(request: Arc<RequestView>, resume_point: ResumePoint) -> Self {
+        let choice_index = request.presentation.choice.map_or(0, |choice| choice.index);
         Self {
             request,
             last_delivered_index: resume_point.token_index,
-            needs_opening_chunk: resume_point.needs_opening_chunk,
+            needs_opening_chunk: resume_point.min_opening_choice_index.is_some_and(|index| choice_index >= index),
         }
     }
 }

@@ -41,8 +41,8 @@ impl SseEvent {
 #[derive(Clone, Copy, Default)]
 pub struct ResumePoint {
     pub token_index: Option<u32>,
-    /// A chat with log-probabilities starts with a chunk that has only the role.
-    pub needs_opening_chunk: bool,
+    /// From this choice index on, a chat with log-probabilities starts with a chunk that has only the role.
+    pub min_opening_choice_index: Option<u32>,
     /// The Responses API numbers its events.
     pub sequence_number: Option<u64>,
     /// The event of `sequence_number` is beyond the saved tokens, so `token_index` is only a lower bound.

@@ -153,6 +153,24 @@ async fn only_the_javascript_stream_helper_gets_an_opening_chunk() {
     }
 }
 
+/// The stream helper of OpenAI's Python SDK counts the log-probabilities of a later choice's first chunk twice.
+#[tokio::test]
+async fn python_stream_helper_gets_an_opening_chunk_for_each_later_choice() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    for (is_helper, expected) in [(false, [false; 3]), (true, [false, true, true])] {
+        let mut request = server.post(CHAT, json!({"logprobs": true, "stream": true, "n": 3}));
+        if is_helper {
+            request = request.header("x-stainless-helper-method", "chat.completions.stream");
+        }
+        let events = EventStream::open(request.header("x-stainless-lang", "python")).await.read_to_end().await;
+        let has_opening = [0, 1, 2].map(|index| {
+            let mut choices = events.iter().map(|event| &event["choices"][0]);
+            choices.find(|choice| choice["index"] == index).unwrap()["logprobs"].is_null()
+        });
+        assert_eq!(has_opening, expected);
+    }
+}
+
 #[tokio::test]
 async fn scored_prompt_of_one_token_counts_once_in_the_daily_usage_and_the_listing() {
     let server = TestServer::start(Setup::new(&[])).await;
