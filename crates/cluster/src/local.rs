@@ -3,10 +3,11 @@
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use caldera_requests::import_store;
+use caldera_requests::{RequestOptions, import_store};
 use caldera_system::WaitPolicy;
 
 use crate::certificates::{Authority, CertificateUse};
@@ -55,8 +56,12 @@ fn load_previous_config(directory: &Path) -> Result<Option<ClusterConfig>> {
 }
 
 /// Replaces the cluster file and the certificates in `options.directory`, and keeps the data directories. The first node
-/// gets the saved requests of the nodes that the group no longer has.
-pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster> {
+/// gets the saved requests of the nodes that the group no longer has. `import_keys` is called with the source and target
+/// data directory of each such import. The cluster file is replaced last, so a crash repeats the imports.
+pub fn write_local_cluster(
+    options: LocalClusterOptions,
+    import_keys: impl Fn(&Path, &Path) -> Result<()>,
+) -> Result<LocalCluster> {
     let LocalClusterOptions { directory, rank_count, first_api_port, cables, mut settings, api } = options;
     ensure!((1..=MAX_NODE_COUNT).contains(&rank_count), "the rank count is {rank_count}; use 1 to {MAX_NODE_COUNT}");
     ensure!(
@@ -77,10 +82,13 @@ pub fn write_local_cluster(options: LocalClusterOptions) -> Result<LocalCluster>
             directory.display()
         );
     }
+    let retention = settings.request_retention_s.map_or(RequestOptions::default().retention, Duration::from_secs);
+    let target = directory.join(&names[0]);
     // A remaining node may have been absent when a removed one confirmed a request or a deletion.
     for source in names.iter().take(previous_rank_count).skip(rank_count).map(|name| directory.join(name)) {
         if source.is_dir() {
-            import_store(&source, &directory.join(&names[0]))
+            import_keys(&source, &target)?;
+            import_store(&source, &target, retention)
                 .with_context(|| format!("cannot copy the saved requests of {} to {}", source.display(), names[0]))?;
         }
     }

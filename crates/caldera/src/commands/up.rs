@@ -4,8 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use caldera_cluster::{ClusterConfig, MAX_NODE_COUNT};
-use caldera_server::{KeyError, KeyFile, ServerOptions};
+use caldera_server::ServerOptions;
 use clap::Args;
 
 use crate::group::{GroupArguments, LocalGroup, SupervisorOptions};
@@ -33,22 +32,9 @@ pub struct UpArguments {
     group: GroupArguments,
 }
 
-/// Gives the first node the keys and revocations of the nodes that an earlier, larger group had.
-fn import_keys(config: &ClusterConfig) -> Result<()> {
-    for rank in config.nodes.len()..MAX_NODE_COUNT {
-        match KeyFile::new(&config.directory.join(format!("node-{rank}"))).read() {
-            Ok(keys) if keys.is_empty() => {}
-            Err(error @ KeyError::Corrupt { .. }) => tracing::warn!(%error, "ignoring the API keys of a removed node"),
-            keys => KeyFile::new(&config.get_data_directory(0)).merge_keys(&keys?)?,
-        }
-    }
-    Ok(())
-}
-
 pub fn run(arguments: UpArguments, logging: &LogArguments) -> Result<()> {
     let mut prepared =
         arguments.group.prepare_group(&arguments.data_dir, Some(arguments.port).filter(|&port| port != 0))?;
-    import_keys(&prepared.cluster.config)?;
     let repository =
         arguments.group.model.as_deref().and_then(|model| model.strip_prefix("hf:")?.split([':', '@']).next());
     let model_name =

@@ -13,6 +13,7 @@ use caldera_cluster::{
 use caldera_collective::TopologyKind;
 use caldera_kernels::WeightType;
 use caldera_model::{MAX_RANK_COUNT, Partition};
+use caldera_server::{KeyError, KeyFile, KeyList};
 use caldera_system::{CpuTopology, Placement, WaitPolicy};
 use caldera_text::{TextModel, TextOptions};
 use clap::Args;
@@ -182,7 +183,7 @@ impl GroupArguments {
             outage_grace_s: self.outage_grace_s,
             ..Settings::default()
         };
-        let mut cluster = write_local_cluster(LocalClusterOptions {
+        let options = LocalClusterOptions {
             directory: directory.to_owned(),
             rank_count,
             first_api_port: first_port.unwrap_or(0),
@@ -193,7 +194,8 @@ impl GroupArguments {
                 .map(|count| ("max_output_tokens".to_owned(), count.get().into()))
                 .into_iter()
                 .collect(),
-        })?;
+        };
+        let mut cluster = write_local_cluster(options, import_keys)?;
         let pins_threads = wait_policy == WaitPolicy::Spin && !placement.rank_cores.is_empty() && !self.no_pin;
         let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;
         for (rank, node) in cluster.config.nodes.iter_mut().enumerate() {
@@ -212,6 +214,25 @@ impl GroupArguments {
                 .filter(|cores| pins_threads && cores.should_migrate_threads(layer_byte_count));
         Ok(PreparedGroup { cluster, checkpoint, migrated_cores, description })
     }
+}
+
+/// Adds the keys and revocations of a removed node. A corrupt target is an error, since it may have later revocations.
+fn import_keys(source_directory: &Path, target_directory: &Path) -> Result<()> {
+    let keys = match KeyFile::new(source_directory).read() {
+        Ok(keys) if keys.is_empty() => return Ok(()),
+        Err(error @ KeyError::Corrupt { .. }) => {
+            tracing::warn!(%error, "ignoring the API keys of a removed node");
+            return Ok(());
+        }
+        result => result?,
+    };
+    let add_keys = |list: &mut KeyList| {
+        list.merge(&keys);
+        Ok(())
+    };
+    KeyFile::new(target_directory).update(add_keys).with_context(|| {
+        format!("cannot copy the API keys of {}; start once with the previous --ranks", source_directory.display())
+    })
 }
 
 fn check_ports(first_port: u16, rank_count: usize) -> Result<()> {

@@ -24,7 +24,7 @@ pub fn create_config(rank_count: usize) -> (ClusterConfig, TempDir) {
         settings: Settings { model: Some("model.gguf".into()), ..Settings::default() },
         api: Default::default(),
     };
-    let cluster = write_local_cluster(options).unwrap();
+    let cluster = write_local_cluster(options, |_, _| Ok(())).unwrap();
     // The ports stay reserved until this process ends.
     std::mem::forget(cluster.ports);
     (cluster.config, directory)

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::files::StoreFiles;
 use super::worker::StoreWorker;
@@ -9,8 +10,10 @@ use super::{BUCKET_COUNT, StoreCommand, StoreReply, StoreResult};
 use crate::catch_up::list_missing_ranges;
 
 /// Adds what the store in `source_directory` has to the one in `target_directory`. No process may use either.
-pub fn import_store(source_directory: &Path, target_directory: &Path) -> StoreResult<()> {
-    let [source_files, target_files] = [source_directory, target_directory].map(StoreFiles::new);
+/// `retention` is the configured `RequestOptions::retention`, which the upgrade of an older store needs.
+pub fn import_store(source_directory: &Path, target_directory: &Path, retention: Duration) -> StoreResult<()> {
+    let [source_files, target_files] =
+        [source_directory, target_directory].map(|directory| StoreFiles { retention, ..StoreFiles::new(directory) });
     let mut source = StoreWorker::open(source_files, Arc::default())?;
     let mut target = StoreWorker::open(target_files, Arc::default())?;
     // This also moves the token logs into the stores.

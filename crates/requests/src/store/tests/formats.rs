@@ -228,6 +228,18 @@ fn upgrade_and_salvage_of_format_3_give_a_request_its_own_retention_and_its_forc
     }
 }
 
+#[test]
+fn import_of_format_3_keeps_the_age_under_the_configured_retention() {
+    let [source, target] = [(); 2].map(|()| tempdir().unwrap());
+    let mut request = NewRequest { max_retention_s: Some(900), ..create_request(0, 3) };
+    request.metadata.created_unix_s = UNIX_EPOCH.elapsed().unwrap().as_secs() - 800;
+    let record = create_record(create_id(1), request, COMPLETED, 3);
+    write_format_3_store(source.path(), &Update { age_ms: 3_500_000, ..record });
+    crate::import_store(source.path(), target.path(), Duration::from_secs(3600)).unwrap();
+    let age_s = read_one_record(&mut open_worker(target.path()), 1).unwrap().unwrap().age_ms / 1000;
+    assert!((800..900).contains(&age_s), "{age_s} s");
+}
+
 /// Format 3 saved the age of 800 s under the setting `old_retention_s`.
 #[test]
 fn upgrade_and_salvage_of_format_3_keep_the_age_of_a_request_with_its_own_retention() {
