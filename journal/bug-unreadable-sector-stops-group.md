@@ -52,8 +52,7 @@ erased after the wait. The tests are
 A model that tested the store then made a whole file unreadable, including its counter, beside current peers. The group
 waited 60 s, and the file stayed with deleted text. Current stores now also supersede a file whose counter is unreadable.
 The price: if a full group has served on restored disks, and a newer disk then returns with its counter unreadable in both
-reads, its file is erased without the wait. That is open, since the file cannot be told from an unreadable current one.
-`known_issue_newer_file_with_an_unreadable_epoch_counter_survives_a_merge_with_restored_stores` shows it.
+reads, its file is erased without the wait. The copy of the counter, below, ends that.
 
 A model that tested that change found a regression. In a group of two members, one running peer counted as current,
 although it had been paused during the latest group. So the only copy of five acknowledged requests was erased during a
@@ -65,3 +64,12 @@ and then keep a file whose counter is unreadable. The new case of two nodes in
 which the FUSE file system had not shown. So the last block of the log, of `requests.tokens` or of `kv-pages.index` could
 never be erased, and the node never joined. `overwrite_blocks` repeats such a write with whole blocks. An unreadable
 `authority-id` now counts as missing. The test is `unreadable_last_block_is_overwritten_whole`.
+
+**A copy of the counter.** The last two faults of the counter had one cause: it was only in the unreadable file. Each merge
+now also syncs it to `requests.epoch`, before the epoch's first write. That copy dates the file, so a newer one is waited for
+and kept, and two members erase an equally new one after the wait. If the copy is missing or unreadable too, the merge always
+waits, and then erases the file only beside two current stores. Two members still keep it then: their files are the same
+whether or not the peer missed the latest group, so it may be the only copy. Only restoring the wait was rejected, since every
+wholly unreadable store would stop a current group for 60 s. The cost is one sync of 16 bytes in each formation.
+`newer_file_with_an_unreadable_epoch_counter_survives_a_merge_with_restored_stores` and
+`epoch_file_replaces_an_unreadable_epoch_counter` failed without the fix. Both simulate the read error.

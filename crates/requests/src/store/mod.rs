@@ -3,6 +3,7 @@
 mod cells;
 mod command;
 mod duplicates;
+mod epoch_file;
 pub(crate) mod files;
 mod frame;
 pub(crate) mod import;

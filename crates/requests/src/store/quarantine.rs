@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use super::epoch_file::{load_epoch_counter, save_epoch_counter};
 use super::files::{StoreFiles, get_partial_state_path, open_private_file};
 use super::salvage::{SalvageReport, erase_salvaged_frames, salvage_records};
 use super::sqlite::SqliteDatabase;
@@ -84,6 +85,8 @@ pub(super) struct Quarantine {
     files: Vec<QuarantinedFile>,
     /// From `StoreCommand::ReportIntactStore`, or 0.
     intact_epoch_counter: u64,
+    /// Of this node's latest merge before the salvage, or 0 if that is unknown.
+    merged_epoch_counter: u64,
     /// When merges stop waiting for an unreadable file.
     pub read_deadline: Option<Instant>,
 }
@@ -95,7 +98,7 @@ impl Quarantine {
         store: &mut Store<SqliteDatabase>,
         record_progress: &dyn Fn(),
     ) -> StoreResult<Self> {
-        let mut quarantine = Self::default();
+        let mut quarantine = Self { merged_epoch_counter: load_epoch_counter(files).unwrap_or(0), ..Self::default() };
         for path in files.list_quarantined_databases()? {
             let partial_state = PartialState::load_file(&path)?;
             let result = match partial_state {
@@ -141,9 +144,11 @@ impl Quarantine {
     pub fn record_intact_store(&mut self, epoch_counter: u64, is_current: bool) -> StoreResult<()> {
         self.intact_epoch_counter = epoch_counter;
         for file in self.files.iter_mut().filter(|file| file.report.has_unreadable_block) {
-            // The counter is 0 if its block is unreadable. Then only current stores supersede the file.
-            let is_superseded = (is_current || file.report.epoch_counter > 0) && file.is_superseded_by(epoch_counter);
-            if is_current && is_superseded {
+            file.report.epoch_counter = file.report.epoch_counter.max(self.merged_epoch_counter);
+            // Without a counter, only current stores supersede the file. They may be restored ones, so the merge waits.
+            let has_counter = file.report.epoch_counter > 0;
+            let is_superseded = (is_current || has_counter) && file.is_superseded_by(epoch_counter);
+            if is_current && has_counter && is_superseded {
                 continue;
             }
             let has_timed_out =
@@ -200,7 +205,7 @@ impl Quarantine {
             );
             self.files.push(file);
         }
-        Ok(())
+        Ok(save_epoch_counter(files, store.get_epoch_counter())?)
     }
 
     pub fn erase_expired_files(
@@ -258,7 +263,7 @@ mod tests {
     #[test]
     fn unreadable_file_is_erased_at_once_beside_current_stores_and_after_the_timeout_beside_equally_new_ones() {
         let cases =
-            [(5, 5, true, true), (5, 4, true, false), (5, 5, false, false), (0, 5, true, true), (0, 5, false, false)];
+            [(5, 5, true, true), (5, 4, true, false), (5, 5, false, false), (0, 5, true, false), (0, 5, false, false)];
         for case @ (file_epoch_counter, epoch_counter, is_current, is_success_expected) in cases {
             let directory = tempfile::tempdir().unwrap();
             let (files, mut store, mut quarantine) = open_quarantine(directory.path());
@@ -270,15 +275,34 @@ mod tests {
             quarantine.read_deadline = Some(Instant::now());
             quarantine.record_intact_store(99, is_current).unwrap();
             quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
-            let is_erasure_expected = is_success_expected || file_epoch_counter == epoch_counter;
+            let is_erasure_expected = (is_current && file_epoch_counter == 0) || file_epoch_counter == epoch_counter;
             assert_eq!(quarantine.files.is_empty(), is_erasure_expected, "{case:?}");
         }
     }
 
-    /// See journal/bug-unreadable-sector-stops-group.md.
     #[test]
-    #[should_panic(expected = "the records of the newer disk are lost")]
-    fn known_issue_newer_file_with_an_unreadable_epoch_counter_survives_a_merge_with_restored_stores() {
+    fn epoch_file_replaces_an_unreadable_epoch_counter() {
+        // In a group of two members, `is_current` is always false.
+        for case @ (epoch_counter, is_current) in [(5, true), (5, false), (4, true), (4, false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let (files, mut store, _) = open_quarantine(directory.path());
+            store.execute_command(&crate::store::StoreCommand::BeginEpoch { counter: 5 }).unwrap();
+            Quarantine::default().erase_merged_files(&files, &mut store, &|| {}).unwrap();
+            drop(store);
+
+            let (files, mut store, mut quarantine) = open_quarantine(directory.path());
+            quarantine.files[0].report.has_unreadable_block = true;
+            let result = quarantine.record_intact_store(epoch_counter, is_current);
+            assert_eq!(result.is_ok(), case == (5, true), "{case:?}");
+            quarantine.read_deadline = Some(Instant::now());
+            quarantine.record_intact_store(99, is_current).unwrap();
+            quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+            assert_eq!(files.list_quarantined_databases().unwrap().is_empty(), epoch_counter == 5, "{case:?}");
+        }
+    }
+
+    #[test]
+    fn newer_file_with_an_unreadable_epoch_counter_survives_a_merge_with_restored_stores() {
         let directory = tempfile::tempdir().unwrap();
         let (files, mut store, mut quarantine) = open_quarantine(directory.path());
         let file = &mut quarantine.files[0];

@@ -93,6 +93,8 @@ impl Salvage<'_> {
             Row { summary: summary.clone(), ..if summary.state == left.summary.state { left } else { right } }
         };
         let latest_state = find_latest_row(&rows).map(|row| row.summary.state.clone());
+        // A join adds a cancellation without raising the version.
+        let is_cancelled = rows.iter().any(|row| row.summary.state.is_cancelled());
         let Some(mut row) = rows.into_iter().filter(|row| content.suffices_for_row(row)).reduce(join_rows) else {
             if self.store.database.read_row(id)?.is_none() {
                 tracing::error!(request = %id, "cannot salvage this request; another node may have a copy");
@@ -108,7 +110,12 @@ impl Salvage<'_> {
                 (state.is_cancelling, state.release_limit) = (true, lost_state.release_limit);
             }
         }
+        state.is_cancelling |= is_cancelled && !state.is_cancelled() && !state.is_deleted();
         let SalvagedContent { body, tokens } = &mut content;
+        if tokens.len() < row.summary.token_count as usize {
+            // It implies that the record has every token. A join with an intact copy restores both.
+            state.superseded_completion = None;
+        }
         tokens.truncate(row.summary.token_count as usize);
         let retention = self.store.database.files.retention;
         let age_ms = body.as_ref().map_or(0, |body| row.compute_true_age_ms(&body.request, self.clock_ms, retention));

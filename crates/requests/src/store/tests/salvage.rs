@@ -174,3 +174,65 @@ fn cancelled_request_with_damaged_tokens_generates_only_those_again() {
     let Update { state, tokens, .. } = read_one_record(&mut open_worker(directory.path()), 1).unwrap().unwrap();
     assert_eq!((state.is_running(), state.is_cancelling, state.release_limit, tokens.len()), (true, true, 40, 0));
 }
+
+/// Commits `records` separately, overwrites each occurrence of `lost_bytes` in the write-ahead log, and returns the
+/// salvaged request 1.
+fn salvage_log_without(records: [Update; 2], lost_bytes: &[u8]) -> Update {
+    let [source, directory] = [(); 2].map(|()| tempdir().unwrap());
+    let mut worker = open_worker(source.path());
+    execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 1 });
+    records.into_iter().for_each(|record| drop(execute_command(&mut worker, StoreCommand::Write(vec![record]))));
+    let [source_path, path] =
+        [&source, &directory].map(|directory| get_wal_path(&get_files(directory.path()).get_database_path()));
+    let (mut bytes, offsets) = (fs::read(&source_path).unwrap(), list_offsets(&source_path, lost_bytes));
+    assert!(!offsets.is_empty());
+    offsets.into_iter().for_each(|offset| bytes[offset as usize..][..lost_bytes.len()].fill(0));
+    fs::write(path, bytes).unwrap();
+    read_one_record(&mut open_worker(directory.path()), 1).unwrap().unwrap()
+}
+
+fn create_running_record() -> Update {
+    create_record(create_id(1), create_request(1, 9), Phase::Running(CrashHistory::default()), 2)
+}
+
+fn create_interrupted_record(token_count: u32) -> Update {
+    create_record(create_id(1), create_request(1, 9), Phase::Interrupted { last_delivered_index: 1 }, token_count)
+}
+
+/// Returns the state of a request whose tokens after those of `first_record` are unreadable.
+fn salvage_without_later_tokens(first_record: Update, second_record: Update) -> State {
+    let token_count = first_record.tokens.len();
+    let lost_bytes = crate::store::stored::encode_tokens(&second_record.tokens[token_count..]);
+    let record = salvage_log_without([first_record, second_record], &lost_bytes);
+    assert_eq!(record.tokens.len(), token_count);
+    record.state
+}
+
+#[test]
+fn request_that_lost_its_last_tokens_is_not_completed_by_an_interruption() {
+    let mut running_record = create_running_record();
+    running_record.state.increment_version(2);
+    let completed_record = create_record(create_id(1), create_request(1, 9), COMPLETED, 9);
+    let state = salvage_without_later_tokens(running_record, completed_record);
+    let phase = create_interrupted_record(2).state.phase;
+    assert_eq!(State { phase: phase.clone(), ..state }.get_visible_phase(), phase);
+}
+
+#[test]
+fn cancellation_from_a_join_survives_the_loss_of_its_tokens() {
+    let mut interrupted_record = create_interrupted_record(2);
+    interrupted_record.state.increment_version(2);
+    let cancelled_record = create_record(create_id(1), create_request(1, 9), Phase::Failed(RequestError::Cancelled), 8);
+    assert!(salvage_without_later_tokens(interrupted_record, cancelled_record).is_cancelled());
+}
+
+/// See journal/bug-salvage-undoes-cancellation.md.
+#[test]
+#[should_panic(expected = "the cancelled request runs again")]
+fn known_issue_cancellation_survives_the_loss_of_its_row_in_the_only_store() {
+    let mut cancelled_record = create_running_record();
+    cancelled_record.state.phase = Phase::Failed(RequestError::Cancelled);
+    cancelled_record.state.increment_version(1);
+    let record = salvage_log_without([create_running_record(), cancelled_record], b"Cancelled");
+    assert!(record.state.is_cancelled(), "the cancelled request runs again");
+}
