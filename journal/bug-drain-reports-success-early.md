@@ -63,6 +63,10 @@ after three epochs of under 200 ms each. A node took over a drain only at a tick
 a report whose link counters belonged to the epoch. It now does so when a heartbeat arrives, and takes the epoch from
 that heartbeat's announcement. The test is `member_takes_over_a_drain_from_a_holder_that_stops_before_the_next_tick`.
 
-**Open.** A model that tested these fixes found two more cases, which are expected failures. A cancellation is only in
-memory, so after its holders restart, an absent node's drain looks like one after a rolling stop. Saving the
-cancellation's sequence number should fix that. A drain also ends when the group serves without its last holder.
+**A cancelled drain returned.** A model that tested these fixes found that a cancellation was only in memory. After its
+holders had restarted, an absent node's drain looked like one after a rolling stop. Each node that gets the command now syncs
+its sequence number to `drain-cancellation`, and loads that before its first epoch. A failed write is only logged, and the
+reply waits at most 1 s for it, so that a bad disk cannot prevent a cancellation.
+`cancelled_drain_of_an_absent_node_does_not_return_after_the_others_restart` failed without the fix.
+
+**Open.** A drain ends when the group serves without its last holder. That is an expected failure.

@@ -71,9 +71,16 @@ delay after a kill. The one-sided reset itself was not reproduced.
 **Keys in an unreadable file.** A model that tested these fixes found that `keys revoke NAME` succeeded while
 `api-keys.unreadable-*` had another key of that owner. Each node now reports such a file with its saved digest, and the
 command revokes the known keys and exits with 1. Withholding the digest was rejected, since one bad sector would then
-prevent the creation of keys too. The group does not know of such a file on a stopped node. The test is
+prevent the creation of keys too. The test is
 `revocation_by_owner_fails_until_an_unreadable_key_file_is_merged`.
 
 **A peer's failed start.** That model also found that a node stopped counting as starting once all lists had arrived, so
 its status gave 503 if a peer then stopped. For a known key on a status route, it now counts as starting until its first
 epoch. The test is `key_reads_the_status_of_a_starting_node_after_a_failed_start_of_its_peer`.
+
+**An unreadable file on an absent node.** The peers forgot the file with the node's report. Each report now lists all nodes
+that are known to have one, and only a node's own report removes it. The test is
+`revocation_by_owner_fails_while_a_node_that_reported_an_unreadable_key_file_is_absent`. One case stays: the node stops
+before it reports the file. Its peers have then received the same bytes as without the file, so they could only fail every
+revocation by owner in a reduced group. `known_issue_revocation_by_owner_fails_if_an_absent_node_has_an_unreadable_key_file`
+shows it.

@@ -176,8 +176,7 @@ fn drain_lasts_until_a_member_that_missed_the_command_has_restarted_too() {
 }
 
 #[test]
-#[should_panic(expected = "the drain has returned")]
-fn known_issue_cancelled_drain_of_an_absent_node_does_not_return_after_the_others_restart() {
+fn cancelled_drain_of_an_absent_node_does_not_return_after_the_others_restart() {
     let mut site = start_site(3, "mesh", 1);
     (1..3).for_each(|index| site.send_signal(index, Signal::STOP));
     site.wait_for_problem(0, TIMEOUT, "missing");
@@ -191,6 +190,8 @@ fn known_issue_cancelled_drain_of_an_absent_node_does_not_return_after_the_other
     site.send_signal(0, Signal::CONT);
     wait_until_group_forms(&site, None);
     assert_eq!(list_error_codes(&site), vec![Value::Null; 3], "the drain has returned");
+    get_text(site.run_on_machine(0, "drain"), true);
+    assert_eq!(list_error_codes(&site), vec![json!("group_draining"); 3]);
 }
 
 #[test]

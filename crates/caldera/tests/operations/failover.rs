@@ -425,6 +425,23 @@ fn revocation_by_owner_fails_until_an_unreadable_key_file_is_merged() {
 }
 
 #[test]
+fn revocation_by_owner_fails_while_a_node_that_reported_an_unreadable_key_file_is_absent() {
+    let mut site = start_site(3, "mesh", 1);
+    let path = site.get_path("data/ws2/api-keys.unreadable-0");
+    std::fs::write(&path, "damaged").unwrap();
+    // ws2 reports the file together with the digest that confirms this key.
+    create_key(&site, 0, "alice --name ws0");
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    let revoke_keys = |site: &Site| site.run_on_machine(0, "keys revoke alice --name ws0");
+    assert!(get_text(revoke_keys(&site), false).contains("api-keys.unreadable-* in the data directory of ws2"));
+    std::fs::remove_file(path).unwrap();
+    site.start_node(2);
+    wait_until(TIMEOUT, "the revocation succeeds", || revoke_keys(&site).status.success());
+}
+
+/// The node stops before it reports the file.
+#[test]
 #[should_panic(expected = "the revocation reports success")]
 fn known_issue_revocation_by_owner_fails_if_an_absent_node_has_an_unreadable_key_file() {
     let mut site = start_site(3, "mesh", 1);

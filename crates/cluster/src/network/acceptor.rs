@@ -111,7 +111,9 @@ async fn handle_connection(
         }
         Purpose::Probe => answer_probe(unwrap_server_tls(stream).await?.stream).await?,
         Purpose::GetStatus => write_message(&mut stream, &membership.get_status()).await?,
-        Purpose::SetDraining(command) => write_message(&mut stream, &membership.apply_drain_command(command)).await?,
+        Purpose::SetDraining(command) => {
+            write_message(&mut stream, &membership.handle_drain_command(command).await).await?
+        }
         Purpose::GetConfirmedApiKeys => {
             write_message(&mut stream, &membership.get_confirmed_api_key_digest().await).await?
         }

@@ -63,7 +63,23 @@ impl Membership {
     pub fn report_saved_api_keys(&self, digest: u64, has_unreadable_file: bool) {
         let mut state = self.lock_state();
         let report = self.get_own_report(&mut state);
-        (report.saved_api_key_digest, report.has_unreadable_key_file) = (Some(digest), has_unreadable_file);
+        let nodes = report.unreadable_key_file_nodes.without(self.rank);
+        report.unreadable_key_file_nodes = if has_unreadable_file { nodes.with(self.rank) } else { nodes };
+        report.saved_api_key_digest = Some(digest);
+    }
+
+    /// Runs on each report's arrival. A node's own report decides whether it has an unreadable file. Without that
+    /// report, its peers keep the last value, and pass it to each other so that it survives their rolling restart.
+    pub(super) fn merge_unreadable_key_file_nodes(&self, state: &mut State) {
+        let has_unreadable_file = |&node: &NodeId| {
+            let lists_node = |report: &NodeReport| report.unreadable_key_file_nodes.contains(node);
+            match state.reports[node].as_ref().filter(|report| report.saved_api_key_digest.is_some()) {
+                Some(report) => lists_node(report),
+                None => state.reports.iter().flatten().any(lists_node),
+            }
+        };
+        let nodes = (0..state.reports.len()).filter(has_unreadable_file).collect();
+        self.get_own_report(state).unreadable_key_file_nodes = nodes;
     }
 
     pub fn subscribe_api_keys(&self) -> watch::Receiver<PeerApiKeys> {
@@ -137,10 +153,7 @@ impl Membership {
         let state = self.lock_state();
         let unmerged_node = state.formation.get_excluded_node().filter(|_| state.formation.may_lack_writes());
         let digest = state.find_common_digest(get_digest).filter(|_| state.get_confirmation_delay().is_zero())?;
-        let unreadable_file_node = state
-            .reports
-            .iter()
-            .position(|report| report.as_ref().is_some_and(|report| report.has_unreadable_key_file));
+        let unreadable_file_node = state.reports[self.rank].as_ref()?.unreadable_key_file_nodes.first();
         Some(ConfirmedDigest { digest, unmerged_node, unreadable_file_node })
     }
 }

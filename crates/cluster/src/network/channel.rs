@@ -167,6 +167,7 @@ async fn read_frames(
             ChannelMessage::Heartbeat { heartbeat, report, is_tick } => {
                 if let Some(report) = report {
                     state.reports[id.peer_rank] = Some(*report);
+                    membership.merge_unreadable_key_file_nodes(&mut state);
                 }
                 membership
                     .apply_event(&mut state, |formation, now_ns| formation.handle_heartbeat(id, *heartbeat, now_ns));

@@ -2,14 +2,23 @@
 //!
 //! A node holds a drain only if the operator's command reached this process, or the process was a member before that
 //! command. So a drain ends once all members have restarted, also one at a time, and until then it covers them all.
+//! Only a cancellation is saved on disk, since an absent node may hold the cancelled drain after all others have restarted.
+
+use std::path::PathBuf;
+use std::time::Duration;
 
 use caldera_system::get_monotonic_ns;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 use super::membership::{Membership, State};
 use crate::config::MIN_FAILOVER_NODE_COUNT;
+use crate::durable_file::replace_file;
 use crate::formation::Epoch;
 use crate::status::ClusterStatus;
+
+/// Below the operator's timeout. On a slower disk, the node replies while the write continues.
+const CANCELLATION_SAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One run of `caldera drain` or `caldera drain --cancel`. The greater value supersedes, so the default has no effect.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,7 +41,37 @@ impl Membership {
         self.find_drain_command(&self.lock_state()).is_draining
     }
 
-    pub(super) fn apply_drain_command(&self, command: DrainCommand) -> DrainReply {
+    fn get_cancellation_path(&self) -> PathBuf {
+        self.config.get_data_directory(self.rank).join("drain-cancellation")
+    }
+
+    /// Must be called before the first `report_prepared`. A missing or damaged file has no effect.
+    pub(crate) async fn load_drain_cancellation(&self) {
+        let path = self.get_cancellation_path();
+        let read_sequence = move || std::fs::read_to_string(path).ok()?.trim().parse().ok();
+        if let Ok(Some(sequence)) = spawn_blocking(read_sequence).await {
+            let mut state = self.lock_state();
+            let command = &mut self.get_own_report(&mut state).drain_command;
+            *command = DrainCommand { sequence, is_draining: false }.max(*command);
+        }
+    }
+
+    /// Applies the operator's `command`, and saves it if it is a cancellation that no later command has superseded.
+    pub(super) async fn handle_drain_command(&self, command: DrainCommand) -> DrainReply {
+        let reply = self.apply_drain_command(command);
+        if !command.is_draining && command != DrainCommand::default() && command == reply.command {
+            let path = self.get_cancellation_path();
+            let save_sequence = move || {
+                if let Err(error) = replace_file(&path, &command.sequence.to_string(), 0o600) {
+                    tracing::warn!("{error:#}");
+                }
+            };
+            let _ = tokio::time::timeout(CANCELLATION_SAVE_TIMEOUT, spawn_blocking(save_sequence)).await;
+        }
+        reply
+    }
+
+    fn apply_drain_command(&self, command: DrainCommand) -> DrainReply {
         let mut state = self.lock_state();
         let own_command = &mut self.get_own_report(&mut state).drain_command;
         if command > *own_command {

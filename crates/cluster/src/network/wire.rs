@@ -100,8 +100,8 @@ pub struct NodeReport {
     /// Of the API keys that are in effect, and of those on disk.
     pub api_key_digest: Option<u64>,
     pub saved_api_key_digest: Option<u64>,
-    /// A file that the node could not merge may have further API keys.
-    pub has_unreadable_key_file: bool,
+    /// The nodes whose latest known report had a file that they could not merge. It may have further API keys.
+    pub unreadable_key_file_nodes: NodeSet,
     pub drain_command: DrainCommand,
     /// The counter of the latest epoch when `drain_command` was issued.
     pub drain_start_counter: u64,

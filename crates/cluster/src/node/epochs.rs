@@ -52,6 +52,7 @@ impl EpochRunner {
         mut sessions: mpsc::UnboundedReceiver<EpochSession>,
     ) -> Result<()> {
         let stopped = self.membership.get_stop_token();
+        self.membership.load_drain_cancellation().await;
         let merged_epoch_file = self.get_merged_epoch_file();
         self.membership
             .report_merged_epoch(merged_epoch_file.load_counter(self.requests.get_last_epoch_counter()).await);
