@@ -186,7 +186,7 @@ fn salvage_log_without(records: [Update; 2], lost_bytes: &[u8]) -> Update {
         [&source, &directory].map(|directory| get_wal_path(&get_files(directory.path()).get_database_path()));
     let (mut bytes, offsets) = (fs::read(&source_path).unwrap(), list_offsets(&source_path, lost_bytes));
     assert!(!offsets.is_empty());
-    offsets.into_iter().for_each(|offset| bytes[offset as usize..][..lost_bytes.len()].fill(0));
+    offsets.into_iter().for_each(|offset| bytes[offset..][..lost_bytes.len()].fill(0));
     fs::write(path, bytes).unwrap();
     read_one_record(&mut open_worker(directory.path()), 1).unwrap().unwrap()
 }
