@@ -27,7 +27,7 @@ the later arguments. The old parser stays for saved requests.
 
 The first version took any following brace for a next call, so `{"name": "f"} {"matter": 7}` became a call without
 arguments. A model that tested the fix found that. The next object must now be a call, or start like the previous one.
-The same tester found "10" and "20" joined around a call in Responses input. A line feed now separates them there, and a
+The same model found "10" and "20" joined around a call in Responses input. A line feed now separates them there, and a
 space in a reply. That space was [later limited to numbers](bug-text-around-call-gains-space.md).
 
 An equal first key was both too weak and too strict, as a model that tested that rule found. `{"name": "Ada", "b": 2}`

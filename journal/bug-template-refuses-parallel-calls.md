@@ -13,7 +13,7 @@ already has two. The prompt now shows parallel calls as successive ones. No publ
 
 **Test.** `parallel_calls_become_turns_for_a_template_that_takes_one_call` failed before the fix.
 
-The same tester noted that DeepSeek V3's format had never passed through HTTP. A synthetic model showed no bug in the
+The same model noted that DeepSeek V3's format had never passed through HTTP. A synthetic model showed no bug in the
 three APIs, with `tool_choice` or in the next turn. `deepseek_v3_calls_return_to_the_prompt_unchanged` now covers it.
 
 **Consecutive messages.** If a message with two calls directly followed another with a call, that one's result was taken

@@ -20,7 +20,8 @@ caldera bench workload drafting --model model.gguf --link-latency-us 50 --link-g
 
 No cost shows within the variation. An earlier series with 2e4c0dc and seed 11, on a busier host, gave the slowest
 request 21.5, 0.9 and 21.3 tokens/s with 0.5.0, and 25.0, 20.1 and 23.4 with the fixes. The host withheld about a third of
-the requested CPU time in the run with 0.9.
+the requested CPU time in the run with 0.9. A later series with 87213d2 gave the slowest request 22.7, 24.0 and 23.8
+tokens/s with 0.5.0, and 23.2, 24.0 and 24.0 with the fixes.
 
 The next table has the median of 60 sequential HTTP calls to a follower of
 `caldera up --ranks 8 --threads 1 --wait park`, with the model `tiny`. The schema has a string and an integer from 1 to 99.
