@@ -42,19 +42,22 @@ fn smaller_group_has_the_requests_deletions_and_keys_that_its_node_missed() {
 
 #[test]
 fn keys_of_a_removed_node_do_not_replace_a_later_corrupt_list() {
-    // The cluster file of this group shows that the rank count was already 1.
-    let group = TestGroup::start(1, &[]);
-    let directory = tempfile::tempdir().unwrap();
-    let data_directory = directory.path().join("data");
-    let [own_file, removed_file] = ["node-0", "node-1"].map(|name| KeyFile::new(&data_directory.join(name)));
+    let mut group = TestGroup::start(2, &[]);
+    let get_status_code = |group: &TestGroup, key: &str| {
+        group.client.get(group.get_url(0) + "/v1/requests").bearer_auth(key).send().unwrap().status()
+    };
+    group.stop();
+    let [own_file, removed_file] =
+        ["node-0", "node-1"].map(|name| KeyFile::new(&group.get_data_directory().join(name)));
     let key = removed_file.update(|keys| keys.create_key("alice", None)).unwrap();
-    std::fs::copy(group.get_data_directory().join("cluster.toml"), data_directory.join("cluster.toml")).unwrap();
-    std::fs::create_dir(data_directory.join("node-0")).unwrap();
-    std::fs::write(own_file.get_path(), "{").unwrap();
+    group.restart(1, &[]);
+    assert_eq!(get_status_code(&group, &key), 200);
+    own_file.update(|keys| keys.revoke_keys("alice")).unwrap();
+    group.stop();
 
-    let model_path = generate_model(directory.path(), "tiny");
-    let group = TestGroup::start_with_model(directory, model_path, 1, &[]);
-    assert_eq!(group.client.get(group.get_url(0) + "/v1/models").bearer_auth(key).send().unwrap().status(), 401);
+    std::fs::write(own_file.get_path(), "{").unwrap();
+    group.restart(1, &[]);
+    assert_eq!(get_status_code(&group, &key), 401);
     assert_eq!(std::fs::read(own_file.get_path()).unwrap(), b"{");
 }
 
