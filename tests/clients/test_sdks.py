@@ -114,6 +114,13 @@ def test_javascript_sdk_lists_each_log_probability_once(group: Group) -> None:
     assert len(json.loads(output.splitlines()[-1])["choices"][0]["logprobs"]["content"]) == 3
 
 
+def test_python_sdk_lists_each_log_probability_once(group: Group) -> None:
+    request: dict[str, Any] = REQUEST | {"logprobs": True, "max_tokens": 3, "n": 3}
+    with group.create_client().chat.completions.stream(**request) as stream:
+        choices = stream.until_done().current_completion_snapshot.choices
+    assert [len(choice.logprobs.content or []) for choice in choices if choice.logprobs] == [3, 3, 3]
+
+
 def test_example_resumes_on_another_node(group: Group, expected_text: str) -> None:
     command = [sys.executable, str(REPOSITORY / "examples/resume.py"), f"--max-tokens={LONG_REPLY_TOKEN_COUNT}"]
     command += [LONG_REPLY_PROMPT, group.get_url(2), group.get_url(4)]

@@ -172,6 +172,26 @@ async fn python_stream_helper_gets_an_opening_chunk_for_each_later_choice() {
 }
 
 #[tokio::test]
+async fn opening_chunks_change_no_token_event_of_a_saved_call() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    let read_token_events = async |language| {
+        let request = (server.post(CHAT, json!({"logprobs": true, "stream": true, "n": 3})))
+            .header("Idempotency-Key", "1")
+            .header("x-stainless-helper-method", "stream")
+            .header("x-stainless-lang", language);
+        let mut events = EventStream::open(request).await.read_to_end().await;
+        events.retain(|event| event["choices"][0]["token_index"].is_u64());
+        events.sort_by_key(|event| event["choices"][0]["index"].as_u64());
+        events
+    };
+    let expected_events = read_token_events("go").await;
+    assert_eq!(expected_events.len(), 9);
+    for language in ["python", "js"] {
+        assert_eq!(read_token_events(language).await, expected_events, "{language}");
+    }
+}
+
+#[tokio::test]
 async fn scored_prompt_of_one_token_counts_once_in_the_daily_usage_and_the_listing() {
     let server = TestServer::start(Setup::new(&[])).await;
     fetch_json(server.post(COMPLETIONS, json!({"prompt": "a", "echo": true, "logprobs": 0, "max_tokens": 0})), 200)
