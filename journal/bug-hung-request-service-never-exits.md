@@ -21,9 +21,21 @@ counted as one step. The request service now yields every 100 ms. A merge handle
 and both wait for the store's thread in between, where the ping is answered.
 
 **Limit.** If the thread hangs while it holds the request service's lock, calls to that node block until the exit, as on
-a frozen machine. The other nodes refuse in time. No test covers the exit after a blocked shutdown.
+a frozen machine. The other nodes refuse in time. Checking the lease without the lock would not be enough: calls that
+arrive in the first 1.4 s, and each poll or drop of an open stream, would still block the HTTP server's threads. A fix
+needs a queue between those and the service, on the path of every token, and was not attempted. The expected failure is
+`known_issue_node_refuses_a_call_while_its_hung_request_service_holds_the_lock`. No test covers the exit after a blocked
+shutdown.
 
 **Cost.** One thread that wakes every 5 s. A single step of over 1.4 s now gives other calls 503 instead of delaying them.
 
 **Tests.** `test_hung_request_service_causes_refusal_and_exit` in `tests/faults/test_hung_thread.py`, and
 `crates/cluster/tests/network/request_work.rs`.
+Without the yield, `backlog_of_the_request_service_ends_no_epoch` failed: both nodes ended the epoch.
+
+**A weakened test.** A model that reviewed this fix found that `long_work_of_the_request_service_ends_no_epoch` now
+retried a refused call for 15 s. Before, the first call after 2 s of work had to be answered. That cannot hold in the
+same instant, since 2 s of work look like a hang until they end, and the next heartbeat withdraws the stall. The test now
+allows five heartbeat intervals for that, which is the silence timeout, and then makes one call. The blocking call must be
+answered too, and a backlog may cause no stall or refusal at all. With a planted defect that withdrew a stall 2 s late,
+the test failed.

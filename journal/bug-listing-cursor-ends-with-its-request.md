@@ -20,7 +20,8 @@ request would replace the 400 with silent duplicates.
 
 **A second cause.** We found by reading that a node returned a page before its entry had reached the others, so the
 crash of that one node could lose it. A page now waits for the leader's read barrier, which costs up to two round trips.
-The test is `every_member_has_a_page_end_before_its_page_is_returned`.
+The test is `every_member_has_a_page_end_before_its_page_is_returned`. Without the barrier, it failed: two of three nodes
+lacked the entry.
 
 **Recorded histories.** `tests/api_history` kills all nodes while it pages and deletes, so the documented 400 could fail
 a run at random. The checker now accepts it only for the `last_id` of a request that may be erased, after a kill of all
