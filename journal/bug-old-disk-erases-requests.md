@@ -50,3 +50,22 @@ decide it for any disk that may ever return also decide it for a forged disk, an
 Version 0.5.0 erased every such request instead, which was the loss that this file starts with. A deletion by owner could
 keep its condition, since the usage totals already have that hash; that is not implemented. The expected failure is
 `known_issue_deletion_by_label_reaches_a_submission_on_a_replaced_disk_of_format_3`.
+
+## Why the hash of a deleted retry is permanent
+
+A model that compared the manuals found that `Marker::DeletedRetry`, from cc0d388, breaks a promise of 0.5.0, and that
+the manual had lost its warning about guesses. For a disk from before 0.6.0, these three cannot all hold:
+
+1. A deletion leaves only a tombstone with a random ID, and the usage totals.
+2. A removed disk that returns does not bring back the unacknowledged first attempt of a deleted retry.
+3. A returning disk never loses an acknowledged request that no deletion selects.
+
+Let only that disk have a running request R. In one history, R was never acknowledged, and its retry was deleted. In the
+other, R was acknowledged, the other disks were restored from just before it, and another request of the same owner and
+size was deleted. Under 1, no file distinguishes them, since the old format has no flag for an acknowledgement. But 2
+erases R in the first, and 3 keeps it in the second. The disk may return at any time, so the hash cannot expire either.
+
+Version 0.5.0 gave up 3, and lost requests. Giving up 2 would return the whole text to every disk. We gave up 1, only for
+upgraded installations: the hash confirms a guess only if the owner, the key and every byte of the body are right. A
+random key makes that infeasible. The manual has the promise and the warning again, and the README lists the exception.
+Its expected failure is `known_issue_deletion_in_an_upgraded_installation_saves_no_hash`.

@@ -35,3 +35,16 @@ other APIs, `output_schema`, three more forms of reasoning, `prompt` in a chat a
 ## Test
 
 `crates/server/tests/http/protocols/input.rs`. Its four tests of content failed before the fix.
+
+## Why the latest tool result gets no note
+
+A model that compared the manuals read the 400 of f6d3aa7 as a weaker promise. The manual of 0.5.0 promised 400 for an
+image in the last user message, and a note for earlier images. Both still hold. The latest tool result is no earlier
+turn: it follows the last user message, and in the Messages API it is that message. That release gave it the note
+anyway.
+
+The old behaviour conflicts with the rule that all input reaches the prompt or gets 400, whose one exception is an image
+in an earlier turn. No supported model reads images, so this one cannot reach the prompt, which leaves the refusal. With
+the note, an agent that has just fetched a drawing would get status 200 and an answer that ignores it. The changelog
+names the change. `image_in_an_earlier_turn_becomes_a_note` and
+`input_that_cannot_reach_the_prompt_is_refused_by_its_path` test the two sides.

@@ -32,3 +32,20 @@ in `crates/server/tests/http/call_atomicity.rs`.
 Two reproductions cannot see the fix. One sends `n = 4` with `--max-waiting=2`, which is now always refused; with `n =
 3`, none of 3,624 acknowledged attempts was erased. The other waits for the tombstone of the undo, which is no longer
 written.
+
+## `too_many_choices` is the limit that 0.5.0 had
+
+A model that compared the manuals read this error, from d464439, as a new limit below the 64 choices of a call. The
+manual of 0.5.0 promised 429 beyond `--max-waiting`, and each choice was a request there too. That release submitted
+choice 0 and then all others at once, so those counted as waiting until the next step. These are its answers to 20 calls
+each, on two idle local ranks, with `--max-waiting=2` and no `--max-running`:
+
+| Generated model | `n = 3` | `n = 4` | `n = 8` |
+|---|---|---|---|
+| `tiny` | 20 accepted | 2 accepted, 18 `queue_full` | 20 `queue_full` |
+| `narrow-96` with 24 layers | 20 accepted | 20 `queue_full` | 20 `queue_full` |
+
+So the bound and the status are unchanged, except that a larger call could win a race. That race needs an admission for
+each choice, whose undo was the loss above. A call that is admitted whole puts all its choices in the queue before the
+scheduler sees one, so accepting more would break the promise of `--max-waiting`, as the first wrong guess did. The
+error's code has changed, and the changelog names it. A key without that option still takes 64 choices.

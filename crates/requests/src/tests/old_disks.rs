@@ -78,8 +78,24 @@ fn deletion_in_a_reduced_group_saves_no_hash() {
     let mut group = Group::start(3);
     form_without(&mut group, 0);
     delete_unrelated_request(&mut group);
-    let mut phases = group.get_disk(0).rows.values().map(|row| &row.summary.state.phase);
-    assert!(phases.all(|phase| matches!(phase, Phase::Deleted | Phase::Marker(Marker::Epoch { .. }))));
+    assert_no_hash_is_saved(&group);
+}
+
+#[test]
+#[should_panic(expected = "the deletion saved a hash")]
+fn known_issue_deletion_in_an_upgraded_installation_saves_no_hash() {
+    let mut group = Group::start(3);
+    save_upgrade_markers(&mut group);
+    group.form_epoch();
+    delete_unrelated_request(&mut group);
+    assert_no_hash_is_saved(&group);
+}
+
+fn assert_no_hash_is_saved(group: &Group) {
+    for row in group.get_disk(0).rows.values() {
+        let has_no_hash = matches!(row.summary.state.phase, Phase::Deleted | Phase::Marker(Marker::Epoch { .. }));
+        assert!(has_no_hash, "the deletion saved a hash");
+    }
 }
 
 /// The first write of each of three epochs reaches one node, and the last of them rejects the submission.
