@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use caldera_requests::{RequestId, RequestInfo};
-use caldera_text::{DecodingVersion, OutputOptions, TextModel};
+use caldera_text::{DecodingVersion, OutputOptions, TextModel, restore_parsed_floats};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
@@ -75,6 +75,10 @@ impl RequestView {
         let create_error = |_| ApiError::internal("the request was saved by an incompatible version");
         let mut presentation: Presentation = serde_json::from_slice(&info.presentation).map_err(create_error)?;
         let output_options: OutputOptions = serde_json::from_str(&info.output_options_json).map_err(create_error)?;
+        if output_options.version < DecodingVersion::V3 {
+            let json = restore_parsed_floats(&Value::from(presentation.response_settings).to_string());
+            presentation.response_settings = serde_json::from_str(&json).map_err(create_error)?;
+        }
         let time_hash = output_options.chat.as_ref().and_then(|chat| chat.printed_time_hash.as_ref());
         if let (Some(fingerprint), Some(time_hash)) = (&mut presentation.system_fingerprint, time_hash) {
             fingerprint.extend(["_", time_hash]);

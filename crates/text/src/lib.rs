@@ -11,6 +11,7 @@ mod model;
 mod output;
 mod pipeline;
 mod sampling;
+mod saved_floats;
 mod token_table;
 mod tokenizer;
 
@@ -26,6 +27,7 @@ pub use output::{
     REASONING_END, REASONING_START, ToolCall, ToolCallFormat, ToolTypes,
 };
 pub use sampling::SamplingDefaults;
+pub use saved_floats::restore_parsed_floats;
 
 /// The version of the rules that turn a request body into a prompt and a grammar, and tokens into a reply. Nodes compare
 /// it, and it enters `system_fingerprint`. Raise it in each release that can give one seeded body another reply.

@@ -3,6 +3,7 @@
 mod decoding;
 mod errors;
 mod input;
+mod saved_floats;
 
 use std::time::Duration;
 

@@ -4,13 +4,14 @@ use serde_json::{Map, Value};
 
 use super::ChatOutputOptions;
 use super::tool_call::{ParsedCall, ToolCallFormat};
+use crate::saved_floats::restore_parsed_floats;
 
 impl ToolCallFormat {
     /// Parses the text between the markers. Returns `None` unless all of it is one or more valid calls.
     pub(super) fn parse_v1_calls(self, body: &str, options: &ChatOutputOptions) -> Option<Vec<ParsedCall>> {
         let body = body.trim();
         let (name, arguments, delimiters) = match self {
-            Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(body),
+            Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(&restore_parsed_floats(body)),
             Self::Kimi | Self::DeepSeek | Self::Dsml => return None,
             Self::Glm => {
                 let (name, arguments) = body.split_at(body.find('<').unwrap_or(body.len()));
@@ -37,7 +38,7 @@ impl ToolCallFormat {
             let is_parameter = |(function, parameter): &(String, String)| function == name && parameter == key;
             let is_string = options.string_parameters.iter().any(is_parameter)
                 || (text.trim() != "null" && options.nullable_string_parameters.iter().any(is_parameter));
-            let parsed = if is_string { None } else { serde_json::from_str(text).ok() };
+            let parsed = if is_string { None } else { serde_json::from_str(&restore_parsed_floats(text)).ok() };
             fields.insert(key.to_owned(), parsed.unwrap_or_else(|| text.into()));
             remainder = after_value.trim_start();
         }
@@ -58,7 +59,7 @@ fn parse_json_calls(mut body: &str) -> Option<Vec<ParsedCall>> {
     }
     let parse_call = |call: &Value| {
         let arguments = match call.get("arguments").or(call.get("parameters"))? {
-            Value::String(encoded) => serde_json::from_str(encoded).ok()?,
+            Value::String(encoded) => serde_json::from_str(&restore_parsed_floats(encoded)).ok()?,
             value => value.clone(),
         };
         Some((call["name"].as_str()?.to_owned(), arguments.is_object().then(|| arguments.to_string())?))
