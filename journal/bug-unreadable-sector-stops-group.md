@@ -73,3 +73,4 @@ whether or not the peer missed the latest group, so it may be the only copy. Onl
 wholly unreadable store would stop a current group for 60 s. The cost is one sync of 16 bytes in each formation.
 `newer_file_with_an_unreadable_epoch_counter_survives_a_merge_with_restored_stores` and
 `epoch_file_replaces_an_unreadable_epoch_counter` failed without the fix. Both simulate the read error.
+`known_issue_two_members_erase_a_file_without_any_readable_epoch_counter` shows the file that two members keep.

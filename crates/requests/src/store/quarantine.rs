@@ -301,6 +301,20 @@ mod tests {
         }
     }
 
+    /// See journal/bug-unreadable-sector-stops-group.md.
+    #[test]
+    #[should_panic(expected = "the damaged file is kept")]
+    fn known_issue_two_members_erase_a_file_without_any_readable_epoch_counter() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("requests.epoch"), [1; 16]).unwrap();
+        let (files, mut store, mut quarantine) = open_quarantine(directory.path());
+        quarantine.files[0].report.has_unreadable_block = true;
+        quarantine.read_deadline = Some(Instant::now());
+        quarantine.record_intact_store(5, false).unwrap();
+        quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+        assert!(files.list_quarantined_databases().unwrap().is_empty(), "the damaged file is kept");
+    }
+
     #[test]
     fn newer_file_with_an_unreadable_epoch_counter_survives_a_merge_with_restored_stores() {
         let directory = tempfile::tempdir().unwrap();
