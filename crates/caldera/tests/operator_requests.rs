@@ -55,6 +55,36 @@ fn operator_selects_requests_by_id_owner_and_label_and_revocation_cancels_them()
     wait_until("the request is cancelled", || list_requests(&group, &[&ids[3]]) == [create_row(3, "cancelled")]);
 }
 
+#[test]
+fn revocation_of_the_last_key_cancels_requests_although_the_nodes_see_it_with_a_new_key() {
+    const OPTIONS: [&str; 2] = ["--link-latency-us", "2000"];
+    let mut group = TestGroup::start(2, &OPTIONS);
+    let create_key = |group: &TestGroup| read_output(group, &["keys", "create", "alice"]);
+    let submit_request = |group: &TestGroup, key: String| {
+        let mut body = create_body(0, 4, 30_000);
+        body["background"] = true.into();
+        let request = group.client.post(group.get_url(1) + "/v1/completions").json(&body);
+        EventStream::new(request.bearer_auth(key.trim()).send().unwrap()).request_id
+    };
+    let mut old_id = submit_request(&group, create_key(&group));
+    for _ in 0..2 {
+        group.stop();
+        read_output(&group, &["keys", "revoke", "alice"]);
+        let key = create_key(&group);
+        group.restart(2, &OPTIONS);
+        let new_id = submit_request(&group, key);
+        wait_until("the old request is cancelled", || list_requests(&group, &[&old_id])[0][2] == "cancelled");
+
+        // The pass that cancels this request also checks `new_id`, after a restart.
+        let other_id = submit_request(&group, read_output(&group, &["keys", "create", "bob"]));
+        group.restart(2, &OPTIONS);
+        read_output(&group, &["keys", "revoke", "bob"]);
+        wait_until("the other request is cancelled", || list_requests(&group, &[&other_id])[0][2] == "cancelled");
+        assert_eq!(list_requests(&group, &[&new_id])[0][2], "running");
+        old_id = new_id;
+    }
+}
+
 fn read_peak_memory_byte_count(process_id: u32) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
     let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));

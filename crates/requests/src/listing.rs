@@ -30,6 +30,7 @@ pub struct ListedMetadata {
     /// For `decode_labels`. Empty if the labels are withheld.
     pub labels: Bytes,
     first_choice_id: Option<RequestId>,
+    key_generation: u32,
 }
 
 impl ListedMetadata {
@@ -39,6 +40,7 @@ impl ListedMetadata {
             created_unix_s: metadata.created_unix_s,
             labels: encode_value(&metadata.labels).into(),
             first_choice_id: metadata.get_first_choice_id(),
+            key_generation: metadata.key_generation,
         }
     }
 
@@ -82,6 +84,8 @@ pub struct RequestFilter {
     pub non_gateway_owners: Option<Vec<Owner>>,
     /// `identities` includes each gateway that has ever had a key.
     pub has_every_gateway: bool,
+    /// By key name, an exclusive upper bound on `RequestMetadata::key_generation`. Other names have none.
+    pub key_generation_limits: BTreeMap<String, u32>,
     pub labels: BTreeMap<String, String>,
     /// Only queued and generating requests. The leader lists these without reading its store.
     pub is_running_only: bool,
@@ -130,6 +134,7 @@ impl RequestFilter {
         (self.ids.is_empty() || self.ids.iter().any(|&other| other == *id || Some(other) == metadata.first_choice_id))
             && self.owner.is_none_or(|other| other == *owner)
             && (self.matches_identity(listing) || self.non_gateway_owners.as_ref().is_some_and(is_gateway_user))
+            && self.key_generation_limits.get(&metadata.key_name).is_none_or(|&limit| metadata.key_generation < limit)
             && (self.labels.is_empty() || has_labels(metadata.decode_labels()))
     }
 }

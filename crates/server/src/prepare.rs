@@ -29,6 +29,7 @@ pub struct Submission {
     pub endpoint: Endpoint,
     pub owner: Owner,
     pub key_name: String,
+    pub key_generation: u32,
     pub idempotency: Option<Idempotency>,
     pub limits: KeyLimits,
     pub max_output_token_count: u32,
@@ -165,6 +166,7 @@ pub fn prepare_call(
         endpoint,
         owner,
         key_name,
+        key_generation,
         idempotency,
         limits,
         max_output_token_count,
@@ -228,6 +230,7 @@ pub fn prepare_call(
             presentation: Vec::new(),
             metadata: RequestMetadata {
                 key_name: key_name.clone(),
+                key_generation,
                 created_unix_s: presentation.created_unix_s,
                 labels: parsed.labels.clone(),
                 choice_count: if choice_count > 1 { choice_count as u32 } else { 0 },

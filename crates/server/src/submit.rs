@@ -71,6 +71,7 @@ pub async fn create_request(
             endpoint,
             owner,
             key_name: caller.get_key_name(),
+            key_generation: caller.get_key_generation(),
             idempotency: idempotency.clone(),
             limits: caller.get_limits(),
             max_output_token_count: state.max_output_token_count,

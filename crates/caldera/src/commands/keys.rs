@@ -102,17 +102,19 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
             writeln!(io::stdout(), "{key}")?;
             eprintln!("The key is valid {scope}. Every request now needs a key.");
         }
-        KeysCommand::List => {
-            let mut keys = KeyList::default();
-            files.iter().try_for_each(|file| file.read().map(|list| keys.merge(&list)))?;
-            write!(io::stdout(), "{}", format_keys(&keys)?)?;
-        }
+        KeysCommand::List => write!(io::stdout(), "{}", format_keys(&read_merged_keys(&files)?)?)?,
         KeysCommand::Revoke { id_or_owner } => {
             let (revoked_count, scope) = block_on(revoke_keys(&OperatorClient::new(config)?, &files, &id_or_owner))?;
             eprintln!("Revoked {revoked_count} key(s) {scope}.");
         }
     }
     Ok(())
+}
+
+fn read_merged_keys(files: &[KeyFile]) -> Result<KeyList, KeyError> {
+    let mut keys = KeyList::default();
+    files.iter().try_for_each(|file| file.read().map(|list| keys.merge(&list)))?;
+    Ok(keys)
 }
 
 /// `new_keys` has one key. No operator may get it before every member has it: a revocation of the owner's
@@ -125,6 +127,7 @@ async fn add_key(client: &OperatorClient, files: &[KeyFile], mut new_keys: KeyLi
         let add_keys = |keys: &mut KeyList| keys.add_new_keys(new_keys).map(|()| keys.compute_digest());
         files.iter().map(|file| file.update(add_keys)).collect()
     };
+    new_keys.assign_generations(&read_merged_keys(files)?);
     // An unused directory may accept a key that the node's own list refuses.
     files.iter().try_for_each(|file| file.read()?.add_new_keys(&new_keys))?;
     save_keys(&new_keys)?;

@@ -132,6 +132,8 @@ struct StoredRequestMetadata {
     repeats_prompt: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     has_forced_prompt_copy: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    key_generation: u32,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -20,6 +20,7 @@ fn edit_old_list(keys: &KeyList, edit: impl Fn(&mut Value)) -> KeyList {
 fn flipped_bit_in_the_file_changes_no_record() {
     let directory = tempfile::tempdir().unwrap();
     let file = KeyFile::new(directory.path());
+    file.update(|keys| keys.create_key("user1", None).and(keys.revoke_keys("user1"))).unwrap();
     file.update(|keys| keys.create_key("user1", Some("x-user"))).unwrap();
     let (expected, json) = (file.read().unwrap(), std::fs::read(file.get_path()).unwrap());
     for bit_index in 0..json.len() * 8 {
@@ -76,6 +77,6 @@ async fn cancellation_of_a_revoked_owner_stops_when_that_owner_gets_a_key() {
             ring.reload_file();
             tokio::task::yield_now().await;
         };
-        assert_eq!(run_while_revoked(&ring, &["alice".into()], listing).await, expected);
+        assert_eq!(run_while_revoked(&ring, &[("alice".into(), u32::MAX)].into(), listing).await, expected);
     }
 }

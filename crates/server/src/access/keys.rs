@@ -55,6 +55,13 @@ pub struct KeyRecord {
     pub is_revoked: bool,
     #[serde(default)]
     pub limits: KeyLimits,
+    /// How often the owner got a key while all earlier ones were revoked. A merge takes the maximum.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub generation: u32,
+}
+
+fn is_zero(value: &u32) -> bool {
+    *value == 0
 }
 
 /// For the key of a gateway, the counts apply to each of its users.
@@ -74,10 +81,13 @@ pub struct KeyLimits {
 impl KeyRecord {
     /// Files keep this value, so a new field must leave it unchanged while that field has its default.
     fn compute_checksum(&self, key_hash: &str) -> String {
-        let Self { name, identity_header, created_unix_s, is_revoked, limits } = self;
+        let Self { name, identity_header, created_unix_s, is_revoked, limits, generation } = self;
         let KeyLimits { is_batch, max_running_count, max_waiting_count, is_monitoring_only } = limits;
         let limits = (is_batch, max_running_count, max_waiting_count, is_monitoring_only);
-        let fields = serde_json::json!([key_hash, name, identity_header, created_unix_s, is_revoked, limits]);
+        let mut fields = serde_json::json!([key_hash, name, identity_header, created_unix_s, is_revoked, limits]);
+        if *generation > 0 {
+            fields = serde_json::json!([fields, generation]);
+        }
         blake3::hash(fields.to_string().as_bytes()).to_hex()[..CHECKSUM_LENGTH].into()
     }
 
@@ -98,6 +108,7 @@ impl KeyRecord {
                 max_waiting_count: get_minimum(own_limits.max_waiting_count, other_limits.max_waiting_count),
                 is_monitoring_only: own_limits.is_monitoring_only || other_limits.is_monitoring_only,
             },
+            generation: self.generation.max(other.generation),
         };
     }
 }
@@ -148,8 +159,26 @@ impl KeyList {
         let identity_header = identity_header.map(parse_header).transpose().map_err(|_| KeyError::InvalidHeader)?;
         let key = format!("{KEY_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()));
         let created_unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()).max(1);
-        self.0.insert(hash_key(&key), KeyRecord { name, identity_header, created_unix_s, is_revoked: false, limits });
+        let generation = self.compute_new_key_generation(&name);
+        let record = KeyRecord { name, identity_header, created_unix_s, is_revoked: false, limits, generation };
+        self.0.insert(hash_key(&key), record);
         Ok(key)
+    }
+
+    /// Gives every key in this list the generation that it would get if it were created in `earlier_keys`.
+    pub fn assign_generations(&mut self, earlier_keys: &Self) {
+        self.0
+            .values_mut()
+            .for_each(|record| record.generation = earlier_keys.compute_new_key_generation(&record.name));
+    }
+
+    fn compute_new_key_generation(&self, name: &str) -> u32 {
+        let has_active_key = self.0.values().any(|record| record.name == name && !record.is_revoked);
+        self.find_latest_generation(name).map_or(0, |generation| generation.saturating_add((!has_active_key).into()))
+    }
+
+    pub(super) fn find_latest_generation(&self, name: &str) -> Option<u32> {
+        self.list_records().filter(|(_, record)| record.name == name).map(|(_, record)| record.generation).max()
     }
 
     /// Revokes the key with this ID, or every key with this name, and returns how many of them were active.
@@ -192,13 +221,17 @@ impl KeyList {
         self.0.get(key_hash).filter(|record| !record.is_revoked)
     }
 
-    /// Returns the names whose keys are all revoked, in order.
-    pub(super) fn list_revoked_names(&self) -> Vec<String> {
-        let mut are_revoked = BTreeMap::new();
+    /// Returns, by name, the generation below which all keys are revoked. It is `u32::MAX` for a name without an active
+    /// key. Names with the limit 0 are omitted.
+    pub(super) fn compute_generation_limits(&self) -> BTreeMap<String, u32> {
+        let mut limits = BTreeMap::new();
         for (_, record) in self.list_records() {
-            *are_revoked.entry(&record.name).or_insert(true) &= record.is_revoked;
+            let limit = limits.entry(&record.name).or_insert(u32::MAX);
+            if !record.is_revoked {
+                *limit = record.generation.min(*limit);
+            }
         }
-        are_revoked.into_iter().filter(|&(_, is_revoked)| is_revoked).map(|(name, _)| name.clone()).collect()
+        limits.into_iter().filter(|&(_, limit)| limit > 0).map(|(name, limit)| (name.clone(), limit)).collect()
     }
 
     /// Like `merge`, but refuses a new record that is a gateway's while an active key of its name is not, or the reverse.

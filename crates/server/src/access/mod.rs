@@ -21,7 +21,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use caldera_requests::{ANONYMOUS_OWNER, Owner};
 
 use self::key_ring::KeyRing;
-use self::keys::{KeyLimits, KeyRecord, hash_key};
+use self::keys::{KeyLimits, KeyList, KeyRecord, hash_key};
 use self::node_origins::NodeOrigin;
 use crate::ServerOptions;
 use crate::error::ApiError;
@@ -49,6 +49,8 @@ pub struct Caller(Option<CallerKey>);
 struct CallerKey {
     hash: String,
     record: KeyRecord,
+    /// The list that authenticated the key.
+    keys: Arc<KeyList>,
 }
 
 impl AccessPolicy {
@@ -119,7 +121,9 @@ impl AccessPolicy {
             return Ok(Caller(None));
         }
         let keys = self.keys.get_keys();
-        let find_key = |hash: String| Some(CallerKey { record: keys.get_active_record(&hash)?.clone(), hash });
+        let find_key = |hash: String| {
+            Some(CallerKey { record: keys.get_active_record(&hash)?.clone(), hash, keys: Arc::clone(&keys) })
+        };
         extract_key(headers).and_then(|key| find_key(hash_key(&key))).map(|key| Caller(Some(key))).ok_or_else(|| {
             let message = "send `Authorization: Bearer KEY` with an active key from `caldera keys create`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
@@ -136,6 +140,11 @@ impl Caller {
     /// Returns an empty name if no key is required.
     pub fn get_key_name(&self) -> String {
         self.0.as_ref().map(|key| key.record.name.clone()).unwrap_or_default()
+    }
+
+    /// Returns the owner's latest generation, since a key that was created on a stale list may have an earlier one.
+    pub fn get_key_generation(&self) -> u32 {
+        self.0.as_ref().and_then(|key| key.keys.find_latest_generation(&key.record.name)).unwrap_or(0)
     }
 
     pub fn get_limits(&self) -> KeyLimits {

@@ -1,5 +1,8 @@
-//! Cancels the unfinished requests of each owner who has no active key left.
+//! Cancels the unfinished requests that an owner had when its last active key was revoked.
+//!
+//! A node may first see that revocation together with a new key, so requests are selected by `KeyRecord::generation`.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -31,28 +34,29 @@ pub fn start_key_file_poller(keys: Arc<KeyRing>) -> io::Result<mpsc::Sender<Infa
 
 /// Every node does this, also when it starts, so no failure can leave such a request running.
 pub async fn enforce_revocations(state: Arc<ServerState>) {
-    let (mut revoked_names, mut remaining_pass_count) = (Vec::new(), 0);
+    let (mut generation_limits, mut remaining_pass_count) = (BTreeMap::new(), 0);
     let keys = &state.access.keys;
     let mut key_changes = keys.subscribe_keys();
     key_changes.mark_changed();
     loop {
-        match remaining_pass_count == 0 || revoked_names.is_empty() {
+        match remaining_pass_count == 0 || generation_limits.is_empty() {
             true => key_changes.changed().await.expect("the key ring owns the sender"),
             false => sleep(POLL_INTERVAL).await,
         }
         state.access.reload_keys().await;
-        let names = keys.get_keys().list_revoked_names();
-        if names != revoked_names {
-            (revoked_names, remaining_pass_count) = (names, PASS_COUNT);
+        let limits = keys.get_keys().compute_generation_limits();
+        if limits != generation_limits {
+            (generation_limits, remaining_pass_count) = (limits, PASS_COUNT);
         }
         // A stale list may lack an owner's new key.
-        if remaining_pass_count == 0 || revoked_names.is_empty() || keys.is_stale() {
+        if remaining_pass_count == 0 || generation_limits.is_empty() || keys.is_stale() {
             continue;
         }
         let Ok(services) = state.get_services() else { continue };
-        let filter = keys.get_keys().create_identity_filter(revoked_names.clone());
+        let mut filter = keys.get_keys().create_identity_filter(generation_limits.keys().cloned().collect());
+        filter.key_generation_limits = generation_limits.clone();
         let cancellation = apply_action(&*services.backend, RequestAction::Cancel, filter);
-        if let Some(Ok(listings)) = run_while_revoked(keys, &revoked_names, cancellation).await {
+        if let Some(Ok(listings)) = run_while_revoked(keys, &generation_limits, cancellation).await {
             remaining_pass_count -= 1;
             if !listings.is_empty() {
                 tracing::info!(
@@ -64,17 +68,17 @@ pub async fn enforce_revocations(state: Arc<ServerState>) {
     }
 }
 
-/// Drops `action` as soon as one of `names` has an active key again. A listing can take seconds, and includes the
+/// Drops `action` as soon as a new key lowers one of `generation_limits`. A listing can take seconds, and includes the
 /// requests that arrive meanwhile.
 pub(super) async fn run_while_revoked<T>(
     keys: &KeyRing,
-    names: &[String],
+    generation_limits: &BTreeMap<String, u32>,
     action: impl Future<Output = T>,
 ) -> Option<T> {
     let mut receiver = keys.subscribe_keys();
     let new_key = receiver.wait_for(|keys| {
-        let revoked_names = keys.list_revoked_names();
-        names.iter().any(|name| revoked_names.binary_search(name).is_err())
+        let current_limits = keys.compute_generation_limits();
+        generation_limits.iter().any(|(name, limit)| current_limits.get(name).unwrap_or(&0) < limit)
     });
     tokio::select! {
         biased;

@@ -120,6 +120,40 @@ async fn revocation_ends_streams_and_cancels_the_requests_of_an_owner_without_a_
 }
 
 #[tokio::test]
+async fn new_key_does_not_prevent_a_cancellation_and_its_rotation_causes_none() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    server.lock_script().stall_index = Some(1);
+    let file = KeyFile::new(server.directory.path());
+    let submit_request = async |key: &str| {
+        let request = server.post(COMPLETIONS, json!({"stream": true, "background": true})).bearer_auth(key);
+        let mut stream = EventStream::open(request).await;
+        stream.read_events(1).await;
+        stream.id.clone()
+    };
+    let old_id = submit_request(&server.create_key("alice", None)).await;
+    let mut key = file.update(|keys| keys.revoke_keys("alice").and(keys.create_key("alice", None))).unwrap();
+    let mut new_ids = vec![submit_request(&key).await];
+    wait_until(|| server.lock_script().cancelled_ids.len() == 1).await;
+
+    // The second key is created on an empty disk.
+    for is_list_current in [true, false, true] {
+        let mut keys = if is_list_current { file.read().unwrap() } else { Default::default() };
+        let previous_key = std::mem::replace(&mut key, keys.create_key("alice", None).unwrap());
+        file.merge_keys(&keys).unwrap();
+        file.update(|keys| keys.revoke_keys(&blake3::hash(previous_key.as_bytes()).to_hex()[..12])).unwrap();
+        new_ids.push(submit_request(&key).await);
+    }
+    // The pass that cancels this request also checks `new_ids`.
+    submit_request(&server.create_key("bob", None)).await;
+    file.update(|keys| keys.revoke_keys("bob")).unwrap();
+    wait_until(|| server.lock_script().cancelled_ids.len() >= 2).await;
+    for (id, expected_status) in new_ids.into_iter().map(|id| (id, "running")).chain([(old_id, "cancelled")]) {
+        let request = server.get(&format!("/v1/requests/{id}")).bearer_auth(&key);
+        assert_eq!(fetch_json(request, 200).await["status"], expected_status);
+    }
+}
+
+#[tokio::test]
 async fn owners_share_no_request_idempotency_key_or_cache() {
     let server = TestServer::start(Setup::new(&["a"])).await;
     let [alice, rotated_alice, bob] = ["alice", "alice", "bob"].map(|name| server.create_key(name, None));
