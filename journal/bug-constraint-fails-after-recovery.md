@@ -28,3 +28,5 @@ mask. A request now gets a thread only for slow masks, and loses it after an idl
 **Tests.** `grammar/tests/masks/recovery.rs` and `sampling/tests/mask_threads.rs`.
 The second one aborted in 88 of 800 concurrent runs, because it limited the address space while the shared threads were
 still starting. It now waits for them, and passed 800 of 800.
+The tests in `recovery.rs` pass without the refill, since a new parser has unlimited fuel until its first mask, and `compute_mask` retries on one.
+`each_replayed_token_has_the_fuel_of_one_mask` replays 4,000 tokens after a first mask, with llguidance's default fuel and without the retry. It fails without the refill.

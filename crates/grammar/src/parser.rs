@@ -286,3 +286,25 @@ impl ParserState {
         Ok(TokenMask { fallback, tentative, ..convert_tokens(allowed)?.into() })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It calls `try_mask`, since `compute_mask` would repeat a failed replay on a new parser.
+    #[test]
+    fn each_replayed_token_has_the_fuel_of_one_mask() {
+        let words = (0..128).map(|byte| vec![byte]).chain([vec![TokTrie::SPECIAL_TOKEN_MARKER, b'e']]);
+        let mut factory = MaskFactory::from_words(words.collect(), &[128]).unwrap();
+        factory.parsers.limits_mut().step_lexer_fuel = 200_000;
+        let grammar = r#"start: %json {"type": "string", "pattern": "^[A-Z].*\\.$", "maxLength": 4000}"#;
+        let generated =
+            Vec::from_iter(b"\"A".iter().chain(b" bell".iter().cycle()).take(4000).map(|&byte| byte.into()));
+        let (mut sequential, mut replaying) = (MaskParser::default(), MaskParser::default());
+        let masks = (0..=generated.len()).map(|length| sequential.try_mask(&factory, grammar, &generated[..length]));
+        let expected_mask = masks.fold(None, |_, mask| mask.unwrap()).unwrap();
+        // llguidance limits the fuel from the first mask on.
+        replaying.try_mask(&factory, grammar, &[]).unwrap();
+        assert!(replaying.try_mask(&factory, grammar, &generated).unwrap().unwrap().allowed == expected_mask.allowed);
+    }
+}
