@@ -17,4 +17,4 @@ delay and with one kill delayed by 400 ms, and 8 to 13 with one delayed by 1.3 s
 **Wrong guess.** The first attempt kept the disk, and killed only while `/v1/cluster` listed the request. That report is
 periodic, so it still led to kills at the wrong time: 14 of 24 runs failed.
 
-**Cost.** None in the product. No test on real processes covers a crashing request whose pages are on disk.
+**Cost.** None in the product. Only a [simulation](crashing-requests.md#pages-on-disk) covers a crashing request whose pages are on disk.

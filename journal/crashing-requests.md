@@ -44,6 +44,13 @@ admitted together gives the counts in the table again.
 On real processes, a test kills a node whenever a request reports the start of its prefill. The request fails after 7 crashes,
 and another one completes with the reference's tokens.
 
+## Pages on disk
+
+Loaded pages count as prefill, but only beyond the furthest saved position. That position only grows and cannot pass the point of the crash, so
+a KV disk delays the failure and cannot prevent it. `crashing_request_fails_although_each_start_loads_pages_from_disk` simulates a crash at the end of the
+tenth page, of all nodes, the leader or a follower. The request fails after 9 crashes if the first start writes all pages, and after 11 to 15 if each
+start writes only one more. In that case the count grows with the pages. The test fails if every load counts as progress.
+
 ## The resulting rules
 
 1. After an epoch without progress, a request starts only once every node has saved that it has left the queue, which

@@ -99,6 +99,26 @@ fn count_allowed_tokens(generation: &Generation) -> u32 {
     (0..8).filter(|&token_id| mask.contains_token(token_id)).count() as u32
 }
 
+pub const PAGE_TOKEN_COUNT: u32 = 64;
+
+/// The leading pages of every longer prompt, which each start loads before its prefill.
+#[derive(Clone, Copy, Default)]
+pub struct ScriptedDisk {
+    pub page_count: u32,
+    /// For each page.
+    pub load_step_count: u32,
+}
+
+impl ScriptedDisk {
+    fn count_loaded_tokens(&self, step_count: u32) -> u32 {
+        PAGE_TOKEN_COUNT * self.page_count.min(step_count / self.load_step_count.max(1))
+    }
+
+    pub fn count_processed_tokens(&self, step_count: u32) -> u32 {
+        self.count_loaded_tokens(step_count) + step_count.saturating_sub(self.page_count * self.load_step_count)
+    }
+}
+
 pub struct ScriptedEngine {
     pub port: SchedulerPort,
     /// Each with its number of steps.
@@ -108,6 +128,7 @@ pub struct ScriptedEngine {
     unpermitted_ids: Vec<GenerationId>,
     pub max_running_count: usize,
     pub kv_token_capacity: usize,
+    pub disk: ScriptedDisk,
     /// The prompt's first token of each started generation.
     pub started_tags: Vec<u32>,
     /// The requests that have cached pages. The first step reports them.
@@ -126,6 +147,7 @@ impl ScriptedEngine {
             unpermitted_ids: Vec::new(),
             max_running_count: usize::MAX,
             kv_token_capacity: LIMITS.kv_token_capacity,
+            disk: ScriptedDisk::default(),
             started_tags: Vec::new(),
             cached_ids: BTreeSet::new(),
             has_reported_cache: false,
@@ -133,7 +155,7 @@ impl ScriptedEngine {
         }
     }
 
-    /// Prefill takes one step per prompt token, and starts again at 0 in each epoch.
+    /// Prefill takes one step per prompt token, and starts again after the pages of `disk` in each epoch.
     pub fn run_step(&mut self) -> Vec<GenerationEvent> {
         let mut events = Vec::new();
         if !std::mem::replace(&mut self.has_reported_cache, true) {
@@ -179,11 +201,16 @@ impl ScriptedEngine {
         self.generations.retain_mut(|(generation, step_count)| {
             let (id, index) = (generation.id, generation.generated.len() as u32);
             *step_count += 1;
-            if *step_count % 40 == 1 {
-                let processed_token_count = (*step_count - 1).min(generation.prompt.len() as u32);
-                events.push(GenerationEvent::Progress { id, cached_token_count: index, processed_token_count });
+            let (prompt_length, previous_step_count) = (generation.prompt.len() as u32, *step_count - 1);
+            let is_on_disk = prompt_length > self.disk.page_count * PAGE_TOKEN_COUNT;
+            let disk = if is_on_disk { self.disk } else { ScriptedDisk::default() };
+            let loaded_count = disk.count_loaded_tokens(previous_step_count);
+            if *step_count % 40 == 1 || loaded_count > disk.count_loaded_tokens(previous_step_count - 1) {
+                let processed_token_count = disk.count_processed_tokens(previous_step_count).min(prompt_length);
+                let cached_token_count = index + loaded_count;
+                events.push(GenerationEvent::Progress { id, cached_token_count, processed_token_count });
             }
-            if (*step_count as usize) < generation.prompt.len() {
+            if disk.count_processed_tokens(*step_count) < prompt_length {
                 return true;
             }
             let Token { id: token_id, logprobs, .. } = compute_token(&generation.prompt, index);

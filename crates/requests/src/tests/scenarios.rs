@@ -6,7 +6,7 @@ use caldera_engine::{FinishReason, Generation, Refusal};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::engine::{LIMITS, OWNER, STOP_OPTIONS, compute_reference, create_request};
+use super::engine::{LIMITS, OWNER, PAGE_TOKEN_COUNT, STOP_OPTIONS, ScriptedDisk, compute_reference, create_request};
 use super::group::{CallHandle, Group};
 use crate::api::*;
 use crate::message::Operation;
@@ -429,6 +429,49 @@ fn crashing_requests_fail_and_the_others_complete() {
     // A crash in mid-prefill takes 3 epochs to be quarantined, 1 to save its furthest position, and then 7 more.
     assert!(run_crashing_requests(1, 200) <= 12);
     assert!(run_crashing_requests(2, 200) <= 24);
+}
+
+/// The request crashes `crashing_ranks` when its prefill reaches position 640. Each start first loads the pages on disk,
+/// in `load_step_count` steps each, and adds at most `written_page_count` pages. Returns the number of crashes.
+fn run_crashing_request_with_kv_disk(crashing_ranks: &[usize], load_step_count: u32, written_page_count: u32) -> u32 {
+    const CRASH_POSITION: u32 = 640;
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(1, NewRequest { prompt: vec![100; 10_000], ..create_request(100, 50) }).unwrap();
+    let (unaffected_id, _) = group.submit_request(1, create_request(1, 400)).unwrap();
+    let (mut disk, mut crash_count) = (ScriptedDisk { page_count: 0, load_step_count }, 0);
+    while group.machines[0].node.get_leader().unwrap().get_running_count() > 0 {
+        assert!(group.now < 2 * HOUR && crash_count < 100, "the request has not failed after {crash_count} crashes");
+        group.deliver_all();
+        group.engine.as_mut().unwrap().disk = disk;
+        group.run_engine_step();
+        let mut generations = group.engine.as_ref().unwrap().generations.iter();
+        if generations.any(|(generation, step_count)| {
+            generation.prompt[0] == 100 && disk.count_processed_tokens(*step_count) > CRASH_POSITION
+        }) {
+            crash_count += 1;
+            disk.page_count = (disk.page_count + written_page_count).min((CRASH_POSITION - 1) / PAGE_TOKEN_COUNT);
+            crashing_ranks.iter().for_each(|&rank| group.restart_node(rank, None));
+            group.form_epoch();
+        }
+        group.deliver_engine_events();
+        group.advance_clock(super::group::STEP_DURATION);
+    }
+    assert_eq!(get_status(&mut group, id), Ok(RequestStatus::Failed(RequestError::CrashedGroup { trial_count: 4 })));
+    assert_eq!(get_status(&mut group, unaffected_id), Ok(COMPLETED));
+    crash_count
+}
+
+#[test]
+fn crashing_request_fails_although_each_start_loads_pages_from_disk() {
+    for crashing_ranks in [&[0, 1, 2][..], &[0], &[2]] {
+        for (load_step_count, written_page_count) in [(1, 1), (1, 100), (30, 1), (30, 100)] {
+            let crash_count = run_crashing_request_with_kv_disk(crashing_ranks, load_step_count, written_page_count);
+            println!(
+                "ranks {crashing_ranks:?}, {load_step_count} steps, {written_page_count} pages: {crash_count} crashes"
+            );
+            assert!((7..30).contains(&crash_count));
+        }
+    }
 }
 
 #[test]
