@@ -113,7 +113,7 @@ the peak without them does too and they add at most 1% of the limit. Before it w
 **Wrong guess.** The measured size alone predicted 632 MiB for a node that peaked at 640. The prediction now adds 256 bytes for each token of the vocabulary.
 
 A reload from another node's disk sent up to 16 MiB in a step whatever the limit, and the plan had no term for it. It now sends 16 KiB for each row of the row limit, and the
-plan has four copies of that. This part has no test of its own.
+plan has four copies of that. With the old bound, `reload_for_another_node_sends_what_the_row_limit_of_the_group_allows_in_each_step` sent 147 head pages in a step instead of 49.
 
 **Cost.** A node whose prediction is slightly too high omits copies that would have fitted. `standby_copies = true` keeps them. Under a tight limit a reload takes more steps, which was not timed.
 

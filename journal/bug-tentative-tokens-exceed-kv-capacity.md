@@ -13,4 +13,11 @@ allocation. A deletion erases it like any stale page. An accepted run is release
 **Cost.** One KV page on each rank, which the memory plan includes.
 
 **Tests.** `tentative_tokens_need_no_kv_capacity` extends the former expected failure, and `an_accepted_run_is_released_up_to_the_kv_capacity` replaces the test that
-demanded the refusal. The expected failure of the cancellation scripted a refusal that the scheduler no longer gives, so it is removed.
+demanded the refusal.
+`cancellation_after_a_crash_finishes_although_tentative_tokens_exceed_the_kv_capacity` replaces the expected failure of the cancellation, on real processes. It fails
+if the scheduler counts tentative tokens again.
+
+**Refuted suspicion.** A model that read the fix suspected the lookahead page's ID in `dirty_pages`, since it is beyond the pool. The erasure already accepted such IDs, for
+nodes with more KV memory. On those the lookahead page is an ordinary one, whose identity the start of the epoch has cleared. The entry is needed: without it,
+`a_deletion_erases_the_lookahead_page_of_nodes_with_unequal_kv_memory` finds a token of the deleted request.
+`the_lookahead_page_keeps_output_exact_with_unequal_kv_memory_and_deletions` covers real ranks.

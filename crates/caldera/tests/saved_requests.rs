@@ -318,6 +318,35 @@ fn cancellation_after_all_nodes_died_keeps_the_delivered_tokens() {
     wait_until_idle(&group);
 }
 
+/// The model prefers a digit above the maximum, so each number starts with a run of tentative tokens that is discarded.
+#[test]
+fn cancellation_after_a_crash_finishes_although_tentative_tokens_exceed_the_kv_capacity() {
+    const FREE_TOKEN_COUNT: usize = 20;
+    let options = [&SLOW_LINKS[..], &["--kv-memory", "64KiB"]].concat();
+    let mut group = TestGroup::start(2, &options);
+    let tokenize_text = |text| group.send_post(0, "/tokenize", &json!({"prompt": text})).json::<Value>().unwrap();
+    let kv_token_capacity = tokenize_text("9")["max_model_len"].as_u64().unwrap() as u32;
+    let mut body = create_body(2, kv_token_capacity - FREE_TOKEN_COUNT as u32, LONG_TOKEN_COUNT);
+    for (text, bias) in [("9", 100), ("[", 50), (",", 50), ("1", 25)] {
+        body["logit_bias"][tokenize_text(text)["tokens"][0].to_string()] = json!(bias);
+    }
+    let schema = json!({"type": "array", "items": {"type": "number", "minimum": 1, "maximum": 5}, "minItems": 50});
+    body["response_format"] = json!({"type": "json_schema", "json_schema": {"name": "ratings", "schema": schema}});
+    body["ignore_eos"] = json!(false);
+    let (mut stream, mut delivered_ids) = (group.open_stream(0, &body), Vec::new());
+    stream.read_tokens(&mut delivered_ids, 1);
+    kill_all_nodes(&group);
+    group.restart(2, &options);
+    assert!(
+        group.send_post(1, &format!("/v1/requests/{}/cancel", stream.request_id), &json!({})).status().is_success()
+    );
+    wait_until("the request is cancelled", || get_request(&group, 1, &stream.request_id)["status"] == "cancelled");
+    let (mut replay, mut kept_ids) = (group.resume_stream(1, &stream.request_id, -1), Vec::new());
+    replay.read_tokens(&mut kept_ids, FREE_TOKEN_COUNT);
+    assert!(kept_ids.len() == FREE_TOKEN_COUNT && kept_ids.starts_with(&delivered_ids));
+    assert_eq!(replay.last().unwrap()["error"]["code"], "request_cancelled");
+}
+
 /// The test plays the crash: it kills a node each time the request reports that its prefill has started.
 #[test]
 fn request_that_crashes_a_node_fails_and_another_completes() {

@@ -283,3 +283,76 @@ impl Rank {
         report
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
+    use caldera_system::{NodeSet, PoolOptions};
+
+    use super::*;
+    use crate::kv_disk::{HeadRead, KvDiskOptions};
+    use crate::rank::RankOptions;
+
+    fn wait_until(condition: impl Fn() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !condition() {
+            assert!(Instant::now() < deadline, "the disk did not finish within 120 s");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    fn load_first_of_two_ranks(model_path: &std::path::Path) -> Rank {
+        generate_model(model_path, &GeneratedShape::from_name("tiny").unwrap(), 0).unwrap();
+        let options = RankOptions {
+            rank: 0,
+            work_shares: vec![1, 1],
+            has_standby_copies: false,
+            kernels: caldera_kernels::Kernels::detect(),
+            pool: PoolOptions::with_parked_threads(1),
+            numerics: Default::default(),
+            kv_memory_byte_count: 1 << 20,
+            cache_directory: None,
+            scheduler: Default::default(),
+            draft_model: None,
+        };
+        Rank::load(&Checkpoint::open(model_path, OpenOptions::default()).unwrap(), options, &|_, _| {}).unwrap()
+    }
+
+    #[test]
+    fn reload_for_another_node_sends_what_the_row_limit_of_the_group_allows_in_each_step() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut rank = load_first_of_two_ranks(&directory.path().join("tiny.gguf"));
+        rank.group_step_row_count = 32;
+        let page_byte_count = rank.kv_cache.get_shape().get_head_page_byte_count();
+        let step_page_count = (32 * RELOAD_BYTE_COUNT_PER_STEP_ROW).div_ceil(page_byte_count);
+        let options = KvDiskOptions {
+            data_directory: directory.path().to_owned(),
+            fingerprint: [0; 32],
+            capacity_byte_count: 1 << 30,
+            min_free_byte_count: 0,
+            queue_byte_count: 64 << 20,
+        };
+        let disk = KvDisk::open(options).unwrap().unwrap();
+        let save_page = |page: PageId| {
+            let hash = u128::from(page).to_le_bytes();
+            disk.add_page(&PageIdentity { hash, parent_hash: None, owner: [0; 32] }, [1; 16]);
+            disk.save_page(hash, 0, |buffer| buffer.resize(page_byte_count, 0));
+            PageLoad { page, hash, reads: vec![HeadRead { kv_head: 0, source: 0, targets: NodeSet::from_node(1) }] }
+        };
+        let pages = Vec::from_iter((0..3 * step_page_count as PageId).map(save_page));
+        wait_until(|| !disk.take_report().is_writing);
+        rank.set_kv_disk(Some(disk));
+        rank.start_load(1, &pages);
+        wait_until(|| rank.disk_state.disk.as_ref().unwrap().get_statistics().read_page_total == pages.len() as u64);
+        let mut sent_page_total = 0;
+        while sent_page_total < pages.len() {
+            rank.take_finished_reads(&StepPlan::default());
+            let sent_page_count = std::mem::take(&mut rank.outgoing[1]).len() / page_byte_count;
+            assert!(sent_page_count <= step_page_count, "{sent_page_count} pages exceed {step_page_count}");
+            assert_eq!(rank.take_disk_report().has_load_backlog, sent_page_count == step_page_count);
+            sent_page_total += sent_page_count;
+        }
+    }
+}

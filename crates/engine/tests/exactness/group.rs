@@ -131,7 +131,7 @@ fn list_members(ranks: &mut [Rank], absent_rank: Option<usize>) -> impl Iterator
 pub struct Group {
     topology: Topology,
     /// For each KV head that a rank stores.
-    page_count: usize,
+    pub page_count: usize,
     /// The settings of the ranks that are loaded next.
     pub work_shares: Vec<usize>,
     pub thread_count: usize,

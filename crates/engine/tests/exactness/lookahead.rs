@@ -154,6 +154,33 @@ fn tentative_tokens_need_no_kv_capacity() {
     }
 }
 
+/// The lookahead page of the group holds a sealed page of the document on the ranks with more KV memory.
+#[test]
+fn the_lookahead_page_keeps_output_exact_with_unequal_kv_memory_and_deletions() {
+    let model = TestModel::generate(MODEL_NAMES[0]);
+    let mut group = Group::load(&model, Topology::mesh(8).unwrap(), 5);
+    let document = [create_generation(1, 4 * PAGE_TOKEN_COUNT, 5)];
+    for small_rank in [0, 3] {
+        assert_expected_tokens(&group.run_generations(&document), &model.list_expected_tokens(&document));
+        group.page_count = 2;
+        group.restart_rank(&model, small_rank);
+        group.run_epoch(|client| {
+            for (id, run_length) in [(2, 12), (3, MAX_TENTATIVE_TOKEN_COUNT + 1), (4, 12)] {
+                let prompt = document[0].prompt[..2 * PAGE_TOKEN_COUNT - 3].into();
+                let generations = [Generation { prompt, ..create_biased_generation(id, 1, 3, run_length) }];
+                assert_expected_tokens(
+                    &client.run_generations(&generations),
+                    &model.list_expected_tokens(&generations),
+                );
+                client.scheduler.purge_requests(vec![generations[0].request_tag]);
+            }
+        });
+        group.page_count = 5;
+        group.restart_rank(&model, small_rank);
+    }
+    assert_expected_tokens(&group.run_generations(&document), &model.list_expected_tokens(&document));
+}
+
 #[test]
 fn an_accepted_run_is_released_up_to_the_kv_capacity() {
     let model = TestModel::generate(MODEL_NAMES[0]);

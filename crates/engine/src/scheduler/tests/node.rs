@@ -3,7 +3,7 @@
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::NodeId;
 
-use crate::block_manager::{compute_page_hash, compute_root_hash};
+use crate::block_manager::{LOOKAHEAD_PAGE_COUNT, compute_page_hash, compute_root_hash};
 use crate::plan::{PageId, PlannedSegment};
 use crate::rank::page_table::{PageMemory, PageTable};
 
@@ -31,6 +31,7 @@ pub struct Node {
 
 impl Node {
     pub fn new(node: NodeId, page_count: usize) -> Self {
+        let page_count = page_count + LOOKAHEAD_PAGE_COUNT;
         let memory = Memory(vec![[[ERASED_TOKEN_ID; PAGE_TOKEN_COUNT]; 2]; page_count]);
         Self { table: PageTable::new(node, page_count), memory }
     }

@@ -361,3 +361,33 @@ fn finished_conversations_give_way_to_active_ones_of_any_size() {
         }
     }
 }
+
+/// Node 0 has the least KV memory, so the lookahead page of the group is an ordinary page of the other nodes.
+#[test]
+fn a_deletion_erases_the_lookahead_page_of_nodes_with_unequal_kv_memory() {
+    const PAGE_COUNT: usize = 2;
+    // The next epoch, if any, has the same pool or a larger one.
+    for next_members in [None, Some(NodeSet::from_count(RANK_COUNT)), Some(NodeSet::from_iter(1..RANK_COUNT))] {
+        let mut simulation = Simulation::new(PAGE_COUNT + 3, disable_speculation());
+        let document = create_prompt(0, (PAGE_COUNT + 2) * PAGE_TOKEN_COUNT);
+        simulation.run_request(0, 0, &document);
+        simulation.restart_epoch(&[0], PAGE_COUNT);
+        let mut generation = create_generation(1, 0, &[SECRET_TOKEN_ID; PAGE_COUNT * PAGE_TOKEN_COUNT - 4], 4);
+        generation.sampling.seed = TENTATIVE_SEED;
+        simulation.submit_generation(generation);
+        while !simulation.nodes.iter().all(|node| node.memory.0[PAGE_COUNT][0].contains(&SECRET_TOKEN_ID)) {
+            assert!(simulation.run_step(), "no tentative row reached the lookahead page");
+        }
+        // This erasure meets the lookahead page while it is in use.
+        simulation.delete_request(0);
+        simulation.run_until_idle();
+        assert_eq!(simulation.records[&1].token_ids, [SECRET_TOKEN_ID; 4]);
+        if let Some(members) = next_members {
+            simulation.members = members;
+            simulation.restart_epoch(&[], 0);
+        }
+        simulation.delete_request(1);
+        simulation.run_until_idle();
+        assert!(!simulation.members.iter().any(|node| simulation.nodes[node].contains_token(SECRET_TOKEN_ID)));
+    }
+}

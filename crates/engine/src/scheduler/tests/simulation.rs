@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use super::disks::Disks;
 use super::node::Node;
 use crate::api::*;
-use crate::block_manager::{GroupDisks, GroupMemory, GroupReplicas, merge_reports, merge_tails};
+use crate::block_manager::{GroupDisks, GroupMemory, GroupReplicas, LOOKAHEAD_PAGE_COUNT, merge_reports, merge_tails};
 use crate::monitor::SchedulerStatistics;
 use crate::plan::{NodeLoad, PlannedSegment, SegmentOutcome, StepOutcome, StepPlan};
 use crate::queue::WaitingSet;
@@ -131,7 +131,8 @@ fn form_epoch(
     totals: SchedulerStatistics,
     now_ns: u64,
 ) -> Scheduler<'static> {
-    let page_count = members.iter().map(|node| nodes[node].table.get_page_count()).min().unwrap();
+    let page_count =
+        members.iter().map(|node| nodes[node].table.get_page_count()).min().unwrap() - LOOKAHEAD_PAGE_COUNT;
     let reports: Vec<_> = members.iter().map(|node| nodes[node].table.list_sealed_pages(now_ns)).collect();
     let kv_holders = list_kv_holders().map(|holders| holders & members);
     let recovered_pages = merge_reports(members.iter().zip(reports.iter().map(Vec::as_slice)), &kv_holders, page_count);
@@ -412,6 +413,8 @@ impl Simulation {
         let row_count: usize = plan.segments.iter().map(|segment| segment.token_ids.len()).sum();
         let row_factor = if plan.chunk_stages.is_some() { CHUNK_ROWS_PER_STEP_ROW } else { 1 };
         assert!(row_count <= row_factor * self.scheduler.options.max_step_row_count, "a step has {row_count} rows");
+        let sampled_row_count: usize = plan.segments.iter().map(|segment| segment.sampling.len()).sum();
+        assert!(sampled_row_count <= self.scheduler.get_sampled_row_limit(), "a step samples {sampled_row_count} rows");
         let mut step_ns = if plan.segments.is_empty() { 0 } else { self.fixed_step_ns };
         for PlannedSegment { token_ids, first_position, .. } in &plan.segments {
             let (row_count, context_length) = (token_ids.len() as u64, *first_position as u64);
