@@ -167,9 +167,9 @@ impl Scheduler<'_> {
                 && self.predict_decode_ns(competitors.clone().chain([sequence]))
                     <= DECODE_BUDGET_SHARE * self.options.get_step_budget_ns()
         };
-        // Each slot samples a row in every step. Either class leaves a quarter of the rows to the other, and
+        // Each slot needs a row of the step. Either class leaves a quarter of the rows to the other, and
         // `pause_batch_sequence` frees the row of an interactive sequence.
-        let row_limit = self.get_sampled_row_limit();
+        let row_limit = self.options.max_step_row_count;
         let has_row = peer_count < MAX_SLOT_COUNT.min(row_limit / 4 * 3)
             && (!sequence.is_batch() || allocation.slot_holders.len() < row_limit);
         if has_row && (peer_count < guaranteed_count || has_step_time()) {
@@ -180,10 +180,12 @@ impl Scheduler<'_> {
         (count_slots(victim) > count_slots(sequence) + 1).then_some(Slot::TakenFrom(victim_index))
     }
 
+    /// Returns the time between two tokens of a sequence. It spans several steps if one cannot sample all `sequences`.
     fn predict_decode_ns<'b>(&self, sequences: impl Iterator<Item = &'b Sequence>) -> f64 {
         let lengths = sequences.map(|sequence| sequence.token_ids.len());
         let load = lengths.fold(StepLoad::default(), |load, length| load.add_sampled_row(length).add_kv_read(length));
-        self.cost_models.step.predict_ns(&load)
+        let step_count = load.sampled_row_count.div_ceil(self.get_sampled_row_limit());
+        step_count as f64 * self.cost_models.step.predict_ns(&load)
     }
 
     /// Takes the slot of the newest batch sequence if interactive ones miss their rate or need its row. Returns whether
@@ -193,7 +195,7 @@ impl Scheduler<'_> {
         let batch_count = holders.clone().filter(|holder| holder.is_batch()).count();
         let slot_count = holders.clone().count();
         if !(2..slot_count).contains(&batch_count)
-            || slot_count <= self.get_sampled_row_limit()
+            || slot_count <= self.options.max_step_row_count
                 && self.predict_decode_ns(holders) <= self.options.get_step_budget_ns()
         {
             return false;

@@ -80,7 +80,7 @@ impl Scheduler<'_> {
     /// Returns the most rows of `batch` with its drafts and forced tokens. Each prompt with a slot may sample one more.
     pub(super) fn get_max_decode_row_count(&self, batch: &Batch) -> usize {
         let prompt_count = self.sequences.iter().filter(|sequence| sequence.has_slot).count() - batch.decode_count;
-        self.get_sampled_row_limit() - prompt_count
+        self.get_sampled_row_limit().saturating_sub(prompt_count)
     }
 
     pub(super) fn get_sampled_row_limit(&self) -> usize {
@@ -99,13 +99,21 @@ impl Scheduler<'_> {
         reserved_count.min(final_length - 1).saturating_sub(sequence.token_ids.len())
     }
 
-    /// Only tentative tokens can exceed `max_row_count`. The sequences that have waited longest for a token then stay.
-    fn limit_decode_rows(&self, indexes: &mut Vec<usize>, max_row_count: usize) {
+    /// Tentative tokens can exceed the rows of a step, and the slots its sampled rows. The sequences that have waited
+    /// longest for a token then stay. Only one batch sequence competes with the interactive ones.
+    fn limit_decode_rows(&self, indexes: &mut Vec<usize>, prompt_count: usize) {
+        let max_row_count = self.options.max_step_row_count - prompt_count.min(1);
+        let sampled_row_limit = self.get_sampled_row_limit();
+        let max_sequence_count = sampled_row_limit - prompt_count.min(sampled_row_limit / 4);
         let count_rows = |&index: &usize| 1 + self.sequences[index].lookahead.get_token_count();
-        let mut row_count: usize = indexes.iter().map(count_rows).sum();
-        if row_count > max_row_count {
-            indexes.sort_by_key(|&index| self.sequences[index].last_token_ns);
+        if indexes.len() <= max_sequence_count && indexes.iter().map(count_rows).sum::<usize>() <= max_row_count {
+            return;
         }
+        indexes.sort_by_key(|&index| self.sequences[index].last_token_ns);
+        let first_batch_index = indexes.iter().copied().find(|&index| self.sequences[index].is_batch());
+        indexes.sort_by_key(|&index| self.sequences[index].is_batch() && Some(index) != first_batch_index);
+        indexes.truncate(max_sequence_count);
+        let mut row_count: usize = indexes.iter().map(count_rows).sum();
         while let Some(index) = indexes.pop_if(|_| row_count > max_row_count) {
             row_count -= count_rows(&index);
         }
@@ -115,7 +123,7 @@ impl Scheduler<'_> {
         let indexes = (0..self.sequences.len()).filter(|&index| self.is_in_batch(&self.sequences[index]));
         let (mut decode_indexes, prefill_indexes): (Vec<_>, Vec<_>) =
             indexes.partition(|&index| self.sequences[index].get_pending_count() == 1);
-        self.limit_decode_rows(&mut decode_indexes, self.options.max_step_row_count - prefill_indexes.len().min(1));
+        self.limit_decode_rows(&mut decode_indexes, prefill_indexes.len());
         let mut batch = Batch { decode_count: decode_indexes.len(), ..Batch::default() };
         for sequence_index in decode_indexes {
             let Sequence { computed_count, ref lookahead, .. } = self.sequences[sequence_index];
@@ -222,6 +230,9 @@ impl Scheduler<'_> {
 
     /// Adds rows of one prompt while the step stays within the time and the row count. Returns false if they are reached.
     fn add_prompt_rows(&self, batch: &mut Batch, sequence_index: usize, (max_ns, row_limit): (f64, usize)) -> bool {
+        if batch.load.sampled_row_count >= self.get_sampled_row_limit() {
+            return false;
+        }
         let get_next_hash = |index: usize| self.blocks.get_next_page_hash(self.sequences[index].generation.id);
         let sequence = &self.sequences[sequence_index];
         let prefill_entries = &batch.entries[batch.decode_count..];

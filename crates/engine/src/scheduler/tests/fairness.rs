@@ -2,7 +2,9 @@
 
 use super::simulation::*;
 use crate::api::{Generation, SchedulingPolicy, ServiceClass};
+use crate::scheduler::SchedulerOptions;
 
+const LARGE_VOCABULARY_SIZE: usize = 262_144;
 const BATCH: SchedulingPolicy =
     SchedulingPolicy { class: ServiceClass::Batch, max_running_count: None, max_waiting_count: None };
 
@@ -191,9 +193,9 @@ fn waiting_requests_learn_their_position_and_their_wait_within_a_third() {
 
 #[test]
 fn batch_class_gets_the_slots_of_an_idle_group_and_yields_them_at_the_row_limit() {
-    let options = crate::scheduler::SchedulerOptions { peak_session_count: 256, ..disable_speculation() };
+    let options = SchedulerOptions { peak_session_count: 256, max_step_row_count: 221, ..disable_speculation() };
     let mut simulation = Simulation::new(20_000, options);
-    (simulation.scheduler.limits.vocabulary_size, simulation.fixed_step_ns, simulation.row_ns) = (262_144, 1000, 1000);
+    (simulation.fixed_step_ns, simulation.row_ns) = (1000, 1000);
     for (policy, ids, expected_counts) in [(BATCH, 0..200, [0, 165]), (Default::default(), 200..400, [165, 56])] {
         for id in ids {
             simulation.submit_generation(Generation { policy, ..create_generation(id, 0, &create_prompt(id, 2), 500) });
@@ -207,8 +209,7 @@ fn batch_class_gets_the_slots_of_an_idle_group_and_yields_them_at_the_row_limit(
 
 #[test]
 fn batch_slots_leave_a_quarter_of_a_small_step_to_an_interactive_prompt() {
-    let options =
-        crate::scheduler::SchedulerOptions { peak_session_count: 32, max_step_row_count: 32, ..disable_speculation() };
+    let options = SchedulerOptions { peak_session_count: 32, max_step_row_count: 32, ..disable_speculation() };
     let mut simulation = Simulation::new(20_000, options);
     (simulation.fixed_step_ns, simulation.row_ns) = (10_000_000, 1000);
     for id in 0..24 {
@@ -221,4 +222,67 @@ fn batch_slots_leave_a_quarter_of_a_small_step_to_an_interactive_prompt() {
     simulation.run_steps(12);
     let sequence = simulation.scheduler.sequences.iter().find(|sequence| sequence.generation.id == 24).unwrap();
     assert!(sequence.computed_count >= 80, "{} prompt rows in 12 steps", sequence.computed_count);
+}
+
+fn count_slot_holders(simulation: &Simulation) -> usize {
+    simulation.scheduler.sequences.iter().filter(|sequence| sequence.has_slot).count()
+}
+
+/// The simulation asserts the limit on sampled rows in every step.
+#[test]
+fn slots_beyond_the_sampled_rows_of_a_large_vocabulary_decode_in_rotation() {
+    for (interactive_count, batch_count) in [(256, 0), (0, 256), (200, 0), (256, 256)] {
+        let options = SchedulerOptions { peak_session_count: 256, min_tokens_per_s: 1.0, ..Default::default() };
+        let (mut simulation, request_count) = (Simulation::new(20_000, options), interactive_count + batch_count);
+        simulation.scheduler.limits.vocabulary_size = LARGE_VOCABULARY_SIZE;
+        (simulation.fixed_step_ns, simulation.row_ns) = (1000, 1000);
+        for id in 0..request_count {
+            let policy = if id < batch_count { BATCH } else { Default::default() };
+            simulation.submit_generation(Generation { policy, ..create_generation(id, 0, &create_prompt(id, 2), 300) });
+        }
+        while count_slot_holders(&simulation) < request_count as usize {
+            let slot_count = count_slot_holders(&simulation);
+            assert!(!simulation.records.values().any(Record::has_ended), "{slot_count} of {request_count} slots");
+            simulation.run_step();
+        }
+        (0..request_count).for_each(|id| _ = simulation.run_until_first_token(id));
+        let preferred_ids = if interactive_count > 0 { batch_count..request_count } else { 0..batch_count };
+        for _ in 0..5 {
+            let (start_ns, batch_token_count) = (simulation.now_ns, count_tokens(&simulation, 0..batch_count));
+            simulation.run_steps(2);
+            assert!(preferred_ids.clone().all(|id| simulation.records[&id].token_times_ns.last() > Some(&start_ns)));
+            assert!(batch_count == 0 || count_tokens(&simulation, 0..batch_count) > batch_token_count);
+        }
+        assert_all_finish(&mut simulation);
+    }
+}
+
+#[test]
+fn slots_beyond_the_sampled_rows_are_added_only_if_the_rate_holds_in_rotation() {
+    for (fixed_step_ns, expected_count) in [(5_000_000, 256), (20_000_000, 221)] {
+        let mut simulation = Simulation::new(20_000, disable_speculation());
+        simulation.scheduler.limits.vocabulary_size = LARGE_VOCABULARY_SIZE;
+        (simulation.fixed_step_ns, simulation.row_ns) = (fixed_step_ns, 1000);
+        (0..256).for_each(|id| simulation.submit_request(id, 0, &create_prompt(id, 2), 500));
+        simulation.run_steps(200);
+        assert_eq!(count_slot_holders(&simulation), expected_count);
+    }
+}
+
+#[test]
+fn tentative_rows_of_batch_requests_do_not_displace_interactive_rows() {
+    let options = SchedulerOptions { max_step_row_count: 32, min_tokens_per_s: 1.0, ..disable_speculation() };
+    let mut simulation = Simulation::new(1000, options);
+    for id in 0..8 {
+        let mut generation = Generation { policy: BATCH, ..create_generation(id, 0, &create_prompt(id, 5), 200) };
+        generation.sampling.seed = TENTATIVE_SEED;
+        simulation.submit_generation(generation);
+    }
+    (8..16).for_each(|id| simulation.submit_request(id, 1, &create_prompt(id, 5), 400));
+    (8..16).for_each(|id| _ = simulation.run_until_first_token(id));
+    let previous_count = count_tokens(&simulation, 8..16);
+    simulation.run_steps(200);
+    assert_eq!(count_tokens(&simulation, 8..16) - previous_count, 8 * 200);
+    assert!((0..8).all(|id| !simulation.records[&id].token_ids.is_empty()));
+    assert_all_finish(&mut simulation);
 }
