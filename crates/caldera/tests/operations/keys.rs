@@ -26,6 +26,20 @@ fn created_key_is_on_every_disk_when_the_command_returns() {
 }
 
 #[test]
+fn running_node_saves_its_keys_again_if_its_file_is_deleted_or_restored() {
+    let site = Site::start(2, "mesh", "");
+    create_key(&site, 0, "alice --name ws0");
+    let (file, backup_path) = (get_key_file(&site, 1), site.get_path("backup.json"));
+    std::fs::copy(file.get_path(), &backup_path).unwrap();
+    get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), true);
+    let expected = file.read().unwrap();
+    std::fs::rename(backup_path, file.get_path()).unwrap();
+    wait_until(TIMEOUT, "the older file is replaced", || file.read().unwrap() == expected);
+    std::fs::remove_file(file.get_path()).unwrap();
+    wait_until(TIMEOUT, "the deleted file is replaced", || file.read().unwrap() == expected);
+}
+
+#[test]
 fn refused_handshake_is_no_stopped_group() {
     let mut site = Site::start(2, "mesh", "");
     create_key(&site, 0, "alice --name ws0");

@@ -117,7 +117,11 @@ impl KeyRing {
         if *known_version == (version, true) {
             return;
         }
-        let result = self.file.read().map(|list| self.add_keys(&list));
+        let result = self.file.read().map(|list| {
+            self.add_keys(&list);
+            // This makes the node save its keys again if the file was deleted or replaced with an older one.
+            self.keys.send_if_modified(|keys| **keys != list);
+        });
         if std::mem::replace(known_version, (version, result.is_ok())) != *known_version
             && let Err(error) = result
         {
