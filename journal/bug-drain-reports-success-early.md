@@ -69,4 +69,8 @@ its sequence number to `drain-cancellation`, and loads that before its first epo
 reply waits at most 1 s for it, so that a bad disk cannot prevent a cancellation.
 `cancelled_drain_of_an_absent_node_does_not_return_after_the_others_restart` failed without the fix.
 
+A model that tested the operator's tools then flipped one bit in that file. The higher number superseded a later drain when
+that node restarted. The file now also holds the number's complement, and has no effect if the two disagree.
+`flipped_bit_in_a_saved_cancellation_does_not_end_a_later_drain` failed without the fix.
+
 **Open.** A drain ends when the group serves without its last holder. That is an expected failure.

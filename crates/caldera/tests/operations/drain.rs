@@ -195,6 +195,24 @@ fn cancelled_drain_of_an_absent_node_does_not_return_after_the_others_restart() 
 }
 
 #[test]
+fn flipped_bit_in_a_saved_cancellation_does_not_end_a_later_drain() {
+    let mut site = Site::start(2, "mesh", "");
+    for command in ["drain", "drain --cancel", "drain"] {
+        get_text(site.run_on_machine(0, command), true);
+    }
+    let path = site.get_path("data/ws1/drain-cancellation");
+    wait_until(TIMEOUT, "the cancellation is saved", || path.exists());
+    site.stop_node(1, Signal::KILL);
+    let mut bytes = std::fs::read(&path).unwrap();
+    // The first digit of the Unix time changes from 1 to 5.
+    bytes[0] ^= 4;
+    std::fs::write(path, bytes).unwrap();
+    site.start_node(1);
+    wait_until_group_forms(&site, None);
+    assert_eq!(list_error_codes(&site), vec![json!("group_draining"); 2]);
+}
+
+#[test]
 #[should_panic(expected = "the drain has ended")]
 fn known_issue_drain_outlasts_a_pause_of_the_last_member_that_has_not_restarted() {
     let mut site = start_site(3, "mesh", 1);

@@ -36,6 +36,15 @@ pub struct DrainReply {
     pub running_count: Option<usize>,
 }
 
+/// The complement detects damage, after which a higher `sequence` would supersede later drains.
+fn format_cancellation(sequence: u64) -> String {
+    format!("{sequence} {}", !sequence)
+}
+
+fn parse_cancellation(text: &str) -> Option<u64> {
+    text.split_once(' ')?.0.parse().ok().filter(|&sequence| text == format_cancellation(sequence))
+}
+
 impl Membership {
     pub fn is_draining(&self) -> bool {
         self.find_drain_command(&self.lock_state()).is_draining
@@ -48,7 +57,7 @@ impl Membership {
     /// Must be called before the first `report_prepared`. A missing or damaged file has no effect.
     pub(crate) async fn load_drain_cancellation(&self) {
         let path = self.get_cancellation_path();
-        let read_sequence = move || std::fs::read_to_string(path).ok()?.trim().parse().ok();
+        let read_sequence = move || parse_cancellation(&std::fs::read_to_string(path).ok()?);
         if let Ok(Some(sequence)) = spawn_blocking(read_sequence).await {
             let mut state = self.lock_state();
             let command = &mut self.get_own_report(&mut state).drain_command;
@@ -62,7 +71,7 @@ impl Membership {
         if !command.is_draining && command != DrainCommand::default() && command == reply.command {
             let path = self.get_cancellation_path();
             let save_sequence = move || {
-                if let Err(error) = replace_file(&path, &command.sequence.to_string(), 0o600) {
+                if let Err(error) = replace_file(&path, &format_cancellation(command.sequence), 0o600) {
                     tracing::warn!("{error:#}");
                 }
             };
