@@ -255,6 +255,12 @@ fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn
                     return;
                 }
             }
+            // A lower bound of the source's clock, whose metadata may be destroyed.
+            if kind == FrameKind::Row
+                && let Ok(Row { ended_at_ms: Some(ended_at_ms), .. }) = decode_row(frame)
+            {
+                salvage.clock_ms = salvage.clock_ms.max(ended_at_ms);
+            }
             corrected_count += usize::from(location.payload_offset.is_none());
             let payload = match location.payload_offset {
                 _ if kind == FrameKind::Metadata => return metadata_payloads.push(payload.to_vec()),

@@ -2,7 +2,8 @@
 
 use super::*;
 use crate::store::files::get_wal_path;
-use crate::store::frame::{Frame, FrameKind};
+use crate::store::frame::{Frame, FrameKind, FrameLocation, scan_frames};
+use crate::store::sqlite::SqliteDatabase;
 
 /// Returns the key and the `data` column of the tombstone of a request.
 pub(super) fn encode_tombstone(index: u32) -> Vec<u8> {
@@ -67,6 +68,42 @@ fn source_keeps_only_the_unsalvaged_request_until_another_node_supplies_it() {
         assert_eq!(indexes, expected);
     }
     assert!(get_files(directory.path()).list_quarantined_databases().unwrap().is_empty());
+}
+
+/// Returns the salvaged age of request 1 or 2, which ended 1,800 s and 900 s ago.
+fn salvage_age_s_without_metadata(request_index: u32) -> u64 {
+    let directory = tempdir().unwrap();
+    let files = get_files(directory.path());
+    let path = files.create_database_file().unwrap();
+    let mut store = Store::open(SqliteDatabase::open(&path, files, Arc::default()).unwrap()).unwrap();
+    for index in 1..3 {
+        store.execute_command(&StoreCommand::Write(vec![create_canary_record(index, 3)])).unwrap();
+        store.advance_clock(900_000);
+    }
+    store.commit_commands().unwrap();
+    store.database.close_cleanly().unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    scan_frames(&bytes.clone()[..], &|| {}, |frame, FrameLocation { range, .. }| {
+        if frame.kind == FrameKind::Metadata {
+            bytes[range.start as usize..range.end as usize].fill(0);
+        }
+    })
+    .unwrap();
+    fs::write(path, bytes).unwrap();
+    read_one_record(&mut open_worker(directory.path()), request_index).unwrap().unwrap().age_ms / 1000
+}
+
+#[test]
+fn request_keeps_its_age_if_the_metadata_is_destroyed() {
+    let age_s = salvage_age_s_without_metadata(1);
+    assert!((900..1000).contains(&age_s), "{age_s} s");
+}
+
+/// See journal/bug-salvage-restarts-retention.md.
+#[test]
+#[should_panic(expected = "the retention has restarted")]
+fn known_issue_latest_request_keeps_its_age_if_the_metadata_is_destroyed() {
+    assert!(salvage_age_s_without_metadata(2) >= 900, "the retention has restarted");
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# A salvage without the store's metadata restarted every retention
+
+**Found by** a model that tested the operator's tools.
+
+**Symptom.** After the metadata page of the only store was zeroed, a request expired 90 s late with a retention of 100 s.
+
+**Cause.** A request's age is the store's clock minus its end time. Without the metadata, that clock counted as 0.
+
+**Fix.** The highest end time of any readable row is a lower bound of the clock, so no request expires early. A salvage now
+decodes each row twice.
+
+**Open.** The uptime since the last request ended was only in the destroyed metadata, and expiry is late by that time. A
+request's creation time cannot replace it, since it may have run or been resumed much later. The expected failure is
+`known_issue_latest_request_keeps_its_age_if_the_metadata_is_destroyed`.
+
+**Test.** `request_keeps_its_age_if_the_metadata_is_destroyed` failed without the fix.
