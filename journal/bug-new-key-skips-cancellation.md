@@ -22,4 +22,5 @@ created on an empty disk lose its requests in a later rotation.
 no active key, as it already did while one has none.
 
 **Tests.** `revocation_of_the_last_key_cancels_requests_although_the_nodes_see_it_with_a_new_key` failed without the fix.
-`new_key_does_not_prevent_a_cancellation_and_its_rotation_causes_none` covers a running node and later rotations.
+`new_key_does_not_prevent_a_cancellation_and_its_rotation_causes_none` did too, and covers a running node and later
+rotations.

@@ -25,3 +25,16 @@ catch up already has the newest counter.
 - The import upgraded a store of 0.5.0 with the default retention instead of `request_retention_s`, which restarted the
   retention of requests with `store: false`. It now takes the setting. The test is
   `import_of_format_3_keeps_the_age_under_the_configured_retention`.
+
+**Read errors in a removed node.** A model that tested the operator's tools found that the single import lost what it could
+not read at that moment.
+
+- After 8 s of read errors in one sector, 6 of 20 acknowledged requests got 404 permanently. The import ignored the incomplete
+  salvage. `up` now fails before it changes the cluster file or the target's epoch counter. For a permanent error, one start
+  with the previous rank count applies the usual wait of 60 s. Repeating that wait in the import was rejected as a second copy
+  of the merge's rules. The test is `test_up_keeps_a_node_whose_store_has_an_unreadable_block`.
+- A revocation in `api-keys.unreadable-*` was ignored, although the file was readable again. Those files are now merged too,
+  and one that is still unreadable is an error. The test is
+  `smaller_group_has_the_revocation_in_a_formerly_unreadable_file_of_a_removed_node`.
+
+Each of these four tests failed without its fix.

@@ -90,6 +90,33 @@ def test_key_file_is_merged_when_it_is_readable_again(tmp_path: Path) -> None:
     asyncio.run(restart_group())
 
 
+def test_up_keeps_a_node_whose_store_has_an_unreadable_block(tmp_path: Path) -> None:
+    model, directory = tmp_path / "model.gguf", tmp_path / "data"
+    subprocess.run([BINARY, "generate-model", model, "--shape=tiny"], check=True)
+    command = [str(BINARY), "up", f"--model={model}", f"--data-dir={directory}", "--port=0", "--threads=1"]
+    command += ["--wait=park", "--kv-memory=64MiB", f"--cache-dir={tmp_path / 'cache'}"]
+
+    def run_until_serving(arguments: list[str]) -> str:
+        """Returns the line that reports a serving group, or else the last one."""
+        line = ""
+        with subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+            assert process.stdout
+            for line in process.stdout:
+                if "is serving at" in line:
+                    process.terminate()
+                    process.communicate()
+                    break
+        return line
+
+    assert "is serving at" in run_until_serving([*command, "--ranks=2"])
+    path = directory / "node-1" / "requests.corrupt-0"
+    path.write_bytes(path.with_name("requests.sqlite3").read_bytes())
+    options = ["--follow-forks", "--output=/dev/null", f"--trace-path={path}", "--inject=pread64:error=EIO"]
+    assert "unreadable block" in run_until_serving([*STRACE_COMMAND, *options, *command, "--ranks=1"])
+    assert "node-1" in (directory / "cluster.toml").read_text()
+    assert "is serving at" in run_until_serving([*command, "--ranks=1"])
+
+
 def test_init_syncs_an_authority_key_before_its_rename_and_the_directory_afterwards(tmp_path: Path) -> None:
     command = [*STRACE_COMMAND, "--trace=fsync,/^rename", str(BINARY), "init", f"--output={tmp_path}"]
     command += ["--model=/model", "--node=ws1=127.0.0.1"]

@@ -8,6 +8,10 @@ use caldera_server::KeyFile;
 use serde_json::{Value, json};
 use support::*;
 
+fn get_status_code(group: &TestGroup, key: &str) -> u16 {
+    group.client.get(group.get_url(0) + "/v1/requests").bearer_auth(key).send().unwrap().status().as_u16()
+}
+
 #[test]
 fn smaller_group_has_the_requests_deletions_and_keys_that_its_node_missed() {
     let mut group = TestGroup::start(3, &["--max-missing-nodes", "1", "--no-restart"]);
@@ -43,9 +47,6 @@ fn smaller_group_has_the_requests_deletions_and_keys_that_its_node_missed() {
 #[test]
 fn keys_of_a_removed_node_do_not_replace_a_later_corrupt_list() {
     let mut group = TestGroup::start(2, &[]);
-    let get_status_code = |group: &TestGroup, key: &str| {
-        group.client.get(group.get_url(0) + "/v1/requests").bearer_auth(key).send().unwrap().status()
-    };
     group.stop();
     let [own_file, removed_file] =
         ["node-0", "node-1"].map(|name| KeyFile::new(&group.get_data_directory().join(name)));
@@ -59,6 +60,19 @@ fn keys_of_a_removed_node_do_not_replace_a_later_corrupt_list() {
     group.restart(1, &[]);
     assert_eq!(get_status_code(&group, &key), 401);
     assert_eq!(std::fs::read(own_file.get_path()).unwrap(), b"{");
+}
+
+#[test]
+fn smaller_group_has_the_revocation_in_a_formerly_unreadable_file_of_a_removed_node() {
+    let mut group = TestGroup::start(2, &[]);
+    group.stop();
+    let own_file = KeyFile::new(&group.get_data_directory().join("node-0"));
+    let key = own_file.update(|keys| keys.create_key("alice", None)).unwrap();
+    let mut keys = own_file.read().unwrap();
+    keys.revoke_keys("alice").unwrap();
+    std::fs::write(group.get_data_directory().join("node-1/api-keys.unreadable-0"), keys.to_json()).unwrap();
+    group.restart(1, &[]);
+    assert_eq!(get_status_code(&group, &key), 401);
 }
 
 #[test]

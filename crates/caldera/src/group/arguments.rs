@@ -218,14 +218,17 @@ impl GroupArguments {
 
 /// Adds the keys and revocations of a removed node. A corrupt target is an error, since it may have later revocations.
 fn import_keys(source_directory: &Path, target_directory: &Path) -> Result<()> {
-    let keys = match KeyFile::new(source_directory).read() {
-        Ok(keys) if keys.is_empty() => return Ok(()),
-        Err(error @ KeyError::Corrupt { .. }) => {
-            tracing::warn!(%error, "ignoring the API keys of a removed node");
-            return Ok(());
+    let (source_file, mut keys) = (KeyFile::new(source_directory), KeyList::default());
+    for path in source_file.list_unreadable_paths().into_iter().chain([source_file.get_path()]) {
+        match KeyFile::read_path(path) {
+            Err(error @ KeyError::Corrupt { .. }) => tracing::warn!(%error, "ignoring the API keys of a removed node"),
+            result => keys
+                .merge(&result.context("a removed node's file may hold revocations; make it readable or delete it")?),
         }
-        result => result?,
-    };
+    }
+    if keys.is_empty() {
+        return Ok(());
+    }
     let add_keys = |list: &mut KeyList| {
         list.merge(&keys);
         Ok(())

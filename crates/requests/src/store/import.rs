@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::files::StoreFiles;
 use super::worker::StoreWorker;
-use super::{BUCKET_COUNT, StoreCommand, StoreReply, StoreResult};
+use super::{BUCKET_COUNT, StoreCommand, StoreError, StoreReply, StoreResult};
 use crate::catch_up::list_missing_ranges;
 
 /// Adds what the store in `source_directory` has to the one in `target_directory`. No process may use either.
@@ -19,6 +19,12 @@ pub fn import_store(source_directory: &Path, target_directory: &Path, retention:
     // This also moves the token logs into the stores.
     let begin = [StoreCommand::BeginEpoch { counter: source.get_epoch_counter() }];
     source.execute_batch(&begin)?;
+    // Checked before the target gets the source's counter, with which it would supersede the unreadable file.
+    if source.has_unreadable_block() {
+        let message = "the source has an unreadable block and may be the only copy; try again, or start once with the \
+                       previous --ranks";
+        return Err(StoreError::Io(message.into()));
+    }
     target.execute_batch(&begin)?;
     for bucket in 0..BUCKET_COUNT {
         let list_summaries = |worker: &mut StoreWorker| {

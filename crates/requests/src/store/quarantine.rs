@@ -168,6 +168,10 @@ impl Quarantine {
         Ok(())
     }
 
+    pub fn has_unreadable_block(&self) -> bool {
+        self.files.iter().any(|file| file.report.has_unreadable_block)
+    }
+
     pub fn may_have_lost_records(&self) -> bool {
         self.files.iter().any(QuarantinedFile::may_have_lost_records)
     }

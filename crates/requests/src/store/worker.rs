@@ -108,6 +108,10 @@ impl StoreWorker {
         self.quarantine.has_unmerged_loss()
     }
 
+    pub fn has_unreadable_block(&self) -> bool {
+        self.quarantine.has_unreadable_block()
+    }
+
     pub fn get_epoch_counter(&self) -> u64 {
         self.store.as_ref().map_or(0, Store::get_epoch_counter)
     }

@@ -289,7 +289,7 @@ impl KeyFile {
         Self::read_path(self.get_path())
     }
 
-    pub(super) fn read_path(path: PathBuf) -> Result<KeyList, KeyError> {
+    pub fn read_path(path: PathBuf) -> Result<KeyList, KeyError> {
         match std::fs::read(&path) {
             Ok(json) => serde_json::from_slice(&json).map_err(|error| KeyError::Corrupt { path, line: error.line() }),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(KeyList::default()),
