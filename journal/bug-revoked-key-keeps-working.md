@@ -84,3 +84,7 @@ that are known to have one, and only a node's own report removes it. The test is
 before it reports the file. Its peers have then received the same bytes as without the file, so they could only fail every
 revocation by owner in a reduced group. `known_issue_revocation_by_owner_fails_if_an_absent_node_has_an_unreadable_key_file`
 shows it.
+
+A model that read that change found that the command ignored such a file on its own machine while a group served. With every
+data directory, it now always checks them. `revocation_with_every_data_directory_finds_the_unreadable_file_of_an_absent_node`
+failed without the fix.

@@ -179,9 +179,9 @@ async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &s
         );
     }
     let unreadable_file_node = match scope {
-        Scope::Group { unreadable_file_node, .. } => unreadable_file_node,
-        // For an owner, `check_scope` has ensured that `files` has one entry for each node.
-        Scope::Machine => files.iter().position(|file| !file.list_unreadable_paths().is_empty()),
+        Scope::Group { unreadable_file_node: Some(node), .. } => Some(node),
+        // For an owner, `has_all_keys` means that `files` has one entry for each node.
+        _ => files.iter().position(|file| has_all_keys && !file.list_unreadable_paths().is_empty()),
     };
     if !is_key_id && let Some(node) = unreadable_file_node {
         let name = &client.get_config().nodes[node].name;

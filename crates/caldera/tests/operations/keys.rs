@@ -146,6 +146,17 @@ fn revocation_in_a_stopped_group_succeeds_only_with_the_lists_of_all_nodes() {
 }
 
 #[test]
+fn revocation_with_every_data_directory_finds_the_unreadable_file_of_an_absent_node() {
+    let mut site = start_site(3, "mesh", 1);
+    site.stop_node(2, Signal::KILL);
+    crate::failover::wait_until_reduced(&site, 2);
+    std::fs::write(site.get_path("data/ws2/api-keys.unreadable-0"), "damaged").unwrap();
+    create_key(&site, 0, "alice");
+    let message = get_text(site.run_on_machine(0, "keys revoke alice"), false);
+    assert!(message.contains("api-keys.unreadable-* in the data directory of ws2"), "{message}");
+}
+
+#[test]
 #[should_panic(expected = "the revoked key read the status")]
 fn known_issue_isolated_node_refuses_a_revoked_monitoring_key() {
     let mut site = start_site(3, "mesh", 1);
