@@ -7,8 +7,10 @@ from observations import Observations, Request
 from rules import Rule
 
 
-def may_lose_cursor(observations: Observations, call: Call) -> bool:
-    """Returns whether the request `call.after_id` may be erased, and all nodes were killed at once since its page."""
+def may_lose_cursor(observations: Observations, error: Json, call: Call) -> bool:
+    """Returns whether `error` is a 400 for an `after_id` that may be erased, with all nodes killed since its page."""
+    if (call.operation, call.status, error.get("param")) != ("list", 400, "after"):
+        return False
     request = observations.requests.get(call.after_id)
     if request is None or not observations.may_be_erased(request, call.ended_at):
         return False
@@ -18,9 +20,9 @@ def may_lose_cursor(observations: Observations, call: Call) -> bool:
     )
 
 
-def has_cause(observations: Observations, code: str, call: Call) -> bool:
+def has_cause(observations: Observations, error: Json, call: Call) -> bool:
     commands = [command for command in observations.history.commands if command.started_at <= call.ended_at]
-    match code:
+    match code := error["code"]:
         case "invalid_api_key":
             return any(
                 command.purpose == "revoke_owner"
@@ -35,7 +37,7 @@ def has_cause(observations: Observations, code: str, call: Call) -> bool:
         case "idempotency_conflict":
             return call.operation == "conflict"
         case "invalid_parameter":
-            return may_lose_cursor(observations, call)
+            return may_lose_cursor(observations, error, call)
         case "kv_capacity_exceeded":
             return observations.settings.has_scarce_kv_memory
     # Except for `queue_full`, other rules check the causes of these.
@@ -52,7 +54,7 @@ def has_cause(observations: Observations, code: str, call: Call) -> bool:
 def check_error(observations: Observations, error: Json, call: Call) -> None:
     check = observations.check_rule
     check(Rule.MALFORMED_ERROR, {"message", "type", "code", "param", "retryable"} <= set(error), call, error)
-    check(Rule.UNEXPECTED_ERROR, has_cause(observations, error["code"], call), call, error)
+    check(Rule.UNEXPECTED_ERROR, has_cause(observations, error, call), call, error)
     if error["code"] == "group_unavailable":
         check(Rule.SPURIOUS_OUTAGE, observations.is_near_fault(call.started_at, call.ended_at), call, error)
 

@@ -6,7 +6,7 @@ frequent kinds of call, and creates rare ones itself.
 
 import copy
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from bodies import count_choices, extract_output
@@ -72,15 +72,23 @@ def refuse_call(call: Call, status: int, code: str) -> Call:
     return call
 
 
-def refuse_cursor(history: History, killed_ranks: list[int], is_erased: bool, is_last_id: bool = True) -> None:
-    """A 400 is legal only for the `last_id` of an erased request, after a kill of all ranks."""
+def refuse_cursor(
+    history: History,
+    killed_ranks: Sequence[int] = RANKS,
+    is_erased: bool = True,
+    is_last_id: bool = True,
+    status: int = 400,
+    parameter: str = "after",
+) -> None:
+    """Only the defaults are legal: a 400 for the `last_id` of an erased request, after a kill of all ranks."""
     stream = find_stream(history)
     if is_erased:
         append_copy(history, stream, operation="delete", status=None, ending="broken", events=[], response_headers={})
     page_at = history.calls[-1].started_at if is_erased else stream.ended_at
-    call = refuse_call(append_copy(history, stream, operation="list"), 400, "invalid_parameter")
+    call = refuse_call(append_copy(history, stream, operation="list"), status, "invalid_parameter")
+    call.error["param"] = parameter
     call.after_id, call.previous_page_started_at = stream.request_id if is_last_id else "", page_at
-    history.faults.append(Fault("kill", killed_ranks, page_at, page_at, page_at, page_at))
+    history.faults.append(Fault("kill", list(killed_ranks), page_at, page_at, page_at, page_at))
 
 
 def fail_stream(call: Call, last_index: int) -> None:
@@ -268,9 +276,11 @@ DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.UNEXPECTED_ERROR, lambda history: refuse_call(append_replay(history), 503, "group_draining")),
     (Rule.UNEXPECTED_ERROR, lambda history: refuse_call(append_replay(history), 409, "idempotency_conflict")),
     (Rule.UNEXPECTED_ERROR, lambda history: refuse_call(append_replay(history), 400, "kv_capacity_exceeded")),
-    (Rule.UNEXPECTED_ERROR, lambda history: refuse_cursor(history, list(RANKS[1:]), is_erased=True)),
-    (Rule.UNEXPECTED_ERROR, lambda history: refuse_cursor(history, list(RANKS), is_erased=False)),
-    (Rule.UNEXPECTED_ERROR, lambda history: refuse_cursor(history, list(RANKS), is_erased=True, is_last_id=False)),
+    (Rule.UNEXPECTED_ERROR, lambda history: refuse_cursor(history, killed_ranks=RANKS[1:])),
+    (Rule.UNEXPECTED_ERROR, lambda history: refuse_cursor(history, is_erased=False)),
+    (Rule.UNEXPECTED_ERROR, lambda history: refuse_cursor(history, is_last_id=False)),
+    (Rule.UNEXPECTED_ERROR, lambda history: refuse_cursor(history, status=422)),
+    (Rule.UNEXPECTED_ERROR, lambda history: refuse_cursor(history, parameter="limit")),
     (
         Rule.WRONG_RETRY_HEADERS,
         lambda history: refuse_call(append_replay(history), 429, "queue_full").error.update(retryable=True),
