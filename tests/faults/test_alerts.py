@@ -5,6 +5,7 @@ It needs `promtool` in PATH, and root or unprivileged user namespaces.
 
 import asyncio
 import contextlib
+import functools
 import json
 import os
 import re
@@ -80,19 +81,28 @@ async def wait_for_alerts(group: NodeGroup, expected_alerts: set[Alert]) -> Samp
     """Returns the first samples that would fire exactly `expected_alerts` if they persisted.
 
     CPU contention delays a few heartbeats in every scrape, so a link without an injected delay keeps its lowest value.
+    Only scrapes that otherwise match count, since an earlier one may precede the detection of the fault.
     """
     deadline = time.monotonic() + TIMEOUT_S
     lowest_latencies: Samples = {}
+    find_mismatch = functools.partial(find_alert_mismatch, expected_alerts=expected_alerts, directory=group.directory)
     while True:
         await asyncio.sleep(0.5)
         node_samples = await asyncio.gather(*(asyncio.to_thread(fetch_samples, group, rank) for rank in RANKS))
         samples = {series: values for samples in node_samples for series, values in samples.items()}
-        for series, values in samples.items():
-            is_delayed = expected_alerts >= SLOW_CABLES and FAULTY_NODE in series
-            if series.startswith(LATENCY_SERIES_PREFIXES) and not is_delayed:
+        latencies = {
+            series: values
+            for series, values in samples.items()
+            if series.startswith(LATENCY_SERIES_PREFIXES)
+            and not (expected_alerts >= SLOW_CABLES and FAULTY_NODE in series)
+        }
+        zero_latencies = dict.fromkeys(latencies, f"0x{SAMPLE_COUNT}")
+        mismatch = await asyncio.to_thread(find_mismatch, samples | zero_latencies)
+        if mismatch is None:
+            for series, values in latencies.items():
                 candidates = (values, lowest_latencies.get(series, values))
                 samples[series] = lowest_latencies[series] = min(candidates, key=lambda text: float(text.split("x")[0]))
-        mismatch = await asyncio.to_thread(find_alert_mismatch, samples, expected_alerts, group.directory)
+            mismatch = await asyncio.to_thread(find_mismatch, samples)
         if mismatch is None:
             return samples
         assert time.monotonic() < deadline, mismatch
