@@ -304,15 +304,21 @@ fn deletion_that_a_power_loss_tears_counts_its_request_once() {
     let wal_bytes = fs::read(get_wal_path(&path)).unwrap();
     assert!(!list_offsets(&get_wal_path(&path), &salvage::encode_tombstone(1)).is_empty());
 
+    // Indexed by whether the tombstone is intact.
+    let mut salvage_counts = [0; 2];
     for offset in (0..wal_bytes.len()).step_by(SECTOR_BYTE_COUNT) {
         let (directory, mut torn_bytes) = (tempdir().unwrap(), wal_bytes.clone());
         let torn_path = get_files(directory.path()).get_database_path();
         torn_bytes[offset.max(wal::HEADER_BYTE_COUNT)..wal_bytes.len().min(offset + SECTOR_BYTE_COUNT)].fill(0);
         fs::copy(&path, &torn_path).unwrap();
         fs::write(get_wal_path(&torn_path), torn_bytes).unwrap();
+        let has_tombstone = !list_offsets(&get_wal_path(&torn_path), &salvage::encode_tombstone(1)).is_empty();
         let mut worker = open_worker(directory.path());
+        salvage_counts[usize::from(has_tombstone)] +=
+            get_files(directory.path()).list_quarantined_databases().unwrap().len();
         assert!(read_one_record(&mut worker, 0).unwrap().unwrap().state.is_deleted());
         execute_command(&mut worker, deletions[1].clone());
         assert_eq!(list_usage(&mut worker), expected_usage, "the sector at offset {offset} was lost");
     }
+    assert!(!salvage_counts.contains(&0), "salvages without and with the tombstone: {salvage_counts:?}");
 }
