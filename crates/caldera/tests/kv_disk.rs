@@ -74,8 +74,11 @@ fn document_survives_a_kill_and_a_lost_disk_and_is_erased_with_its_last_request(
     group.restart(2, &["--request-retention-s", "2"]);
     wait_for_file_count(&group, 0);
 
-    assert_eq!(ask_about_document(&group).1, 0);
-    wait_until("a page is written", || count_page_files(&group, 0) > 0);
+    // The request can expire before its comparison with the reference ends.
+    std::thread::scope(|scope| {
+        scope.spawn(|| wait_until("a page is written", || count_page_files(&group, 0) > 0));
+        assert_eq!(ask_about_document(&group).1, 0);
+    });
     wait_for_file_count(&group, 0);
 }
 

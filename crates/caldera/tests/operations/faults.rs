@@ -101,6 +101,8 @@ fn lost_frames_end_the_epoch_although_all_heartbeats_arrive() {
     site.wait_until_serving();
     let mut stream = site.open_stream(1, 100, 600);
     for round in 1..=2 {
+        // A cut affects only open connections, and buffered tokens do not show that the next epoch has begun.
+        site.wait_until_serving();
         stream.read_tokens(stream.token_ids.len() + 100).unwrap();
         cut_count.fetch_add(1, Ordering::Relaxed);
         wait_until(HALT_TIMEOUT, "both nodes halt", || {
