@@ -155,7 +155,7 @@ Granite 3.1 1B, Q8_0, an unbounded `integer`, one run:
 
 **Regression.** Tentative tokens [needed KV memory](bug-tentative-tokens-exceed-kv-capacity.md).
 
-**Tests.** `valid_integers_keep_their_probabilities` and `a_discarded_run_gives_its_probability_to_the_whole_mask`. Neither was run without the fix.
+**Tests.** `valid_integers_keep_their_probabilities` and `a_discarded_run_gives_its_probability_to_the_whole_mask`. Both [failed without their fixes](disabled-fixes.md).
 
 ## The limit of 24 tokens
 

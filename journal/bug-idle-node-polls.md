@@ -38,5 +38,5 @@ owners' requests waits for a change of the keys.
 
 A host on which a wake-up costs 1.8 times as much as in this run would still exceed the test's 80 ms.
 
-**Test.** `idle_leader_polls_neither_for_steps_nor_for_revocations` failed without the wait for the next step. It was not run with only
+**Test.** `idle_leader_polls_neither_for_steps_nor_for_revocations` failed without the wait for the next step. It also failed with only
 the old poll of the key file.

@@ -25,7 +25,8 @@ lacked the entry.
 
 **Recorded histories.** `tests/api_history` kills all nodes while it pages and deletes, so the documented 400 could fail
 a run at random. The checker now accepts it only for the `last_id` of a request that may be erased, after a kill of all
-nodes since that page. Three planted defects each violate one of these conditions. The client then continues with
+nodes since that page. Its status must be 400, and its `param` must be `after`.
+Five planted defects each violate one of these conditions. The client then continues with
 `next_after`, and the whole listing is checked as before.
 
 **Wrong guess.** The first version put the order into `last_id` itself, which programs also use as an ID. A model that

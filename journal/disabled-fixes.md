@@ -189,6 +189,34 @@ call, or none existed.
 | [memory-exceeds-limit](bug-memory-exceeds-limit.md) | The reserve in the default KV memory | `default_kv_memory_leaves_room_for_the_measured_peak` |
 | [memory-exceeds-limit](bug-memory-exceeds-limit.md) | Dropping the tokenizers of a draft model's check | `node_with_a_draft_model_loads_within_the_limit_that_its_refusal_names` (new assertion) |
 | [cable-without-data](bug-cable-without-data.md) | Ordering suspected cables by epoch | `healed_cables_do_not_hide_a_node_whose_cables_lose_data` |
+| [logits-exceed-message-limit](bug-logits-exceed-message-limit.md) | A quarter of a step for prompts | `batch_slots_leave_a_quarter_of_a_small_step_to_an_interactive_prompt` |
+| [constraint-changes-numbers](bug-constraint-changes-numbers.md) | One draw for a run and its substitute | `valid_integers_keep_their_probabilities` |
+| [constraint-changes-numbers](bug-constraint-changes-numbers.md) | The next choice after a discarded fraction | `a_discarded_run_gives_its_probability_to_the_whole_mask` |
+| [constraint-fails-after-recovery](bug-constraint-fails-after-recovery.md) | Refilling the fuel in a replay | `each_replayed_token_has_the_fuel_of_one_mask` |
+| [tentative-tokens-exceed-kv-capacity](bug-tentative-tokens-exceed-kv-capacity.md) | Counting only released tokens | `tentative_tokens_need_no_kv_capacity` |
+| [tentative-tokens-exceed-kv-capacity](bug-tentative-tokens-exceed-kv-capacity.md) | Releasing a run only up to the capacity | `an_accepted_run_is_released_up_to_the_kv_capacity` |
+| [hung-request-service-never-exits](bug-hung-request-service-never-exits.md) | Announcing the stall and ending the epoch, each alone | `hung_request_service_ends_the_epoch` |
+| [hung-request-service-never-exits](bug-hung-request-service-never-exits.md) | Yielding every 100 ms | `backlog_of_the_request_service_ends_no_epoch` |
+| [hung-request-service-never-exits](bug-hung-request-service-never-exits.md) | The watchdog; the test ran only without it | `test_hung_request_service_causes_refusal_and_exit` |
+| [hung-space-check](bug-hung-space-check.md) | Ending the epoch | `work_without_progress_halts_every_node`, `hung_check_of_the_free_space_ends_the_epoch_and_keeps_its_node_out` |
+| [divergence-notice-is-lost](bug-divergence-notice-is-lost.md) | The leader's send | `notice_of_a_real_divergence_passes_a_slow_cable` |
+| [packet-loss-ends-epochs](bug-packet-loss-ends-epochs.md) | The socket option | `three_retransmissions_take_less_than_a_second_where_the_kernel_permits`, `both_ends_of_a_control_connection_have_the_short_retransmission_timeout` |
+| [cable-without-data](bug-cable-without-data.md) | The suspension | `node_that_fails_while_joining_and_cable_that_loses_data_are_retried_ever_later` |
+| [listing-cursor-ends-with-its-request](bug-listing-cursor-ends-with-its-request.md) | Waiting for the read barrier | `every_member_has_a_page_end_before_its_page_is_returned` |
+| [old-disk-erases-requests](bug-old-disk-erases-requests.md) | Rejecting only provisional requests; the switch also rejected those that had missed an epoch | `unconfirmed_resume_on_a_replaced_disk_does_not_erase_its_request`, `restored_group_keeps_an_acknowledged_request_of_a_newer_disk` |
+| [old-disk-erases-requests](bug-old-disk-erases-requests.md) | The second write | `restored_group_keeps_an_acknowledged_request_of_a_newer_disk` |
+| [old-disk-erases-requests](bug-old-disk-erases-requests.md) | Saving no hashes; the switch saved a deletion marker | `deletion_in_a_reduced_group_saves_no_hash` |
+| [usage-differs-from-responses](bug-usage-differs-from-responses.md) | Two writes for a deletion | `usage_is_exact_after_a_deletion_that_only_the_absent_leader_saved` |
+| [upgrade-erases-store](bug-upgrade-erases-store.md) | Choosing the reader only by index pages | `upgrade_ignores_a_frame_in_client_bytes` |
+| [deletion-leaves-later-choices](bug-deletion-leaves-later-choices.md) | The filter if choice 0 cannot be read | `first_id_covers_the_later_choices_after_its_own_record_is_erased` |
+| [listing-trusts-unconfirmed-tombstone](bug-listing-trusts-unconfirmed-tombstone.md) | The last confirmed state | `first_listing_has_a_request_whose_tombstone_is_not_confirmed` |
+| [up-discards-earlier-files](bug-up-discards-earlier-files.md) | The configured retention in an import | `import_of_format_3_keeps_the_age_under_the_configured_retention` |
+| [up-discards-earlier-files](bug-up-discards-earlier-files.md) | Importing keys once; the switch replaced a corrupt list at each start | `keys_of_a_removed_node_do_not_replace_a_later_corrupt_list` |
+| [python-helper-repeats-log-probability](bug-python-helper-repeats-log-probability.md) | The opening chunks | `python_stream_helper_gets_an_opening_chunk_for_each_later_choice` |
+| [constraint-changes-escapes](bug-constraint-changes-escapes.md) | A fraction on any last component of a duration | `multiples_formats_and_references_are_exact` |
+| [revoked-key-keeps-working](bug-revoked-key-keeps-working.md) | Remembering an absent node's unreadable file | `revocation_by_owner_fails_while_a_node_that_reported_an_unreadable_key_file_is_absent` |
+| [drain-reports-success-early](bug-drain-reports-success-early.md) | Taking over a drain at a heartbeat | `member_takes_over_a_drain_from_a_holder_that_stops_before_the_next_tick` |
+| [idle-node-polls](bug-idle-node-polls.md) | Waiting for a step and for a change of the keys, each alone | `idle_leader_polls_neither_for_steps_nor_for_revocations` |
 
 ## Not covered
 
@@ -199,11 +227,8 @@ whose tests are planted defects. Four open bugs have no fix to disable:
 [split-with-mixed-quantizations](bug-split-with-mixed-quantizations.md) and
 [tool-choice-none-returns-markup](bug-tool-choice-none-returns-markup.md).
 
-These parts were disabled, and their tests still passed:
-
-| Bug | Part | Result |
-|---|---|---|
-| [constraint-fails-after-recovery](bug-constraint-fails-after-recovery.md) | Refilling the fuel in a replay | `a_restored_request_has_the_masks_of_an_uninterrupted_one` passes without it and without the retry. By llguidance's source, a new parser's fuel is now unlimited until its first mask. With less fuel from the start, the uninterrupted request failed first. So its comparison was never seen to fail |
+`a_restored_request_has_the_masks_of_an_uninterrupted_one` passes without the [refill of the fuel](bug-constraint-fails-after-recovery.md)
+and without the retry, so its comparison was never seen to fail. The refill has its own test above.
 
 These were not disabled:
 

@@ -19,3 +19,18 @@ became of each.
 The changed recorder ran for 30 s on three local nodes, with three pauses and a kill of two nodes: 1,047 requests and no
 violation. It was not run on a slow disk, or on the slow group that gave the six reports. Planted histories in
 `tests/faults/test_history_tool.py` cover the changed rules.
+
+## Later changes
+
+A model that had not written these changes compared each test with its earlier version.
+
+| Change | Verdict |
+|---|---|
+| c7c09ca: the allocation test initializes each thread's counters before its warm-up | As strict. That exempts one initialization for each thread. It failed with an allocation planted in `all_reduce` |
+| c7c09ca: the alert test keeps each link's lowest latency | Weaker, and tightened. A scrape from before the fault's detection supplied that value. With every cable reported as slow while no group serves, the case of a cut control link passed. Only scrapes whose other alerts match now count, and that case then failed. Without the defect, all 13 tests passed in one run |
+| bc8a894: the test of a node's sockets reads the table again until it is complete | As strict, by reading. An unexpected socket fails at the first read that shows it, and one read must show all expected ones |
+| bc8a894: one helper counts wake-ups | As strict, by reading. The limit is still 90 in 3 s |
+| bc8a894: the site index wraps | No assertion changed. The index stays even, so the cables' byte cannot overflow, and each site reserves its own ports |
+| 3eaf761: a merge beside current stores must wait for a file without an epoch counter | As strict, by reading. The earlier expectation was the bug. All five cases expect the same erasure as before |
+| c4a2830: the test of an absent node's key file waits for `/health` instead of a reduced group | The earlier version read the status without a key. The new condition is weaker in principle, since it also holds before the kill is noticed. Without the fix, the test still failed in 21 of 21 runs, so it is unchanged |
+| The checker of API histories accepts a lost cursor | Too broad, and narrowed. It accepted `invalid_parameter` with any status and `param`. Two new planted defects passed the earlier checker and fail this one, and the documented case still passes |
