@@ -6,6 +6,7 @@
 mod formats;
 mod graph;
 mod numbers;
+mod patterns;
 mod references;
 mod shapes;
 mod strings;

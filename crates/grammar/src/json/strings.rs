@@ -1,9 +1,9 @@
 //! Terminals for JSON strings. Each character may be written as itself or with any of its escapes, except in
 //! `add_restricted_constant`.
 
-use llguidance::regex_to_lark;
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look};
 
+use super::patterns::parse_pattern;
 use crate::schema::SchemaResult;
 use crate::terminals::{CountRange, Terminal, Terminals, format_code_unit_range};
 
@@ -51,7 +51,7 @@ pub fn add_string_of_length(terminals: &mut Terminals, lengths: CountRange) -> T
 
 /// `pattern` has the syntax and the meaning of JSON Schema's keyword.
 pub fn add_matching_string(terminals: &mut Terminals, pattern: &str) -> SchemaResult<Terminal> {
-    let pattern = regex_syntax::parse(&regex_to_lark(pattern, "dw")).map_err(|_| INVALID_PATTERN)?;
+    let pattern = parse_pattern(pattern).ok_or(INVALID_PATTERN)?;
     let text = add_pattern(terminals, &pattern, Boundary::AnyText, Boundary::AnyText)?;
     Ok(add_quotes(terminals, &[text]))
 }

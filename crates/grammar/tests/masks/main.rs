@@ -1,6 +1,7 @@
 //! Samples random outputs within the masks, and checks them with the output decoder.
 
 mod known_issues;
+mod patterns;
 mod prefixes;
 mod recovery;
 mod spellings;

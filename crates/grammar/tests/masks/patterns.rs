@@ -1,0 +1,79 @@
+//! The dialects of the keywords `pattern` and `patternProperties`.
+
+use super::*;
+
+/// (pattern, matching texts, other texts).
+type PatternCase<'a> = (&'a str, &'a [&'a str], &'a [&'a str]);
+
+fn assert_matches(cases: &[PatternCase]) {
+    let (fixture, mut failures) = (Fixture::new(), Vec::new());
+    for &(pattern, valid_texts, invalid_texts) in cases {
+        let schema = json!({"pattern": pattern, "patternProperties": {pattern: true}, "additionalProperties": false});
+        let Ok(definition) = fixture.define_content(&schema) else {
+            failures.push(format!("{pattern} is refused"));
+            continue;
+        };
+        let constraint = fixture.compiler.start_constraint(&definition);
+        for &text in valid_texts.iter().chain(invalid_texts) {
+            let results = [json!(text), json!({text: 1})].map(|value| is_text_allowed(&constraint, &value.to_string()));
+            if results != [valid_texts.contains(&text); 2] {
+                failures.push(format!("{pattern} gives {results:?} for {text:?}"));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The expected results are those of `RegExp` in Node.js 20, with the flag `u` if the pattern allows it.
+#[test]
+fn a_pattern_has_the_meaning_of_ecma_262() {
+    assert_matches(&[
+        (r"^[^[\]]+$", &["ab"], &["a[", "]"]),
+        (r"^\[[^[\]]*]$", &["[]", "[a*]"], &["[a", "[[]"]),
+        (r"^[[(]\d[)\]]$", &["[1)"], &["1"]),
+        ("^[+--]$", &["+", ",", "-"], &["."]),
+        ("^[--/]$", &["-", ".", "/"], &[","]),
+        ("^[a-z&&]+$", &["a&"], &["A"]),
+        (r"^[\w&&||\s]+$", &["a && b"], &["!"]),
+        (r"^[a&&\d]+$", &["a&1"], &["b"]),
+        ("^[a~~b]+$", &["a~b"], &["c"]),
+        (r"^[+-\d]+$", &["+1-"], &["A]", ","]),
+        (r"^[\s-_][\w-.]$", &["--", " ."], &["A."]),
+        ("^[^]+$", &["a\n]"], &[""]),
+        (r"^\<a\>\é\/$", &["<a>é/"], &["a"]),
+        (r"^\cJ\0[\b][\cA-\cZ]$", &["\n\0\x08\x02"], &["cJ0bA"]),
+        (r"^\uD83D\uDE00[\ud83d\ude00-\ud83d\ude4f]\u{41}\x42$", &["😀🙏AB"], &["😀aAB"]),
+        (r"^{{\w{1,2}}}{}$", &["{{ab}}{}"], &["{{abc}}{}"]),
+        ("^(?<$name>a)$", &["a"], &["b"]),
+        ("^.$", &["😀", "\u{85}"], &["\n", "\r", "\u{2028}"]),
+        (r"^\s[\S]$", &["\u{feff}\u{85}", "\u{a0}a"], &["\u{85}a", " \u{feff}"]),
+    ]);
+}
+
+#[test]
+fn a_pattern_with_rust_syntax_keeps_its_meaning() {
+    assert_matches(&[
+        ("^[[:alpha:]]+$", &["Zz"], &["a]", ":"]),
+        (r"^[[:alpha:]\d-.]+$", &["Z1-."], &["a]"]),
+        ("^[a-z&&[^aeiou]]$", &["b"], &["a", "&", "b]"]),
+        (r"^[\p{Lu}&&\p{Greek}]$", &["Ω"], &["A", "ω", "&"]),
+        (r"^[0-9--4][\w--\d][a-g~~b-h]$", &["5ah"], &["4ah", "-ah", "51h", "5ab"]),
+        ("^[a-z--!]$", &["a"], &["-"]),
+        ("^[a-z[_.]]+$", &["a_."], &["a]"]),
+        (r"^\[[^]]*\][]a]$", &["[ab]]", "[]a"], &["[a]]]"]),
+        (r"\A(?P<name>\pL)[\x{41}-\x{43}]\U00000044{1, 2}\z", &["éBDD"], &["éDD"]),
+        (r"(?is)^a.[\w-.]$", &["A\n-"], &["b\n-"]),
+        ("^(?s:.)$", &["\n"], &[""]),
+        ("(?x)^ a # [ comment\n b $", &["ab"], &["a b"]),
+    ]);
+}
+
+/// Without the flag `u`, JavaScript accepts these with another meaning than their authors intend.
+#[test]
+fn a_pattern_of_another_dialect_is_refused() {
+    let fixture = Fixture::new();
+    for pattern in ["^a{,3}$", r"^a\Z", "^[^][]*$", r"\h", r"[\uD800-\uDBFF]", r"(?s)[[].", r"\01", "(?<=a>)b"] {
+        let error = fixture.define_content(&json!({"pattern": pattern})).expect_err(pattern);
+        assert!(error.to_string().contains("`pattern`"), "{pattern}: {error}");
+    }
+}
