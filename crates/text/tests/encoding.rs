@@ -255,7 +255,7 @@ fn continuation_keeps_the_leading_space_of_sentencepiece() {
 }
 
 #[test]
-fn nested_floats_print_as_in_python_and_html_escaping_is_refused() {
+fn nested_floats_print_as_in_python() {
     let mut request = create_request("user", "");
     request["arguments"] = json!({"data": {"rate": [0.00001, 2.0], "name": "<"}});
     let render = |template| render_request(template, request.clone());
@@ -264,7 +264,33 @@ fn nested_floats_print_as_in_python_and_html_escaping_is_refused() {
         "{'rate': [1e-05, 2.0], 'name': '<'} [1e-05, 2.0]"
     );
     assert_eq!(render("{{ '<' ~ data.name | tojson | safe }}{{ data.name | safe | trim }}").unwrap(), "<\"<\"<");
-    assert!(render("{{ '<' + data.name | safe }}").unwrap_err().to_string().contains("`safe`"));
+}
+
+/// The expected texts are those of Jinja2 3.1.
+#[test]
+fn adding_to_markup_escapes_the_other_operand() {
+    let mut request = create_request("user", "");
+    request["arguments"] = json!({"text": "<a b='c'>\"&/é", "tag": "<", "count": 1});
+    for (template, expected) in [
+        ("{{ text + tag | safe }}", "&lt;a b=&#39;c&#39;&gt;&#34;&amp;/é<"),
+        ("é{{ '>' '+' + tag | safe\n + ('>' + tag)\n + tag ~ count }}", "é&gt;+<&gt;&lt;&lt;1"),
+        ("{{ ((tag))+(tag | safe)+tag | safe }}", "&lt;<<"),
+        ("{% set m = tag | safe | trim %}{{ m + tag }}{{ m.strip() + tag }}{{ m | string + tag }}", "<&lt;<&lt;<&lt;"),
+        ("{{ (tag | safe ~ tag | safe) + tag }}{{ tag | safe ~ tag + tag }}", "<<<<<<"),
+        ("{{ text | e + tag }}{{ tag | safe | escape }}", "&lt;a b=&#39;c&#39;&gt;&#34;&amp;/é&lt;<"),
+        ("{{ '<' | safe | length + count - 3 + count * 2 }} {{ ([count] + [2]) | join }}", "1 12"),
+        ("{% macro wrap(a) %}{{ a + a | safe }}{% endmacro %}{{ wrap(a=tag + tag) + tag }}", "&lt;&lt;<<<"),
+        (
+            "{%+ if not (tag + tag) is none and '<' in tag | safe +%}{{ {'a': tag + tag}.a[count + 0:] }}{% endif %}",
+            "<",
+        ),
+        ("{% set block %}{{ tag | safe }}{% endset %}{{ block + tag }}{{ [tag | safe, tag] | join + tag }}", "<<<<<"),
+    ] {
+        assert_eq!(render_request(template, request.clone()).unwrap(), expected, "{template}");
+    }
+    let long_sum = format!("{{{{ tag | safe{} }}}}", " + tag".repeat(200));
+    assert_eq!(render_request(&long_sum, request.clone()).unwrap(), format!("<{}", "&lt;".repeat(200)));
+    assert!(render_request("{{ tag | safe + count }}", request).is_err());
 }
 
 #[test]

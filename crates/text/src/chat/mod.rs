@@ -4,6 +4,7 @@ mod clock;
 mod conversation;
 mod fragments;
 mod json;
+mod markup;
 mod messages;
 mod python;
 mod results;
@@ -78,15 +79,19 @@ impl ChatTemplate {
         let source = replace_generation_tags(source);
         let mut environment = Environment::new();
         let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build();
-        environment.set_syntax(syntax.expect("the default delimiters are valid"));
+        let syntax = syntax.expect("the default delimiters are valid");
+        environment.set_syntax(syntax.clone());
         // Debug information would copy client text into errors.
         environment.set_debug(false);
         python::add_python_semantics(&mut environment);
+        markup::add_markup_filters(&mut environment);
         environment.add_filter("tojson", json::format_json_filter);
         environment.add_function("raise_exception", |message: String| -> Result<String, Error> {
             Err(Error::new(ErrorKind::InvalidOperation, message))
         });
-        environment.add_template_owned(TEMPLATE_NAME, source.clone()).map_err(|error| error.to_string())?;
+        markup::replace_operators(&source, TEMPLATE_NAME, syntax)
+            .and_then(|source| environment.add_template_owned(TEMPLATE_NAME, source))
+            .map_err(|error| error.to_string())?;
         let variables =
             environment.get_template(TEMPLATE_NAME).map_err(|error| error.to_string())?.undeclared_variables(false);
         let tool_call_format = ToolCallFormat::detect(&source);
@@ -248,11 +253,6 @@ impl ChatTemplate {
     fn describe_failure(&self, error: &Error) -> TextError {
         if is_limit_error(error) {
             return TextError::TemplateFailed("rendering exceeded the limit on its work or its output".into());
-        }
-        if python::is_markup_addition(error) {
-            let cause = "it applies `+` to the result of `safe`, which makes Jinja2 escape the other text as HTML; \
-                         set a `chat_template` without that filter";
-            return TextError::TemplateFailed(cause.into());
         }
         TextError::TemplateFailed(match error.detail().filter(|detail| self.source.contains(detail)) {
             Some(literal) => literal.to_owned(),

@@ -1,38 +1,21 @@
 //! Python's behaviour of values, where MiniJinja's differs and published templates depend on it.
 
-use std::fmt;
-use std::sync::Arc;
-
-use minijinja::value::{Object, ObjectRepr, ValueKind};
-use minijinja::{Environment, Error, Value, escape_formatter, filters};
+use minijinja::value::ValueKind;
+use minijinja::{Environment, Value, escape_formatter, filters};
 
 use super::json::MAX_DEPTH;
 use super::values::ExactNumber;
 
-/// The result of `safe`. It prints as its text, but `+` fails, since Jinja2 would escape the other operand as HTML.
-#[derive(Debug)]
-struct Markup(String);
-
-impl Object for Markup {
-    fn repr(self: &Arc<Self>) -> ObjectRepr {
-        ObjectRepr::Plain
-    }
-
-    fn is_true(self: &Arc<Self>) -> bool {
-        !self.0.is_empty()
-    }
-
-    fn render(self: &Arc<Self>, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0)
-    }
-}
-
-pub(super) fn is_markup_addition(error: &Error) -> bool {
-    error.detail().is_some_and(|detail| detail.contains("+ operator") && detail.contains(&ValueKind::Plain.to_string()))
-}
-
 pub(super) fn add_python_semantics(environment: &mut Environment) {
-    environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+    environment.set_unknown_method_callback(|state, value, method, arguments| {
+        let result = minijinja_contrib::pycompat::unknown_method_callback(state, value, method, arguments)?;
+        // The methods of `Markup` return `Markup`.
+        Ok(result
+            .as_str()
+            .filter(|_| value.is_safe())
+            .map(|text| Value::from_safe_string(text.into()))
+            .unwrap_or(result))
+    });
     // Templates guard against `tools = None` with this test.
     environment.add_test("iterable", |value: &Value| !value.is_none() && minijinja::tests::is_iterable(value));
     environment.add_test("number", |value: &Value| {
@@ -44,8 +27,12 @@ pub(super) fn add_python_semantics(environment: &mut Environment) {
     environment.add_filter("string", |state: &minijinja::State, value: &Value| {
         filters::string(state, &convert_floats(value, 0))
     });
-    environment.add_filter("safe", |value: &Value| Value::from_object(Markup(convert_floats(value, 0).to_string())));
     environment.set_formatter(|output, state, value| escape_formatter(output, state, &convert_floats(value, 0)));
+}
+
+/// Python's `str`.
+pub(super) fn format_value(value: &Value) -> String {
+    convert_floats(value, 0).to_string()
 }
 
 /// Returns `value` with each float replaced by one that prints as in Python, also inside lists and dictionaries.
