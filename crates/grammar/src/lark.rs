@@ -42,6 +42,8 @@ pub struct GrammarWriter<'a> {
     /// Exceeds every token ID in `source`.
     token_count: usize,
     pub terminals: Terminals,
+    /// See `OutputRules::rounded_integers`.
+    pub rounded_integers: &'a [f64],
     number_terminal_names: HashMap<Vec<NumberSet>, String>,
 }
 
@@ -142,6 +144,7 @@ pub fn build_grammar(input: &GrammarInput) -> SchemaResult<(String, usize)> {
         rule_count: 0,
         token_count: 0,
         terminals,
+        rounded_integers: &rules.rounded_integers,
         number_terminal_names: HashMap::new(),
     };
     let value = rules.json_schema.as_ref().map(|schema| write_json_value(&mut writer, schema)).transpose()?;

@@ -52,6 +52,8 @@ pub struct OutputRules {
     pub forbids_parallel_calls: bool,
     /// Reasoning is closed after this many output tokens.
     pub reasoning_budget: Option<u32>,
+    /// The parsed values of the request's integers whose digits the parser has changed. No constant may equal one.
+    pub rounded_integers: Vec<f64>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -73,6 +73,7 @@ pub struct Alternative<'a> {
 
 pub struct GraphBuilder<'a> {
     document: &'a Document<'a>,
+    pub rounded_integers: &'a [f64],
     pub terminals: &'a mut Terminals,
     /// By `NodeId`. The shapes are `None` until the node is expanded.
     nodes: IndexMap<Vec<Condition<'a>>, Option<Vec<Shape>>>,
@@ -82,10 +83,20 @@ pub struct GraphBuilder<'a> {
 }
 
 /// Returns the shapes of each node. Every shape has a value, so a node without shapes allows none.
-pub fn build_graph(schema: &Value, terminals: &mut Terminals) -> SchemaResult<Vec<Vec<Shape>>> {
+pub fn build_graph(
+    schema: &Value,
+    rounded_integers: &[f64],
+    terminals: &mut Terminals,
+) -> SchemaResult<Vec<Vec<Shape>>> {
     let nodes = read_document(schema, |document| {
-        let mut builder =
-            GraphBuilder { document, terminals, nodes: IndexMap::new(), exclusive_unions: Vec::new(), work: 0 };
+        let mut builder = GraphBuilder {
+            document,
+            rounded_integers,
+            terminals,
+            nodes: IndexMap::new(),
+            exclusive_unions: Vec::new(),
+            work: 0,
+        };
         builder.add_node([Condition::Schema(document.root)])?;
         let (mut nodes, mut exclusive_unions) = (Vec::new(), Vec::new());
         while nodes.len() < builder.nodes.len() {

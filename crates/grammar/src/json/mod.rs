@@ -62,7 +62,7 @@ fn format_continuation(separator: &str, elements: Option<&String>, may_end: bool
 impl CompiledSchema {
     pub fn new(writer: &mut GrammarWriter, schema: &Value) -> SchemaResult<Self> {
         Ok(Self {
-            nodes: build_graph(schema, &mut writer.terminals)?,
+            nodes: build_graph(schema, writer.rounded_integers, &mut writer.terminals)?,
             rule_names: HashMap::new(),
             pending_nodes: Vec::new(),
         })

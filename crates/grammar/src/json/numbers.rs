@@ -54,10 +54,24 @@ fn list_bounds(alternative: &Alternative, is_minimum: bool, is_integer: bool) ->
     // A bound that excludes zero forces large values, whereas the other kind only describes an integer type.
     let forces_rounded_value =
         |bound: &Number| may_be_rounded_integer(bound) && Decimal::from(bound).is_negative() != is_minimum;
-    if is_integer && bounds.iter().any(forces_rounded_value) { Err(ROUNDED_INTEGER.into()) } else { Ok(bounds) }
+    if is_integer && alternative.constant.is_none() && bounds.iter().any(forces_rounded_value) {
+        Err(ROUNDED_INTEGER.into())
+    } else {
+        Ok(bounds)
+    }
 }
 
-pub fn list_number_ranges(alternative: &Alternative, is_integer: bool) -> SchemaResult<Vec<NumberRange>> {
+pub fn list_number_ranges(
+    alternative: &Alternative,
+    is_integer: bool,
+    rounded_integers: &[f64],
+) -> SchemaResult<Vec<NumberRange>> {
+    if alternative
+        .constant
+        .is_some_and(|value| value.is_f64() && rounded_integers.iter().any(|rounded| value == rounded))
+    {
+        return Err(ROUNDED_INTEGER.into());
+    }
     let mut divisor = is_integer.then_some(Divisor::ONE);
     for number in alternative.read_keywords("multipleOf", Value::as_number)? {
         let other = Divisor::from_number(number).ok_or("has an invalid `multipleOf`")?;

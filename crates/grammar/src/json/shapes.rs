@@ -201,7 +201,7 @@ impl<'a> GraphBuilder<'a> {
             }
             JsonType::Boolean => (self.terminals.add_regex("true|false"), Vec::new()),
             JsonType::Integer | JsonType::Number => {
-                let ranges = list_number_ranges(alternative, json_type == JsonType::Integer)?;
+                let ranges = list_number_ranges(alternative, json_type == JsonType::Integer, self.rounded_integers)?;
                 let keywords = "minimum maximum exclusiveMinimum exclusiveMaximum multipleOf";
                 return create(Structure::Number(ranges), alternative.has_any_keyword(keywords));
             }

@@ -281,6 +281,7 @@ fn calls_follow_the_tool_choice_and_their_schemas_in_every_format() {
         for seed in 0..6 {
             let json_schema = (seed % 4 == 3).then(create_schema);
             let rules = OutputRules {
+                rounded_integers: Vec::new(),
                 json_schema,
                 tool_choice: tool_choice.clone(),
                 forbids_parallel_calls,

@@ -320,6 +320,8 @@ fn multiples_formats_and_references_are_exact() {
         (json!({"multipleOf": 1e-8}), "2.5e-07 1e-08", "2.5e-08"),
         (json!({"enum": [1.0, 2.5], "minimum": 0}), "1 2.50", "2"),
         (json!({"minimum": 0, "maximum": 1e30}), "3.0 -0.0 1.5e17 6.02e23", "1.7976931348623157e308"),
+        (json!({"const": 6.022e23}), "6.022e23 6.022E+23 602200000000000000000000", "6.022 6.022e22 6.0221e23"),
+        (json!({"enum": [-1.989e30, 1e20, 1e300], "maximum": 1e21}), "-1.989e+30 1e20", "1.989e30 1e300"),
         (json!({"multipleOf": 15}), "15 -45 30 3e1 15e21 1.5e22 123456789012345678901230", "5 3 20 1e21 1.5"),
         (json!({"multipleOf": 1024}), "1024 3072 1e10 1.024e3", "512 1e9 1025"),
         (json!({"multipleOf": 256}), "256 3072 1e8", "128 1e7 257"),
@@ -515,7 +517,9 @@ fn a_masked_digit_starts_no_endless_number() {
 #[test]
 fn integers_that_the_parser_rounds_are_refused() {
     for schema in [r#"{"const": 123456789012345678901}"#, r#"{"type": "integer", "minimum": 123456789012345678901}"#] {
-        let error = Fixture::new().define_content(&schema.parse().unwrap()).unwrap_err();
+        let (json_schema, rounded_integers) = (schema.parse().ok(), vec![123456789012345678901_u128 as f64]);
+        let rules = OutputRules { json_schema, rounded_integers, ..OutputRules::default() };
+        let error = Fixture::new().compiler.define_constraint(&rules, &[], None, 1).unwrap_err();
         assert!(error.to_string().contains("64 bits"), "{error}");
     }
 }

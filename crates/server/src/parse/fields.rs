@@ -207,6 +207,22 @@ fn measure_structure(json: &[u8]) -> Structure {
     structure
 }
 
+/// Returns the binary64 value of each integer in `json` that exceeds 64 bits, unless that value prints with the same digits.
+pub fn list_rounded_integers(mut json: &[u8]) -> Vec<f64> {
+    let parse_rounded_integer = |literal: &[u8]| {
+        (literal.len() > u64::MAX.ilog10() as usize && literal[1..].iter().all(u8::is_ascii_digit)).then_some(())?;
+        let number = serde_json::from_slice(literal).ok().filter(serde_json::Number::is_f64)?;
+        number.as_f64().filter(|value| value.to_string().as_bytes() != literal)
+    };
+    let mut values = Vec::new();
+    while let [first, rest @ ..] = json {
+        let length = json.iter().take_while(|byte| byte.is_ascii_digit() || b"+-.eE".contains(byte)).count();
+        values.extend(parse_rounded_integer(&json[..length]));
+        json = if *first == b'"' { skip_string(rest) } else { &json[length.max(1)..] };
+    }
+    values
+}
+
 /// Takes what follows an opening quote, and returns what follows the closing one.
 fn skip_string(mut json: &[u8]) -> &[u8] {
     while let Some(index) = memchr::memchr2(b'"', b'\\', json) {

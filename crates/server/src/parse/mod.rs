@@ -26,7 +26,7 @@ use serde_json::{Map, Value};
 
 pub use self::delivery::Delivery;
 pub use self::fields::Fields;
-use self::fields::replace_unpaired_surrogates;
+use self::fields::{list_rounded_integers, replace_unpaired_surrogates};
 pub use self::responses::ResponsesParameters;
 use crate::error::ApiError;
 
@@ -124,8 +124,8 @@ pub fn parse_request(
     defaults: &SamplingDefaults,
 ) -> Result<CompletionRequest, ApiError> {
     // A client that cuts a tool's output inside an emoji would otherwise be refused in every later turn.
-    let body = if endpoint == Endpoint::Completions { body.into() } else { replace_unpaired_surrogates(body) };
-    let body = Fields::parse_body(&body)?;
+    let json = if endpoint == Endpoint::Completions { body.into() } else { replace_unpaired_surrogates(body) };
+    let body = Fields::parse_body(&json)?;
     unsupported::refuse_unsupported_parameters(endpoint, &body)?;
     // A group has one model, and every name selects it.
     body.get_string("model")?;
@@ -163,6 +163,9 @@ pub fn parse_request(
     }?;
     if let [Prompt::Chat(chat)] = &mut request.prompts[..] {
         chat.has_optional_tools = request.rules.tool_choice == ToolChoice::None;
+    }
+    if request.rules.needs_compilation(request.get_tools()) {
+        request.rules.rounded_integers = list_rounded_integers(&json);
     }
     Ok(request)
 }

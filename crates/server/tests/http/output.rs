@@ -190,6 +190,30 @@ async fn rules_constrain_the_request_and_leave_its_prompt_unchanged() {
 }
 
 #[tokio::test]
+async fn large_constant_is_refused_only_if_the_parser_rounds_its_digits() {
+    let template = "{{ tools | tojson }}<tool_call>{{ messages[0].content }}";
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;
+    for (constant, expected_status) in [
+        ("6.022e23", 200),
+        ("-1.989E+30", 200),
+        ("1.7976931348623157e308", 200),
+        ("100000000000000000000", 200),
+        ("100000000000000000001", 400),
+        ("-9223372036854775809", 400),
+    ] {
+        let value = json!({"enum": [1, "CONSTANT"], "description": "\" 602200000000000000000001"});
+        let schema = json!({"properties": {"value": value, "count": {"type": "integer", "maximum": "MAXIMUM"}}});
+        let tools = json!([{"type": "function", "function": {"name": "f", "strict": true, "parameters": schema}}]);
+        for (name, value) in [("response_format", json!({"type": "json_schema", "schema": schema})), ("tools", tools)] {
+            let body = json!({"messages": [{"role": "user", "content": "a"}], name: value}).to_string();
+            let body = body.replace("\"CONSTANT\"", constant).replace("\"MAXIMUM\"", &u128::MAX.to_string());
+            let result = fetch_json(server.post(CHAT, json!({})).body(body), expected_status).await;
+            assert_eq!(result["error"]["code"] == "unsupported_schema", expected_status == 400, "{name}: {constant}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn flawed_history_is_repaired_and_a_flawed_last_message_is_refused() {
     let template = "{% for m in messages %}{{ m.content }}{% for call in m.tool_calls or [] %}\
         <tool_call>{{ call.function.name }}{{ call.function.arguments | tojson }}{% endfor %};{% endfor %}";
