@@ -19,6 +19,10 @@ fn format_class_code(index: usize) -> String {
     format!("G{:02}F {}/{:02}", index % 100, 1000 + index / 100, index % 97)
 }
 
+fn format_chinese_name(index: u32) -> String {
+    [61, 997, 2999, 3499].iter().filter_map(|modulus| char::from_u32(0x4e00 + index % modulus)).collect()
+}
+
 #[test]
 fn every_schema_is_served_or_refused() {
     let group = TestGroup::start(1, &[]);
@@ -30,6 +34,7 @@ fn every_schema_is_served_or_refused() {
         ("repeated references", create_chain(30, typed_pair), 1, true),
         ("smallest integer", json!({"enum": [i64::MIN, 0]}), 64, true),
         ("large enum", json!({"enum": Vec::from_iter((0..60_000).map(format_class_code))}), 1, true),
+        ("large Chinese enum", json!({"enum": Vec::from_iter((0..68_000).map(format_chinese_name))}), 1, true),
         ("many properties", json!({"type": "object", "required": list_names(2000)}), 1, true),
         ("many large parsers", json!({"type": "object", "required": list_names(2000)}), 64, false),
         ("too many properties", json!({"type": "object", "required": list_names(90_000)}), 1, false),

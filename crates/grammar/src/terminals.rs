@@ -21,6 +21,8 @@ enum Expression {
     Literal(String),
     Sequence(Vec<Terminal>),
     Union(Vec<Terminal>),
+    /// A union of sequences that have no definitions of their own.
+    SequenceUnion(Vec<Vec<Terminal>>),
     Intersection(Vec<Terminal>),
     Complement(Terminal),
     Repetition(Terminal, CountRange),
@@ -64,6 +66,8 @@ pub struct Terminals {
     written_terminals: HashSet<Terminal>,
     /// By a terminal for a part of a JSON string: that for the text which the part stands for.
     pub unquoted_forms: HashMap<Terminal, Terminal>,
+    /// By the ranges of a class: the terminal for the spellings of its characters in a JSON string.
+    pub character_classes: HashMap<Vec<(char, char)>, Terminal>,
 }
 
 impl Terminals {
@@ -96,6 +100,11 @@ impl Terminals {
         self.add_expression(Expression::Union(parts.into()))
     }
 
+    /// Neither `sequences` nor any of them may be empty. The result has no unquoted form.
+    pub fn add_sequence_union(&mut self, sequences: Vec<Vec<Terminal>>) -> Terminal {
+        self.add_expression(Expression::SequenceUnion(sequences))
+    }
+
     /// `parts` must not be empty.
     pub fn add_intersection(&mut self, parts: impl Into<Vec<Terminal>>) -> Terminal {
         self.add_expression(Expression::Intersection(parts.into()))
@@ -125,7 +134,7 @@ impl Terminals {
         }
         let mut expression = self.expressions[terminal.0].clone();
         let parts = match &mut expression {
-            Expression::Regex(_) | Expression::Literal(_) => {
+            Expression::Regex(_) | Expression::Literal(_) | Expression::SequenceUnion(_) => {
                 unreachable!("each character of a string has an unquoted form")
             }
             Expression::Sequence(parts) | Expression::Union(parts) | Expression::Intersection(parts) => &mut parts[..],
@@ -168,6 +177,11 @@ impl Terminals {
             Expression::Literal(text) => RegexAst::Literal(text.clone()),
             Expression::Sequence(parts) => RegexAst::Concat(parts.iter().map(build).collect::<Result<_, _>>()?),
             Expression::Union(parts) => RegexAst::Or(parts.iter().map(build).collect::<Result<_, _>>()?),
+            Expression::SequenceUnion(sequences) => {
+                let build_sequence =
+                    |parts: &Vec<_>| parts.iter().map(&mut build).collect::<Result<_, _>>().map(RegexAst::Concat);
+                RegexAst::Or(sequences.iter().map(build_sequence).collect::<Result<_, _>>()?)
+            }
             Expression::Intersection(parts) => RegexAst::And(parts.iter().map(build).collect::<Result<_, _>>()?),
             Expression::Complement(part) => RegexAst::Not(Box::new(build(part)?)),
             Expression::Repetition(part, counts) => {
@@ -201,6 +215,9 @@ impl Terminals {
                 Expression::Union(parts) if parts.is_empty() => r"/[^\s\S]/".into(),
                 Expression::Sequence(parts) => join(parts, " "),
                 Expression::Union(parts) => join(parts, "|"),
+                Expression::SequenceUnion(sequences) => {
+                    Vec::from_iter(sequences.iter().map(|parts| join(parts, " "))).join("|")
+                }
                 Expression::Intersection(parts) => join(parts, "&"),
                 &Expression::Complement(part) => format!("~{}", join(&[part], "")),
                 &Expression::Repetition(part, counts) => counts.format_repetition(&join(&[part], "")),

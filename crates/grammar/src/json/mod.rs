@@ -19,7 +19,7 @@ use self::graph::build_graph;
 pub use self::graph::{NodeId, ROOT_NODE};
 use self::shapes::{ArrayShape, Property};
 pub use self::shapes::{JsonType, ObjectShape, Shape, Structure};
-use self::strings::{add_constant_string, add_restricted_constant};
+use self::strings::{add_constant_string, add_restricted_constant, add_restricted_constants};
 use crate::lark::GrammarWriter;
 use crate::members::{NamedMember, write_open_members};
 use crate::numbers::NumberSet;
@@ -100,14 +100,18 @@ impl CompiledSchema {
 
     fn format_shapes(&mut self, writer: &mut GrammarWriter, shapes: &[Shape]) -> SchemaResult<String> {
         let (mut scalars, mut numbers, mut alternatives) = (Vec::new(), Vec::new(), Vec::new());
+        let mut constants = Vec::new();
         for shape in shapes {
             match &shape.structure {
                 Structure::Scalar(terminal) => scalars.push(*terminal),
                 Structure::Number(ranges) => numbers.extend(ranges.iter().cloned().map(NumberSet::Range)),
-                Structure::ConstantString(text) => scalars.push(add_restricted_constant(&mut writer.terminals, text)),
+                Structure::ConstantString(text) => constants.push(text.as_str()),
                 Structure::Array(array) => alternatives.push(self.format_array(writer, array)),
                 Structure::Object(object) => alternatives.push(self.format_object(writer, object)?),
             }
+        }
+        if !constants.is_empty() {
+            scalars.push(add_restricted_constants(&mut writer.terminals, &constants));
         }
         if !scalars.is_empty() {
             let terminal = writer.terminals.add_union(scalars);

@@ -33,6 +33,23 @@ pub fn add_constant_string(terminals: &mut Terminals, text: &str) -> Terminal {
 /// Returns `text` without escapes for the ASCII characters of words and identifiers. No encoder writes those escapes, so a
 /// model selects one only because its preferred token is masked.
 pub fn add_restricted_constant(terminals: &mut Terminals, text: &str) -> Terminal {
+    let parts = add_restricted_parts(terminals, text);
+    add_quotes(terminals, &parts)
+}
+
+/// Returns the union of `add_restricted_constant` for `texts`, which must not be empty. A definition for each text would
+/// double the memory that compiling a large `enum` takes.
+pub fn add_restricted_constants(terminals: &mut Terminals, texts: &[&str]) -> Terminal {
+    let add_parts = |&text: &&str| match text {
+        "" => vec![terminals.add_sequence([])],
+        _ => add_restricted_parts(terminals, text),
+    };
+    let sequences = texts.iter().map(add_parts).collect();
+    let union = terminals.add_sequence_union(sequences);
+    add_quotes(terminals, &[union])
+}
+
+fn add_restricted_parts(terminals: &mut Terminals, text: &str) -> Vec<Terminal> {
     let may_be_escaped = |character: char| !character.is_ascii_alphanumeric() && !" _-.".contains(character);
     let mut parts = Vec::new();
     // A terminal for each character would make a large `enum` exceed the limits of a compilation.
@@ -41,7 +58,7 @@ pub fn add_restricted_constant(terminals: &mut Terminals, text: &str) -> Termina
         parts.extend((!literal.is_empty()).then(|| terminals.add_literal(literal)));
         parts.extend(add_characters(terminals, &piece[literal.len()..]));
     }
-    add_quotes(terminals, &parts)
+    parts
 }
 
 pub fn add_string_of_length(terminals: &mut Terminals, lengths: CountRange) -> Terminal {
@@ -147,6 +164,10 @@ fn add_concatenation(
 
 /// Returns the terminal for every spelling of one character of `class`.
 fn add_class(terminals: &mut Terminals, class: &ClassUnicode) -> Terminal {
+    let ranges = Vec::from_iter(class.iter().map(|range| (range.start(), range.end())));
+    if let Some(&terminal) = terminals.character_classes.get(&ranges) {
+        return terminal;
+    }
     let clip_ranges = |(low, high): (u32, u32)| {
         let ranges = class.iter().map(move |range| (low.max(range.start().into()), high.min(range.end().into())));
         ranges.filter(|(first, last)| first <= last)
@@ -178,5 +199,6 @@ fn add_class(terminals: &mut Terminals, class: &ClassUnicode) -> Terminal {
     let unquoted =
         terminals.add_regex(format!("[{}]", String::from_iter(clip_ranges((0, 0x10_ffff)).map(format_range))));
     terminals.unquoted_forms.insert(terminal, unquoted);
+    terminals.character_classes.insert(ranges, terminal);
     terminal
 }
