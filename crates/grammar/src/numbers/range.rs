@@ -40,7 +40,8 @@ pub struct NumberRange {
 }
 
 impl NumberRange {
-    /// Returns the ranges of the multiples of `divisor` from `min` to `max`. Zero has both signs.
+    /// Returns the ranges of the multiples of `divisor` from `min` to `max`. Zero has both signs, except among
+    /// integers without a negative one, since typed clients refuse `-0` for an unsigned integer.
     pub fn list_by_sign([min, max]: [Option<Decimal>; 2], divisor: Option<Divisor>, spelling: Spelling) -> Vec<Self> {
         let negated = [&max, &min].map(|bound| bound.as_ref().map(Decimal::flip_sign));
         let create_range = |(is_negative, [min, max]): (bool, [Option<Decimal>; 2])| {
@@ -48,7 +49,9 @@ impl NumberRange {
             let min = divisor.map_or(min.clone(), |divisor| divisor.find_next_multiple(&min));
             max.as_ref().is_none_or(|max| min <= *max).then_some(Self { is_negative, min, max, divisor, spelling })
         };
-        [(false, [min, max]), (true, negated)].into_iter().filter_map(create_range).collect()
+        let ranges = [(false, [min, max]), (true, negated)].into_iter().filter_map(create_range);
+        let is_negative_zero = |range: &Self| range.is_negative && range.max.as_ref().is_some_and(Decimal::is_zero);
+        ranges.filter(|range| !(range.has_only_integers() && is_negative_zero(range))).collect()
     }
 
     pub fn has_only_integers(&self) -> bool {

@@ -76,6 +76,16 @@ fn an_invalid_number_gets_no_arbitrary_exponent() {
     }
 }
 
+#[test]
+fn an_unsigned_integer_has_no_minus_sign() {
+    for schema in [json!({"type": "integer", "minimum": 0}), json!({"enum": [0, 1, 2]})] {
+        for intended in ["-5", "x"] {
+            let item = generate_item(&schema, intended);
+            assert!(serde_json::from_str::<u64>(&item).is_ok(), "{schema}: {intended} gives {item}");
+        }
+    }
+}
+
 /// Samples 2,000 replies at temperature 1 from a model that writes each of `intended_texts` with its probability.
 fn assert_reply_probabilities(schema: &Value, intended_texts: &[(&str, f32)], expected_texts: &[(&str, f32)]) {
     let fixture = Fixture::new();
