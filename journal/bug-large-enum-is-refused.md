@@ -19,5 +19,21 @@ and was not raised. Each character was a reference to a terminal. A run of chara
 literal. On a busy machine, 60,000 codes compiled in 2.4 s of CPU time and 243 MiB, and 80,000 were refused. Characters
 that may be escaped, such as `/` or Chinese ones, still take one reference each.
 
+**Third fix.** Enums just below the 1 MiB of 0.5.0 still exceeded a limit, and 2.4 of the 4 s left a slow machine no margin.
+All strings of a union now share one definition and one pair of quotes, and each character class is built once instead of
+for each value. These are single compilations of a development build on a busy machine, with CPU time and resident memory:
+
+| Values, 1.03 MB in all | Before | Now |
+|---|---|---|
+| 68,666 codes | Memory limit | 0.6 s, 105 MiB |
+| 68,666 of 4 Chinese characters out of 3,500 | Memory limit | 0.7 s, 120 MiB |
+| The same out of 20,000 | Size limit | 1.7 s, 153 MiB |
+| 28,611 of two Russian words | 2.4 s, 268 MiB | 1.1 s, 207 MiB |
+| 27,837 URLs | 2.0 s, 193 MiB | 1.1 s, 134 MiB |
+| 51,500 MAC addresses | Memory limit | 1.9 s, 217 MiB |
+
+The cost is that a string which belongs to several different unions is written in each.
+
 **Tests.** `enum_of_40_000_class_codes_is_accepted`, which failed with 2 MiB, and the case "large enum" of
-`every_schema_is_served_or_refused`, whose schema the build before the second fix refused.
+`every_schema_is_served_or_refused`, whose schema the build before the second fix refused. With the case
+"large Chinese enum", that test failed without the third fix.

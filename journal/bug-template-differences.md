@@ -12,14 +12,20 @@ operand.
 
 ## Fix
 
-Floats are converted inside lists and dictionaries. `safe` returns an object that prints and joins by `~`, but for which
-`+` fails with a message that names the filter.
+Floats are converted inside lists and dictionaries. `safe` and `escape` return MiniJinja's safe strings. MiniJinja does not
+let a value define `+`, so in a template that names one of those filters, `chat/markup.rs` finds each `+` and `~` in the
+syntax tree and replaces it by a filter with Jinja2's rule. Other templates are compiled unchanged.
 
 ## Alternatives and costs
 
-MiniJinja does not let an object define `+`, so the escaping cannot be reproduced, and such a template needs a
-replacement. The 55 templates were not available again, so the test has both constructs in small.
+The first fix made such a `+` fail, on the wrong assumption that the escaping cannot be reproduced. A model that compared
+the manual with the promises of 0.5.0 found that this refused templates which that release served.
 
-## Test
+The syntax tree is no stable interface of MiniJinja, so its version is pinned. The 55 templates were not available again,
+so the tests have the constructs in small. Slices, `split`, `format` and the arguments of `replace` on markup were not
+compared with Jinja2.
 
-`nested_floats_print_as_in_python_and_html_escaping_is_refused` failed before the fix.
+## Tests
+
+`nested_floats_print_as_in_python` failed before the first fix, and `adding_to_markup_escapes_the_other_operand` before the
+second. Jinja2 3.1.6 rendered the expected texts of its table.

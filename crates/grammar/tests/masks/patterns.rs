@@ -51,6 +51,37 @@ fn a_pattern_has_the_meaning_of_ecma_262() {
 }
 
 #[test]
+fn a_random_class_matches_exactly_its_members() {
+    // (spelling, characters). No character occurs twice.
+    let members = [
+        ("[", "["),
+        (r"\]", "]"),
+        ("&&", "&"),
+        ("~~", "~"),
+        ("+--", "+,-"),
+        ("a-c", "abc"),
+        (r"\d", "09"),
+        (r"\s", " \n"),
+        (r"\b", "\x08"),
+        (r"\\", "\\"),
+        (r"\x41-\u0043", "ABC"),
+        ("{", "{"),
+        (".", "."),
+        (r"\uD83D\uDE00", "😀"),
+    ];
+    for seed in 0..100 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (member_count, is_negated) = (random.random_range(1..7), random.random_bool(0.3));
+        let (spelling, characters): (String, String) = members.sample(random, member_count).copied().unzip();
+        let texts = members.iter().flat_map(|(_, characters)| characters.split_inclusive(|_| true));
+        let (valid_texts, invalid_texts): (Vec<_>, Vec<_>) =
+            texts.partition(|text| characters.contains(text) != is_negated);
+        let pattern = format!("^[{}{spelling}]$", if is_negated { "^" } else { "" });
+        assert_matches(&[(&pattern, &valid_texts, &invalid_texts)]);
+    }
+}
+
+#[test]
 fn a_pattern_with_rust_syntax_keeps_its_meaning() {
     assert_matches(&[
         ("^[[:alpha:]]+$", &["Zz"], &["a]", ":"]),

@@ -1,0 +1,38 @@
+# A schema's `pattern` had Rust's meaning instead of ECMA-262's
+
+**Found by** a model that tested schemas. The valid `^[^[\]]+$` got 400, and `[+--]` and `[a-z&&]` masked valid values.
+0.5.0 also refuses the first, and gave only `+` for the second.
+
+**Cause.** The pattern went to Rust's parser, with only `\d` and `\w` replaced. The same cause had more effects:
+
+| Pattern | Effect |
+|---|---|
+| `[^]`, `\cJ`, `\0`, `[\b]`, `\<`, `[\s-_]`, a literal `{`, a surrogate pair | Refused |
+| `[+-\d]` | Became the range from `+` to `[` |
+| `.` and `\s` | Allowed a carriage return and U+0085, which JavaScript's validators refuse |
+| A comment under `(?x)` | Included the rest of the pattern, since line feeds had become `\n` |
+
+**Fix.** `json/patterns.rs` translates ECMA-262 to Rust's syntax. pydantic validates with Rust's engine, so a pattern keeps
+that meaning if it has flags, a POSIX or nested class, a class that starts with `]`, or a set operation whose operands
+overlap. With disjoint operands, `&&` would match nothing, `--` would do nothing and `~~` would be a union.
+
+**Rejected.** `jsonschema-regex` escapes the set syntax in classes, which would change `[[:alpha:]]` and `[a-z&&[^aeiou]]`
+silently. Validity under the flag `u` cannot select the dialect either, since `[\p{Lu}&&\p{Greek}]` is valid in both.
+
+**Comparison.** Node.js 20 accepted 22,778 random patterns that are dense in these constructs. Each was matched against
+several hundred short texts:
+
+| Result | Before | Now |
+|---|---|---|
+| As in Node.js | 9,922 | 19,538 |
+| Rust's meaning | 1,479 | 157 |
+| Refused | 11,377 | 3,083 |
+
+No pattern is newly refused, and each of these whose meaning changed now agrees with Node.js. The refusals that were
+inspected have `[]` or an octal escape. `[]` stays refused because Python's `[^][]` would otherwise get another meaning.
+
+**Cost.** `[a-z&&b]` is ambiguous and stays an intersection. In a pattern of pydantic without Rust's constructs, `.` no longer
+allows a carriage return. Saved requests hold their grammar, and do not change. The translation has no fuzz target.
+
+**Tests.** In `grammar/tests/masks/patterns.rs`, all 19 patterns of `a_pattern_has_the_meaning_of_ecma_262` failed without the
+fix. Of `a_pattern_with_rust_syntax_keeps_its_meaning`, only the comment did.
