@@ -217,6 +217,8 @@ call, or none existed.
 | [revoked-key-keeps-working](bug-revoked-key-keeps-working.md) | Remembering an absent node's unreadable file | `revocation_by_owner_fails_while_a_node_that_reported_an_unreadable_key_file_is_absent` |
 | [drain-reports-success-early](bug-drain-reports-success-early.md) | Taking over a drain at a heartbeat | `member_takes_over_a_drain_from_a_holder_that_stops_before_the_next_tick` |
 | [idle-node-polls](bug-idle-node-polls.md) | Waiting for a step and for a change of the keys, each alone | `idle_leader_polls_neither_for_steps_nor_for_revocations` |
+| [usage-differs-from-responses](bug-usage-differs-from-responses.md) | Subtracting the forced tokens from the output | `scored_prompt_of_one_token_counts_once_in_the_daily_usage_and_the_listing` |
+| [full-disk-refuses-deletions](bug-full-disk-refuses-deletions.md) | The preallocation, and its repetition after a truncation of the log, each alone | `database_and_log_have_preallocated_blocks_after_a_write_and_after_a_deletion` (new) |
 
 ## Not covered
 
@@ -233,7 +235,7 @@ and without the retry, so its comparison was never seen to fail. The refill has 
 These were not disabled:
 
 - The call of `contain_panics` has no test, since no input is known that makes the decoder panic.
-- The preallocation for [full disks](bug-full-disk-refuses-deletions.md), and the limit on the KV disk's write queue.
+- The limit on the KV disk's write queue.
 - The [atomic submission](bug-refused-attempt-erases-acknowledged-call.md) and the
   [schema compiler](bug-constraint-changes-escapes.md) replaced designs, so their switches only imitate parts of the old
   ones. For a [large divisor](bug-accepted-schema-fails.md), only the test's first case was seen to fail, over HTTP on an
