@@ -185,6 +185,41 @@ def test_next_user_gets_nothing_of_a_revoked_user(group: Group, page: Page, sign
     assert "Hello." in str(sent_bodies) and PROMPT not in state and key not in state
 
 
+def test_tab_of_version_0_5_0_keeps_its_conversation_in_a_key_rotation(group: Group, page: Page) -> None:
+    key = create_key(group, "alice")
+    key_id = re.findall(r"\b[0-9a-f]{8,}\b", run_keys_command(group, "list"))[0]
+    open_conversation(page, group, key)
+    page.evaluate("sessionStorage.removeItem('owner')")
+    page.reload()
+    expect(page.locator("#model")).not_to_be_empty()
+    next_key = create_key(group, "alice")
+    run_keys_command(group, "revoke", key_id)
+    wait_for_key_status(group, key, 401)
+    send_prompt(page, "Hello.")
+    sign_in(page, next_key)
+    expect(page.get_by_role("status")).to_contain_text([re.compile("Complete|Cut off")] * 2)
+
+
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_page_that_got_503_at_its_start_uses_another_node(group: Group, page: Page, is_reloaded: bool) -> None:
+    """The node of a reloaded page stays isolated. That of a new page answers again before it fails."""
+    if is_reloaded:
+        open_conversation(page, group)
+    authenticated_urls = re.compile(re.escape(group.get_url(0)) + r"/(peers\.json|v1/)")
+    page.route(authenticated_urls, lambda route: route.fulfill(status=503, json={}))
+    with page.expect_response("**/v1/models"):
+        page.goto(f"{group.get_url(0)}/chat")
+    if not is_reloaded:
+        with page.expect_response(lambda response: response.url.endswith("/peers.json") and response.ok):
+            page.unroute(authenticated_urls)
+        expect(page.locator("#model")).not_to_be_empty()
+        page.route(f"{group.get_url(0)}/**", lambda route: route.abort())
+    with page.expect_response(f"{group.get_url(1)}/v1/chat/completions") as reply:
+        page.get_by_label("Message").fill("Hello.")
+        page.keyboard.press("Enter")
+    assert reply.value.ok
+
+
 def test_deletion_names_an_absent_node(group: Group, page: Page) -> None:
     open_conversation(page, group)
     page.route(

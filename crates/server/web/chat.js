@@ -2,7 +2,7 @@
 
 import { confirmAction, formatNumber, getElement } from "./dom.js";
 import { renderMarkdown, renderStandaloneHtml } from "./markdown.js";
-import { SilenceWatchdog, connectToGroup, discardPage, fetchFromActiveNode, getOwner, selectNode, sessionSignal } from "./nodes.js";
+import { SilenceWatchdog, connectToGroup, discardPage, fetchFromActiveNode, fetchJson, getOwner, runWithRetries, selectNode, sessionSignal } from "./nodes.js";
 import { ReplyStream } from "./reply.js";
 
 const CONVERSATION_ITEM = "conversation";
@@ -240,5 +240,4 @@ if (conversation.turns.at(-1)?.state === "running") runTurn(conversation.turns.a
 if (conversation.isDraftLost) showNotice("Your unsent message was too large for this browser to restore.");
 if (conversation.isTruncated) showNotice("The conversation was too large for this browser to restore. You can still delete it from the group.");
 await connectToGroup();
-const models = await fetchFromActiveNode("v1/models").then((response) => response.json()).catch(() => null);
-getElement("model").textContent = models?.data?.[0].id ?? "";
+await runWithRetries(async () => (getElement("model").textContent = (await fetchJson("v1/models")).data[0].id));

@@ -6,14 +6,16 @@ const PROBE_TIMEOUT_MS = 2000;
 // The server sends a keep-alive every 2 s by default, and at least every 20 s.
 const PROBE_DELAY_MS = 2500;
 const SILENCE_TIMEOUT_MS = 30000;
+const RETRY_INTERVAL_MS = 1000;
 const KEY_ITEM = "api-key";
 const OWNER_ITEM = "owner";
+const PEERS_ITEM = "peers";
 const SERVING_STATES = ["serving", "reduced", "draining"];
 
 const ownNode = { url: new URL(".", location.href).href.slice(0, -1) };
 let activeNode = ownNode;
-/** @type {{name: string, url: string}[]} */
-export let otherNodes = [];
+/** @type {{name: string, url: string}[]} Saved for a reload, because an isolated node refuses `peers.json`. */
+export let otherNodes = JSON.parse(sessionStorage.getItem(PEERS_ITEM)) ?? [];
 let groupId = null;
 /** @type {Promise<void> | null} Set while the sign-in dialog is open. */
 let pendingSignIn = null;
@@ -100,14 +102,35 @@ export async function connectToGroup() {
   button.onclick = async () => {
     if (await confirmAction("This tab forgets your key and its conversation. The group keeps saved requests until they expire.", "Sign out")) signOut();
   };
-  groupId = await fetchGroupId(ownNode).catch(() => null);
-  const response = await fetchFromActiveNode("peers.json").catch(() => null);
-  if (response?.ok) otherNodes = await response.json();
+  await runWithRetries(async () => (groupId = await fetchGroupId(ownNode)));
+  await runWithRetries(async () => {
+    otherNodes = await fetchJson("peers.json");
+    sessionStorage.setItem(PEERS_ITEM, JSON.stringify(otherNodes));
+  });
+  // Version 0.5.0 saved a key without its owner.
+  if (sessionStorage.getItem(KEY_ITEM) !== null && getOwner() === null) {
+    await runWithRetries(async () => sessionStorage.setItem(OWNER_ITEM, await fetchJson("owner.json")));
+  }
+}
+
+/** Resolves after the first attempt. If that throws, `operation` is repeated in the background until it succeeds. */
+export async function runWithRetries(operation) {
+  await operation().catch(() => sessionSignal.aborted || setTimeout(runWithRetries, RETRY_INTERVAL_MS, operation));
+}
+
+export const fetchJson = (path) => fetchFromActiveNode(path).then(readJson);
+
+/** Throws for an error status, and after a sign-out. */
+async function readJson(response) {
+  if (!response.ok) throw new Error(`${response.url} returned HTTP ${response.status}`);
+  const value = await response.json();
+  sessionSignal.throwIfAborted();
+  return value;
 }
 
 /** Sends no key. */
 async function fetchGroupId(node, options) {
-  return (await fetchFromNode(node, "group.json", options, null)).json();
+  return readJson(await fetchFromNode(node, "group.json", options, null));
 }
 
 /** Activates another node if it reports a group and the page's own node does not. */
