@@ -34,3 +34,22 @@ The time in which the node is a member of a failing epoch, or in which no group 
 **Cost.** A stream that is queued or in prefill during several short exclusions also ends, and its client must resume.
 
 **Test.** `only_a_new_token_restarts_the_exclusion_timeout_of_a_stream`, which failed when each epoch reset the sum.
+
+## The early error breaks another promise
+
+A model that compared the manuals found that 16611cc and 0316357 had weakened two promises of 0.5.0. A stream waits for
+`outage_grace_s`, and a client must resume earlier only if its own node fails.
+
+| Behaviour on an excluded node | Consequence |
+|---|---|
+| Wait, as 0.5.0 did | The first symptom returns: by default, 300 s without a token of a request that has completed |
+| End after 10 s | Kept. The error is retryable and names the last index, but a client that cannot resume loses its stream |
+| Relay the tokens from a member | Keeps all promises. Not attempted |
+
+A node knows of its exclusion only through a member, so a relay is possible. It would be a second path for tokens, outside
+any epoch. A deletion, a cancellation and the halt after a lost rank would each have to stop it in time, and all three
+now rely on the epoch. Reading the node's copy of the store instead could deliver unconfirmed states. Either risks a wrong
+answer to avoid an explicit error.
+
+So the manual has the promises again, and the README lists the gap. Its expected failure is
+`known_issue_stream_on_an_excluded_machine_continues_without_a_resume`.

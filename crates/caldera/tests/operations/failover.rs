@@ -242,8 +242,8 @@ fn failover_refuses_an_empty_store_and_never_denies_a_request_that_the_absent_ma
     assert_eq!(paths.each_ref().map(|path| get_code(&site, path)), [200, 200, 404, 404]);
 }
 
-#[test]
-fn stream_on_an_excluded_machine_ends_long_before_the_grace_period() {
+/// Returns an open stream on ws1, which runs while the others serve without it.
+fn open_stream_on_excluded_machine() -> (Site, Stream) {
     let mut site = start_site(3, "mesh", 1);
     let mut stream = site.open_stream(1, 10, 20_000);
     stream.read_tokens(1).unwrap();
@@ -255,6 +255,19 @@ fn stream_on_an_excluded_machine_ends_long_before_the_grace_period() {
     [0, 2].into_iter().for_each(|index| site.wait_for_problem(index, TIMEOUT, "caldera failover --without ws1"));
     get_text(site.run_on_machine(0, "failover --without ws1"), true);
     site.send_signal(1, Signal::CONT);
+    (site, stream)
+}
+
+#[test]
+#[should_panic(expected = "the stream ended within outage_grace_s")]
+fn known_issue_stream_on_an_excluded_machine_continues_without_a_resume() {
+    let (_site, mut stream) = open_stream_on_excluded_machine();
+    stream.read_tokens(20_000).expect("the stream ended within outage_grace_s");
+}
+
+#[test]
+fn stream_on_an_excluded_machine_ends_long_before_the_grace_period() {
+    let (site, mut stream) = open_stream_on_excluded_machine();
     let start = std::time::Instant::now();
     assert_eq!(stream.read_tokens(20_000).unwrap_err()["retryable"], true);
     assert!(start.elapsed() < TIMEOUT);
