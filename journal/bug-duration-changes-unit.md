@@ -6,9 +6,10 @@
 The unit follows the digits, so a model that had written `PT1.5` could only continue with `S`. That fix had considered what
 encoders write, and not what models do.
 
-**Fix.** The last component may have a fraction, whatever its unit.
+**Fix.** The last component may have a fraction, whatever its unit. Weeks may also stand beside other units, since the mask
+had turned Granite's `P2W3D` into `P2W`.
 
 **Cost.** pydantic reads `PT1.5H`, but ajv-formats and zod refuse it. Masking the point instead had turned `PT2.25S` into `PT225S`,
 which every validator accepts.
 
-**Test.** `multiples_formats_and_references_are_exact` failed at `PT1.5H` without the fix.
+**Test.** `multiples_formats_and_references_are_exact` failed at `PT1.5H` and at `P2W3D` without their fixes.

@@ -37,3 +37,16 @@ The cost is that a string which belongs to several different unions is written i
 **Tests.** `enum_of_40_000_class_codes_is_accepted`, which failed with 2 MiB, and the case "large enum" of
 `every_schema_is_served_or_refused`, whose schema the build before the second fix refused. With the case
 "large Chinese enum", that test failed without the third fix.
+
+## Integers and `oneOf`
+
+**Found by** a model that tested the clients. 0.5.0 served an `enum` of 50,000 integers, and a `oneOf` of 1,000 enums.
+
+**Causes.** Each number repeated its field names in the grammar. Only pairs with `const` skipped the general check for an
+overlap, whose work is limited.
+
+**Fix.** A number's range is written as an array, and the values of `enum` are compared like those of `const`. 90,000
+integers compiled in 1.1 s. The time of a mask still grows with the number of integers.
+
+**Tests.** `enum_of_50_000_integers_is_enforced` and `one_of_with_1000_enums_is_refused_only_for_an_overlap` failed
+without the fix.

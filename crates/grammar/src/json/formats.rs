@@ -17,13 +17,16 @@ pub fn get_format_pattern(name: &str) -> Option<String> {
         "time" => TIME.into(),
         "date-time" => format!("{DATE}[Tt]{TIME}"),
         "duration" => {
-            // RFC 3339 lacks the sign and the last component's fraction. pydantic reads both, and masking them would
-            // change the value.
-            let last = r"\d+(\.\d+)?";
-            let [date, time] = [["Y", "M", "D"], ["H", "M", "S"]].map(|[large, medium, small]| {
-                format!(r"({last}{large}|(\d+{large})?({last}{medium}|(\d+{medium})?{last}{small}))")
+            // RFC 3339 lacks the sign, the last component's fraction and weeks beside other units. pydantic reads them,
+            // and masking them would change the value.
+            let [date, time] = ["YMWD", "HMS"].map(|units| {
+                let format_last = |unit: &str| format!(r"\d+(\.\d+)?{unit}");
+                let (larger_units, smallest_unit) = units.split_at(units.len() - 1);
+                larger_units.rmatches(char::is_alphabetic).fold(format_last(smallest_unit), |rest, unit| {
+                    format!(r"({}|(\d+{unit})?{rest})", format_last(unit))
+                })
             });
-            format!(r"-?P({last}W|{date}|(\d+Y)?(\d+M)?(\d+D)?T{time})")
+            format!(r"-?P({date}|(\d+Y)?(\d+M)?(\d+W)?(\d+D)?T{time})")
         }
         "email" => {
             let atom = r"[\w!#$%&'*+/=?^`{|}~-]+";

@@ -149,6 +149,17 @@ fn are_values_equal(left: &Value, right: &Value) -> bool {
     }
 }
 
+fn have_common_value(left: &[&Value], right: &[&Value]) -> bool {
+    left.iter().any(|left| right.iter().any(|right| are_values_equal(left, right)))
+}
+
+/// Returns a superset of the values of `schema`, if its `const` or `enum` gives one.
+fn list_constants(schema: &Value) -> Option<Vec<&Value>> {
+    let null = (schema["nullable"] == true).then_some(&Value::Null);
+    let constant = get_keyword(schema, "const").map(|value| vec![value]);
+    constant.or_else(|| Some(schema["enum"].as_array()?.iter().chain(null).collect()))
+}
+
 impl<'a> GraphBuilder<'a> {
     pub fn count_work(&mut self, work: usize) -> SchemaResult<()> {
         self.work += work;
@@ -269,10 +280,12 @@ impl<'a> GraphBuilder<'a> {
     /// `oneOf` is expanded like `anyOf`, which is exact if no value satisfies `context` and two of its alternatives.
     fn is_union_disjoint(&mut self, schema: &'a Value, context: &[Condition<'a>]) -> SchemaResult<bool> {
         let alternatives = list_keyword_items(schema, "oneOf")?;
-        let constants = Vec::from_iter(alternatives.iter().map(|alternative| get_keyword(alternative, "const")));
+        let constants = Vec::from_iter(alternatives.iter().map(list_constants));
         for (first, second) in (0..alternatives.len()).flat_map(|second| (0..second).map(move |first| (first, second)))
         {
-            if constants[first].zip(constants[second]).is_some_and(|(first, second)| !are_values_equal(first, second)) {
+            if let (Some(left), Some(right)) = (&constants[first], &constants[second])
+                && !have_common_value(left, right)
+            {
                 continue;
             }
             let pair = [first, second].map(|index| Condition::Schema(&alternatives[index]));

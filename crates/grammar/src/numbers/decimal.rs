@@ -93,8 +93,8 @@ impl Decimal {
 /// The positive value `digits` × 10^`scale`.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Divisor {
-    digits: u64,
-    scale: i32,
+    pub(super) digits: u64,
+    pub(super) scale: i32,
 }
 
 impl Divisor {

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::decimal::{Decimal, Divisor};
 use super::prefix::{MAX_EXPONENT, NumberPrefix};
@@ -28,7 +28,7 @@ pub enum Completion {
 }
 
 /// Numbers of one sign. It is never empty.
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
 pub struct NumberRange {
     is_negative: bool,
     /// The lowest valid magnitude.
@@ -37,6 +37,15 @@ pub struct NumberRange {
     max: Option<Decimal>,
     divisor: Option<Divisor>,
     pub spelling: Spelling,
+}
+
+impl Serialize for NumberRange {
+    /// Omits the field names, with which a large `enum` would exceed the limit on a grammar's size.
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { is_negative, min, max, divisor, spelling } = self;
+        (is_negative, min, max, divisor.map(|Divisor { digits, scale }| (digits, scale)), spelling)
+            .serialize(serializer)
+    }
 }
 
 impl NumberRange {

@@ -52,3 +52,11 @@ fn known_issue_date_time_may_lack_an_offset() {
         fixture.compiler.start_constraint(&fixture.define_content(&json!({"format": "date-time"})).unwrap());
     assert!(is_text_allowed(&constraint, r#""2024-02-01T10:30:00""#), "the mask forces an offset");
 }
+
+#[test]
+#[should_panic(expected = "the mask forces an offset")]
+fn known_issue_time_may_lack_an_offset() {
+    let fixture = Fixture::new();
+    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&json!({"format": "time"})).unwrap());
+    assert!(is_text_allowed(&constraint, r#""10:30:00""#), "the mask forces an offset");
+}

@@ -354,7 +354,7 @@ fn multiples_formats_and_references_are_exact() {
         (json!({"format": "date-time"}), r#""2024-02-01T23:59:60.5\u002B01:00""#, r#""2024-02-01T24:00:00Z""#),
         (
             json!({"format": "duration"}),
-            r#""P20Y" "P1DT2H3S" "P3W" "PT2.25S" "-P1Y35DT0.5S" "PT1.5H" "P1.5D" "P0.5W" "P1DT1H2.5M""#,
+            r#""P20Y" "P1DT2H3S" "P3W" "PT2.25S" "-P1Y35DT0.5S" "PT1.5H" "P1.5D" "P0.5W" "P1DT1H2.5M" "P2W3D" "P1WT2H""#,
             r#""P" "PT" "P1H" "PT2.S" "P1DT" "PT1.5H30M" "P1.5DT1H""#,
         ),
         (json!({"format": "email"}), r#""a.b+c@example.com" "a@[10.0.0.1]""#, r#""a@" "a..b@c" "a@-b""#),
@@ -529,4 +529,28 @@ fn integers_that_the_parser_rounds_are_refused() {
 fn enum_of_40_000_class_codes_is_accepted() {
     let codes = (0..40_000).map(|index| format!("G{:02}F {}/{:02}", index % 100, 1000 + index / 100, index % 97));
     Fixture::new().define_content(&json!({"enum": Vec::from_iter(codes)})).unwrap();
+}
+
+#[test]
+fn enum_of_50_000_integers_is_enforced() {
+    let fixture = Fixture::new();
+    let definition = fixture.define_content(&json!({"enum": Vec::from_iter((0..150_000).step_by(3))})).unwrap();
+    let constraint = fixture.compiler.start_constraint(&definition);
+    assert_eq!(["149997", "149998"].map(|text| is_text_allowed(&constraint, text)), [true, false]);
+}
+
+#[test]
+fn one_of_with_1000_enums_is_refused_only_for_an_overlap() {
+    let fixture = Fixture::new();
+    for (first, last, is_disjoint) in [
+        (json!({"enum": [1, 2]}), json!({"const": 3}), true),
+        (json!({"enum": [1, 2]}), json!({"enum": [3, 2.0]}), false),
+        (json!({"enum": [1], "nullable": true}), json!({"enum": [null]}), false),
+    ] {
+        let alternatives = (0..1000).map(|index| json!({"enum": [format!("code_{index}")]})).chain([first, last]);
+        match fixture.define_content(&json!({"oneOf": Vec::from_iter(alternatives)})) {
+            Ok(_) => assert!(is_disjoint),
+            Err(error) => assert!(!is_disjoint && error.to_string().contains("overlap"), "{error}"),
+        }
+    }
 }
