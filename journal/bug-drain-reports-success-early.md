@@ -73,4 +73,9 @@ A model that tested the operator's tools then flipped one bit in that file. The 
 that node restarted. The file now also holds the number's complement, and has no effect if the two disagree.
 `flipped_bit_in_a_saved_cancellation_does_not_end_a_later_drain` failed without the fix.
 
+**A suspected hang.** `drain_lasts_until_a_member_that_missed_the_command_has_restarted_too` once failed because ws2 did not
+answer after SIGCONT. Over 1,000 repetitions on busy cores gave 11 such failures, all at the instant when the shell that had
+started them in the background exited. Each ws2 was dead, not hung: a stopped process gets SIGHUP when its process group
+becomes orphaned, which a stopped `sleep` confirmed. The first failure's cause is inferred from that.
+
 **Open.** A drain ends when the group serves without its last holder. That is an expected failure.

@@ -9,8 +9,10 @@
 **Fix.** The highest end time of any readable row is a lower bound of the clock, so no request expires early. A salvage now
 decodes each row twice.
 
-**Open.** The uptime since the last request ended was only in the destroyed metadata, and expiry is late by that time. A
-request's creation time cannot replace it, since it may have run or been resumed much later. The expected failure is
+**Open.** The uptime since the last request ended was only in the destroyed metadata, and expiry is late by that time. So the
+case that showed the bug, an idle store, is still 90 s late. A request's creation time cannot replace the clock, since it may
+have been resumed much later. A copy of the clock in another file was rejected: beside a restored store, it would erase
+requests early. The expected failure is
 `known_issue_latest_request_keeps_its_age_if_the_metadata_is_destroyed`.
 
 **Test.** `request_keeps_its_age_if_the_metadata_is_destroyed` failed without the fix.
