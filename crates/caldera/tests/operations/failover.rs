@@ -445,9 +445,11 @@ fn revocation_by_owner_fails_while_a_node_that_reported_an_unreadable_key_file_i
     // ws2 reports the file together with the digest that confirms this key.
     create_key(&site, 0, "alice --name ws0");
     site.stop_node(2, Signal::KILL);
-    wait_until(TIMEOUT, "ws0 is healthy", || site.is_healthy(0));
     let revoke_keys = |site: &Site| site.run_on_machine(0, "keys revoke alice --name ws0");
-    assert!(get_text(revoke_keys(&site), false).contains("api-keys.unreadable-* in the data directory of ws2"));
+    // Until the reduced group has formed, the command fails with another message.
+    wait_until(TIMEOUT, "the revocation names ws2", || {
+        get_text(revoke_keys(&site), false).contains("api-keys.unreadable-* in the data directory of ws2")
+    });
     std::fs::remove_file(path).unwrap();
     site.start_node(2);
     wait_until(TIMEOUT, "the revocation succeeds", || revoke_keys(&site).status.success());
