@@ -31,3 +31,12 @@ reading is kept.
 `a_call_is_never_delivered_without_a_part_of_its_arguments` and the new cases of
 `unquoted_values_are_typed_by_the_resolved_schema` failed before the fix.
 So did `tags_inside_the_strings_of_a_json_argument_are_text`.
+
+## Open
+
+A model that tested schemas found two more cases. Both have expected failures, and no fix was attempted.
+
+- A grammar cannot forbid the repetition of an arbitrary key, so a required call can be malformed. Keeping the last value, as
+  0.5.0 did, would again lose text silently.
+- Tags inside JSON end an argument that may also be a string constant. The saved types do not distinguish constants from any
+  string, and a constant may itself look like the start of JSON.

@@ -10,6 +10,10 @@ of them is refused. 0.5.0 also refused a `multipleOf` of `1e30` and an integer's
 
 **Rejected.** Accepting every value with few significant digits would force `1e20` for 100000000000000000001.
 
+**Regression.** A model that tested this fix got `602200000000000000000000` from Granite, as in 0.5.0. Python reads an integer that
+differs from the float. Such a constant now needs an exponent, and an integer literal beyond 64 bits must equal its binary64
+value exactly. `multiples_formats_and_references_are_exact` failed without that.
+
 **Cost.** One more pass over the body of a request that needs a grammar. It was not timed.
 
 **Test.** `large_constant_is_refused_only_if_the_parser_rounds_its_digits` failed without the fix.

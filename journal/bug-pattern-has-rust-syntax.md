@@ -31,6 +31,9 @@ several hundred short texts:
 No pattern is newly refused, and each of these whose meaning changed now agrees with Node.js. The refusals that were
 inspected have `[]` or an octal escape. `[]` stays refused because Python's `[^][]` would otherwise get another meaning.
 
+**Wrong guess.** A model that tested this fix found that `^[^[.]+\[\d+]$` still counted as a nested class. One before an unpaired
+`\[` no longer does. That test case failed before. The comparison was not repeated.
+
 **Cost.** `[a-z&&b]` is ambiguous and stays an intersection. In a pattern of pydantic without Rust's constructs, `.` no longer
 allows a carriage return. Saved requests hold their grammar, and do not change. The translation has no fuzz target.
 

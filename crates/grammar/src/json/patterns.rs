@@ -141,6 +141,12 @@ impl RustSyntaxDetector<'_> {
     fn get_text(&self, class: &ClassBracketed) -> &str {
         &self.pattern[class.span.start.offset..class.span.end.offset]
     }
+
+    /// In ECMA-262, an unescaped `]` may be the partner of `\[`, as in `[^[.]+\[\d+]`.
+    fn precedes_unpaired_bracket(&self, class: &ClassBracketed) -> bool {
+        let rest = &self.pattern[class.span.end.offset..];
+        rest.matches(r"\[").count() > rest.matches(r"\]").count()
+    }
 }
 
 impl ast::Visitor for RustSyntaxDetector<'_> {
@@ -164,7 +170,11 @@ impl ast::Visitor for RustSyntaxDetector<'_> {
             |text: &str| !text.starts_with(r"[\]") && ASCII_CLASSES.iter().all(|&(_, class)| class != text);
         match item {
             ClassSetItem::Ascii(_) => Err(()),
-            ClassSetItem::Bracketed(class) if is_nested_class(self.get_text(class)) => Err(()),
+            ClassSetItem::Bracketed(class)
+                if is_nested_class(self.get_text(class)) && !self.precedes_unpaired_bracket(class) =>
+            {
+                Err(())
+            }
             _ => Ok(()),
         }
     }

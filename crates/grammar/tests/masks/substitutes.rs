@@ -57,6 +57,7 @@ fn an_invalid_number_gets_no_arbitrary_exponent() {
     for (schema, intended, expected) in [
         (json!({"minimum": 0, "maximum": 1, "multipleOf": 0.25}), "7", "-0"),
         (json!({"minimum": 1e-9, "maximum": 1}), "25", "1.0"),
+        (json!({"const": 6.022e23}), "602200000000000000000000", "602200000000000000000000e-0"),
         (json!({"minimum": 10}), "4.5", "495"),
         (json!({"type": "integer", "maximum": 100}), "2.5e3", "2"),
         (json!({"minimum": -1, "maximum": 1}), "-4", "-1"),

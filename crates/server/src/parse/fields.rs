@@ -207,12 +207,15 @@ fn measure_structure(json: &[u8]) -> Structure {
     structure
 }
 
-/// Returns the binary64 value of each integer in `json` that exceeds 64 bits, unless that value prints with the same digits.
+/// Returns the binary64 value of each integer in `json` that exceeds 64 bits, unless both its shortest and its exact
+/// digits are those of the integer.
 pub fn list_rounded_integers(mut json: &[u8]) -> Vec<f64> {
     let parse_rounded_integer = |literal: &[u8]| {
         (literal.len() > u64::MAX.ilog10() as usize && literal[1..].iter().all(u8::is_ascii_digit)).then_some(())?;
         let number = serde_json::from_slice(literal).ok().filter(serde_json::Number::is_f64)?;
-        number.as_f64().filter(|value| value.to_string().as_bytes() != literal)
+        number
+            .as_f64()
+            .filter(|value| [value.to_string(), format!("{value:.0}")].iter().any(|text| text.as_bytes() != literal))
     };
     let mut values = Vec::new();
     while let [first, rest @ ..] = json {
