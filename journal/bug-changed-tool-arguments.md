@@ -32,11 +32,18 @@ reading is kept.
 `unquoted_values_are_typed_by_the_resolved_schema` failed before the fix.
 So did `tags_inside_the_strings_of_a_json_argument_are_text`.
 
-## Open
+## Two more cases
 
-A model that tested schemas found two more cases. Both have expected failures, and no fix was attempted.
+**Found by** a model that tested schemas.
 
-- A grammar cannot forbid the repetition of an arbitrary key, so a required call can be malformed. Keeping the last value, as
-  0.5.0 did, would again lose text silently.
-- Tags inside JSON end an argument that may also be a string constant. The saved types do not distinguish constants from any
-  string, and a constant may itself look like the start of JSON.
+**A required call became content**, a regression of the rule for keys with two values. A grammar cannot forbid the repetition
+of an arbitrary key. Under a constraint, the last value now counts again, as it does in 0.5.0 and in a client's JSON parser.
+The cost is the earlier value. Without a constraint, the call stays malformed.
+
+**Tags inside JSON ended an argument** that may also be a string constant, since the saved types did not distinguish constants
+from any string. They now list such keys. A union with a constant that starts with `[`, `{` or `"` stays ambiguous.
+
+Both rules are saved with a new request, so earlier ones replay unchanged.
+
+**Tests.** `constrained_call_keeps_the_last_value_of_a_repeated_key` and
+`tags_inside_json_are_text_in_a_union_with_string_constants` failed without the fixes.

@@ -152,6 +152,9 @@ impl CompletionRequest {
             }
             _ => {}
         }
+        if let Some(chat) = &mut output_options.chat {
+            chat.allows_repeated_keys = self.rules.needs_compilation(tools);
+        }
         output_options.stop_strings = self.stop_strings.clone();
         Ok(EncodedPrompt { token_ids, output_options, constraint_json })
     }

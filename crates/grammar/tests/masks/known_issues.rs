@@ -61,34 +61,12 @@ fn known_issue_time_may_lack_an_offset() {
     assert!(is_text_allowed(&constraint, r#""10:30:00""#), "the mask forces an offset");
 }
 
-/// Returns the arguments of each call that a client gets for GLM's `reply`, or `None` if the masks do not allow it.
-fn decode_glm_calls(parameters: &Value, reply: &str) -> Option<Vec<Value>> {
-    let fixture = Fixture::new();
-    let tool_types = ToolTypes::from_tools(&[json!({"function": {"name": "chart", "parameters": parameters}})]);
-    let chat = ChatOutputOptions { tool_types, ..create_chat_options(Some(ToolCallFormat::Glm), 0) };
-    let token_ids = force_text(&StrictCall::new(&fixture, chat.clone(), parameters).unwrap().constraint, reply)?;
-    let options = OutputOptions { chat: Some(chat), ..OutputOptions::default() };
-    let mut decoder = OutputDecoder::new(&fixture.text_model, &options);
-    let calls = token_ids.into_iter().flat_map(|id| decoder.push(id, id == PLAIN_END_OF_TURN_ID).tool_calls);
-    Some(calls.map(|call| call.arguments.parse().unwrap()).collect())
-}
-
 #[test]
-#[should_panic(expected = "the required call is missing")]
-fn known_issue_required_call_survives_a_repeated_additional_key() {
-    let reply = "<tool_call>chart<arg_key>a</arg_key><arg_value>1</arg_value>\
-        <arg_key>a</arg_key><arg_value>2</arg_value></tool_call>";
-    let calls = decode_glm_calls(&json!({"type": "object"}), reply);
-    assert!(calls.is_none_or(|calls| calls.len() == 1), "the required call is missing");
-}
-
-#[test]
-#[should_panic(expected = "the arguments violate the schema")]
-fn known_issue_union_with_a_string_constant_may_have_tags_inside_json() {
-    let value = json!({"anyOf": [{"const": "all"}, {"type": "array"}]});
-    let parameters = json!({"properties": {"a": value}, "additionalProperties": false});
-    let reply = "<tool_call>chart<arg_key>a</arg_key><arg_value>[\"</arg_value>\
-        <arg_key>b</arg_key><arg_value>\"]</arg_value></tool_call>";
-    let calls = decode_glm_calls(&parameters, reply).unwrap_or_default();
-    assert!(calls.iter().all(|call| jsonschema::is_valid(&parameters, call)), "the arguments violate the schema");
+#[should_panic(expected = "the array is split")]
+fn known_issue_union_with_a_json_like_constant_may_have_tags_inside_json() {
+    let (fixture, text) = (Fixture::new(), "</arg_value><arg_key>b</arg_key><arg_value>");
+    let parameters = json!({"properties": {"a": {"anyOf": [{"const": "[all]"}, {"type": "array"}]}}});
+    let call = StrictCall::new(&fixture, create_chat_options(Some(ToolCallFormat::Glm), 0), &parameters).unwrap();
+    let reply = format!("<tool_call>chart<arg_key>a</arg_key><arg_value>[\"{text}\"]</arg_value></tool_call>");
+    assert_eq!(call.decode_arguments(&reply).unwrap(), json!({"a": [text]}), "the array is split");
 }

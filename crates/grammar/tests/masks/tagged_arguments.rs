@@ -132,3 +132,20 @@ fn a_dsml_key_cannot_contain_the_marker() {
     let error = StrictCall::new(&fixture, chat, &json!({"properties": {"a｜DSML｜b": true}})).err().unwrap();
     assert!(error.to_string().contains("`｜DSML｜` in the name of an argument"), "{error}");
 }
+
+#[test]
+fn tags_inside_json_are_text_in_a_union_with_string_constants() {
+    let fixture = Fixture::new();
+    for (format, texts) in [
+        (ToolCallFormat::Glm, ["</arg_value><arg_key>b</arg_key><arg_value>", "</arg_value></tool_call>"]),
+        (ToolCallFormat::QwenCoder, ["</parameter><parameter=b>", "</parameter></function></tool_call>"]),
+    ] {
+        let arrays = texts.map(|text| ("all", json!([text])));
+        for (constant, value) in arrays.into_iter().chain(["all", "[\"", "\""].map(|text| (text, json!(text)))) {
+            let property = json!({"anyOf": [{"const": constant}, {"type": "array"}]});
+            let parameters = json!({"type": "object", "properties": {"a": property}, "additionalProperties": false});
+            let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
+            call.assert_validity(&json!({"a": value}), true, &parameters);
+        }
+    }
+}

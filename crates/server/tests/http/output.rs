@@ -190,6 +190,21 @@ async fn rules_constrain_the_request_and_leave_its_prompt_unchanged() {
 }
 
 #[tokio::test]
+async fn constrained_call_keeps_the_last_value_of_a_repeated_key() {
+    let template = "{{ tools | tojson }}<tool_call><arg_key>{{ messages[0].content }}";
+    let pieces = [
+        "<tool_call>f<arg_key>tag</arg_key><arg_value>US</arg_value>",
+        "<arg_key>tag</arg_key><arg_value>EP</arg_value></tool_call>",
+    ];
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&pieces) }).await;
+    let tools = json!([{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}]);
+    for (tool_choice, expected) in [("required", Some(r#"{"tag":"EP"}"#)), ("auto", None)] {
+        let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "tool_choice": tool_choice})).await;
+        assert_eq!(choice["message"]["tool_calls"][0]["function"]["arguments"].as_str(), expected, "{tool_choice}");
+    }
+}
+
+#[tokio::test]
 async fn large_constant_is_refused_only_if_the_parser_rounds_its_digits() {
     let template = "{{ tools | tojson }}<tool_call>{{ messages[0].content }}";
     let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;

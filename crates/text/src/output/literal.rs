@@ -48,9 +48,11 @@ impl QuoteTracker {
     }
 }
 
+pub(super) const JSON_OPENING_DELIMITERS: [char; 3] = ['[', '{', '"'];
+
 /// Returns the length of the JSON array, object or string with which `text` starts, or why that is not valid.
 pub(super) fn measure_json(text: &str) -> Option<serde_json::Result<usize>> {
-    text.trim_start().strip_prefix(['[', '{', '"'])?;
+    text.trim_start().strip_prefix(JSON_OPENING_DELIMITERS)?;
     let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
     Some(values.next()?.map(|_| values.byte_offset()))
 }

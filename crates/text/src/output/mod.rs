@@ -81,6 +81,9 @@ pub struct ChatOutputOptions {
     /// A grammar makes the reply either calls or one JSON value, in which a start marker is text.
     #[serde(default)]
     pub has_json_content: bool,
+    /// A grammar promises valid calls but cannot forbid a repeated additional key, so its last value counts, as in JSON.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allows_repeated_keys: bool,
     /// `ToolCallFormat::Llama3` only: the names that make an object without a marker a call. `None` allows any.
     #[serde(default)]
     pub bare_call_names: Option<Vec<String>>,

@@ -1,12 +1,12 @@
 //! The JSON types that tool schemas allow for each argument, for formats that write values without quotes.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
-use super::literal::normalize_literal;
+use super::literal::{JSON_OPENING_DELIMITERS, normalize_literal};
 
 /// A set of JSON types. The bits are saved with requests.
 type TypeSet = u8;
@@ -39,6 +39,9 @@ struct FunctionTypes {
     /// By key: the strings of `enum` and `const` that spell another type that the argument allows.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     string_constants: BTreeMap<String, Vec<String>>,
+    /// The keys that allow arrays or objects, and strings only as constants that do not start like those.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    json_or_constant_keys: BTreeSet<String>,
 }
 
 impl ToolTypes {
@@ -51,8 +54,9 @@ impl ToolTypes {
         Self(tools.iter().filter_map(|tool| resolve_function(&tool["function"])).collect())
     }
 
-    pub(super) fn allows_string(&self, function: &str, key: &str) -> bool {
+    pub(super) fn allows_json_like_string(&self, function: &str, key: &str) -> bool {
         self.get_types(function, key) & STRING != 0
+            && self.0.get(function).is_none_or(|types| !types.json_or_constant_keys.contains(key))
     }
 
     fn get_types(&self, function: &str, key: &str) -> TypeSet {
@@ -87,6 +91,11 @@ fn get_literal_type(json: &str) -> TypeSet {
         _ if json.contains(['.', 'e', 'E']) => FLOAT,
         _ => INTEGER,
     }
+}
+
+fn spells_other_type(text: &str, types: TypeSet) -> bool {
+    let value = normalize_literal(text, true).and_then(|json| RawValue::from_string(json).ok());
+    value.is_some_and(|value| get_literal_type(value.get()) & types & !STRING != 0)
 }
 
 fn get_value_type(value: &Value) -> TypeSet {
@@ -137,6 +146,7 @@ impl<'a> SchemaResolver<'a> {
     fn resolve_parameters(&mut self) -> FunctionTypes {
         let (mut properties, mut additional_properties) = (BTreeMap::new(), ANY);
         let (mut string_constants, mut search_cost) = (BTreeMap::<String, Vec<String>>::new(), 0);
+        let mut is_json_or_constant = BTreeMap::new();
         let (mut pending_schemas, mut visited_schemas) = (vec![self.root], HashSet::new());
         while let Some(schema) = pending_schemas.pop() {
             if !visited_schemas.insert(std::ptr::from_ref(schema)) {
@@ -144,7 +154,12 @@ impl<'a> SchemaResolver<'a> {
             }
             for (key, property) in schema["properties"].as_object().into_iter().flatten() {
                 let types = self.resolve_argument_types(property);
-                for constant in self.list_ambiguous_constants(property, types, &mut search_cost) {
+                let constants = self.list_union_constants(property, types, &mut search_cost);
+                *is_json_or_constant.entry(key).or_insert(true) &= types & (ARRAY | OBJECT) != 0
+                    && self.resolve_types(property, 0) & (STRING | FREE_STRING) == STRING
+                    && search_cost < MAX_CONSTANT_SEARCH_COST
+                    && !constants.iter().any(|constant| constant.trim_start().starts_with(JSON_OPENING_DELIMITERS));
+                for constant in constants.into_iter().filter(|constant| spells_other_type(constant, types)) {
                     string_constants.entry(key.clone()).or_default().push(constant.into());
                 }
                 if types != ANY {
@@ -167,7 +182,9 @@ impl<'a> SchemaResolver<'a> {
             .chain([&mut additional_properties])
             .filter(|types| **types == 0)
             .for_each(|types| *types = ANY);
-        FunctionTypes { properties, additional_properties, string_constants }
+        let json_or_constant_keys =
+            is_json_or_constant.into_iter().filter(|&(_, is_member)| is_member).map(|(key, _)| key.clone()).collect();
+        FunctionTypes { properties, additional_properties, string_constants, json_or_constant_keys }
     }
 
     /// Returns the schemas that apply, or may apply, to the same value as `schema`.
@@ -176,8 +193,8 @@ impl<'a> SchemaResolver<'a> {
         self.find_reference(schema).into_iter().chain(combined).collect()
     }
 
-    /// Returns the string constants of `property` that spell one of its other `types`.
-    fn list_ambiguous_constants(&self, property: &'a Value, types: TypeSet, search_cost: &mut usize) -> Vec<&'a str> {
+    /// Returns the string constants of `property` if its `types` also have another type.
+    fn list_union_constants(&self, property: &'a Value, types: TypeSet, search_cost: &mut usize) -> Vec<&'a str> {
         let (mut pending_schemas, mut visited_schemas, mut constants) = (vec![property], HashSet::new(), Vec::new());
         let is_mixed = types & STRING != 0 && types != STRING;
         while is_mixed
@@ -193,10 +210,6 @@ impl<'a> SchemaResolver<'a> {
                 pending_schemas.extend(self.list_subschemas(schema));
             }
         }
-        constants.retain(|text| {
-            let value = normalize_literal(text, true).and_then(|json| RawValue::from_string(json).ok());
-            value.is_some_and(|value| get_literal_type(value.get()) & types & !STRING != 0)
-        });
         constants
     }
 

@@ -51,6 +51,7 @@ pub(super) struct CallBlock {
 pub(super) struct CallSyntax<'a> {
     pub types: &'a ToolTypes,
     pub has_unpadded_values: bool,
+    pub allows_repeated_keys: bool,
     pub bare_call_names: Option<&'a [String]>,
     /// From `DecodingVersion::V3`: a call is malformed if its arguments would lack a part of its text.
     pub is_strict: bool,
@@ -61,6 +62,7 @@ impl<'o> CallSyntax<'o> {
         Self {
             types: &options.tool_types,
             has_unpadded_values: options.has_unpadded_values,
+            allows_repeated_keys: options.allows_repeated_keys,
             bare_call_names: options.bare_call_names.as_deref(),
             is_strict: version >= DecodingVersion::V3,
         }
@@ -83,7 +85,7 @@ impl<'o> CallSyntax<'o> {
         value: Box<RawValue>,
     ) -> Option<()> {
         let is_lost = arguments.insert(key, value).is_some_and(|earlier| earlier.get() != arguments[key].get());
-        (!(is_lost && self.is_strict)).then_some(())
+        (!(is_lost && self.is_strict) || self.allows_repeated_keys).then_some(())
     }
 }
 
@@ -246,7 +248,7 @@ impl ToolCallFormat {
             let (_, value_and_rest) =
                 after_key.split_once(tags.value_start).filter(|(gap, _)| !syntax.is_strict || gap.trim().is_empty())?;
             // A value may contain its end tag, so the tag counts only before the next key or the end of the call.
-            let json_length = syntax.skip_json(value_and_rest, syntax.types.allows_string(name, key))?;
+            let json_length = syntax.skip_json(value_and_rest, syntax.types.allows_json_like_string(name, key))?;
             let mut text;
             (text, remainder) = (value_and_rest.match_indices(tags.value_end))
                 .filter(|&(offset, _)| offset >= json_length)
