@@ -38,3 +38,9 @@ not read at that moment.
   `smaller_group_has_the_revocation_in_a_formerly_unreadable_file_of_a_removed_node`.
 
 Each of these four tests failed without its fix.
+
+**Open.** A model that tested these fixes found that an intact imported store does not supersede a damaged file of `node-0`.
+That file stays for the retention, and if it is from 0.4.0, it keeps the text of deleted requests. The import sends no
+`FinishMerge`. Doing so would count as the file's first merge, before the remaining nodes and further removed ones are compared,
+and a wrong erasure could lose the only copy. It was not attempted. The expected failure is
+`known_issue_import_of_an_intact_store_supersedes_a_damaged_file`.

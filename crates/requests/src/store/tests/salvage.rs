@@ -106,6 +106,18 @@ fn known_issue_latest_request_keeps_its_age_if_the_metadata_is_destroyed() {
     assert!(salvage_age_s_without_metadata(2) >= 900, "the retention has restarted");
 }
 
+/// See journal/bug-up-discards-earlier-files.md.
+#[test]
+#[should_panic(expected = "the damaged file is kept")]
+fn known_issue_import_of_an_intact_store_supersedes_a_damaged_file() {
+    let [source, target] = [(); 2].map(|()| tempdir().unwrap());
+    run_merge(&mut open_worker(source.path()), vec![create_canary_record(1, 3)]);
+    fs::write(target.path().join("requests.corrupt-0"), [1; 8192]).unwrap();
+    crate::import_store(source.path(), target.path(), get_files(target.path()).retention).unwrap();
+    run_merge(&mut open_worker(target.path()), Vec::new());
+    assert!(get_files(target.path()).list_quarantined_databases().unwrap().is_empty(), "the damaged file is kept");
+}
+
 #[test]
 fn log_beside_an_empty_or_missing_database_is_salvaged() {
     let source = tempdir().unwrap();
