@@ -14,6 +14,15 @@ stopped group.
 its owner's latest generation. Each node cancels the requests below the lowest generation of the owner's active keys, so a
 rotation cancels none. Both fields are omitted while they are 0, so earlier key files and stores keep their meaning.
 
+**A regression.** The generation first rose by 1. A model that tested the fix revoked and created a key on a stopped node that
+had missed another active key. A later rotation then cancelled requests, although the owner had always had a key. A new
+generation is now the number of the owner's known records, and counts only while the list has exactly that many earlier ones.
+`key_from_a_stale_list_makes_no_later_rotation_cancel_requests` failed without that.
+
+**Open.** With all nodes stopped, a revocation by ID on one and a new key on another cancel nothing. The files are the same as
+after the opposite order, which is a rotation. The expected failure is
+`known_issue_new_key_on_another_stopped_node_does_not_prevent_a_cancellation`.
+
 **Rejected designs.** Comparing creation times needs a common clock, and would cancel a new key's first request. A
 cancellation by `keys create` itself needs a group that serves. Saving the key's own generation would let a key that was
 created on an empty disk lose its requests in a later rotation.

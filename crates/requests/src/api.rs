@@ -85,7 +85,7 @@ pub struct RequestMetadata {
     pub repeats_prompt: bool,
     /// The forced tokens repeat the prompt instead of continuing it, as when a prompt of one token is scored.
     pub has_forced_prompt_copy: bool,
-    /// How often `key_name` had got a key while all its earlier ones were revoked. 0 in store format 3 or earlier.
+    /// Rises when `key_name` gets a key while all its earlier ones are revoked. 0 in store format 3 or earlier.
     pub key_generation: u32,
 }
 

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::key_ring::KeyRing;
-use super::keys::{KeyError, KeyFile, KeyLimits, KeyList};
+use super::keys::{KeyError, KeyFile, KeyLimits, KeyList, hash_key};
 use super::revocation::run_while_revoked;
 
 /// Returns `keys` without checksums, as earlier versions saved them, after `edit` of each record.
@@ -63,6 +63,45 @@ fn failed_read_of_the_file_is_repeated() {
         ring.reload_file();
         assert_eq!(ring.get_keys().find_active_record(&key).is_none(), is_readable);
     }
+}
+
+fn revoke_key(keys: &mut KeyList, key: &str) {
+    keys.revoke_keys(&hash_key(key)[..12]).unwrap();
+}
+
+#[test]
+fn key_from_a_stale_list_makes_no_later_rotation_cancel_requests() {
+    let mut keys = KeyList::default();
+    let first_key = keys.create_key("alice", None).unwrap();
+    let mut stale_keys = keys.clone();
+    let second_key = keys.create_key("alice", None).unwrap();
+    revoke_key(&mut stale_keys, &first_key);
+    stale_keys.create_key("alice", None).unwrap();
+    keys.merge(&stale_keys);
+    revoke_key(&mut keys, &second_key);
+    assert_eq!(keys.compute_generation_limits().get("alice"), None);
+
+    // A later revocation of the last key still covers all earlier requests, and no later one.
+    for _ in 0..2 {
+        let previous_generation = keys.find_latest_generation("alice");
+        keys.revoke_keys("alice").and(keys.create_key("alice", None)).unwrap();
+        let limit = keys.compute_generation_limits().remove("alice");
+        assert!(limit > previous_generation);
+        assert_eq!(limit, keys.find_latest_generation("alice"));
+    }
+}
+
+/// See journal/bug-new-key-skips-cancellation.md.
+#[test]
+#[should_panic(expected = "the requests of the revoked key keep running")]
+fn known_issue_new_key_on_another_stopped_node_does_not_prevent_a_cancellation() {
+    let mut keys = KeyList::default();
+    let key = keys.create_key("alice", None).unwrap();
+    let mut other_keys = keys.clone();
+    revoke_key(&mut keys, &key);
+    other_keys.create_key("alice", None).unwrap();
+    keys.merge(&other_keys);
+    assert!(keys.compute_generation_limits().contains_key("alice"), "the requests of the revoked key keep running");
 }
 
 #[tokio::test]

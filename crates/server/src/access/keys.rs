@@ -55,7 +55,8 @@ pub struct KeyRecord {
     pub is_revoked: bool,
     #[serde(default)]
     pub limits: KeyLimits,
-    /// How often the owner got a key while all earlier ones were revoked. A merge takes the maximum.
+    /// The number of the owner's earlier records if all were revoked at this key's creation, and otherwise their latest
+    /// generation. A merge takes the maximum.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub generation: u32,
 }
@@ -173,8 +174,10 @@ impl KeyList {
     }
 
     fn compute_new_key_generation(&self, name: &str) -> u32 {
-        let has_active_key = self.0.values().any(|record| record.name == name && !record.is_revoked);
-        self.find_latest_generation(name).map_or(0, |generation| generation.saturating_add((!has_active_key).into()))
+        let records = self.0.values().filter(|record| record.name == name);
+        let has_active_key = records.clone().any(|record| !record.is_revoked);
+        self.find_latest_generation(name)
+            .map_or(0, |latest| if has_active_key { latest } else { records.count() as u32 })
     }
 
     pub(super) fn find_latest_generation(&self, name: &str) -> Option<u32> {
@@ -221,17 +224,15 @@ impl KeyList {
         self.0.get(key_hash).filter(|record| !record.is_revoked)
     }
 
-    /// Returns, by name, the generation below which all keys are revoked. It is `u32::MAX` for a name without an active
-    /// key. Names with the limit 0 are omitted.
+    /// Returns, by name, the latest generation that began while all earlier keys were revoked. It is `u32::MAX` for a name
+    /// without an active key. Names with the limit 0 are omitted.
     pub(super) fn compute_generation_limits(&self) -> BTreeMap<String, u32> {
-        let mut limits = BTreeMap::new();
-        for (_, record) in self.list_records() {
-            let limit = limits.entry(&record.name).or_insert(u32::MAX);
-            if !record.is_revoked {
-                *limit = record.generation.min(*limit);
-            }
+        let mut owner_records = BTreeMap::from_iter(self.list_records().map(|(_, record)| (&record.name, Vec::new())));
+        for record in self.0.values() {
+            owner_records.entry(&record.name).and_modify(|records| records.push(record));
         }
-        limits.into_iter().filter(|&(_, limit)| limit > 0).map(|(name, limit)| (name.clone(), limit)).collect()
+        let limits = owner_records.into_iter().map(|(name, records)| (name, compute_generation_limit(records)));
+        limits.filter(|&(_, limit)| limit > 0).map(|(name, limit)| (name.clone(), limit)).collect()
     }
 
     /// Like `merge`, but refuses a new record that is a gateway's while an active key of its name is not, or the reverse.
@@ -259,6 +260,16 @@ impl KeyList {
         });
         serde_json::to_vec_pretty(&BTreeMap::from_iter(records)).expect("a map with string keys is valid JSON")
     }
+}
+
+/// `records` are those of one name, including withdrawn ones.
+fn compute_generation_limit(mut records: Vec<&KeyRecord>) -> u32 {
+    records.sort_by_key(|record| record.generation);
+    let Some(active_index) = records.iter().position(|record| !record.is_revoked) else { return u32::MAX };
+    // With more earlier records, the generation began on a stale list, which may have lacked an active key.
+    let has_counted_all_records =
+        |&generation: &u32| records.partition_point(|record| record.generation < generation) == generation as usize;
+    records[..=active_index].iter().map(|record| record.generation).rfind(has_counted_all_records).unwrap_or(0)
 }
 
 pub(super) fn hash_key(key: &str) -> String {
