@@ -23,6 +23,10 @@ generation is now the number of the owner's known records, and counts only while
 after the opposite order, which is a rotation. The expected failure is
 `known_issue_new_key_on_another_stopped_node_does_not_prevent_a_cancellation`.
 
+If this version creates a revoked owner's new key, and nodes of 0.5.0 then serve it, their requests have generation 0, so the
+upgrade cancels the unfinished ones. Exempting all older requests would keep the original bug for them. The expected failure is
+`known_issue_request_survives_an_upgrade_that_follows_the_creation_of_its_key`.
+
 **Rejected designs.** Comparing creation times needs a common clock, and would cancel a new key's first request. A
 cancellation by `keys create` itself needs a group that serves. Saving the key's own generation would let a key that was
 created on an empty disk lose its requests in a later rotation.

@@ -104,6 +104,18 @@ fn known_issue_new_key_on_another_stopped_node_does_not_prevent_a_cancellation()
     assert!(keys.compute_generation_limits().contains_key("alice"), "the requests of the revoked key keep running");
 }
 
+/// See journal/bug-new-key-skips-cancellation.md.
+#[test]
+#[should_panic(expected = "the request of an active key is cancelled")]
+fn known_issue_request_survives_an_upgrade_that_follows_the_creation_of_its_key() {
+    let mut keys = KeyList::default();
+    keys.create_key("alice", None).and(keys.revoke_keys("alice")).and(keys.create_key("alice", None)).unwrap();
+    let old_keys = edit_old_list(&keys, |record| _ = record.as_object_mut().unwrap().remove("generation"));
+    let (request_generation, limit) =
+        (old_keys.find_latest_generation("alice"), keys.compute_generation_limits().remove("alice"));
+    assert!(request_generation >= limit, "the request of an active key is cancelled");
+}
+
 #[tokio::test]
 async fn cancellation_of_a_revoked_owner_stops_when_that_owner_gets_a_key() {
     let directory = tempfile::tempdir().unwrap();
