@@ -17,6 +17,7 @@ use caldera_text::{DecodingVersion, OutputDecoder, OutputOptions, TextModel};
 use futures_util::Stream;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::api::*;
 use crate::epoch::{LeaderLoad, LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState};
@@ -48,6 +49,7 @@ struct Connections {
     counter: u64,
     send: Box<dyn Fn(usize, Vec<u8>) + Send + Sync>,
     lease: Box<dyn Fn() -> bool + Send + Sync>,
+    ended: CancellationToken,
 }
 
 struct Locked {
@@ -86,8 +88,12 @@ impl Shared {
     }
 
     fn update_node<T>(&self, update: impl FnOnce(&mut RequestNode) -> T) -> T {
-        let Locked { node, connections } = &mut *self.lock_node();
-        // Declared after the lock, so that no other thread sees a partial update.
+        self.update_locked_node(&mut self.lock_node(), update)
+    }
+
+    fn update_locked_node<T>(&self, locked: &mut Locked, update: impl FnOnce(&mut RequestNode) -> T) -> T {
+        let Locked { node, connections } = locked;
+        // Dropped before the lock, so that no other thread sees a partial update.
         let _guard = PanicGuard::new();
         let get_deadline = |node: &RequestNode| node.get_leader().and_then(Leader::get_deadline);
         let previous_deadline = get_deadline(node);
@@ -331,6 +337,17 @@ impl RequestService {
         self.shared.update_node(|node| node.clients.record_exclusion(duration));
     }
 
+    /// Stops serving if `RequestEpoch::ended` is cancelled but `run_epoch` has not returned, and returns whether that is
+    /// the case. It takes the node's lock.
+    pub fn leave_ended_epoch(&self) -> bool {
+        let mut locked = self.shared.lock_node();
+        let is_ended = locked.connections.as_ref().is_some_and(|connections| connections.ended.is_cancelled());
+        if is_ended {
+            self.shared.update_locked_node(&mut locked, |node| node.fail_epoch(RequestEpochEnd::Ended));
+        }
+        is_ended
+    }
+
     /// Ends this node's calls and streams with `RequestError::Unavailable`, and refuses later ones. No request is
     /// interrupted. Call it before the HTTP server closes its connections.
     pub fn shutdown(&self) {
@@ -347,7 +364,7 @@ impl RequestService {
         shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
         let _guard = EpochGuard(shared);
         shared.may_lack_writes.store(may_lack_writes, Ordering::Relaxed);
-        shared.lock_node().connections = Some(Connections { counter, send, lease });
+        shared.lock_node().connections = Some(Connections { counter, send, lease, ended: ended.clone() });
         let identity = EpochIdentity { counter, id: rand::random(), is_full, may_lack_writes };
         shared.update_node(|node| node.start_epoch(identity, rank, node_names, handle));
         let mut yielded_at = Instant::now();

@@ -90,6 +90,15 @@ impl EpochRunner {
         }
     }
 
+    /// Called on another thread when `run_epochs` has not run for a further `duration`. If the epoch has ended meanwhile,
+    /// calls in flight fail and the outage of open streams starts.
+    pub fn handle_stall(&self, duration: Duration) {
+        // `end_streams_while_excluded` runs only between epochs, so no exclusion is counted twice.
+        if self.requests.leave_ended_epoch() && self.membership.is_excluded() {
+            self.requests.record_exclusion(duration);
+        }
+    }
+
     fn get_merged_epoch_file(&self) -> MergedEpochFile {
         MergedEpochFile::new(&self.config.get_data_directory(self.plan.rank_options.rank))
     }

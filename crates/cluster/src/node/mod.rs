@@ -45,6 +45,9 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 /// With the shutdown that follows, a process whose epoch loop hangs exits within 2 minutes.
 const EPOCH_LOOP_HANG_TIMEOUT: Duration = Duration::from_secs(105);
 
+/// Five heartbeats, each of which pings the epoch loop.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Eight times what the request store needs to accept requests, so that KV pages give way well before it refuses one.
 const KV_DISK_MIN_FREE_BYTE_COUNT: u64 = 2 << 30;
 
@@ -191,6 +194,14 @@ async fn run_watched_epochs(
     let _watchdog = Arc::clone(&probe).start_watchdog(EPOCH_LOOP_HANG_TIMEOUT, move || {
         let message = format!("the thread of the request service has made no progress for {EPOCH_LOOP_HANG_TIMEOUT:?}");
         failure_sender.send_replace(Some(message));
+    })?;
+    let runner = Arc::new(runner);
+    // A strong reference would keep the store open after a shutdown, until the monitor's thread exits.
+    let weak_runner = Arc::downgrade(&runner);
+    let _stall_monitor = Arc::clone(&probe).start_stall_monitor(STALL_CHECK_INTERVAL, move || {
+        if let Some(runner) = weak_runner.upgrade() {
+            runner.handle_stall(STALL_CHECK_INTERVAL);
+        }
     })?;
     run_on_own_thread("epochs", async move { probe.run_task(runner.run_epochs(rank_thread, sessions)).await }).await
 }

@@ -9,14 +9,20 @@ use caldera_checkpoint::{GeneratedShape, generate_model};
 use caldera_cluster::formation::{HEARTBEAT_INTERVAL_NS, SILENCE_TIMEOUT_NS};
 use caldera_cluster::network::Membership;
 use caldera_cluster::{ByteSize, Node, NodeOptions};
-use caldera_requests::{Owner, RequestBackend, RequestError, RequestId, RequestService};
-use futures_util::FutureExt;
+use caldera_requests::{
+    Admission, NewRequest, Owner, RequestBackend, RequestError, RequestId, RequestService, RequestStream, StreamEvent,
+};
 use futures_util::future::join_all;
+use futures_util::{FutureExt, StreamExt};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::group::*;
+
+/// Above the flow control window, so a stream stays open until it is read.
+const STREAM_TOKEN_COUNT: u32 = 300;
 
 /// The request service wakes a caller under its lock, so this stands for the encoding of a large call.
 struct BlockingWaker(Once, Duration);
@@ -37,6 +43,15 @@ impl Wake for GateWaker {
     fn wake(self: Arc<Self>) {
         self.entered.call_once(|| {});
         self.opened.wait();
+    }
+}
+
+/// Wakes the gate in a new task of the waking thread's runtime, so that thread blocks without the request service's lock.
+struct DeferredWaker(Arc<GateWaker>);
+
+impl Wake for DeferredWaker {
+    fn wake(self: Arc<Self>) {
+        tokio::spawn(async move { self.0.wake_by_ref() });
     }
 }
 
@@ -76,6 +91,113 @@ async fn known_issue_node_refuses_a_call_while_its_hung_request_service_holds_th
     assert_eq!(reply.expect("the call waits for the lock"), Some(RequestError::Unavailable));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the stream waits for the lock")]
+async fn known_issue_stream_ends_while_its_hung_request_service_holds_the_lock() {
+    let (nodes, _directory) = start_nodes_with_grace_period(Some(1)).await;
+    let requests = nodes[1].1.get_requests();
+    let mut stream = submit_request(&requests).await;
+    let (gate, _gate_call) = block_request_service(&requests).await;
+    let ((sender, receiver), runtime) = (mpsc::channel(), Handle::current());
+    let reader = spawn_blocking(move || sender.send(runtime.block_on(read_until_end(&mut stream, -1))).is_ok());
+    let (result, _receiver) = spawn_blocking(move || {
+        let result = receiver.recv_timeout(TIMEOUT);
+        gate.opened.call_once(|| {});
+        (result, receiver)
+    })
+    .await
+    .unwrap();
+    assert!(reader.await.unwrap());
+    join_all(nodes.iter().map(|(_, node)| node.shutdown())).await;
+    let (_, end) = result.expect("the stream waits for the lock");
+    assert!(matches!(end, StreamEvent::Error { error: RequestError::Unavailable, .. }));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn hang_without_the_lock_fails_calls_and_ends_streams() {
+    let (nodes, _directory) = start_nodes_with_grace_period(Some(1)).await;
+    let requests = nodes[1].1.get_requests();
+    let mut stream = submit_request(&requests).await;
+    while !matches!(stream.events.next().await.unwrap(), StreamEvent::Token { .. }) {}
+    let gate = block_thread_without_lock(&requests).await;
+    let call = get_unknown_request(&requests).shared();
+    let _ = call.clone().now_or_never();
+
+    let (last_delivered_index, end) = read_until_end(&mut stream, 0).await;
+    let error = RequestError::Unavailable;
+    assert_eq!(call.now_or_never(), Some(Some(error.clone())));
+    assert!(end == StreamEvent::Error { error, last_delivered_index, may_have_lost_tokens: false });
+
+    gate.opened.call_once(|| {});
+    wait_until(TIMEOUT, "all nodes serve again", || nodes.iter().all(|(_, node)| node.is_serving())).await;
+    let starting_after = Some(last_delivered_index as u32);
+    let mut stream =
+        requests.open_stream(Owner([0; 32]), stream.info.id, starting_after, Admission::Open).await.unwrap();
+    assert_stream_finishes(&mut stream, last_delivered_index).await;
+    join_all(nodes.iter().map(|(_, node)| node.shutdown())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn stall_within_an_epoch_ends_no_stream() {
+    let (nodes, _directory) = start_nodes_with_grace_period(Some(0)).await;
+    let requests = nodes[1].1.get_requests();
+    let mut stream = submit_request(&requests).await;
+    let gate = block_thread_without_lock(&requests).await;
+    tokio::join!(assert_stream_finishes(&mut stream, -1), async {
+        tokio::time::sleep(HALT_TIMEOUT).await;
+        gate.opened.call_once(|| {});
+    });
+    join_all(nodes.iter().map(|(_, node)| node.shutdown())).await;
+}
+
+async fn submit_request(requests: &RequestService) -> RequestStream {
+    let request = NewRequest {
+        owner: Owner([0; 32]),
+        idempotency: None,
+        prompt: vec![1, 2, 3],
+        sampling: Default::default(),
+        max_token_count: Some(STREAM_TOKEN_COUNT),
+        stop_token_ids: Vec::new(),
+        output_options_json: "{}".into(),
+        is_background: false,
+        presentation: Vec::new(),
+        metadata: Default::default(),
+        constraint_json: None,
+        max_retention_s: None,
+        cache_partition: None,
+        policy: Default::default(),
+    };
+    requests.submit(request, Admission::Open).await.unwrap()
+}
+
+/// Checks that the tokens follow `last_index` without a gap. Returns the index of the last token, and the final event.
+async fn read_until_end(stream: &mut RequestStream, mut last_index: i64) -> (i64, StreamEvent) {
+    loop {
+        match timeout(4 * TIMEOUT, stream.events.next()).await.expect("the stream has no further event").unwrap() {
+            StreamEvent::Token { index, .. } => {
+                last_index += 1;
+                assert_eq!(i64::from(index), last_index);
+            }
+            end @ (StreamEvent::Finished { .. } | StreamEvent::Error { .. }) => return (last_index, end),
+            _ => {}
+        }
+    }
+}
+
+async fn assert_stream_finishes(stream: &mut RequestStream, last_index: i64) {
+    let (last_index, end) = read_until_end(stream, last_index).await;
+    assert!(matches!(end, StreamEvent::Finished { .. }), "the stream failed after index {last_index}");
+    assert_eq!(last_index + 1, i64::from(STREAM_TOKEN_COUNT));
+}
+
+/// `requests` must not lead, so that each reply arrives on its `epochs` thread.
+async fn block_thread_without_lock(requests: &RequestService) -> Arc<GateWaker> {
+    let gate = Arc::new(GateWaker { entered: Once::new(), opened: Once::new() });
+    let _call = start_call(requests, Arc::new(DeferredWaker(Arc::clone(&gate))).into());
+    wait_until(TIMEOUT, "the epochs thread is blocked", || gate.entered.is_completed()).await;
+    gate
+}
+
 struct Outcome {
     ended_epoch_count: u64,
     has_peer_seen_stall: bool,
@@ -84,7 +206,12 @@ struct Outcome {
 }
 
 async fn start_serving_nodes() -> (Vec<(Arc<Membership>, Node)>, TempDir) {
+    start_nodes_with_grace_period(None).await
+}
+
+async fn start_nodes_with_grace_period(outage_grace_s: Option<u64>) -> (Vec<(Arc<Membership>, Node)>, TempDir) {
     let (mut config, directory) = create_config(2);
+    config.settings.outage_grace_s = outage_grace_s;
     let model_path = directory.path().join("model.gguf");
     generate_model(&model_path, &GeneratedShape::from_name("tiny").unwrap(), 0).unwrap();
     (config.settings.model, config.settings.kv_memory) = (Some(model_path), Some(ByteSize::mib(8)));
