@@ -16,3 +16,6 @@ requests early. The expected failure is
 `known_issue_latest_request_keeps_its_age_if_the_metadata_is_destroyed`.
 
 **Test.** `request_keeps_its_age_if_the_metadata_is_destroyed` failed without the fix.
+
+A model that tested the fix found that it missed formats 1 and 2. Without their metadata, the rows are now read twice too.
+`upgrade_of_format_1_without_metadata_keeps_the_age_of_an_earlier_request` failed without that.

@@ -251,14 +251,21 @@ pub fn import_records(path: &Path, salvage: &mut Salvage) -> StoreResult<bool> {
         Err(StoreError::Corrupt(_)) => return Ok(false),
         result => LegacyReader { connection: result?, is_complete },
     };
+    let mut has_clock = false;
     for (id, data) in reader.query_rows("SELECT zeroblob(16), data FROM metadata", [])? {
         if let Some(metadata) = decode_value::<Metadata>(RequestId(id), &data) {
             salvage.add_metadata(decode_metadata(&encode_named(&metadata))?)?;
+            has_clock = true;
         }
+    }
+    let statement = "SELECT id, data FROM requests WHERE id BETWEEN ? AND ?";
+    for bucket in (0..BUCKET_COUNT).filter(|_| !has_clock) {
+        let rows = reader.query_rows(statement, get_bucket_bounds(bucket))?;
+        let rows = rows.iter().filter_map(|(id, data)| convert_row(RequestId(*id), data)?.ok());
+        rows.for_each(|row| salvage.advance_clock_to_row(&row));
     }
     let mut row_count = 0i64;
     for bucket in 0..BUCKET_COUNT {
-        let statement = "SELECT id, data FROM requests WHERE id BETWEEN ? AND ?";
         for (id, data) in reader.query_rows(statement, get_bucket_bounds(bucket))? {
             row_count += 1;
             let id = RequestId(id);

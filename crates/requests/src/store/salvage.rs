@@ -86,6 +86,11 @@ impl Salvage<'_> {
         self.store.execute_command(&StoreCommand::BeginEpoch { counter: metadata.epoch_counter }).map(drop)
     }
 
+    /// A row's end time is a lower bound of the source's clock, whose metadata may be destroyed.
+    pub fn advance_clock_to_row(&mut self, row: &Row) {
+        self.clock_ms = self.clock_ms.max(row.ended_at_ms.unwrap_or(0));
+    }
+
     /// Writes the highest state of `rows` that `content` suffices for.
     pub fn add_record(&mut self, id: RequestId, rows: Vec<Row>, mut content: SalvagedContent) -> StoreResult<()> {
         let join_rows = |left: Row, right: Row| {
@@ -255,11 +260,10 @@ fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn
                     return;
                 }
             }
-            // A lower bound of the source's clock, whose metadata may be destroyed.
             if kind == FrameKind::Row
-                && let Ok(Row { ended_at_ms: Some(ended_at_ms), .. }) = decode_row(frame)
+                && let Ok(row) = decode_row(frame)
             {
-                salvage.clock_ms = salvage.clock_ms.max(ended_at_ms);
+                salvage.advance_clock_to_row(&row);
             }
             corrected_count += usize::from(location.payload_offset.is_none());
             let payload = match location.payload_offset {

@@ -229,6 +229,23 @@ fn upgrade_and_salvage_of_format_3_give_a_request_its_own_retention_and_its_forc
 }
 
 #[test]
+fn upgrade_of_format_1_without_metadata_keeps_the_age_of_an_earlier_request() {
+    let directory = tempdir().unwrap();
+    let path = get_files(directory.path()).get_database_path();
+    fs::write(&path, FORMAT_1_STORE).unwrap();
+    let (connection, id) = (rusqlite::Connection::open(&path).unwrap(), create_id(3).0);
+    let data: Vec<u8> = connection.query_row("SELECT data FROM requests WHERE id = ?", [id], |row| row.get(0)).unwrap();
+    // Each row ends with one byte for an end time of 8 ms, and a checksum of 16 bytes.
+    let mut data = [&data[..data.len() - 17], &encode_value(&900_008i64)].concat();
+    data.extend(&blake3::Hasher::new().update(&id).update(&data).finalize().as_bytes()[..16]);
+    connection.execute("UPDATE requests SET data = ? WHERE id = ?", (data, id)).unwrap();
+    connection.execute("DELETE FROM metadata", []).unwrap();
+    drop(connection);
+    let age_s = read_one_record(&mut open_worker(directory.path()), 2).unwrap().unwrap().age_ms / 1000;
+    assert!((900..1000).contains(&age_s), "{age_s} s");
+}
+
+#[test]
 fn import_of_format_3_keeps_the_age_under_the_configured_retention() {
     let [source, target] = [(); 2].map(|()| tempdir().unwrap());
     let mut request = NewRequest { max_retention_s: Some(900), ..create_request(0, 3) };
