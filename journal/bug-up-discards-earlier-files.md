@@ -36,8 +36,10 @@ not read at that moment.
 - A revocation in `api-keys.unreadable-*` was ignored, although the file was readable again. Those files are now merged too,
   and one that is still unreadable is an error. The test is
   `smaller_group_has_the_revocation_in_a_formerly_unreadable_file_of_a_removed_node`.
+- A removed node's corrupt list was ignored even if `node-0` had no keys, so the group required none. That is now an error. The
+  test is `smaller_group_does_not_start_without_keys_if_the_only_list_is_corrupt`.
 
-Each of these four tests failed without its fix.
+Each of these five tests failed without its fix.
 
 **Open.** A model that tested these fixes found that an intact imported store does not supersede a damaged file of `node-0`.
 That file stays for the retention, and if it is from 0.4.0, it keeps the text of deleted requests. The import sends no

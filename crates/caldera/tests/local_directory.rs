@@ -2,6 +2,7 @@
 
 mod support;
 
+use std::path::Path;
 use std::process::Stdio;
 
 use caldera_server::KeyFile;
@@ -76,16 +77,33 @@ fn smaller_group_has_the_revocation_in_a_formerly_unreadable_file_of_a_removed_n
 }
 
 #[test]
-fn cluster_file_with_an_error_is_not_replaced() {
-    let directory = tempfile::tempdir().unwrap();
-    let (path, text) = (directory.path().join("cluster.toml"), "[settings]\nqueue_limt = 64\n");
-    std::fs::write(&path, text).unwrap();
-    let mut command = create_command();
-    command.args(["up", "--ranks", "1", "--port", "0", "--model"]).arg(generate_model(directory.path(), "tiny"));
-    let mut process = command.arg("--data-dir").arg(directory.path()).stderr(Stdio::piped()).spawn().unwrap();
-    let is_unchanged = || std::fs::read_to_string(&path).unwrap() == text;
+fn smaller_group_does_not_start_without_keys_if_the_only_list_is_corrupt() {
+    let mut group = TestGroup::start(2, &[]);
+    group.stop();
+    let directory = group.get_data_directory();
+    std::fs::write(directory.join("node-1/api-keys.json"), "{").unwrap();
+    let message = run_refused_start(&directory, &group.model_path);
+    assert!(message.contains("is not an intact key list"), "{message}");
+}
+
+/// Returns the error of `caldera up --ranks 1`, which must not change the cluster file.
+fn run_refused_start(data_directory: &Path, model_path: &Path) -> String {
+    let read_config = || std::fs::read_to_string(data_directory.join("cluster.toml")).unwrap();
+    let (text, mut command) = (read_config(), create_command());
+    command.args(["up", "--ranks", "1", "--port", "0", "--model"]).arg(model_path);
+    let mut process = command.arg("--data-dir").arg(data_directory).stderr(Stdio::piped()).spawn().unwrap();
+    let is_unchanged = || read_config() == text;
     wait_until("the command exits or replaces the file", || process.try_wait().unwrap().is_some() || !is_unchanged());
     process.kill().unwrap();
     let message = String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap();
-    assert!(is_unchanged() && message.contains("queue_limt"), "{message}");
+    assert!(is_unchanged(), "{message}");
+    message
+}
+
+#[test]
+fn cluster_file_with_an_error_is_not_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("cluster.toml"), "[settings]\nqueue_limt = 64\n").unwrap();
+    let message = run_refused_start(directory.path(), &generate_model(directory.path(), "tiny"));
+    assert!(message.contains("queue_limt"), "{message}");
 }

@@ -221,7 +221,14 @@ fn import_keys(source_directory: &Path, target_directory: &Path) -> Result<()> {
     let (source_file, mut keys) = (KeyFile::new(source_directory), KeyList::default());
     for path in source_file.list_unreadable_paths().into_iter().chain([source_file.get_path()]) {
         match KeyFile::read_path(path) {
-            Err(error @ KeyError::Corrupt { .. }) => tracing::warn!(%error, "ignoring the API keys of a removed node"),
+            Err(error @ KeyError::Corrupt { .. }) => {
+                // Without any record, the group would require no key.
+                let has_records = |keys: &KeyList| keys.list_records().next().is_some();
+                if !has_records(&keys) && KeyFile::new(target_directory).read().is_ok_and(|keys| !has_records(&keys)) {
+                    return Err(error).context("node-0 has no API keys; start once with the previous --ranks");
+                }
+                tracing::warn!(%error, "ignoring the API keys of a removed node");
+            }
             result => keys
                 .merge(&result.context("a removed node's file may hold revocations; make it readable or delete it")?),
         }
