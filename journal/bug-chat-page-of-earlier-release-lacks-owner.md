@@ -11,6 +11,6 @@ saved no owner, so every owner counted as another one.
 **Fix.** A page that has a key without an owner asks the node for it.
 
 **Limit.** If the key is revoked before that reload, the node no longer names its owner. The page then still discards the
-conversation, since it could be another user's.
+conversation, since it could be another user's. The README lists this, and a strict expected failure shows it.
 
 **Test.** `test_tab_of_version_0_5_0_keeps_its_conversation_in_a_key_rotation` failed without the fix.

@@ -8,7 +8,16 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from local_group import BINARY, Group, fetch_status_code, run_keys_command, start_group, wait_for_key_status, wait_until
+from local_group import (
+    BINARY,
+    TIMEOUT_MS,
+    Group,
+    fetch_status_code,
+    run_keys_command,
+    start_group,
+    wait_for_key_status,
+    wait_until,
+)
 from playwright.sync_api import Page, Route, expect
 from test_pages import click_button, copy_reply, delete_conversation, send_prompt, sign_in, wait_for_tokens
 
@@ -32,11 +41,11 @@ RENDERED_REPLIES = {
 
 
 @pytest.fixture
-def group(tmp_path: Path) -> Iterator[Group]:
-    """Two ranks with a generated model, and no key."""
+def group(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Group]:
+    """Two ranks, or `request.param`, with a generated model and no key."""
     model_path = str(tmp_path / "model.gguf")
     subprocess.run([BINARY, "generate-model", model_path, "--shape=tiny"], check=True)
-    with start_group(2, tmp_path / "data", model_path, ["--link-latency-us=500"]) as group:
+    with start_group(getattr(request, "param", 2), tmp_path / "data", model_path, ["--link-latency-us=500"]) as group:
         yield group
 
 
@@ -45,6 +54,15 @@ def create_key(group: Group, name: str) -> str:
     wait_for_key_status(group, "none", 401)
     wait_for_key_status(group, key, 200)
     return key
+
+
+def rotate_key(group: Group, name: str, old_key: str) -> str:
+    """Revokes `old_key`, which must be the group's only key, and returns its replacement."""
+    old_key_id = re.findall(r"\b[0-9a-f]{8,}\b", run_keys_command(group, "list"))[0]
+    next_key = create_key(group, name)
+    run_keys_command(group, "revoke", old_key_id)
+    wait_for_key_status(group, old_key, 401)
+    return next_key
 
 
 def open_conversation(page: Page, group: Group, key: str | None = None) -> str:
@@ -58,6 +76,22 @@ def open_conversation(page: Page, group: Group, key: str | None = None) -> str:
     expect(page.get_by_role("status")).to_contain_text(re.compile("Complete|Cut off"))
     expect.set_options(timeout=REACTION_TIMEOUT_MS)
     return f"{group.get_url()}/v1/requests/{response.value.headers['x-request-id']}"
+
+
+def submit_prompt(page: Page) -> None:
+    """Unlike `send_prompt`, adds no route, which would override the routes that inject faults."""
+    page.get_by_label("Message").fill("Hello.")
+    page.keyboard.press("Enter")
+
+
+def wait_for_replies(page: Page, reply_count: int) -> None:
+    expected_statuses = [re.compile("Complete|Cut off")] * reply_count
+    expect(page.get_by_role("status")).to_contain_text(expected_statuses, timeout=TIMEOUT_MS)
+
+
+def disable_probe_timeouts(page: Page) -> None:
+    """On a busy machine, a probe could time out and change which node the page selects."""
+    page.add_init_script("AbortSignal.timeout = () => new AbortController().signal")
 
 
 def show_reply(page: Page, reply: str) -> None:
@@ -187,17 +221,29 @@ def test_next_user_gets_nothing_of_a_revoked_user(group: Group, page: Page, sign
 
 def test_tab_of_version_0_5_0_keeps_its_conversation_in_a_key_rotation(group: Group, page: Page) -> None:
     key = create_key(group, "alice")
-    key_id = re.findall(r"\b[0-9a-f]{8,}\b", run_keys_command(group, "list"))[0]
     open_conversation(page, group, key)
     page.evaluate("sessionStorage.removeItem('owner')")
     page.reload()
     expect(page.locator("#model")).not_to_be_empty()
-    next_key = create_key(group, "alice")
-    run_keys_command(group, "revoke", key_id)
-    wait_for_key_status(group, key, 401)
+    next_key = rotate_key(group, "alice", key)
     send_prompt(page, "Hello.")
     sign_in(page, next_key)
     expect(page.get_by_role("status")).to_contain_text([re.compile("Complete|Cut off")] * 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node reports the owner of a revoked key")
+def test_known_issue_tab_of_version_0_5_0_loses_its_conversation_if_revoked_before_reload(
+    group: Group, page: Page
+) -> None:
+    disable_probe_timeouts(page)
+    key = create_key(group, "alice")
+    open_conversation(page, group, key)
+    page.evaluate("sessionStorage.removeItem('owner')")
+    next_key = rotate_key(group, "alice", key)
+    page.reload()
+    sign_in(page, next_key)
+    page.locator("#model:not(:empty)").wait_for(state="attached", timeout=TIMEOUT_MS)
+    assert page.locator(".user").all_text_contents() == [PROMPT]
 
 
 @pytest.mark.parametrize("is_reloaded", [False, True])
@@ -218,6 +264,67 @@ def test_page_that_got_503_at_its_start_uses_another_node(group: Group, page: Pa
         page.get_by_label("Message").fill("Hello.")
         page.keyboard.press("Enter")
     assert reply.value.ok
+
+
+def test_page_keeps_the_node_to_which_it_failed_over(group: Group, page: Page) -> None:
+    open_conversation(page, group)
+    expected_peers = page.evaluate("sessionStorage.peers")
+    for path in ("peers.json", "v1/**"):
+        page.route(f"{group.get_url(0)}/{path}", lambda route: route.fulfill(status=503, json={}))
+    with page.expect_response("**/v1/models"):
+        page.reload()
+    with page.expect_response(lambda reply: reply.url.endswith("/peers.json") and reply.ok, timeout=TIMEOUT_MS):
+        submit_prompt(page)
+        wait_for_replies(page, 2)
+        page.unroute(f"{group.get_url(0)}/peers.json")
+    # One failed call makes the page select a node from its list again.
+    page.route("**/v1/chat/completions", lambda route: route.abort(), times=1)
+    with page.expect_response(f"{group.get_url(1)}/v1/chat/completions"):
+        submit_prompt(page)
+    assert page.evaluate("sessionStorage.peers") == expected_peers
+
+
+def test_page_asks_for_a_rotated_key_while_its_node_is_down(group: Group, page: Page) -> None:
+    disable_probe_timeouts(page)
+    key = create_key(group, "alice")
+    open_conversation(page, group, key)
+    page.route(f"{group.get_url(0)}/**", lambda route: route.abort())
+    next_key = rotate_key(group, "alice", key)
+    submit_prompt(page)
+    sign_in(page, next_key)
+    wait_for_replies(page, 2)
+
+
+@pytest.mark.parametrize("group", [3], indirect=True)
+def test_page_ignores_401_of_a_peer_while_another_accepts_the_key(group: Group, page: Page) -> None:
+    disable_probe_timeouts(page)
+    open_conversation(page, group, create_key(group, "alice"))
+    page.route(f"{group.get_url(0)}/**", lambda route: route.abort())
+    page.route(f"{group.get_url(1)}/v1/**", lambda route: route.fulfill(status=401, json={}))
+    page.route(f"{group.get_url(2)}/v1/cluster", lambda route: route.fulfill(json={"state": "forming"}), times=2)
+    submit_prompt(page)
+    wait_for_replies(page, 2)
+
+
+@pytest.mark.parametrize("group", [3], indirect=True)
+def test_401_of_a_stale_peer_keeps_the_conversation(group: Group, page: Page) -> None:
+    """The tab has no saved owner, as in version 0.5.0, and at first reaches only the stale peer."""
+    disable_probe_timeouts(page)
+    key = create_key(group, "alice")
+    open_conversation(page, group, key)
+    page.evaluate("sessionStorage.removeItem('owner')")
+    serving_status = {"state": "serving", "reporting_node": "node-2"}
+    page.route(f"{group.get_url(2)}/v1/cluster", lambda route: route.fulfill(json=serving_status))
+    for rank in (0, 2):
+        page.route(f"{group.get_url(rank)}/**", lambda route: route.abort())
+    for path in ("owner.json", "v1/**"):
+        page.route(f"{group.get_url(1)}/{path}", lambda route: route.fulfill(status=401, json={}))
+    submit_prompt(page)
+    expect(page.get_by_label("API key")).to_be_visible()
+    page.unroute(f"{group.get_url(2)}/**")
+    with page.expect_response(f"{group.get_url(2)}/v1/chat/completions"):
+        sign_in(page, key)
+    expect(page.locator(".user")).to_have_text([PROMPT, "Hello."])
 
 
 def test_deletion_names_an_absent_node(group: Group, page: Page) -> None:

@@ -45,11 +45,13 @@ function fetchFromNode(node, path, options, key = sessionStorage.getItem(KEY_ITE
   return fetch(`${node.url}/${path}`, { ...options, signal, headers: { ...options?.headers, ...authorization } });
 }
 
+const waitForSignIn = () => (pendingSignIn ??= requestKey().finally(() => (pendingSignIn = null)));
+
 /** After status 401, asks for a key and repeats the request. */
 export async function fetchFromActiveNode(path, options) {
   const response = await fetchFromNode(activeNode, path, options);
   if (response.status !== 401) return response;
-  await (pendingSignIn ??= requestKey().finally(() => (pendingSignIn = null)));
+  await waitForSignIn();
   return fetchFromActiveNode(path, options);
 }
 
@@ -57,6 +59,8 @@ export async function fetchFromActiveNode(path, options) {
 async function checkKey(key) {
   const refusal = { problem: "This key is not valid. Check it, or ask your administrator for a new one." };
   if (!/^[!-~]+$/.test(key)) return refusal;
+  // The peer that refused the previous key may have a stale key list.
+  if (activeNode !== ownNode) await selectNode(key);
   const response = await fetchFromNode(activeNode, "owner.json", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }, key).catch(() => null);
   const owner = response?.ok ? await response.json().catch(() => null) : null;
   if (owner !== null) return { owner };
@@ -83,7 +87,7 @@ function requestKey() {
       const result = await checkKey(key);
       problem.textContent = result.problem ?? "";
       if (result.problem || sessionSignal.aborted) return;
-      const isOtherOwner = hasRevokedKey && result.owner !== getOwner();
+      const isOtherOwner = hasRevokedKey && key !== sessionStorage.getItem(KEY_ITEM) && result.owner !== getOwner();
       if (isOtherOwner) sessionStorage.clear();
       sessionStorage.setItem(KEY_ITEM, key);
       sessionStorage.setItem(OWNER_ITEM, result.owner);
@@ -104,13 +108,21 @@ export async function connectToGroup() {
   };
   await runWithRetries(async () => (groupId = await fetchGroupId(ownNode)));
   await runWithRetries(async () => {
-    otherNodes = await fetchJson("peers.json");
+    otherNodes = await fetchPeers();
     sessionStorage.setItem(PEERS_ITEM, JSON.stringify(otherNodes));
   });
   // Version 0.5.0 saved a key without its owner.
   if (sessionStorage.getItem(KEY_ITEM) !== null && getOwner() === null) {
     await runWithRetries(async () => sessionStorage.setItem(OWNER_ITEM, await fetchJson("owner.json")));
   }
+}
+
+/** Reads from `ownNode` even after a failover, because each node's list omits that node. */
+async function fetchPeers() {
+  const response = await fetchFromNode(ownNode, "peers.json");
+  if (response.status !== 401 || activeNode !== ownNode) return readJson(response);
+  await waitForSignIn();
+  return fetchPeers();
 }
 
 /** Resolves after the first attempt. If that throws, `operation` is repeated in the background until it succeeds. */
@@ -133,21 +145,29 @@ async function fetchGroupId(node, options) {
   return readJson(await fetchFromNode(node, "group.json", options, null));
 }
 
-/** Activates another node if it reports a group and the page's own node does not. */
-export async function selectNode() {
+/**
+ * Activates another node if it reports a group and the page's own node does not. If no node accepts `key` (by default
+ * the saved one), activates a node that refuses it, so that the next request opens the sign-in dialog.
+ */
+export async function selectNode(key) {
+  let refusingPeer = null;
+  let isKeyAccepted = false;
   const probeNode = async (node) => {
     const options = { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) };
     // Through a tunnel, another program may have the node's address. It must receive no key and no client text.
     if (node !== ownNode && (!groupId || groupId !== (await fetchGroupId(node, options)))) throw new Error("no node has this address");
-    const response = await fetchFromNode(node, "v1/cluster", options);
+    const response = await fetchFromNode(node, "v1/cluster", options, key);
     if (response.status === 401 && node === ownNode) return node;
+    // Status 401 does not show that a peer serves, or that its key list is current.
+    if (response.status === 401) refusingPeer ??= node;
+    isKeyAccepted ||= response.ok;
     const { state, reporting_node: name } = await response.json();
     if (!SERVING_STATES.includes(state) || name !== (node.name ?? name)) throw new Error("the node does not serve");
     return node;
   };
   activeNode = await probeNode(ownNode)
     .catch(() => Promise.any(otherNodes.map(probeNode)))
-    .catch(() => ownNode);
+    .catch(() => (refusingPeer && !isKeyAccepted ? refusingPeer : ownNode));
 }
 
 /** Aborts `signal` if a call to the active node is silent, and that node answers no probe or the silence lasts too long. */
