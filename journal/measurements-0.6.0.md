@@ -54,10 +54,11 @@ caldera bench workload patents-16 --model full-width.gguf --link-latency-us 1200
 
 ## Fuzzing
 
-Each target ran for 10 minutes on 2083c08, on one vCPU of a busy machine, without a sanitizer. It started from the corpus
-of an earlier run on cb94df8. The recorded stores, request bodies and a model's header were the seeds. No run had a finding.
-`store_files` is slow, since each input opens a store.
+Each target ran for 10 minutes on each commit, on one vCPU of a busy machine, without a sanitizer. The recorded stores,
+request bodies and a model's header were the seeds. The runs on 2083c08 also had the corpus of an earlier run on cb94df8.
+No run had a finding. `store_files` is slow, since each input opens a store.
 
-| Target | `gguf_header` | `gguf_model` | `link_frames` | `request_body` | `store_files` | `text` |
+| Inputs | `gguf_header` | `gguf_model` | `link_frames` | `request_body` | `store_files` | `text` |
 |---|---|---|---|---|---|---|
-| Inputs | 6,540,685 | 306,766 | 11,315,958 | 9,142,936 | 6,406 | 366,896 |
+| 2083c08 | 6,540,685 | 306,766 | 11,315,958 | 9,142,936 | 6,406 | 366,896 |
+| bd6d9da | 54,767,255 | 316,687 | 65,748,329 | 16,455,998 | 10,332 | 953,413 |
