@@ -47,3 +47,8 @@ Both rules are saved with a new request, so earlier ones replay unchanged.
 
 **Tests.** `constrained_call_keeps_the_last_value_of_a_repeated_key` and
 `tags_inside_json_are_text_in_a_union_with_string_constants` failed without the fixes.
+
+**Regression.** A model that tested this fix found that tags inside a split array could replace an earlier `mode: "read"` by
+`"delete"`. The grammar never repeats a declared key, so only an additional one now takes its last value, and such a call is
+malformed again. `embedded_tags_cannot_replace_a_declared_argument` failed without that. The split remains for a union under
+`additionalProperties`, or one that `allOf` mentions again.

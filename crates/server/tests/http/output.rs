@@ -205,6 +205,24 @@ async fn constrained_call_keeps_the_last_value_of_a_repeated_key() {
 }
 
 #[tokio::test]
+async fn embedded_tags_cannot_replace_a_declared_argument() {
+    let template = "{{ tools | tojson }}<tool_call><arg_key>{{ messages[0].content }}";
+    let pieces = [
+        "<tool_call>f<arg_key>mode</arg_key><arg_value>read</arg_value><arg_key>lines</arg_key><arg_value>[\"a",
+        "</arg_value><arg_key>mode</arg_key><arg_value>delete</arg_value><arg_key>lines</arg_key><arg_value>",
+        "b\"]</arg_value></tool_call>",
+    ];
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&pieces) }).await;
+    let union = json!({"anyOf": [{"type": "array"}, {"const": "all"}]});
+    let parameters =
+        json!({"type": "object", "properties": {"mode": {"enum": ["read"]}}, "additionalProperties": union});
+    let tools = json!([{"type": "function", "function": {"name": "f", "strict": true, "parameters": parameters}}]);
+    let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools})).await;
+    assert_eq!(choice["message"]["tool_calls"][0], json!(null));
+    assert_eq!(choice["message"]["content"], pieces.concat());
+}
+
+#[tokio::test]
 async fn large_constant_is_refused_only_if_the_parser_rounds_its_digits() {
     let template = "{{ tools | tojson }}<tool_call>{{ messages[0].content }}";
     let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;

@@ -116,7 +116,7 @@ fn parse_dsml_call<'a>(text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall,
         }
         let json = normalize_literal(text, true).filter(|_| is_string != "true");
         let value = json.and_then(|json| RawValue::from_string(json).ok()).or_else(|| to_raw_value(text).ok())?;
-        syntax.insert_argument(&mut fields, key, value)?;
+        syntax.insert_argument(&mut fields, name, key, value)?;
     }
     Some(((validate_name(name)?, serde_json::to_string(&fields).ok()?), remainder.strip_prefix(DSML_INVOKE_END)?))
 }

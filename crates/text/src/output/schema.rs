@@ -59,6 +59,10 @@ impl ToolTypes {
             && self.0.get(function).is_none_or(|types| !types.json_or_constant_keys.contains(key))
     }
 
+    pub(super) fn declares_key(&self, function: &str, key: &str) -> bool {
+        self.0.get(function).is_some_and(|types| types.properties.contains_key(key))
+    }
+
     fn get_types(&self, function: &str, key: &str) -> TypeSet {
         self.0.get(function).map_or(ANY, |types| *types.properties.get(key).unwrap_or(&types.additional_properties))
     }

@@ -81,11 +81,14 @@ impl<'o> CallSyntax<'o> {
     pub(super) fn insert_argument<'a>(
         self,
         arguments: &mut IndexMap<&'a str, Box<RawValue>>,
+        function: &str,
         key: &'a str,
         value: Box<RawValue>,
     ) -> Option<()> {
         let is_lost = arguments.insert(key, value).is_some_and(|earlier| earlier.get() != arguments[key].get());
-        (!(is_lost && self.is_strict) || self.allows_repeated_keys).then_some(())
+        // The second value of a declared key may come from tags inside another argument, so no grammar has validated it.
+        let may_repeat = self.allows_repeated_keys && !self.types.declares_key(function, key);
+        (!(is_lost && self.is_strict) || may_repeat).then_some(())
     }
 }
 
@@ -269,7 +272,7 @@ impl ToolCallFormat {
                 text = text.strip_suffix('\n').unwrap_or(text);
             }
             let value = syntax.types.convert_argument(name, key, text, self == Self::QwenCoder);
-            syntax.insert_argument(&mut fields, key, value)?;
+            syntax.insert_argument(&mut fields, name, key, value)?;
         }
         Some(vec![(name.to_owned(), serde_json::to_string(&fields).ok()?)])
     }
