@@ -50,3 +50,7 @@ integers compiled in 1.1 s. The time of a mask still grows with the number of in
 
 **Tests.** `enum_of_50_000_integers_is_enforced` and `one_of_with_1000_enums_is_refused_only_for_an_overlap` failed
 without the fix.
+
+**Two faults of that comparison**, found by a model that tested it. It ignored `nullable` beside `const`, so it missed an overlap
+at null. It also compared every pair of values. It now compares sorted sets of canonical texts. Without that, the case with
+`nullable` failed, and `one_of_with_two_enums_of_20_000_integers_is_accepted` ran for over 60 s, where a server allows 4 s.

@@ -2,7 +2,7 @@
 //!
 //! A node stands for the values that satisfy a list of conditions. Equal lists share a node, which also ends recursion.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::hash::{Hash, Hasher};
 use std::ptr;
 
@@ -149,15 +149,26 @@ fn are_values_equal(left: &Value, right: &Value) -> bool {
     }
 }
 
-fn have_common_value(left: &[&Value], right: &[&Value]) -> bool {
-    left.iter().any(|left| right.iter().any(|right| are_values_equal(left, right)))
+/// Returns the same text for values that `are_values_equal` accepts.
+fn format_canonical_value(value: &Value) -> String {
+    match value {
+        Value::Number(number) => Decimal::from(number).into(),
+        Value::Array(items) => format!("[{}]", Vec::from_iter(items.iter().map(format_canonical_value)).join(",")),
+        Value::Object(object) => {
+            let mut members =
+                Vec::from_iter(object.iter().map(|(key, value)| format!("{key:?}:{}", format_canonical_value(value))));
+            members.sort();
+            format!("{{{}}}", members.join(","))
+        }
+        _ => value.to_string(),
+    }
 }
 
-/// Returns a superset of the values of `schema`, if its `const` or `enum` gives one.
-fn list_constants(schema: &Value) -> Option<Vec<&Value>> {
+/// Returns a superset of the canonical values of `schema`, if its `const` or `enum` gives one.
+fn list_constants(schema: &Value) -> Option<BTreeSet<String>> {
     let null = (schema["nullable"] == true).then_some(&Value::Null);
-    let constant = get_keyword(schema, "const").map(|value| vec![value]);
-    constant.or_else(|| Some(schema["enum"].as_array()?.iter().chain(null).collect()))
+    let values = get_keyword(schema, "const").map(std::slice::from_ref).or_else(|| Some(schema["enum"].as_array()?))?;
+    Some(values.iter().chain(null).map(format_canonical_value).collect())
 }
 
 impl<'a> GraphBuilder<'a> {
@@ -284,7 +295,7 @@ impl<'a> GraphBuilder<'a> {
         for (first, second) in (0..alternatives.len()).flat_map(|second| (0..second).map(move |first| (first, second)))
         {
             if let (Some(left), Some(right)) = (&constants[first], &constants[second])
-                && !have_common_value(left, right)
+                && left.is_disjoint(right)
             {
                 continue;
             }

@@ -544,12 +544,20 @@ fn enum_of_50_000_integers_is_enforced() {
 }
 
 #[test]
+fn one_of_with_two_enums_of_20_000_integers_is_accepted() {
+    let alternatives = [0, 1].map(|first| json!({"enum": Vec::from_iter((first..60_000).step_by(3))}));
+    Fixture::new().define_content(&json!({"oneOf": alternatives})).unwrap();
+}
+
+#[test]
 fn one_of_with_1000_enums_is_refused_only_for_an_overlap() {
     let fixture = Fixture::new();
     for (first, last, is_disjoint) in [
         (json!({"enum": [1, 2]}), json!({"const": 3}), true),
         (json!({"enum": [1, 2]}), json!({"enum": [3, 2.0]}), false),
         (json!({"enum": [1], "nullable": true}), json!({"enum": [null]}), false),
+        (json!({"const": 1, "nullable": true}), json!({"enum": [null]}), false),
+        (json!({"const": {"a": [1], "b": 0}}), json!({"const": {"b": -0.0, "a": [1.0]}}), false),
     ] {
         let alternatives = (0..1000).map(|index| json!({"enum": [format!("code_{index}")]})).chain([first, last]);
         match fixture.define_content(&json!({"oneOf": Vec::from_iter(alternatives)})) {
