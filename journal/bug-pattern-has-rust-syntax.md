@@ -34,7 +34,14 @@ inspected have `[]` or an octal escape. `[]` stays refused because Python's `[^]
 **Wrong guess.** A model that tested this fix found that `^[^[.]+\[\d+]$` still counted as a nested class. One before an unpaired
 `\[` no longer does. That test case failed before. The comparison was not repeated.
 
-**Cost.** `[a-z&&b]` is ambiguous and stays an intersection. In a pattern of pydantic without Rust's constructs, `.` no longer
+**Second wrong guess.** `^[^[.]+\[[a-z]+]$` still had Rust's meaning. A nested class, a set operation or a class such as `[^]*]`
+now never selects Rust for a pattern that translates. It is refused as ambiguous, unless the apparent nesting comes from literal
+brackets that pair up. `a_pattern_with_two_plausible_meanings_is_refused` and two new cases of ECMA-262 failed before.
+
+**Open.** POSIX classes and `[^]]` keep Rust's meaning. They are common in other dialects, and invalid under the flag `u`.
+
+**Cost.** Rust's set operations and nested classes, which 0.5.0 accepted, need a flag such as `(?u)`.
+In a pattern of pydantic without Rust's constructs, `.` no longer
 allows a carriage return. Saved requests hold their grammar, and do not change. The translation has no fuzz target.
 
 **Tests.** In `grammar/tests/masks/patterns.rs`, all 19 patterns of `a_pattern_has_the_meaning_of_ecma_262` failed without the

@@ -1,24 +1,38 @@
 //! Parses the regular expressions of a schema.
 //!
 //! JSON Schema specifies ECMA-262, but pydantic sends patterns in the syntax of Rust's `regex`. A pattern has Rust's
-//! meaning only if `RustSyntaxDetector` finds one of its constructs, or if it is not valid ECMA-262.
+//! meaning only if it is not valid ECMA-262, or has a POSIX class or `[^]]`, which are invalid under the flag `u`.
 
 use regex_syntax::ast::{self, Ast, ClassBracketed, ClassSet, ClassSetBinaryOp, ClassSetBinaryOpKind, ClassSetItem};
 use regex_syntax::hir::Hir;
 use regex_syntax::hir::translate::Translator;
 
+use crate::schema::SchemaResult;
+
+const AMBIGUOUS_PATTERN: &str = "has an ambiguous `pattern`, whose class differs between ECMA-262 and Rust's `regex` \
+    (escape a literal `[`, `]`, `&`, `-` or `~`, or start with `(?u)` for Rust's meaning)";
 /// (escape, class). The spelling `\x30` distinguishes these classes from a pattern's own nested ones.
 const ASCII_CLASSES: [(&str, &str); 4] =
     [(r"\d", r"[\x30-9]"), (r"\D", r"[^\x30-9]"), (r"\w", r"[\x30-9A-Za-z_]"), (r"\W", r"[^\x30-9A-Za-z_]")];
 const LINE_TERMINATORS: &str = r"\n\r\u2028\u2029";
 const WHITESPACE: &str = r"\t\v\f\ufeff\p{Zs}";
 
+enum Dialect {
+    Ecma262,
+    Rust,
+    Ambiguous,
+}
+
 /// Returns `None` if `pattern` is invalid in both dialects, or has look-around or backreferences.
-pub fn parse_pattern(pattern: &str) -> Option<Hir> {
+pub fn parse_pattern(pattern: &str) -> Option<SchemaResult<Hir>> {
     let rust_pattern = expand_ascii_classes(pattern);
-    let translation = if has_rust_syntax(&rust_pattern) { None } else { translate_pattern(&split_tokens(pattern)) };
-    (translation.and_then(|translation| regex_syntax::parse(&expand_ascii_classes(&translation)).ok()))
-        .or_else(|| regex_syntax::parse(&rust_pattern).ok())
+    let ecma_expression = translate_pattern(&split_tokens(pattern))
+        .and_then(|translation| regex_syntax::parse(&expand_ascii_classes(&translation)).ok());
+    match (ecma_expression, detect_dialect(&rust_pattern)) {
+        (Some(expression), Dialect::Ecma262) => Some(Ok(expression)),
+        (Some(_), Dialect::Ambiguous) => Some(Err(AMBIGUOUS_PATTERN.into())),
+        (None, _) | (_, Dialect::Rust) => regex_syntax::parse(&rust_pattern).ok().map(Ok),
+    }
 }
 
 fn expand_ascii_classes(pattern: &str) -> String {
@@ -126,42 +140,63 @@ fn translate_escape(token: &str) -> String {
     }
 }
 
-fn has_rust_syntax(pattern: &str) -> bool {
-    ast::parse::Parser::new()
-        .parse(pattern)
-        .is_ok_and(|tree| ast::visit(&tree, RustSyntaxDetector { pattern }).is_err())
+/// Returns whether, in ECMA-262, each `]` outside a class closes an earlier `\[`, as in `[^[.]+\[\d+]`.
+fn has_paired_literal_brackets(pattern: &str) -> bool {
+    let (mut tokens, mut open_count) = (split_tokens(pattern).into_iter(), 0_usize);
+    while let Some(token) = tokens.next() {
+        match token {
+            "[" => _ = tokens.find(|&token| token == "]"),
+            r"\[" => open_count += 1,
+            "]" | r"\]" if open_count == 0 => return false,
+            "]" | r"\]" => open_count -= 1,
+            _ => {}
+        }
+    }
+    true
 }
 
-/// Ends a visit with an error at the first construct that an author of ECMA-262 would not write.
-struct RustSyntaxDetector<'a> {
+fn detect_dialect(pattern: &str) -> Dialect {
+    let detector = DialectDetector { pattern, has_rust_class: false, has_nested_class: false };
+    (ast::parse::Parser::new().parse(pattern))
+        .map_or(Dialect::Ecma262, |tree| ast::visit(&tree, detector).unwrap_or(Dialect::Ambiguous))
+}
+
+/// Ends a visit with an error at the first class that is plausible in both dialects, with different meanings.
+struct DialectDetector<'a> {
     pattern: &'a str,
+    /// `pattern` has a POSIX class or `[^]]`.
+    has_rust_class: bool,
+    has_nested_class: bool,
 }
 
-impl RustSyntaxDetector<'_> {
+impl DialectDetector<'_> {
     fn get_text(&self, class: &ClassBracketed) -> &str {
         &self.pattern[class.span.start.offset..class.span.end.offset]
     }
-
-    /// In ECMA-262, an unescaped `]` may be the partner of `\[`, as in `[^[.]+\[\d+]`.
-    fn precedes_unpaired_bracket(&self, class: &ClassBracketed) -> bool {
-        let rest = &self.pattern[class.span.end.offset..];
-        rest.matches(r"\[").count() > rest.matches(r"\]").count()
-    }
 }
 
-impl ast::Visitor for RustSyntaxDetector<'_> {
-    type Output = ();
+impl ast::Visitor for DialectDetector<'_> {
+    type Output = Dialect;
     type Err = ();
 
-    fn finish(self) -> Result<(), ()> {
-        Ok(())
+    fn finish(self) -> Result<Dialect, ()> {
+        Ok(match (self.has_rust_class, self.has_nested_class) {
+            (true, false) => Dialect::Rust,
+            (false, false) => Dialect::Ecma262,
+            (false, true) if has_paired_literal_brackets(self.pattern) => Dialect::Ecma262,
+            (_, true) => Dialect::Ambiguous,
+        })
     }
 
     fn visit_pre(&mut self, tree: &Ast) -> Result<(), ()> {
-        match tree {
-            Ast::ClassBracketed(class) if self.get_text(class)[1..].trim_start_matches('^').starts_with(']') => Err(()),
-            _ => Ok(()),
+        if let Ast::ClassBracketed(class) = tree {
+            match self.get_text(class) {
+                "[^]]" => self.has_rust_class = true,
+                text if text.starts_with("[^]") => return Err(()),
+                _ => {}
+            }
         }
+        Ok(())
     }
 
     fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), ()> {
@@ -169,14 +204,14 @@ impl ast::Visitor for RustSyntaxDetector<'_> {
         let is_nested_class =
             |text: &str| !text.starts_with(r"[\]") && ASCII_CLASSES.iter().all(|&(_, class)| class != text);
         match item {
-            ClassSetItem::Ascii(_) => Err(()),
-            ClassSetItem::Bracketed(class)
-                if is_nested_class(self.get_text(class)) && !self.precedes_unpaired_bracket(class) =>
-            {
-                Err(())
+            ClassSetItem::Ascii(_) => self.has_rust_class = true,
+            ClassSetItem::Bracketed(class) => {
+                self.has_rust_class |= self.get_text(class) == "[^]]";
+                self.has_nested_class |= is_nested_class(self.get_text(class));
             }
-            _ => Ok(()),
+            _ => {}
         }
+        Ok(())
     }
 
     /// `&&`, `--` and `~~` are useful as set operations only if their operands overlap.

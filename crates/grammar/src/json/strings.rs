@@ -68,7 +68,7 @@ pub fn add_string_of_length(terminals: &mut Terminals, lengths: CountRange) -> T
 
 /// `pattern` has the syntax and the meaning of JSON Schema's keyword.
 pub fn add_matching_string(terminals: &mut Terminals, pattern: &str) -> SchemaResult<Terminal> {
-    let pattern = parse_pattern(pattern).ok_or(INVALID_PATTERN)?;
+    let pattern = parse_pattern(pattern).ok_or(INVALID_PATTERN)??;
     let text = add_pattern(terminals, &pattern, Boundary::AnyText, Boundary::AnyText)?;
     Ok(add_quotes(terminals, &[text]))
 }

@@ -32,6 +32,9 @@ fn a_pattern_has_the_meaning_of_ecma_262() {
         (r"^\[[^[\]]*]$", &["[]", "[a*]"], &["[a", "[[]"]),
         (r"^[[(]\d[)\]]$", &["[1)"], &["1"]),
         (r"^[^[.]+\[\d+]$", &["claims[12]"], &["c"]),
+        (r"^[^[.]+\[[a-z]+]$", &["claims[ab]"], &["c"]),
+        (r"^[^[]+\[[^\]]+]$", &["claims[ab]"], &["c"]),
+        (r"^[^[\]]+\[[a-z]+]$", &["claims[ab]"], &["c"]),
         ("^[+--]$", &["+", ",", "-"], &["."]),
         ("^[--/]$", &["-", ".", "/"], &[","]),
         ("^[a-z&&]+$", &["a&"], &["A"]),
@@ -87,11 +90,9 @@ fn a_pattern_with_rust_syntax_keeps_its_meaning() {
     assert_matches(&[
         ("^[[:alpha:]]+$", &["Zz"], &["a]", ":"]),
         (r"^[[:alpha:]\d-.]+$", &["Z1-."], &["a]"]),
-        ("^[a-z&&[^aeiou]]$", &["b"], &["a", "&", "b]"]),
-        (r"^[\p{Lu}&&\p{Greek}]$", &["Ω"], &["A", "ω", "&"]),
-        (r"^[0-9--4][\w--\d][a-g~~b-h]$", &["5ah"], &["4ah", "-ah", "51h", "5ab"]),
         ("^[a-z--!]$", &["a"], &["-"]),
-        ("^[a-z[_.]]+$", &["a_."], &["a]"]),
+        (r"(?u)^[a-z&&[^aeiou]][\w--\d][a[_.]]$", &["ba_"], &["aa_", "&a_", "b1_"]),
+        (r"^\[[^]]*]$", &["[ab]"], &["[a]]"]),
         (r"^\[[^]]*\][]a]$", &["[ab]]", "[]a"], &["[a]]]"]),
         (r"\A(?P<name>\pL)[\x{41}-\x{43}]\U00000044{1, 2}\z", &["éBDD"], &["éDD"]),
         (r"(?is)^a.[\w-.]$", &["A\n-"], &["b\n-"]),
@@ -107,5 +108,15 @@ fn a_pattern_of_another_dialect_is_refused() {
     for pattern in ["^a{,3}$", r"^a\Z", "^[^][]*$", r"\h", r"[\uD800-\uDBFF]", r"(?s)[[].", r"\01", "(?<=a>)b"] {
         let error = fixture.define_content(&json!({"pattern": pattern})).expect_err(pattern);
         assert!(error.to_string().contains("`pattern`"), "{pattern}: {error}");
+    }
+}
+
+#[test]
+fn a_pattern_with_two_plausible_meanings_is_refused() {
+    let fixture = Fixture::new();
+    let patterns = r"[a-z&&b] [a-z&&[^aeiou]] [\p{Lu}&&\p{Greek}] [0-9--4] [a-g~~b-h] [a-z[_.]] ^[^[.]+\]\[[a-z]+]$ ^\[[^]*]$ ^[^[.]+\[[^]]+]$";
+    for pattern in patterns.split(' ') {
+        let error = fixture.define_content(&json!({"pattern": pattern})).expect_err(pattern);
+        assert!(error.to_string().contains("ambiguous `pattern`"), "{pattern}: {error}");
     }
 }
