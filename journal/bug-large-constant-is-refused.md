@@ -14,6 +14,10 @@ of them is refused. 0.5.0 also refused a `multipleOf` of `1e30` and an integer's
 differs from the float. Such a constant now needs an exponent, and an integer literal beyond 64 bits must equal its binary64
 value exactly. `multiples_formats_and_references_are_exact` failed without that.
 
+**Open.** The plain digits are valid, but cannot end. Under `enum: [6.022e23, 6.022e26]`, zeros replace their end and lead to the
+larger constant. That is not why Granite gives 6.022e26 for Avogadro's number: it wrote the same 27 digits when it could end
+after 24, and it copies `6.022e23` from a prompt.
+
 **Cost.** One more pass over the body of a request that needs a grammar. It was not timed.
 
 **Test.** `large_constant_is_refused_only_if_the_parser_rounds_its_digits` failed without the fix.

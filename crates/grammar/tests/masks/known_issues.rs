@@ -70,3 +70,22 @@ fn known_issue_union_with_a_json_like_constant_may_have_tags_inside_json() {
     let reply = format!("<tool_call>chart<arg_key>a</arg_key><arg_value>[\"{text}\"]</arg_value></tool_call>");
     assert_eq!(call.decode_arguments(&reply).unwrap(), json!({"a": [text]}), "the array is split");
 }
+
+#[test]
+#[should_panic(expected = "the array is split")]
+fn known_issue_additional_union_with_a_string_constant_may_have_tags_inside_json() {
+    let (fixture, text) = (Fixture::new(), "</arg_value><arg_key>b</arg_key><arg_value>");
+    let parameters = json!({"additionalProperties": {"anyOf": [{"const": "all"}, {"type": "array"}]}});
+    let call = StrictCall::new(&fixture, create_chat_options(Some(ToolCallFormat::Glm), 0), &parameters).unwrap();
+    let reply = format!("<tool_call>chart<arg_key>a</arg_key><arg_value>[\"{text}\"]</arg_value></tool_call>");
+    assert_eq!(call.decode_arguments(&reply).unwrap(), json!({"a": [text]}), "the array is split");
+}
+
+#[test]
+#[should_panic(expected = "the pattern has Rust's meaning")]
+fn known_issue_unescaped_bracket_may_follow_the_class_of_all_characters() {
+    let fixture = Fixture::new();
+    let definition = fixture.define_content(&json!({"pattern": "^[^]]$"})).unwrap();
+    let constraint = fixture.compiler.start_constraint(&definition);
+    assert!(is_text_allowed(&constraint, r#""a]""#), "the pattern has Rust's meaning");
+}

@@ -42,6 +42,7 @@ fn a_valid_number_keeps_its_value() {
         (json!({"type": "integer", "minimum": 1, "maximum": 100}), "2.5e1 500e-1 0.3e1"),
         (json!({"enum": [1, 1.5]}), "1.0"),
         (json!({"minimum": 1000}), "6.02e23 15e3"),
+        (json!({"enum": [6.022e23, 6.022e26]}), "6.022e23 6.022e+23 6.022E23 6.0220e23 6022e20 6.022e26"),
         (json!({"multipleOf": 1024}), "1e10"),
         (json!({"multipleOf": 199.99}), "1999.9"),
         (json!({"multipleOf": 0.01}), "1.2345e6"),
@@ -148,4 +149,19 @@ fn an_escape_in_a_constant_never_replaces_a_masked_token() {
 fn known_issue_mantissa_may_exceed_the_limit_on_tentative_tokens() {
     let text = "1.2345678901234567890123e30";
     assert_eq!(generate_item(&json!({"type": "integer"}), text), text, "the long mantissa is discarded");
+}
+
+#[test]
+#[should_panic(expected = "the constant gains zeros")]
+fn known_issue_large_float_constant_may_end_in_plain_digits() {
+    let digits = "602200000000000000000000";
+    let item = generate_item(&json!({"enum": [6.022e23, 6.022e26]}), digits);
+    assert_eq!(item.split(['.', 'e']).next(), Some(digits), "the constant gains zeros");
+}
+
+#[test]
+#[should_panic(expected = "the number is a negative zero")]
+fn known_issue_negative_number_below_a_minimum_of_zero_loses_its_sign() {
+    let item = generate_item(&json!({"type": "number", "minimum": 0}), "-5");
+    assert!(!item.starts_with("-0"), "the number is a negative zero: {item}");
 }
