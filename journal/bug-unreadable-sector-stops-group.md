@@ -74,3 +74,19 @@ wholly unreadable store would stop a current group for 60 s. The cost is one syn
 `newer_file_with_an_unreadable_epoch_counter_survives_a_merge_with_restored_stores` and
 `epoch_file_replaces_an_unreadable_epoch_counter` failed without the fix. Both simulate the read error.
 `known_issue_two_members_erase_a_file_without_any_readable_epoch_counter` shows the file that two members keep.
+
+**Open: counters of diverged histories.** A model that tested operations restored all disks from a backup, and let them
+serve until their epoch counter equalled that of a newer disk. That disk returned with `EIO` in one sector for 8 s. The group
+served after 2.2 s, and the file was erased with 6 of 20 acknowledged requests. So the copy of the counter protects a newer
+disk only until the restored group's counter catches up. No fix was implemented, since too little time remained before the
+release to test a change of the protocol. These options were only compared with the code:
+
+- Always waiting makes each permanent bad sector stop a healthy group for 60 s.
+- Requiring that the running peers have merged with that member does not help: they did, with its restored disk.
+- Requiring that they were in an epoch with the file's counter does not help: both histories have that counter.
+- A random ID of the epoch in `requests.epoch`, compared with those that the running peers have merged, separates the
+  histories. It changes the merge's messages and that file. It must also govern `is_superseded`, or a read error of over 60 s
+  still erases the file.
+
+`known_issue_restored_stores_do_not_count_as_current_for_a_salvaged_newer_one` shows the merge's wrong report, with a
+simulated salvage.

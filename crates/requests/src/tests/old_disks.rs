@@ -344,3 +344,28 @@ fn merge_with_a_cancelled_copy_on_an_old_disk_keeps_the_age_of_a_completion() {
     group.run_steps(20);
     assert!(!group.get_disk(0).bodies.contains_key(&id), "the request outlived its retention");
 }
+
+/// See journal/bug-unreadable-sector-stops-group.md.
+#[test]
+#[should_panic(expected = "the restored stores count as current")]
+fn known_issue_restored_stores_do_not_count_as_current_for_a_salvaged_newer_one() {
+    let mut group = Group::start(3);
+    let snapshot = group.get_disk(0).clone();
+    group.form_epoch();
+    group.submit_request(0, create_request(1, 5)).unwrap();
+    let newer_disk = group.get_disk(0).clone();
+    (0..3).for_each(|rank| group.restart_node(rank, Some(snapshot.clone())));
+    group.form_epoch();
+    group.restart_node(0, Some(newer_disk));
+    group.start_epoch();
+    group.commit_jobs(0, usize::MAX);
+    group.report_salvage(0);
+    let is_current = loop {
+        group.deliver_all_except(0);
+        if let Some(&StoreCommand::ReportIntactStore { is_current, .. }) = group.list_queued_commands(0).next() {
+            break is_current;
+        }
+        assert!(group.commit_jobs(0, 1), "expected ReportIntactStore");
+    };
+    assert!(!is_current, "the restored stores count as current");
+}
