@@ -72,21 +72,31 @@ waits, and then erases the file only beside two current stores. Two members stil
 whether or not the peer missed the latest group, so it may be the only copy. Only restoring the wait was rejected, since every
 wholly unreadable store would stop a current group for 60 s. The cost is one sync of 16 bytes in each formation.
 `newer_file_with_an_unreadable_epoch_counter_survives_a_merge_with_restored_stores` and
-`epoch_file_replaces_an_unreadable_epoch_counter` failed without the fix. Both simulate the read error.
-`known_issue_two_members_erase_a_file_without_any_readable_epoch_counter` shows the file that two members keep.
+a test of the copy failed without the fix. Both simulate the read error. The next fix replaced that copy.
 
-**Open: counters of diverged histories.** A model that tested operations restored all disks from a backup, and let them
+**Counters of diverged histories.** A model that tested operations restored all disks from a backup, and let them
 serve until their epoch counter equalled that of a newer disk. That disk returned with `EIO` in one sector for 8 s. The group
-served after 2.2 s, and the file was erased with 6 of 20 acknowledged requests. So the copy of the counter protects a newer
-disk only until the restored group's counter catches up. No fix was implemented, since too little time remained before the
-release to test a change of the protocol. These options were only compared with the code:
+served after 2.2 s, and the file was erased with 6 of 20 acknowledged requests. So the copy of the counter protected a newer
+disk only until the restored group's counter caught up. These options were only compared with the code:
 
 - Always waiting makes each permanent bad sector stop a healthy group for 60 s.
 - Requiring that the running peers have merged with that member does not help: they did, with its restored disk.
 - Requiring that they were in an epoch with the file's counter does not help: both histories have that counter.
-- A random ID of the epoch in `requests.epoch`, compared with those that the running peers have merged, separates the
-  histories. It changes the merge's messages and that file. It must also govern `is_superseded`, or a read error of over 60 s
-  still erases the file.
 
-`known_issue_restored_stores_do_not_count_as_current_for_a_salvaged_newer_one` shows the merge's wrong report, with a
-simulated salvage.
+`requests.epoch` now holds the epoch's random ID instead of its counter. Each process lists the epochs whose merge it has
+completed, and the merge passes the lists of the intact stores to the damaged one. An unreadable file is superseded only if
+its ID is listed. That also governs the erasure after the wait, or a read error of over 60 s would still erase the file.
+The stores' epoch markers were rejected as the list: a backup of a running group has its epoch's marker, but not its later
+writes.
+
+With the finder's script, the group now serves after 8.4 s with all 20 requests. With `EIO` for 70 s, it serves after 64 s
+and keeps the file, whose 6 requests get 404, since the timeout is final. With a permanent bad sector beside two running
+peers, it serves after 3 s.
+
+The cost: restarted peers cannot be told from restored ones. If all have restarted, or `requests.epoch` is missing or
+unreadable, the file now stays for the retention, where it was erased after the wait.
+`known_issue_unreadable_file_is_erased_without_a_readable_epoch_id` shows the second case.
+
+`unreadable_file_is_superseded_only_by_a_node_that_completed_its_latest_merge` failed without the comparison of IDs.
+`restored_stores_do_not_report_the_epoch_of_a_salvaged_newer_one` and
+`running_node_reports_each_merged_epoch_until_its_store_loses_data` failed without the lists.

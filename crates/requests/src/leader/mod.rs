@@ -363,7 +363,8 @@ impl Leader {
                 let entries = running_records.into_iter().filter_map(Entry::from_record);
                 let entries = entries.filter(|entry| !self.is_cancellation_blocked(entry));
                 self.entries = entries.map(|entry| (entry.id, entry)).collect();
-                self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::FinishMerge);
+                let command = StoreCommand::FinishMerge { epoch_id: self.epoch.id };
+                self.broadcast_command(BACKGROUND_CORRELATION_ID, command);
                 self.query_store(Pending::InspectMarkers, StoreCommand::InspectMarkers);
             }
         }

@@ -7,10 +7,11 @@
 
 mod image;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::image::{ImageRound, Sample};
 use crate::api::RequestId;
+use crate::marker::EpochId;
 use crate::message::{LEADER_RANK, ProtocolError};
 use crate::record::{Summary, Update};
 use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
@@ -64,6 +65,8 @@ pub(crate) struct Merge {
     intact_epoch_counters: Vec<Option<u64>>,
     /// The nodes with an intact store that was current then.
     current_count: usize,
+    /// Of all nodes with an intact store.
+    merged_epoch_ids: BTreeSet<EpochId>,
     step: Step,
     awaited_ranks: Vec<usize>,
     replies: BTreeMap<usize, StoreReply>,
@@ -84,6 +87,7 @@ impl Merge {
             file_byte_counts: Vec::new(),
             intact_epoch_counters: Vec::new(),
             current_count: 0,
+            merged_epoch_ids: BTreeSet::new(),
             step: Step::Digests,
             awaited_ranks: Vec::new(),
             replies: BTreeMap::new(),
@@ -152,8 +156,11 @@ impl Merge {
             // A group lacks at most one node, so one of two running nodes was in the latest. A single one may have missed it.
             let is_current = self.current_count >= 2;
             let damaged_ranks = (0..self.rank_count).filter(|&rank| counters[rank].is_none());
-            let reports =
-                damaged_ranks.map(|rank| (rank, StoreCommand::ReportIntactStore { epoch_counter, is_current }));
+            let epoch_ids = Vec::from_iter(self.merged_epoch_ids.iter().copied());
+            let reports = damaged_ranks.map(|rank| {
+                let merged_epoch_ids = epoch_ids.clone();
+                (rank, StoreCommand::ReportIntactStore { epoch_counter, is_current, merged_epoch_ids })
+            });
             return self.start_step(Step::ReadRunning, reports.chain([(LEADER_RANK, StoreCommand::ReadRunning)]));
         }
         let step = match self.step {
@@ -173,12 +180,20 @@ impl Merge {
 
     fn compare_digests(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<(), ProtocolError> {
         let get_digests = |reply| match reply {
-            StoreReply::Digests { digests, file_byte_count, intact_epoch_counter, is_current, .. }
-                if digests.len() == BUCKET_COUNT =>
-            {
+            StoreReply::Digests {
+                digests,
+                file_byte_count,
+                intact_epoch_counter,
+                is_current,
+                merged_epoch_ids,
+                ..
+            } if digests.len() == BUCKET_COUNT => {
                 if self.image_round_count == 0 {
                     self.intact_epoch_counters.push(intact_epoch_counter);
                     self.current_count += usize::from(is_current && intact_epoch_counter.is_some());
+                    if intact_epoch_counter.is_some() {
+                        self.merged_epoch_ids.extend(merged_epoch_ids);
+                    }
                 }
                 Ok((digests, file_byte_count))
             }

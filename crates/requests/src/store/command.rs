@@ -35,9 +35,13 @@ pub(crate) enum StoreCommand {
         epoch_counter: u64,
         /// One of the intact stores was in the last group and has been open since, so it is no restored copy.
         is_current: bool,
+        /// The union of `merged_epoch_ids` of the intact stores.
+        merged_epoch_ids: Vec<EpochId>,
     },
-    /// Removes the quarantined files, and an image that was not installed.
-    FinishMerge,
+    /// Removes the quarantined files, and an image that was not installed. Saves `epoch_id` in `requests.epoch`.
+    FinishMerge {
+        epoch_id: EpochId,
+    },
     /// Returns `Space`.
     CheckSpace,
     Write(Vec<Update>),
@@ -113,6 +117,8 @@ pub(crate) enum StoreReply {
         is_current: bool,
         /// For how long the node has been caught up only with epochs that may lack writes. The node sets this too.
         unproven_duration_ms: u64,
+        /// `RequestNode::merged_epoch_ids`. The node sets this too.
+        merged_epoch_ids: Vec<EpochId>,
     },
     Summaries(Vec<Summary>),
     Records(Vec<Update>),

@@ -279,6 +279,7 @@ impl<D: Database> Store<D> {
                     file_byte_count,
                     intact_epoch_counter,
                     is_current: false,
+                    merged_epoch_ids: Vec::new(),
                 });
             }
             StoreCommand::ListBuckets(buckets) => {
@@ -325,7 +326,7 @@ impl<D: Database> Store<D> {
             }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
             // The worker has the files.
-            StoreCommand::ReportIntactStore { .. } | StoreCommand::FinishMerge | StoreCommand::LogTokens(_) => {}
+            StoreCommand::ReportIntactStore { .. } | StoreCommand::FinishMerge { .. } | StoreCommand::LogTokens(_) => {}
             StoreCommand::SaveClock => self.is_dirty = true,
             StoreCommand::Image(_) => unreachable!("the worker executes image commands"),
             #[cfg(test)]

@@ -4,7 +4,8 @@
 //! Otherwise it stays, without the text of the copied records, until the store has the others or they would have expired.
 //!
 //! A read error may be transient and hides what the file holds. Unless the other stores are known to be current, no merge
-//! completes until the file is readable or `READ_TIMEOUT` has passed.
+//! completes until the file is readable or `READ_TIMEOUT` has passed. Epoch counters repeat after a restore from a backup,
+//! so only a running node that completed the file's latest merge can supersede such a file.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -12,11 +13,12 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::epoch_file::{load_epoch_counter, save_epoch_counter};
+use super::epoch_file::{load_epoch_id, save_epoch_id};
 use super::files::{StoreFiles, get_partial_state_path, open_private_file};
 use super::salvage::{SalvageReport, erase_salvaged_frames, salvage_records};
 use super::sqlite::SqliteDatabase;
 use super::{Store, StoreError, StoreResult};
+use crate::marker::EpochId;
 
 /// A file with an unreadable block is read again after at least this time, since the error may be transient.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -33,7 +35,7 @@ struct PartialState {
     /// The store has completed a merge since the file was quarantined.
     #[serde(default)]
     is_merged: bool,
-    /// The first merge had an intact store that was as new, but not provably current, so it waited for the file.
+    /// The first merge had an intact store from the file's latest epoch, but not two current ones, so it waited.
     #[serde(default)]
     is_superseded: bool,
 }
@@ -85,8 +87,8 @@ pub(super) struct Quarantine {
     files: Vec<QuarantinedFile>,
     /// From `StoreCommand::ReportIntactStore`, or 0.
     intact_epoch_counter: u64,
-    /// Of this node's latest merge before the salvage, or 0 if that is unknown.
-    merged_epoch_counter: u64,
+    /// Of this node's latest merge before the salvage, if that is known.
+    merged_epoch_id: Option<EpochId>,
     /// When merges stop waiting for an unreadable file.
     pub read_deadline: Option<Instant>,
 }
@@ -98,7 +100,7 @@ impl Quarantine {
         store: &mut Store<SqliteDatabase>,
         record_progress: &dyn Fn(),
     ) -> StoreResult<Self> {
-        let mut quarantine = Self { merged_epoch_counter: load_epoch_counter(files).unwrap_or(0), ..Self::default() };
+        let mut quarantine = Self { merged_epoch_id: load_epoch_id(files), ..Self::default() };
         for path in files.list_quarantined_databases()? {
             let partial_state = PartialState::load_file(&path)?;
             let result = match partial_state {
@@ -141,14 +143,17 @@ impl Quarantine {
     }
 
     /// Takes `StoreCommand::ReportIntactStore`. After an error, the worker opens the store and salvages the files again.
-    pub fn record_intact_store(&mut self, epoch_counter: u64, is_current: bool) -> StoreResult<()> {
+    pub fn record_intact_store(
+        &mut self,
+        epoch_counter: u64,
+        is_current: bool,
+        merged_epoch_ids: &[EpochId],
+    ) -> StoreResult<()> {
         self.intact_epoch_counter = epoch_counter;
+        let has_same_history = self.merged_epoch_id.is_some_and(|id| merged_epoch_ids.contains(&id));
         for file in self.files.iter_mut().filter(|file| file.report.has_unreadable_block) {
-            file.report.epoch_counter = file.report.epoch_counter.max(self.merged_epoch_counter);
-            // Without a counter, only current stores supersede the file. They may be restored ones, so the merge waits.
-            let has_counter = file.report.epoch_counter > 0;
-            let is_superseded = (is_current || has_counter) && file.is_superseded_by(epoch_counter);
-            if is_current && has_counter && is_superseded {
+            let is_superseded = has_same_history && file.is_superseded_by(epoch_counter);
+            if is_current && is_superseded {
                 continue;
             }
             let has_timed_out =
@@ -187,6 +192,7 @@ impl Quarantine {
         &mut self,
         files: &StoreFiles,
         store: &mut Store<SqliteDatabase>,
+        epoch_id: EpochId,
         record_progress: &dyn Fn(),
     ) -> StoreResult<()> {
         self.read_deadline = None;
@@ -209,7 +215,7 @@ impl Quarantine {
             );
             self.files.push(file);
         }
-        Ok(save_epoch_counter(files, store.get_epoch_counter())?)
+        Ok(save_epoch_id(files, epoch_id)?)
     }
 
     pub fn erase_expired_files(
@@ -235,9 +241,14 @@ mod tests {
 
     use super::*;
 
-    /// Returns a new store beside one quarantined file without a readable record.
+    const FILE_EPOCH_ID: EpochId = 71;
+    const NEXT_EPOCH_ID: EpochId = 72;
+    const RESTORED_EPOCH_ID: EpochId = 73;
+
+    /// Returns a new store beside one quarantined file from `FILE_EPOCH_ID` without a readable record.
     fn open_quarantine(directory: &Path) -> (StoreFiles, Store<SqliteDatabase>, Quarantine) {
         let files = StoreFiles::new(directory);
+        save_epoch_id(&files, FILE_EPOCH_ID).unwrap();
         std::fs::write(directory.join("requests.corrupt-0"), [1; 8192]).unwrap();
         let database = SqliteDatabase::open(&files.create_database_file().unwrap(), files.clone(), Arc::default());
         let mut store = Store::open(database.unwrap()).unwrap();
@@ -253,11 +264,11 @@ mod tests {
         quarantine.files[0].report.epoch_counter = 9;
         // The peers of the third merge may have copied this store.
         let results = [(9, true), (8, false), (9, true)]
-            .map(|(counter, is_current)| quarantine.record_intact_store(counter, is_current).is_ok());
+            .map(|(counter, is_current)| quarantine.record_intact_store(counter, is_current, &[FILE_EPOCH_ID]).is_ok());
         assert_eq!(results, [true, false, false]);
         quarantine.read_deadline = Some(Instant::now());
-        quarantine.record_intact_store(9, true).unwrap();
-        quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+        quarantine.record_intact_store(9, true, &[FILE_EPOCH_ID]).unwrap();
+        quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
 
         std::fs::write(&quarantine.files[0].path, include_bytes!("tests/fixtures/format-3-phases.sqlite3")).unwrap();
         Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
@@ -267,55 +278,59 @@ mod tests {
     #[test]
     fn unreadable_file_is_erased_at_once_beside_current_stores_and_after_the_timeout_beside_equally_new_ones() {
         let cases =
-            [(5, 5, true, true), (5, 4, true, false), (5, 5, false, false), (0, 5, true, false), (0, 5, false, false)];
+            [(5, 5, true, true), (5, 4, true, false), (5, 5, false, false), (0, 5, true, true), (0, 5, false, false)];
         for case @ (file_epoch_counter, epoch_counter, is_current, is_success_expected) in cases {
             let directory = tempfile::tempdir().unwrap();
             let (files, mut store, mut quarantine) = open_quarantine(directory.path());
             let report = &mut quarantine.files[0].report;
             (report.has_unreadable_block, report.epoch_counter) = (true, file_epoch_counter);
-            let result = quarantine.record_intact_store(epoch_counter, is_current);
+            let result = quarantine.record_intact_store(epoch_counter, is_current, &[FILE_EPOCH_ID]);
             assert_eq!(result.is_ok(), is_success_expected, "{case:?}");
             // The failed merges raise the counters of all stores.
             quarantine.read_deadline = Some(Instant::now());
-            quarantine.record_intact_store(99, is_current).unwrap();
-            quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
-            let is_erasure_expected = (is_current && file_epoch_counter == 0) || file_epoch_counter == epoch_counter;
+            quarantine.record_intact_store(99, is_current, &[FILE_EPOCH_ID]).unwrap();
+            quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
+            let is_erasure_expected = file_epoch_counter <= epoch_counter;
             assert_eq!(quarantine.files.is_empty(), is_erasure_expected, "{case:?}");
         }
     }
 
     #[test]
-    fn epoch_file_replaces_an_unreadable_epoch_counter() {
+    fn unreadable_file_is_superseded_only_by_a_node_that_completed_its_latest_merge() {
         // In a group of two members, `is_current` is always false.
-        for case @ (epoch_counter, is_current) in [(5, true), (5, false), (4, true), (4, false)] {
-            let directory = tempfile::tempdir().unwrap();
-            let (files, mut store, _) = open_quarantine(directory.path());
-            store.execute_command(&crate::store::StoreCommand::BeginEpoch { counter: 5 }).unwrap();
-            Quarantine::default().erase_merged_files(&files, &mut store, &|| {}).unwrap();
-            drop(store);
+        for is_current in [true, false] {
+            for peer_epoch_id in [NEXT_EPOCH_ID, RESTORED_EPOCH_ID] {
+                let (case, directory) = ((peer_epoch_id, is_current), tempfile::tempdir().unwrap());
+                let (files, mut store, _) = open_quarantine(directory.path());
+                Quarantine::default().erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
 
-            let (files, mut store, mut quarantine) = open_quarantine(directory.path());
-            quarantine.files[0].report.has_unreadable_block = true;
-            let result = quarantine.record_intact_store(epoch_counter, is_current);
-            assert_eq!(result.is_ok(), case == (5, true), "{case:?}");
-            quarantine.read_deadline = Some(Instant::now());
-            quarantine.record_intact_store(99, is_current).unwrap();
-            quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
-            assert_eq!(files.list_quarantined_databases().unwrap().is_empty(), epoch_counter == 5, "{case:?}");
+                let mut quarantine = Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
+                let report = &mut quarantine.files[0].report;
+                (report.has_unreadable_block, report.epoch_counter) = (true, 5);
+                let merged_epoch_ids = [FILE_EPOCH_ID, peer_epoch_id];
+                let result = quarantine.record_intact_store(5, is_current, &merged_epoch_ids);
+                assert_eq!(result.is_ok(), case == (NEXT_EPOCH_ID, true), "{case:?}");
+                quarantine.read_deadline = Some(Instant::now());
+                quarantine.record_intact_store(99, is_current, &merged_epoch_ids).unwrap();
+                quarantine.erase_merged_files(&files, &mut store, 99, &|| {}).unwrap();
+                let is_erased = files.list_quarantined_databases().unwrap().is_empty();
+                assert_eq!(is_erased, peer_epoch_id == NEXT_EPOCH_ID, "{case:?}");
+            }
         }
     }
 
     /// See journal/bug-unreadable-sector-stops-group.md.
     #[test]
     #[should_panic(expected = "the damaged file is kept")]
-    fn known_issue_two_members_erase_a_file_without_any_readable_epoch_counter() {
+    fn known_issue_unreadable_file_is_erased_without_a_readable_epoch_id() {
         let directory = tempfile::tempdir().unwrap();
+        let (files, mut store, _) = open_quarantine(directory.path());
         std::fs::write(directory.path().join("requests.epoch"), [1; 16]).unwrap();
-        let (files, mut store, mut quarantine) = open_quarantine(directory.path());
+        let mut quarantine = Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
         quarantine.files[0].report.has_unreadable_block = true;
         quarantine.read_deadline = Some(Instant::now());
-        quarantine.record_intact_store(5, false).unwrap();
-        quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+        quarantine.record_intact_store(5, true, &[FILE_EPOCH_ID]).unwrap();
+        quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
         assert!(files.list_quarantined_databases().unwrap().is_empty(), "the damaged file is kept");
     }
 
@@ -328,8 +343,8 @@ mod tests {
         // The read error ends after the salvage.
         std::fs::write(&file.path, include_bytes!("tests/fixtures/format-3-phases.sqlite3")).unwrap();
         // Restored stores count as current once a full group has served on them.
-        if quarantine.record_intact_store(1, true).is_ok() {
-            quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+        if quarantine.record_intact_store(1, true, &[RESTORED_EPOCH_ID]).is_ok() {
+            quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
         }
         Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
         assert_ne!(store.compute_digest(), 0, "the records of the newer disk are lost");
@@ -342,8 +357,8 @@ mod tests {
         quarantine.files[0].report.has_unreadable_block = true;
         quarantine.read_deadline = Some(Instant::now());
         for is_current in [false, true, false] {
-            quarantine.record_intact_store(0, is_current).unwrap();
-            quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+            quarantine.record_intact_store(0, is_current, &[FILE_EPOCH_ID]).unwrap();
+            quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
         }
 
         std::fs::write(&quarantine.files[0].path, include_bytes!("tests/fixtures/format-3-phases.sqlite3")).unwrap();
@@ -357,7 +372,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         for expected_count in [1, 0] {
             let (files, mut store, mut quarantine) = open_quarantine(directory.path());
-            quarantine.erase_merged_files(&files, &mut store, &|| {}).unwrap();
+            quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
             quarantine.files[0].salvaged_at -= Duration::from_secs(600);
             quarantine.erase_expired_files(&files, Duration::from_secs(1000), &|| {}).unwrap();
             assert_eq!(files.list_quarantined_databases().unwrap().len(), expected_count);

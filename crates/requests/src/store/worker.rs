@@ -199,12 +199,12 @@ impl StoreWorker {
                 StoreCommand::Image(ImageCommand::Discard) => self.discard_image()?,
                 StoreCommand::Image(ImageCommand::Write { offset, bytes, .. }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
-                &StoreCommand::ReportIntactStore { epoch_counter, is_current } => {
-                    self.quarantine.record_intact_store(epoch_counter, is_current)?
+                StoreCommand::ReportIntactStore { epoch_counter, is_current, merged_epoch_ids } => {
+                    self.quarantine.record_intact_store(*epoch_counter, *is_current, merged_epoch_ids)?
                 }
-                StoreCommand::FinishMerge => {
+                &StoreCommand::FinishMerge { epoch_id } => {
                     self.commit_store(&mut store)?;
-                    self.quarantine.erase_merged_files(&self.files, &mut store, record_progress)?;
+                    self.quarantine.erase_merged_files(&self.files, &mut store, epoch_id, record_progress)?;
                     self.discard_image()?;
                 }
                 StoreCommand::ListExpired { retention_ms, .. } => {

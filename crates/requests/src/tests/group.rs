@@ -43,7 +43,8 @@ pub struct Group {
     pub machines: Vec<Machine>,
     /// With its index among all nodes.
     absent_machine: Option<(usize, Machine)>,
-    epoch_count: u64,
+    /// Also the ID of the latest epoch.
+    pub epoch_count: u64,
     pub options: RequestOptions,
     pub fingerprint: Fingerprint,
     window_token_count: u32,

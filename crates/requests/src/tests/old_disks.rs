@@ -8,11 +8,11 @@ use super::group::Group;
 use super::scenarios::{read_stream, restart_all_nodes};
 use super::{create_id, create_record};
 use crate::api::*;
-use crate::marker::Marker;
+use crate::marker::{EpochId, Marker};
 use crate::message::Operation;
 use crate::record::{CrashHistory, Phase, Update};
-use crate::store::StoreCommand;
 use crate::store::memory::Disk;
+use crate::store::{StoreCommand, StoreError};
 
 fn delete_unrelated_request(group: &mut Group) {
     let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
@@ -345,27 +345,49 @@ fn merge_with_a_cancelled_copy_on_an_old_disk_keeps_the_age_of_a_completion() {
     assert!(!group.get_disk(0).bodies.contains_key(&id), "the request outlived its retention");
 }
 
-/// See journal/bug-unreadable-sector-stops-group.md.
-#[test]
-#[should_panic(expected = "the restored stores count as current")]
-fn known_issue_restored_stores_do_not_count_as_current_for_a_salvaged_newer_one() {
-    let mut group = Group::start(3);
-    let snapshot = group.get_disk(0).clone();
-    group.form_epoch();
-    group.submit_request(0, create_request(1, 5)).unwrap();
-    let newer_disk = group.get_disk(0).clone();
-    (0..3).for_each(|rank| group.restart_node(rank, Some(snapshot.clone())));
-    group.form_epoch();
-    group.restart_node(0, Some(newer_disk));
+/// Starts an epoch in which rank 0 has a salvaged store, and returns `merged_epoch_ids` of its `ReportIntactStore`.
+fn collect_reported_epoch_ids(group: &mut Group) -> Vec<EpochId> {
     group.start_epoch();
     group.commit_jobs(0, usize::MAX);
     group.report_salvage(0);
-    let is_current = loop {
+    loop {
         group.deliver_all_except(0);
-        if let Some(&StoreCommand::ReportIntactStore { is_current, .. }) = group.list_queued_commands(0).next() {
-            break is_current;
+        if let Some(StoreCommand::ReportIntactStore { merged_epoch_ids, .. }) = group.list_queued_commands(0).next() {
+            return merged_epoch_ids.clone();
         }
         assert!(group.commit_jobs(0, 1), "expected ReportIntactStore");
-    };
-    assert!(!is_current, "the restored stores count as current");
+    }
+}
+
+#[test]
+fn restored_stores_do_not_report_the_epoch_of_a_salvaged_newer_one() {
+    for is_snapshot_from_same_epoch in [false, true] {
+        let mut group = Group::start(3);
+        let snapshot = group.get_disk(0).clone();
+        if !is_snapshot_from_same_epoch {
+            group.form_epoch();
+        }
+        group.submit_request(0, create_request(1, 5)).unwrap();
+        let newer_disk = group.get_disk(0).clone();
+        (0..3).for_each(|rank| group.restart_node(rank, Some(snapshot.clone())));
+        group.form_epoch();
+        let restored_epoch_id = group.epoch_count;
+        group.restart_node(0, Some(newer_disk));
+        assert_eq!(collect_reported_epoch_ids(&mut group), [restored_epoch_id]);
+    }
+}
+
+#[test]
+fn running_node_reports_each_merged_epoch_until_its_store_loses_data() {
+    for (is_corrupt, expected_ids) in [(false, vec![1, 2]), (true, vec![])] {
+        let mut group = Group::start(2);
+        group.form_epoch();
+        group.restart_node(0, None);
+        if is_corrupt {
+            let node = &mut group.machines[1].node;
+            node.handle_store_error(&StoreError::Corrupt("injected".into()));
+            node.failure = None;
+        }
+        assert_eq!(collect_reported_epoch_ids(&mut group), expected_ids);
+    }
 }

@@ -103,7 +103,7 @@ fn assert_no_loss(worker: &mut StoreWorker, directory: &TempDir, case: &str) {
     assert_eq!(worker.get_epoch_counter(), 9, "{case}");
     assert!(!find_canaries(directory.path()).is_empty(), "{case}");
     retry_command(worker, create_deletion(&live_indexes));
-    execute_command(worker, StoreCommand::FinishMerge);
+    execute_command(worker, StoreCommand::FinishMerge { epoch_id: 1 });
     assert_eq!(find_canaries(directory.path()), BTreeSet::new(), "{case}");
 }
 
@@ -281,8 +281,8 @@ fn unreadable_file_is_erased_only_if_its_first_merge_has_an_intact_store() {
             let commands = [
                 StoreCommand::BeginEpoch { counter: epoch_counter + 1 },
                 StoreCommand::Write(vec![create_canary_record(2, 1)]),
-                StoreCommand::ReportIntactStore { epoch_counter, is_current: false },
-                StoreCommand::FinishMerge,
+                StoreCommand::ReportIntactStore { epoch_counter, is_current: false, merged_epoch_ids: Vec::new() },
+                StoreCommand::FinishMerge { epoch_id: 1 },
             ];
             open_worker(directory.path()).execute_batch(&commands).unwrap();
         }

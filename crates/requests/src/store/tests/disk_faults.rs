@@ -88,7 +88,7 @@ fn store_that_is_reopened_with_other_content_reports_a_loss() {
         // A directory cannot be overwritten, and the error closes the store.
         let blocking_path = directory.path().join("requests.image-0");
         fs::create_dir(&blocking_path).unwrap();
-        assert!(matches!(worker.execute_batch(&[StoreCommand::FinishMerge]), Err(StoreError::Io(_))));
+        assert!(matches!(worker.execute_batch(&[StoreCommand::FinishMerge { epoch_id: 1 }]), Err(StoreError::Io(_))));
         fs::remove_dir(blocking_path).unwrap();
         fs::write(files.get_database_path(), &snapshots[restored_record_count]).unwrap();
         let result = worker.execute_batch(&[StoreCommand::BeginEpoch { counter: 1 }]);
@@ -243,7 +243,8 @@ fn check_of_all_pages_reports_progress() {
 
 fn merge_and_delete_request(directory: &Path, index: u32) {
     assert!(find_canaries(directory).contains(&index));
-    let commands = [StoreCommand::BeginEpoch { counter: 2 }, StoreCommand::FinishMerge, create_deletion(&[index])];
+    let commands =
+        [StoreCommand::BeginEpoch { counter: 2 }, StoreCommand::FinishMerge { epoch_id: 1 }, create_deletion(&[index])];
     open_worker(directory).execute_batch(&commands).unwrap();
 }
 

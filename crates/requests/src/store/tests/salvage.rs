@@ -12,7 +12,11 @@ pub(super) fn encode_tombstone(index: u32) -> Vec<u8> {
 }
 
 fn run_merge(worker: &mut StoreWorker, records: Vec<Update>) {
-    let commands = [StoreCommand::BeginEpoch { counter: 1 }, StoreCommand::Write(records), StoreCommand::FinishMerge];
+    let commands = [
+        StoreCommand::BeginEpoch { counter: 1 },
+        StoreCommand::Write(records),
+        StoreCommand::FinishMerge { epoch_id: 1 },
+    ];
     worker.execute_batch(&commands).unwrap();
 }
 
