@@ -1,9 +1,13 @@
 //! Expected failures, each of which asserts the right behaviour for a known issue of the README.
 
-use super::engine::create_request;
+use std::collections::BTreeSet;
+
+use super::absences::form_without;
+use super::engine::{OWNER, create_request};
 use super::final_counts::{create_counted_request, read_usage_counts};
 use super::group::Group;
 use super::scenarios::{read_stream, restart_all_nodes};
+use crate::api::RequestError;
 use crate::message::Operation;
 
 #[test]
@@ -31,4 +35,49 @@ fn known_issue_usage_adds_the_erased_requests_of_restored_disks_and_a_newer_one(
         group.form_epoch();
     }
     assert_eq!(read_usage_counts(&mut group).request_count, 2, "the usage lacks a request");
+}
+
+/// Their IDs occupy more buckets than one round of a merge repairs.
+const DELETED_REQUEST_COUNT: usize = 64;
+
+/// Deletes all requests, and stops the leader twice: when only it has the tombstones, and after `merge_step_count`
+/// steps of the next merge. Returns the request count of the usage after the leader has rejoined.
+fn count_requests_after_interrupted_merge(merge_step_count: usize) -> usize {
+    let mut group = Group::start(3);
+    let ids = [(); DELETED_REQUEST_COUNT].map(|()| {
+        let (id, _) = group.submit_request(0, create_counted_request(1)).unwrap();
+        group.run_steps(3);
+        id
+    });
+    for id in ids {
+        group.start_call(0, id, OWNER, Operation::Delete, None).unwrap();
+    }
+    // Rank 2 confirms the first write of each deletion last, and then only the leader receives messages.
+    group.deliver_all_except(2);
+    group.commit_jobs(2, usize::MAX);
+    while group.deliver_store_reply(2) || group.deliver_message(2, 0) {}
+    while group.deliver_message(0, 0) || group.commit_jobs(0, usize::MAX) || group.deliver_store_reply(0) {}
+    let body_counts = [0, 1, 2].map(|rank| group.get_disk(rank).bodies.len());
+    assert_eq!(body_counts, [0, DELETED_REQUEST_COUNT, DELETED_REQUEST_COUNT]);
+    group.restart_node(0, None);
+    group.start_epoch();
+    (0..merge_step_count).for_each(|_| _ = group.deliver_next_except(usize::MAX));
+    group.restart_node(0, None);
+    form_without(&mut group, 0);
+    for id in ids {
+        assert!(matches!(group.call_operation(id, Operation::Delete), Ok(None) | Err(RequestError::NotFound)));
+    }
+    group.readmit_node();
+    group.form_epoch();
+    read_usage_counts(&mut group).request_count as usize
+}
+
+/// See journal/bug-interrupted-merge-changes-usage.md.
+#[test]
+#[should_panic(expected = "an interrupted merge changed the usage")]
+fn known_issue_usage_is_exact_after_an_interrupted_merge_of_tombstones() {
+    // A crash before or after the merge changes nothing.
+    assert_eq!([0, 1000].map(count_requests_after_interrupted_merge), [DELETED_REQUEST_COUNT; 2]);
+    let request_counts: BTreeSet<_> = (0..80).step_by(4).map(count_requests_after_interrupted_merge).collect();
+    assert_eq!(request_counts, [DELETED_REQUEST_COUNT].into(), "an interrupted merge changed the usage");
 }
