@@ -1,8 +1,9 @@
 //! Outages, closed connections, retries, cancellation and deletion.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use caldera_server::KeyFile;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -134,6 +135,33 @@ async fn respond_async_retry_reports_the_saved_state_and_keeps_the_request_runni
     let completion = fetch_json(build_request(), 200).await;
     let accepted = fetch_json(build_request().header("Prefer", "respond-async"), 202).await;
     assert_eq!((&accepted["status"], &accepted["result"]["choices"]), (&json!("completed"), &completion["choices"]));
+}
+
+/// See journal/bug-async-retry-is-interrupted.md.
+#[tokio::test]
+#[should_panic(expected = "the accepted request became \"interrupted\"")]
+async fn known_issue_respond_async_retry_keeps_the_request_running_after_a_key_rotation() {
+    let server = start_stalled_server(Setup::new(&["a", "b"]), 1).await;
+    let old_key = server.create_key("alice", None);
+    let build_request = || server.post(COMPLETIONS, json!({})).bearer_auth(&old_key).header("Idempotency-Key", "1");
+    let first_attempt = tokio::spawn(build_request().send());
+    wait_until(|| server.lock_script().started.len() == 1).await;
+    first_attempt.abort();
+    wait_until(|| server.lock_script().cancelled_ids.len() == 1).await;
+    let accepted = fetch_json(build_request().header("Prefer", "respond-async"), 202).await;
+    assert_eq!(accepted["status"], "running");
+
+    let new_key = server.create_key("alice", None);
+    let old_key_id = &blake3::hash(old_key.as_bytes()).to_hex()[..12];
+    KeyFile::new(server.directory.path()).update(|keys| keys.revoke_keys(old_key_id)).unwrap();
+    let path = format!("/v1/requests/{}", accepted["id"].as_str().unwrap());
+    // No event shows that the server has applied the revocation to its reader, so only a failure ends this loop early.
+    let deadline = Instant::now() + TIMEOUT;
+    while Instant::now() < deadline {
+        let status = fetch_json(server.get(&path).bearer_auth(&new_key), 200).await["status"].take();
+        assert!(status == "running", "the accepted request became {status}");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
 }
 
 #[tokio::test]
