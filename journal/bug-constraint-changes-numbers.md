@@ -78,7 +78,7 @@ vocabulary, a mask took 0.17 ms in a string, 0.47 ms in an array of numbers, 0.7
 
 **Wrong guesses.** Without rule 4, 11 of the 36 integers had a point. Without the maximum to stop it, SmolLM2 wrote `3000000000E-7`. Such a mantissa now has at most 8 digits before its point.
 
-**Open.** Spellings that no JSON encoder writes: `12.5e6` or `0.5e6` for an integer, and `2.5e1` or `500e-1` for an integer up to 100. When the model selects the 5 of `12.5`, nothing shows whether `e6` or the
+**Open at that time.** Spellings that no JSON encoder writes: `12.5e6` or `0.5e6` for an integer, and `2.5e1` or `500e-1` for an integer up to 100. When the model selects the 5 of `12.5`, nothing shows whether `e6` or the
 end follows, and a token is final once it is sent. Allowing it is the middle column, in which 18% of ordinary questions fail. Dropping the fraction afterwards would need a decoder
 that holds back and rewrites text, so that it no longer spells the tokens.
 
@@ -94,7 +94,7 @@ only percentages with two digits. Rule 3 failed 35 of 112 requests with ordinary
 **Fix.** A prefix that only an exponent can make valid is masked again, with the earlier exceptions for small ranges and below a minimum. Rule 1 still applies in those. An
 integer has no point, and a selected point ends it. The arithmetic stays, and the sampler's `E` is gone.
 
-**Open.** `2.5e-9` between 0 and 1, `1.5e6` and `12.5e6` for an integer, and the arbitrary exponent in the exceptions. Each has a `known_issue_*` test.
+**Open at that time.** `2.5e-9` between 0 and 1, `1.5e6` and `12.5e6` for an integer, and the arbitrary exponent in the exceptions. Tentative tokens, below, fixed these.
 
 **Tests.** `prefixes.rs` has its earlier assertions again, which would have shown the first regression. `is_text_allowed` no longer counts a dropped `.0` as allowed, and
 `sample_reply` alternates between the substitutes and all allowed tokens.

@@ -16,7 +16,7 @@ and the change happen under one lock, so they cannot affect a later epoch. The m
 **Rejected.** Counting the stall itself as an outage would end streams during long but healthy work. The watchdog's thread
 cannot do this job: it would block on a lock that the hung thread holds, and the process would never exit.
 
-**Result.** In one run of the finder's script, the stream ended after 11 s. With a hung leader and
+**Result.** In one run of the reproduction script, the stream ended after 11 s. With a hung leader and
 `outage_grace_s = 300`, the exclusion ended it after 15 s.
 
 **Limits.** A hang inside the lock still blocks streams and calls until the exit, as

@@ -24,7 +24,7 @@ hashed each byte about five times.
 
 **Test.** `flipped_bit_is_refused_whichever_cached_hash_covers_it` fails without the fix.
 
-The finder's script passes with `--failover` only because the node refuses to start, so it does not reach the standby
+The reproduction script passes with `--failover` only because the node refuses to start, so it does not reach the standby
 copies, and it could not see a valid fix there. Another model checked that with a case that does reach them: 0.5.0 gave
 wrong tokens, and the fix forms no reduced group.
 

@@ -4,7 +4,7 @@
 
 The formation and store logic had simulations and a model, all written with that logic and sharing its assumptions. Nothing
 had recorded what HTTP clients of 8 real processes receive during cuts, pauses and lost disks. The checker in `tests/faults`
-was written by a model that had not written the engine, from the brief and the docs.
+was written by a model that had not written the engine, from the requirements and the docs.
 
 ## Design choices
 

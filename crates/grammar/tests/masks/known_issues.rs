@@ -89,3 +89,12 @@ fn known_issue_unescaped_bracket_may_follow_the_class_of_all_characters() {
     let constraint = fixture.compiler.start_constraint(&definition);
     assert!(is_text_allowed(&constraint, r#""a]""#), "the pattern has Rust's meaning");
 }
+
+#[test]
+#[should_panic(expected = "the duration is outside RFC 3339")]
+fn known_issue_duration_has_no_fraction() {
+    let fixture = Fixture::new();
+    let definition = fixture.define_content(&json!({"format": "duration"})).unwrap();
+    let constraint = fixture.compiler.start_constraint(&definition);
+    assert!(!is_text_allowed(&constraint, r#""PT1.5H""#), "the duration is outside RFC 3339");
+}

@@ -224,6 +224,18 @@ fn batch_slots_leave_a_quarter_of_a_small_step_to_an_interactive_prompt() {
     assert!(sequence.computed_count >= 80, "{} prompt rows in 12 steps", sequence.computed_count);
 }
 
+#[test]
+#[should_panic(expected = "max_step_row_count limits the slots")]
+fn known_issue_small_steps_leave_a_slot_for_each_peak_session() {
+    let options = SchedulerOptions { peak_session_count: 32, max_step_row_count: 32, ..disable_speculation() };
+    let mut simulation = Simulation::new(20_000, options);
+    for id in 0..32 {
+        simulation.submit_request(id, 0, &create_prompt(id, 2), 500);
+    }
+    simulation.run_steps(50);
+    assert_eq!(count_slot_holders(&simulation), 32, "max_step_row_count limits the slots");
+}
+
 fn count_slot_holders(simulation: &Simulation) -> usize {
     simulation.scheduler.sequences.iter().filter(|sequence| sequence.has_slot).count()
 }
