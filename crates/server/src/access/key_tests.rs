@@ -116,6 +116,22 @@ fn known_issue_request_survives_an_upgrade_that_follows_the_creation_of_its_key(
     assert!(request_generation >= limit, "the request of an active key is cancelled");
 }
 
+/// See journal/bug-stale-list-skips-cancellation.md.
+#[test]
+#[should_panic(expected = "the requests of the revoked key keep running")]
+fn known_issue_revocation_of_the_last_key_on_a_stale_list_cancels_requests() {
+    let mut keys = KeyList::default();
+    let key = keys.create_key("alice", None).unwrap();
+    let mut stale_keys = keys.clone();
+    let missed_key = keys.create_key("alice", None).unwrap();
+    revoke_key(&mut keys, &missed_key);
+    revoke_key(&mut stale_keys, &key);
+    stale_keys.create_key("alice", None).unwrap();
+    assert!(stale_keys.compute_generation_limits().contains_key("alice"));
+    keys.merge(&stale_keys);
+    assert!(keys.compute_generation_limits().contains_key("alice"), "the requests of the revoked key keep running");
+}
+
 #[tokio::test]
 async fn cancellation_of_a_revoked_owner_stops_when_that_owner_gets_a_key() {
     let directory = tempfile::tempdir().unwrap();
