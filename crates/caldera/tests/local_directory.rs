@@ -86,6 +86,22 @@ fn smaller_group_does_not_start_without_keys_if_the_only_list_is_corrupt() {
     assert!(message.contains("is not an intact key list"), "{message}");
 }
 
+/// See journal/bug-empty-node-requires-no-key.md.
+#[test]
+#[should_panic(expected = "node-0 answers 200 without a key")]
+fn known_issue_empty_node_requires_a_key_if_the_only_list_is_corrupt() {
+    let mut group = TestGroup::start(2, &[]);
+    group.stop();
+    let directory = group.get_data_directory();
+    std::fs::remove_dir_all(directory.join("node-0")).unwrap();
+    std::fs::write(directory.join("node-1/api-keys.json"), "{").unwrap();
+    group.restart(2, &[]);
+    let body = json!({"prompt": [5], "max_tokens": 1});
+    assert_eq!(group.send_post(1, "/v1/completions", &body).status(), 401);
+    let status_code = group.send_post(0, "/v1/completions", &body).status().as_u16();
+    assert_eq!(status_code, 401, "node-0 answers {status_code} without a key");
+}
+
 /// Returns the error of `caldera up --ranks 1`, which must not change the cluster file.
 fn run_refused_start(data_directory: &Path, model_path: &Path) -> String {
     let read_config = || std::fs::read_to_string(data_directory.join("cluster.toml")).unwrap();
