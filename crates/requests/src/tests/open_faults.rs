@@ -9,6 +9,7 @@ use super::group::Group;
 use super::scenarios::{read_stream, restart_all_nodes};
 use crate::api::RequestError;
 use crate::message::Operation;
+use crate::node::RequestNode;
 
 #[test]
 #[should_panic(expected = "delivered tokens are lost")]
@@ -80,4 +81,25 @@ fn known_issue_usage_is_exact_after_an_interrupted_merge_of_tombstones() {
     assert_eq!([0, 1000].map(count_requests_after_interrupted_merge), [DELETED_REQUEST_COUNT; 2]);
     let request_counts: BTreeSet<_> = (0..80).step_by(4).map(count_requests_after_interrupted_merge).collect();
     assert_eq!(request_counts, [DELETED_REQUEST_COUNT].into(), "an interrupted merge changed the usage");
+}
+
+/// See journal/bug-narrowed-promises.md.
+#[test]
+#[should_panic(expected = "the request did not expire during the outage")]
+fn known_issue_request_expires_while_no_group_serves() {
+    let count_bodies = |group: &Group| [0, 1].map(|rank| group.get_disk(rank).bodies.len());
+    let mut group = Group::start(2);
+    group.submit_request(0, create_request(1, 2)).unwrap();
+    group.run_steps(10);
+    group.end_epoch();
+    assert_eq!(count_bodies(&group), [1, 1]);
+    group.advance_clock(2 * group.options.retention);
+    (0..2).for_each(|rank| group.update_node(rank, RequestNode::handle_timeout));
+    group.run_steps(20);
+    let outage_body_counts = count_bodies(&group);
+    // The next epoch erases the request, so its retention had elapsed.
+    group.form_epoch();
+    group.run_steps(20);
+    assert_eq!(count_bodies(&group), [0, 0]);
+    assert_eq!(outage_body_counts, [0, 0], "the request did not expire during the outage");
 }
