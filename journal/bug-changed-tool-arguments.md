@@ -52,3 +52,14 @@ Both rules are saved with a new request, so earlier ones replay unchanged.
 `"delete"`. The grammar never repeats a declared key, so only an additional one now takes its last value, and such a call is
 malformed again. `embedded_tags_cannot_replace_a_declared_argument` failed without that. The split remains for a union under
 `additionalProperties`, or one that `allOf` mentions again.
+
+**Second regression.** A model that tested that rule found that it lost a required call. The grammar of a tool without `strict`
+allows any object if the format cannot enforce its schema, as with `maxLength` on a string, and then does repeat declared keys.
+The rule now applies only to a `strict` tool. The distinction is saved with a new request, so earlier ones replay unchanged.
+The cost: tags inside a split array can again replace an argument of a tool without `strict`.
+`required_call_of_a_non_strict_tool_keeps_the_last_value_of_a_declared_key` failed without the fix.
+
+**Open.** The same model found that tags inside a split array can set an optional argument that the call has omitted, also of a
+`strict` tool: `mode: "delete"` under `enum: ["read"]`. That is the key's first value, so the rule for repeated keys does not
+apply. A fix has to prevent the split: `json_or_constant_keys` must cover `additionalProperties` and a property that `allOf`
+mentions again. `known_issue_tags_inside_json_cannot_set_an_omitted_argument` reproduces the first case.

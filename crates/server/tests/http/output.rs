@@ -205,6 +205,21 @@ async fn constrained_call_keeps_the_last_value_of_a_repeated_key() {
 }
 
 #[tokio::test]
+async fn required_call_of_a_non_strict_tool_keeps_the_last_value_of_a_declared_key() {
+    let template = "{{ tools | tojson }}<tool_call><arg_key>{{ messages[0].content }}";
+    let pieces = [
+        "<tool_call>f<arg_key>country</arg_key><arg_value>US</arg_value>",
+        "<arg_key>country</arg_key><arg_value>EP</arg_value></tool_call>",
+    ];
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&pieces) }).await;
+    // This format cannot enforce `maxLength`, so the grammar allows any object.
+    let parameters = json!({"type": "object", "properties": {"country": {"type": "string", "maxLength": 2}}});
+    let tools = json!([{"type": "function", "function": {"name": "f", "parameters": parameters}}]);
+    let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "tool_choice": "required"})).await;
+    assert_eq!(choice["message"]["tool_calls"][0]["function"]["arguments"], r#"{"country":"EP"}"#);
+}
+
+#[tokio::test]
 async fn embedded_tags_cannot_replace_a_declared_argument() {
     let template = "{{ tools | tojson }}<tool_call><arg_key>{{ messages[0].content }}";
     let pieces = [

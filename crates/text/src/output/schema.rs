@@ -42,6 +42,9 @@ struct FunctionTypes {
     /// The keys that allow arrays or objects, and strings only as constants that do not start like those.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     json_or_constant_keys: BTreeSet<String>,
+    /// The tool lacks `strict`, so its grammar may allow any object, in which a declared key can repeat.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_schema_optional: bool,
 }
 
 impl ToolTypes {
@@ -49,7 +52,7 @@ impl ToolTypes {
     pub fn from_tools(tools: &[Value]) -> Self {
         let resolve_function = |function: &Value| {
             let mut resolver = SchemaResolver { root: &function["parameters"], resolved_types: HashMap::new() };
-            Some((function["name"].as_str()?.to_owned(), resolver.resolve_parameters()))
+            Some((function["name"].as_str()?.to_owned(), resolver.resolve_parameters(function["strict"] != true)))
         };
         Self(tools.iter().filter_map(|tool| resolve_function(&tool["function"])).collect())
     }
@@ -59,8 +62,8 @@ impl ToolTypes {
             && self.0.get(function).is_none_or(|types| !types.json_or_constant_keys.contains(key))
     }
 
-    pub(super) fn declares_key(&self, function: &str, key: &str) -> bool {
-        self.0.get(function).is_some_and(|types| types.properties.contains_key(key))
+    pub(super) fn forbids_repeated_key(&self, function: &str, key: &str) -> bool {
+        self.0.get(function).is_some_and(|types| !types.is_schema_optional && types.properties.contains_key(key))
     }
 
     fn get_types(&self, function: &str, key: &str) -> TypeSet {
@@ -147,7 +150,7 @@ impl<'a> SchemaResolver<'a> {
     }
 
     /// Unites what the root and its subschemas say about each property, since any alternative may apply.
-    fn resolve_parameters(&mut self) -> FunctionTypes {
+    fn resolve_parameters(&mut self, is_schema_optional: bool) -> FunctionTypes {
         let (mut properties, mut additional_properties) = (BTreeMap::new(), ANY);
         let (mut string_constants, mut search_cost) = (BTreeMap::<String, Vec<String>>::new(), 0);
         let mut is_json_or_constant = BTreeMap::new();
@@ -188,7 +191,7 @@ impl<'a> SchemaResolver<'a> {
             .for_each(|types| *types = ANY);
         let json_or_constant_keys =
             is_json_or_constant.into_iter().filter(|&(_, is_member)| is_member).map(|(key, _)| key.clone()).collect();
-        FunctionTypes { properties, additional_properties, string_constants, json_or_constant_keys }
+        FunctionTypes { properties, additional_properties, string_constants, json_or_constant_keys, is_schema_optional }
     }
 
     /// Returns the schemas that apply, or may apply, to the same value as `schema`.

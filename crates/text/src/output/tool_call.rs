@@ -86,8 +86,8 @@ impl<'o> CallSyntax<'o> {
         value: Box<RawValue>,
     ) -> Option<()> {
         let is_lost = arguments.insert(key, value).is_some_and(|earlier| earlier.get() != arguments[key].get());
-        // The second value of a declared key may come from tags inside another argument, so no grammar has validated it.
-        let may_repeat = self.allows_repeated_keys && !self.types.declares_key(function, key);
+        // A strict tool's grammar repeats no declared key: a second value is unvalidated text of another argument.
+        let may_repeat = self.allows_repeated_keys && !self.types.forbids_repeated_key(function, key);
         (!(is_lost && self.is_strict) || may_repeat).then_some(())
     }
 }
