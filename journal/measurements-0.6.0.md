@@ -52,6 +52,35 @@ caldera bench workload patents-16 --model full-width.gguf --link-latency-us 1200
 | Documents, prompt tokens/s | 518, 566, 622 | 619, 614 |
 | Longest gap, ms | 258, 225, 215 | 218, 263 |
 
+## Both workloads on 0b7298d
+
+The same method compared 704a429 with 0b7298d. Two fixes are later and were not timed: 0107d9f changes the merge of the
+stores, and af1bd56 saves one more flag with a request. Each version kept its data directory, so only its first run
+prefilled the documents of `patents-16`. The seeds of the turns were 21, 22 and 23. `drafting` ran as above. The replies
+were not compared with the reference.
+
+```sh
+caldera up --model full-width.gguf --link-latency-us 1200 --link-gbps 3.333 &
+caldera bench workload patents-16 --url http://127.0.0.1:8080 --document-seed 21 --seed 21
+```
+
+| | 0.5.0 | 0b7298d |
+|---|---|---|
+| `drafting`, slowest request, tokens/s | 17.5, 24.8, 26.4 | 23.9, 26.4, 25.7 |
+| `drafting`, median request, tokens/s | 20.7, 30.5, 32.0 | 29.4, 31.2, 30.5 |
+| `drafting`, median first token, s | 1.02, 0.26, 0.25 | 0.32, 0.23, 0.31 |
+| `patents-16`, slowest request, tokens/s | 8.0, 7.8, 8.2 | 8.1, 7.9, 8.0 |
+| `patents-16`, median request, tokens/s | 8.7, 8.8, 9.0 | 9.0, 8.7, 8.7 |
+| `patents-16`, median first token, s | 0.49, 0.42, 0.40 | 0.44, 0.42, 0.47 |
+| `patents-16`, longest gap, ms | 233, 215, 222 | 236, 232, 217 |
+| `patents-16`, documents, prompt tokens/s | 518, 63,056, 74,870 | 636, 66,988, 71,158 |
+
+No cost shows within the variation. In the first run of 0.5.0, the vCPUs waited 83 s for the host, and under 2 s in the others.
+
+In an earlier series, ece5953 prefilled half of the documents again after each restart, while 0.5.0 did not. That looked
+like a regression. But two weight caches of 25 GB had probably left too little disk for the second version's KV. Both
+versions behave so with a small `kv_disk`. The series above deleted the weight cache after each run, and both reloaded their documents.
+
 ## Fuzzing
 
 Each target ran for 10 minutes on each commit, on one vCPU of a busy machine, without a sanitizer. The recorded stores,
