@@ -89,7 +89,7 @@ its ID is listed. That also governs the erasure after the wait, or a read error 
 The stores' epoch markers were rejected as the list: a backup of a running group has its epoch's marker, but not its later
 writes.
 
-With the finder's script, the group now serves after 8.4 s with all 20 requests. With `EIO` for 70 s, it serves after 64 s
+With the reproduction script, the group now serves after 8.4 s with all 20 requests. With `EIO` for 70 s, it serves after 64 s
 and keeps the file, whose 6 requests get 404, since the timeout is final. With a permanent bad sector beside two running
 peers, it serves after 3 s.
 
@@ -100,3 +100,13 @@ unreadable, the file now stays for the retention, where it was erased after the 
 `unreadable_file_is_superseded_only_by_a_node_that_completed_its_latest_merge` failed without the comparison of IDs.
 `restored_stores_do_not_report_the_epoch_of_a_salvaged_newer_one` and
 `running_node_reports_each_merged_epoch_until_its_store_loses_data` failed without the lists.
+
+**Open after that fix.** A model that tested it found two cases. No fix was attempted for either. The change stays, since
+the loss that it ends was worse than the first case.
+
+- A node with a kept file never counts as intact, and files are now kept more often. A later bad sector on another node
+  then stops the group for 63 s instead of 2.3 s. So does an unreadable `requests.epoch`.
+  `known_issue_store_beside_a_kept_file_is_intact_after_a_merge` shows the cause. A kept file of 0.4.0 also had 36 of 40
+  deleted stop strings. Those of later formats had none.
+- Nothing binds `requests.epoch` to its database. If only the newer database is moved back, `EIO` for 8 s still erases 6 of 20
+  requests. `known_issue_epoch_file_of_another_database_supersedes_no_file` shows that.

@@ -367,6 +367,32 @@ mod tests {
         assert_eq!(store.compute_digest(), 0);
     }
 
+    /// See journal/bug-unreadable-sector-stops-group.md.
+    #[test]
+    #[should_panic(expected = "the merged store does not count as intact")]
+    fn known_issue_store_beside_a_kept_file_is_intact_after_a_merge() {
+        let directory = tempfile::tempdir().unwrap();
+        let (files, mut store, mut quarantine) = open_quarantine(directory.path());
+        quarantine.files[0].report.has_unreadable_block = true;
+        quarantine.read_deadline = Some(Instant::now());
+        quarantine.record_intact_store(5, false, &[]).unwrap();
+        quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
+        assert!(!quarantine.may_have_lost_records(), "the merged store does not count as intact");
+    }
+
+    /// See journal/bug-unreadable-sector-stops-group.md.
+    #[test]
+    #[should_panic(expected = "the merge does not wait for the file")]
+    fn known_issue_epoch_file_of_another_database_supersedes_no_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let (files, mut store, _) = open_quarantine(directory.path());
+        Quarantine::default().erase_merged_files(&files, &mut store, RESTORED_EPOCH_ID, &|| {}).unwrap();
+        let mut quarantine = Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
+        quarantine.files[0].report.has_unreadable_block = true;
+        let result = quarantine.record_intact_store(5, true, &[RESTORED_EPOCH_ID]);
+        assert!(result.is_err(), "the merge does not wait for the file");
+    }
+
     #[test]
     fn age_of_a_kept_file_survives_a_restart() {
         let directory = tempfile::tempdir().unwrap();
