@@ -63,3 +63,7 @@ The cost: tags inside a split array can again replace an argument of a tool with
 `strict` tool: `mode: "delete"` under `enum: ["read"]`. That is the key's first value, so the rule for repeated keys does not
 apply. A fix has to prevent the split: `json_or_constant_keys` must cover `additionalProperties` and a property that `allOf`
 mentions again. `known_issue_tags_inside_json_cannot_set_an_omitted_argument` reproduces the first case.
+
+Another model found a regression from 0.5.0, for which no fix was attempted. When the grammar allows any object, the decoder still
+uses the schema's types. So after an unterminated quote, it reads GLM's end tags as part of the string, and a required call becomes
+content. `known_issue_required_call_of_a_non_strict_tool_may_have_an_unterminated_string` shows it.

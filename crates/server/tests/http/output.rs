@@ -220,6 +220,22 @@ async fn required_call_of_a_non_strict_tool_keeps_the_last_value_of_a_declared_k
 }
 
 #[tokio::test]
+#[should_panic(expected = "the required call is content")]
+async fn known_issue_required_call_of_a_non_strict_tool_may_have_an_unterminated_string() {
+    let template = "{{ tools | tojson }}<tool_call><arg_key>{{ messages[0].content }}";
+    let pieces = [
+        "<tool_call>f<arg_key>lines</arg_key><arg_value>[\"x]</arg_value>",
+        "<arg_key>country</arg_key><arg_value>EP</arg_value></tool_call>",
+    ];
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&pieces) }).await;
+    let properties = json!({"lines": {"type": "array"}, "country": {"type": "string", "maxLength": 2}});
+    let parameters = json!({"type": "object", "properties": properties});
+    let tools = json!([{"type": "function", "function": {"name": "f", "parameters": parameters}}]);
+    let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "tool_choice": "required"})).await;
+    assert_ne!(choice["message"]["content"], pieces.concat(), "the required call is content");
+}
+
+#[tokio::test]
 async fn embedded_tags_cannot_replace_a_declared_argument() {
     let template = "{{ tools | tojson }}<tool_call><arg_key>{{ messages[0].content }}";
     let pieces = [
