@@ -148,7 +148,7 @@ pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
 }
 
 /// Saves the IDs of the authorities in the data directory of the node `rank`. `check_data_directory` must have passed.
-pub(crate) fn claim_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
+pub fn claim_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
     let path = config.get_data_directory(rank).join(AUTHORITY_ID_FILE_NAME);
     let (mut ids, saved_ids) = (InstallationHistory::load_bundle(config, rank)?.authority_ids, read_saved_ids(&path)?);
     ids.extend(compute_api_authority_id(&config.get_certificate_directory(rank)));

@@ -1,4 +1,4 @@
-//! The cluster file, certificates, group formation and the runtime of a node.
+//! The cluster file, certificates, group formation and the control network.
 
 mod certificates;
 mod config;
@@ -7,7 +7,6 @@ pub mod formation;
 mod installation;
 mod local;
 pub mod network;
-mod node;
 mod own_certificate;
 mod own_thread;
 mod port;
@@ -22,12 +21,10 @@ pub use config::{
     normalize_name,
 };
 pub use durable_file::replace_file;
-pub use installation::{InstallationHistory, check_data_directory};
+pub use installation::{InstallationHistory, check_data_directory, claim_data_directory};
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
-pub use node::{
-    DEFAULT_MAX_OUTPUT_TOKEN_COUNT, MemoryDemand, MemoryPlan, ModelInfo, Node, NodeOptions, NodePlan, open_draft_model,
-};
 pub use own_certificate::OwnCertificate;
+pub use own_thread::run_on_own_thread;
 pub use port::PortReservation;
 pub use settings::{ByteSize, Settings};
 pub use status::*;

@@ -1,43 +1,21 @@
 //! The HTTP interface of a node: OpenAI's and Anthropic's APIs, saved requests, status, metrics and web pages.
 //!
-//! A request passes `listener`, `access`, `body`, `parse` and `prepare`, and `submit` gives it to a `RequestBackend`. Its
-//! tokens pass `source`, a `codec` and `stream`. Only `parse` and `codec` know the APIs. Only this crate knows HTTP, and it
-//! holds no request state: any node can serve any request.
+//! A request passes `http`, `access` and `parse`, and `submission` gives it to a `RequestBackend`. Its tokens pass
+//! `delivery` and a `codec`. Only `parse` and `codec` know the APIs. Only this crate knows HTTP, and it holds no request
+//! state: any node can serve any request.
 
 mod access;
-mod body;
-mod choices;
 mod codec;
-mod compaction;
+mod delivery;
 mod error;
-mod identities;
-mod idle;
-mod late_result;
+mod http;
 mod limits;
-mod listener;
-mod listing;
-mod metrics;
-mod next_turn;
+mod monitoring;
 mod node;
 mod options;
-mod output;
-mod overflow;
-mod pages;
 mod parse;
-mod prepare;
-mod presentation;
-mod resume;
-mod routes;
-mod saved;
-mod source;
-mod stream;
-mod submit;
-mod tls;
-mod tokenize;
-mod trace;
-mod unsent_results;
-mod usage;
-mod workers;
+mod records;
+mod submission;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -57,10 +35,11 @@ pub use crate::access::keys::{KeyError, KeyFile, KeyLimits, KeyList, KeyRecord};
 pub use crate::access::node_origins::NodeOrigin;
 use crate::access::revocation::{enforce_revocations, start_key_file_poller};
 pub use crate::error::ApiError;
+pub use crate::http::tls::TlsFiles;
+use crate::http::{listener, routes};
 pub use crate::options::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, ServerOptions};
 pub use crate::parse::{CompletionRequest, Endpoint, Prompt, extract_prompt, parse_request};
-pub use crate::prepare::{EncodedPrompt, encode_prompt};
-pub use crate::tls::TlsFiles;
+pub use crate::submission::prepare::{EncodedPrompt, encode_prompt};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {

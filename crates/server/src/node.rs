@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use caldera_cluster::ClusterStatus;
 use caldera_cluster::network::Membership;
-use caldera_cluster::{ClusterStatus, Node};
+use caldera_node::Node;
 use caldera_system::release_free_memory;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;

@@ -5,12 +5,12 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
-pub use caldera_cluster::DEFAULT_MAX_OUTPUT_TOKEN_COUNT;
 use caldera_cluster::{CertificateUse, ClusterConfig, NodeConfig};
+pub use caldera_node::DEFAULT_MAX_OUTPUT_TOKEN_COUNT;
 use serde::Deserialize;
 
-use crate::listener::compute_connection_limit;
-use crate::tls::TlsFiles;
+use crate::http::listener::compute_connection_limit;
+use crate::http::tls::TlsFiles;
 use crate::{NodeOrigin, ServeError};
 
 const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);

@@ -2,11 +2,12 @@
 
 use anyhow::{Context, Result};
 use caldera_checkpoint::Checkpoint;
-use caldera_cluster::{ByteSize, MemoryDemand, NodePlan};
+use caldera_cluster::ByteSize;
 use caldera_collective::Topology;
 use caldera_engine::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, predict_free_prefill_ns};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::Numerics;
+use caldera_node::{MemoryDemand, NodePlan};
 use serde::Serialize;
 
 use super::hardware::Hardware;

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use caldera_cluster::{ClusterConfig, Node, NodeOptions, OwnCertificate};
+use caldera_cluster::{ClusterConfig, OwnCertificate};
+use caldera_node::{Node, NodeOptions};
 use caldera_server::{Server, ServerOptions};
 use clap::Args;
 use tokio_util::sync::CancellationToken;

@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use caldera_checkpoint::{Checkpoint, GeneratedShape, generate_model};
 use caldera_cluster::{
-    ByteSize, LocalCluster, LocalClusterOptions, Settings, create_private_directory, open_draft_model,
-    write_local_cluster,
+    ByteSize, LocalCluster, LocalClusterOptions, Settings, create_private_directory, write_local_cluster,
 };
 use caldera_collective::TopologyKind;
 use caldera_kernels::WeightType;
 use caldera_model::{MAX_RANK_COUNT, Partition};
+use caldera_node::open_draft_model;
 use caldera_server::{KeyError, KeyFile, KeyList};
 use caldera_system::{CpuTopology, Placement, WaitPolicy};
 use caldera_text::{TextModel, TextOptions};

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use caldera_cluster::{ByteSize, NodePlan};
+use caldera_cluster::ByteSize;
+use caldera_node::NodePlan;
 use rustix::process::Signal;
 use serde_json::json;
 

@@ -1,6 +1,7 @@
 use std::io::{Seek, SeekFrom, Write};
 
-use caldera_cluster::{ByteSize, LinkState, NodePlan, NodeState};
+use caldera_cluster::{ByteSize, LinkState, NodeState};
+use caldera_node::NodePlan;
 use rustix::process::Signal;
 
 use crate::faults::SLOW_LINKS;

@@ -55,7 +55,7 @@ impl Membership {
     }
 
     /// Must be called before the first `report_prepared`. A missing or damaged file has no effect.
-    pub(crate) async fn load_drain_cancellation(&self) {
+    pub async fn load_drain_cancellation(&self) {
         let path = self.get_cancellation_path();
         let read_sequence = move || parse_cancellation(&std::fs::read_to_string(path).ok()?);
         if let Ok(Some(sequence)) = spawn_blocking(read_sequence).await {

@@ -6,9 +6,10 @@ use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use caldera_checkpoint::{GeneratedShape, generate_model};
+use caldera_cluster::ByteSize;
 use caldera_cluster::formation::{HEARTBEAT_INTERVAL_NS, SILENCE_TIMEOUT_NS};
 use caldera_cluster::network::Membership;
-use caldera_cluster::{ByteSize, Node, NodeOptions};
+use caldera_node::{Node, NodeOptions};
 use caldera_requests::{
     Admission, NewRequest, Owner, RequestBackend, RequestError, RequestId, RequestService, RequestStream, StreamEvent,
 };

@@ -8,13 +8,13 @@ use axum::response::{IntoResponse, Response};
 use caldera_requests::RequestError;
 
 use super::{AccessPolicy, Caller, extract_key};
-use crate::body::discard_request;
 use crate::codec::render_anthropic_error;
+use crate::delivery::resume::ResumeCall;
 use crate::error::ApiError;
-use crate::pages::is_public_page;
+use crate::http::body::discard_request;
+use crate::http::pages::is_public_page;
+use crate::http::routes::{HEALTH_PATH, SharedState};
 use crate::parse::Endpoint;
-use crate::resume::ResumeCall;
-use crate::routes::{HEALTH_PATH, SharedState};
 
 /// These answer without a group, and hold no client data. A monitoring key may use only them.
 const STATUS_ROUTES: [&str; 9] = [

@@ -26,7 +26,7 @@ use self::node_origins::NodeOrigin;
 use crate::ServerOptions;
 use crate::error::ApiError;
 use crate::limits::MAX_IDENTIFIER_BYTE_COUNT;
-use crate::workers::{Priority, WorkerPool};
+use crate::submission::workers::{Priority, WorkerPool};
 
 /// While the disk is slower than this, requests use the keys in memory.
 const RELOAD_TIMEOUT: Duration = Duration::from_millis(100);

@@ -12,7 +12,7 @@ use caldera_requests::{RequestAction, apply_action};
 use tokio::time::sleep;
 
 use super::key_ring::KeyRing;
-use crate::routes::ServerState;
+use crate::http::routes::ServerState;
 
 /// How soon a change to this node's key file takes effect without a request, and a failed cancellation is repeated.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -8,9 +8,9 @@ use serde_json::{Value, json};
 
 use super::blocks::{Block, BlockEvent, BlockKind, BlockProtocol, merge_objects};
 use super::encode_json;
+use crate::delivery::output::{OutputSummary, StopCause};
+use crate::delivery::presentation::RequestView;
 use crate::error::ApiError;
-use crate::output::{OutputSummary, StopCause};
-use crate::presentation::RequestView;
 
 pub struct MessagesFormat;
 

@@ -11,9 +11,9 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::{Codec, ResumePoint, SseEvent};
+use crate::delivery::output::{Output, OutputSummary, OutputToken, StopCause};
+use crate::delivery::presentation::RequestView;
 use crate::error::ApiError;
-use crate::output::{Output, OutputSummary, OutputToken, StopCause};
-use crate::presentation::RequestView;
 
 #[derive(Clone, PartialEq)]
 pub enum BlockKind {

@@ -8,11 +8,11 @@ use serde_json::{Value, json};
 
 use super::logprobs::Logprobs;
 use super::{Codec, ResumePoint, SseEvent, encode_json};
+use crate::delivery::output::{Output, OutputSummary, OutputToken, StopCause};
+use crate::delivery::presentation::RequestView;
 use crate::error::ApiError;
-use crate::output::{Output, OutputSummary, OutputToken, StopCause};
+use crate::monitoring::trace::Timings;
 use crate::parse::Endpoint;
-use crate::presentation::RequestView;
-use crate::trace::Timings;
 
 /// A completion, or one chunk of it.
 #[derive(Serialize)]

@@ -8,9 +8,9 @@ use caldera_text::TextModel;
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
-use crate::output::OutputToken;
+use crate::delivery::output::OutputToken;
+use crate::delivery::presentation::RequestView;
 use crate::parse::Endpoint;
-use crate::presentation::RequestView;
 
 /// OpenAI's value for a token that is practically impossible. JSON has no infinity.
 const MIN_LOGPROB: f32 = -9999.0;

@@ -19,10 +19,10 @@ use self::blocks::{BlockCodec, render_block_result};
 use self::completions::CompletionCodec;
 pub use self::completions::render_reply_message;
 use self::responses::ResponsesFormat;
+use crate::delivery::output::{Output, OutputSummary, OutputToken};
+use crate::delivery::presentation::RequestView;
 use crate::error::ApiError;
-use crate::output::{Output, OutputSummary, OutputToken};
 use crate::parse::Endpoint;
-use crate::presentation::RequestView;
 
 /// One server-sent event.
 pub struct SseEvent {

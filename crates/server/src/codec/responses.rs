@@ -6,10 +6,10 @@ use serde_json::{Value, json};
 
 use super::blocks::{Block, BlockEvent, BlockKind, BlockProtocol, merge_objects};
 use super::encode_json;
-use crate::compaction::{encode_summary, list_texts};
+use crate::delivery::output::{OutputSummary, StopCause};
+use crate::delivery::presentation::RequestView;
 use crate::error::ApiError;
-use crate::output::{OutputSummary, StopCause};
-use crate::presentation::RequestView;
+use crate::submission::compaction::{encode_summary, list_texts};
 
 pub struct ResponsesFormat;
 

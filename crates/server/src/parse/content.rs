@@ -3,8 +3,8 @@
 use serde_json::{Value, json};
 
 use super::fields::normalize_object;
+use crate::delivery::presentation::is_v3_call_id;
 use crate::error::ApiError;
-use crate::presentation::is_v3_call_id;
 
 /// Tells the model that an earlier turn had an image.
 const OMITTED_IMAGE_TEXT: &str = "[An attachment was omitted, because only text is supported.]";

@@ -11,8 +11,8 @@ use super::openai::{parse_output_format, parse_tool_rules};
 use super::sampling::parse_token_limit;
 use super::thinking::create_chat_with_variables;
 use super::{Chat, CompletionRequest, Prompt};
-use crate::compaction::{decode_summary, list_texts};
 use crate::error::ApiError;
+use crate::submission::compaction::{decode_summary, list_texts};
 
 /// What the server needs besides the neutral request, whose conversation has only the messages of `input`.
 #[derive(PartialEq)]

@@ -20,7 +20,7 @@ fn parse_completion(body: &str) -> Result<CompletionRequest, ApiError> {
 }
 
 fn list_documented_parameters() -> Vec<String> {
-    let document: Value = serde_json::from_str(crate::pages::OPENAPI_DOCUMENT).unwrap();
+    let document: Value = serde_json::from_str(crate::http::pages::OPENAPI_DOCUMENT).unwrap();
     let schemas = &document["components"]["schemas"];
     let properties = [&schemas["CommonParameters"]["properties"], &schemas["ChatCompletionRequest"]["properties"]];
     properties.iter().flat_map(|properties| properties.as_object().unwrap().keys().cloned()).collect()

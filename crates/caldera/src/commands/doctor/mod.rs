@@ -11,7 +11,8 @@ use caldera_cluster::network::operator::{
     Diagnosis, OperatorClient, describe_file_mismatch, describe_identity_mismatch,
 };
 use caldera_cluster::resources::get_available_disk;
-use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, NodePlan, NodeState, check_data_directory};
+use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, NodeState, check_data_directory};
+use caldera_node::NodePlan;
 use caldera_server::ServerOptions;
 use clap::Args;
 use futures_util::future::join_all;

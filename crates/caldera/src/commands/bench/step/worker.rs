@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use caldera_cluster::NodePlan;
 use caldera_collective::{Communicator, LinkEmulation, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{Rank, RankMonitor, StepBenchmark, StepShape};
+use caldera_node::NodePlan;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 

@@ -1,0 +1,272 @@
+//! Runs the rank and the request service in each epoch that membership forms.
+
+mod merged_epoch;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use caldera_cluster::ClusterConfig;
+use caldera_cluster::formation::{EndCause, HEARTBEAT_INTERVAL_NS};
+use caldera_cluster::network::{DataLink, EpochSession, Membership};
+use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, LinkKeys, Topology};
+use caldera_engine::EpochError;
+use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress};
+use caldera_system::NodeSet;
+use futures_util::FutureExt;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::merged_epoch::MergedEpochFile;
+use crate::observer::Observer;
+use crate::plan::NodePlan;
+use crate::rank_thread::RankThread;
+
+/// A compute or store thread that has not returned this long after its epoch ended is hung, and only a restart frees it.
+const STOP_TIMEOUT: Duration = Duration::from_secs(120);
+/// On a slower disk, the node serves while that write continues.
+const MERGED_EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const STORE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// An epoch shorter than this adds `RETRY_DELAY_STEP` to the delay before the next, so a lasting fault costs little CPU.
+const SHORT_EPOCH_DURATION: Duration = Duration::from_millis(200);
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Long enough for the other nodes to form a group without this one, which returns only once its store takes writes.
+const STORE_FAILURE_DELAY: Duration = Duration::from_millis(1500);
+
+pub struct EpochRunner {
+    pub config: ClusterConfig,
+    pub plan: Arc<NodePlan>,
+    pub membership: Arc<Membership>,
+    pub requests: RequestService,
+    pub observer: Arc<Observer>,
+}
+
+impl EpochRunner {
+    /// Returns `Ok` after a shutdown, and an error if this process cannot continue.
+    pub async fn run_epochs(
+        &self,
+        mut rank_thread: RankThread,
+        mut sessions: mpsc::UnboundedReceiver<EpochSession>,
+    ) -> Result<()> {
+        let stopped = self.membership.get_stop_token();
+        self.membership.load_drain_cancellation().await;
+        let merged_epoch_file = self.get_merged_epoch_file();
+        self.membership
+            .report_merged_epoch(merged_epoch_file.load_counter(self.requests.get_last_epoch_counter()).await);
+        stopped.run_until_cancelled(self.copy_store_until(rank_thread.wait_until_loaded())).await.transpose()?;
+        let (mut retry_delay, mut loss_count) = (Duration::ZERO, 0);
+        loop {
+            let store = self.requests.announce_store_state();
+            if std::mem::replace(&mut loss_count, store.loss_count) != store.loss_count {
+                merged_epoch_file.save_counter(0);
+            }
+            self.membership.report_prepared(store);
+            let next_session = async {
+                loop {
+                    tokio::select! {
+                        biased;
+                        () = self.membership.wait_for_divergence_notice() => rank_thread.discard_cached_kv(),
+                        session = sessions.recv() => return session,
+                    }
+                }
+            };
+            let Some(Some(session)) = stopped.run_until_cancelled(self.copy_store_until(next_session)).await else {
+                return Ok(());
+            };
+            let start = Instant::now();
+            let has_store_failed = self.run_epoch(&rank_thread, session).await?;
+            if has_store_failed && self.config.get_max_missing_count() > 0 {
+                sleep(STORE_FAILURE_DELAY).await;
+            }
+            self.wait_for_store().await?;
+            retry_delay = match start.elapsed() < SHORT_EPOCH_DURATION {
+                true => (retry_delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY),
+                false => Duration::ZERO,
+            };
+            sleep(retry_delay).await;
+        }
+    }
+
+    /// Called on another thread when `run_epochs` has not run for a further `duration`. If the epoch has ended meanwhile,
+    /// calls in flight fail and the outage of open streams starts.
+    pub fn handle_stall(&self, duration: Duration) {
+        // `end_streams_while_excluded` runs only between epochs, so no exclusion is counted twice.
+        if self.requests.leave_ended_epoch() && self.membership.is_excluded() {
+            self.requests.record_exclusion(duration);
+        }
+    }
+
+    fn get_merged_epoch_file(&self) -> MergedEpochFile {
+        MergedEpochFile::new(&self.config.get_data_directory(self.plan.rank_options.rank))
+    }
+
+    async fn copy_store_until<T>(&self, event: impl Future<Output = T>) -> T {
+        tokio::select! {
+            output = event => output,
+            never = self.membership.copy_store_while_excluded(&self.requests) => match never {},
+            never = self.end_streams_while_excluded() => match never {},
+        }
+    }
+
+    /// Their clients can resume on a member, and need not wait for the outage's grace period.
+    async fn end_streams_while_excluded(&self) -> Infallible {
+        let mut last_excluded_at: Option<Instant> = None;
+        loop {
+            let excluded_at = self.membership.is_excluded().then(Instant::now);
+            if let Some((start, end)) = last_excluded_at.zip(excluded_at) {
+                self.requests.record_exclusion(end - start);
+            }
+            last_excluded_at = excluded_at;
+            sleep(Duration::from_nanos(HEARTBEAT_INTERVAL_NS)).await;
+        }
+    }
+
+    /// Returns when the epoch has ended and the rank and the request service have both left it, with whether this node's
+    /// request store ended it.
+    async fn run_epoch(&self, rank_thread: &RankThread, session: EpochSession) -> Result<bool> {
+        let (epoch_id, members, ended) = (session.id, session.members, session.ended.clone());
+        let end_epoch = |cause: EndCause| self.membership.end_epoch(epoch_id, cause);
+        let connection = async {
+            let data_links = self.membership.connect_links(epoch_id, members).await?;
+            self.create_communicator(epoch_id, members, data_links)
+                .map_err(|error| EndCause::LinkFailed(format!("{error:#}")))
+        };
+        let communicator = match ended.run_until_cancelled(connection).await {
+            Some(Ok(communicator)) => communicator,
+            Some(Err(cause)) => {
+                end_epoch(cause);
+                return Ok(false);
+            }
+            None => return Ok(false),
+        };
+        let link_monitor = communicator.get_monitor();
+        let (control, _step_watcher) = self.membership.start_step_control(epoch_id, &communicator);
+        let is_leader = members.first() == Some(self.plan.rank_options.rank);
+        let (joined, rank_ended) = rank_thread.start_epoch(communicator, control, is_leader);
+        let run_requests = async {
+            let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await else { return false };
+            self.observer.set_rank_joined();
+            // Before the merge, so that a node that is caught up also has every confirmed revocation.
+            if ended.run_until_cancelled(self.membership.wait_for_api_key_agreement()).await.is_none() {
+                return false;
+            }
+            let end = self.run_requests(session, scheduler).await;
+            end_epoch(EndCause::Failed(end.to_string()));
+            matches!(end, RequestEpochEnd::Store(_))
+        };
+        let supervise_rank = async {
+            let mut rank_ended = std::pin::pin!(rank_ended.inspect(|error| {
+                if is_leader && matches!(error, Ok(EpochError::Diverged { .. })) {
+                    self.membership.send_divergence_notice(members);
+                }
+            }));
+            if let Some(error) = ended.run_until_cancelled(&mut rank_ended).await {
+                end_epoch(match error? {
+                    error @ (EpochError::Collective(_) | EpochError::Ended) => EndCause::LinkFailed(error.to_string()),
+                    error => EndCause::Failed(error.to_string()),
+                });
+                return Ok(());
+            }
+            link_monitor.abort();
+            let result = timeout(STOP_TIMEOUT, rank_ended).await.map(drop);
+            result.with_context(|| {
+                format!("the compute thread did not stop within {STOP_TIMEOUT:?} of the end of its epoch")
+            })
+        };
+        let (has_store_failed, rank_result) = tokio::join!(run_requests, supervise_rank);
+        self.observer.clear_epoch();
+        rank_result.map(|()| has_store_failed)
+    }
+
+    fn create_communicator(&self, epoch_id: u64, members: NodeSet, data_links: Vec<DataLink>) -> Result<Communicator> {
+        let sockets =
+            data_links.iter().map(|link| Ok((link.peer_rank, link.stream.try_clone()?))).collect::<Result<_>>()?;
+        let create_link = |DataLink { peer_rank, stream, send_key, receive_key }| Link {
+            peer_rank,
+            stream,
+            keys: Some(LinkKeys { send: send_key, receive: receive_key }),
+        };
+        let NodePlan { settings, rank_options, .. } = &*self.plan;
+        let options = CommunicatorOptions {
+            rank: rank_options.rank,
+            topology: Topology::from_links(self.config.nodes.len(), &self.config.list_cable_ranks())?
+                .select_members(members)?,
+            epoch: epoch_id,
+            emulation: LinkEmulation { latency_us: settings.link_latency_us.unwrap_or(0.0), gbps: settings.link_gbps },
+            wait_policy: rank_options.pool.wait_policy,
+        };
+        let communicator = Communicator::new(options, data_links.into_iter().map(create_link).collect())?;
+        self.observer.set_epoch(epoch_id, communicator.get_monitor(), sockets);
+        Ok(communicator)
+    }
+
+    /// Returns why the request service left the epoch.
+    async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
+        let EpochSession { id, counter, members, may_lack_writes, receiver, ended } = session;
+        let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
+        // The request service numbers the members from 0.
+        let nodes: Vec<_> = members.iter().collect();
+        let epoch = RequestEpoch {
+            counter,
+            rank: members.find_position(self.plan.rank_options.rank).expect("a node is a member of its epoch"),
+            node_names: nodes.iter().map(|&node| self.config.nodes[node].name.clone()).collect(),
+            is_full: nodes.len() == self.config.nodes.len(),
+            may_lack_writes,
+            send: Box::new(move |peer_rank, message| send_membership.send_message(id, nodes[peer_rank], message)),
+            receiver,
+            lease: Box::new(move || lease_membership.has_lease(id)),
+            ended,
+        };
+        let report_joined = async {
+            while !self.requests.is_serving() {
+                sleep(POLL_INTERVAL).await;
+            }
+            let _ = timeout(MERGED_EPOCH_TIMEOUT, self.get_merged_epoch_file().save_counter(counter)).await;
+            self.membership.report_joined(id);
+            std::future::pending().await
+        };
+        tokio::select! {
+            end = self.requests.run_epoch(epoch, scheduler) => end,
+            never = report_joined => never,
+        }
+    }
+
+    /// Keeps a node with a stuck disk out of the next epoch, so that the status names it.
+    async fn wait_for_store(&self) -> Result<()> {
+        for get_progress in [RequestService::get_store_progress, RequestService::get_space_check_progress] {
+            // Dropping the last handle would join the stuck thread, and so prevent the exit.
+            wait_for_progress(|| get_progress(&self.requests))
+                .await
+                .inspect_err(|_| std::mem::forget(self.requests.clone()))?;
+        }
+        Ok(())
+    }
+}
+
+async fn wait_for_progress(get_progress: impl Fn() -> StoreProgress) -> Result<()> {
+    let (first_progress, start, mut interval) = (get_progress(), Instant::now(), POLL_INTERVAL);
+    while first_progress.is_busy && get_progress() == first_progress {
+        ensure!(start.elapsed() < STOP_TIMEOUT, "the request store's disk has made no progress for {STOP_TIMEOUT:?}");
+        sleep(interval).await;
+        interval = (2 * interval).min(STORE_POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stuck_store_is_a_failure_and_slow_store_is_not() {
+        for (write_duration_s, is_success_expected) in [(119, true), (121, false)] {
+            let start = Instant::now();
+            let get_progress =
+                || StoreProgress { is_busy: true, progress_count: start.elapsed().as_secs() / write_duration_s };
+            assert_eq!(wait_for_progress(get_progress).await.is_ok(), is_success_expected);
+        }
+    }
+}

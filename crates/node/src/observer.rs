@@ -1,0 +1,176 @@
+//! Reads the counters of the rank, its links and the request store for each heartbeat.
+
+use std::net::TcpStream;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use caldera_cluster::formation::Activity;
+use caldera_cluster::network::{LocalNode, LocalProgress, NodeReport};
+use caldera_collective::LinkMonitor;
+use caldera_engine::{RankMonitor, RankOptions, RankStatistics};
+use caldera_requests::RequestService;
+
+use crate::plan::NodePlan;
+use crate::thread_probe::ThreadProbe;
+
+/// The weight that the step averages keep at each heartbeat with new steps: a time constant of about one second.
+const AVERAGE_DECAY: f64 = 0.8;
+
+struct EpochLinks {
+    epoch_id: u64,
+    monitor: Arc<LinkMonitor>,
+    /// (peer rank, duplicate of the data socket).
+    sockets: Vec<(usize, TcpStream)>,
+    is_rank_joining: bool,
+}
+
+/// Decayed sums over recent steps.
+#[derive(Default)]
+struct StepAverages {
+    step_count: f64,
+    compute_ns: f64,
+    wait_ns: f64,
+    /// The first new steps of an epoch are skipped, since the totals then include the step that ended the last one.
+    has_baseline: bool,
+}
+
+#[derive(Default)]
+struct Sources {
+    load_progress: f64,
+    standby_problem: Option<String>,
+    rank_monitor: Option<Arc<RankMonitor>>,
+    requests: Option<RequestService>,
+    links: Option<EpochLinks>,
+    averages: StepAverages,
+    network_poll_count: u64,
+}
+
+pub struct Observer {
+    pub epoch_loop_probe: Arc<ThreadProbe>,
+    plan: Arc<NodePlan>,
+    weight_type: &'static str,
+    sources: Mutex<Sources>,
+}
+
+impl Observer {
+    pub fn new(plan: Arc<NodePlan>) -> Self {
+        Self {
+            weight_type: plan.checkpoint.get_tensors().find_main_weight_type().get_name(),
+            plan,
+            epoch_loop_probe: Arc::default(),
+            sources: Mutex::default(),
+        }
+    }
+
+    pub fn set_load_progress(&self, loaded_byte_count: u64, total_byte_count: u64) {
+        self.lock_sources().load_progress = loaded_byte_count as f64 / total_byte_count.max(1) as f64;
+    }
+
+    pub fn set_rank_monitor(&self, monitor: Arc<RankMonitor>) {
+        self.lock_sources().rank_monitor = Some(monitor);
+    }
+
+    pub fn set_standby_problem(&self, problem: String) {
+        self.lock_sources().standby_problem = Some(problem);
+    }
+
+    pub fn set_requests(&self, requests: RequestService) {
+        self.lock_sources().requests = Some(requests);
+    }
+
+    pub fn set_epoch(&self, epoch_id: u64, monitor: Arc<LinkMonitor>, sockets: Vec<(usize, TcpStream)>) {
+        self.lock_sources().links = Some(EpochLinks { epoch_id, monitor, sockets, is_rank_joining: true });
+    }
+
+    pub fn set_rank_joined(&self) {
+        self.lock_sources().links.iter_mut().for_each(|links| links.is_rank_joining = false);
+    }
+
+    pub fn clear_epoch(&self) {
+        let mut sources = self.lock_sources();
+        (sources.links, sources.averages) = (None, StepAverages::default());
+    }
+
+    fn lock_sources(&self) -> MutexGuard<'_, Sources> {
+        self.sources.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl LocalNode for Observer {
+    fn get_weight_type(&self) -> &'static str {
+        self.weight_type
+    }
+
+    fn get_requests(&self) -> Option<RequestService> {
+        self.lock_sources().requests.clone()
+    }
+
+    fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
+        let Sources { load_progress, standby_problem, rank_monitor, requests, links, averages, network_poll_count } =
+            &mut *self.lock_sources();
+        let RankOptions { kernels, pool, .. } = &self.plan.rank_options;
+        kernels.get_name().clone_into(&mut report.kernels);
+        report.thread_count = pool.thread_count;
+        report.load_progress = self.plan.checkpoint.get_hash_progress().midpoint(*load_progress);
+        report.standby_problem.clone_from(standby_problem);
+        report.epoch_id = links.as_ref().map(|links| links.epoch_id);
+        let mut progress = LocalProgress::default();
+        if let Some(links) = links {
+            links.update_report(report);
+            progress.compute.is_busy = links.is_rank_joining;
+        }
+        if let Some(monitor) = rank_monitor {
+            progress.compute.is_busy |= monitor.is_in_step();
+            progress.compute.progress_count = monitor.get_progress_count();
+            progress.network_poll_count = monitor.get_network_poll_count();
+            // Between steps, a follower polls for the next plan, and a leader records progress in its idle loop.
+            let has_polled =
+                std::mem::replace(network_poll_count, progress.network_poll_count) != progress.network_poll_count;
+            progress.compute.is_busy |= links.is_some() && !has_polled;
+            let statistics = monitor.get_statistics();
+            averages.add_steps(&report.statistics.take().unwrap_or_default(), &statistics);
+            let get_ms_per_step =
+                |total_ns: f64| (averages.step_count > 0.0).then(|| total_ns / averages.step_count / 1e6);
+            (report.compute_ms_per_step, report.wait_ms_per_step) =
+                (get_ms_per_step(averages.compute_ns), get_ms_per_step(averages.wait_ns));
+            report.covered_absences = statistics.standby.covered_absences;
+            report.statistics = Some(statistics);
+        }
+        if let Some(requests) = requests {
+            progress.epoch_loop = Activity { is_busy: true, progress_count: self.epoch_loop_probe.send_ping() };
+            [progress.store, progress.space_check] =
+                [requests.get_store_progress(), requests.get_space_check_progress()]
+                    .map(|thread| Activity { is_busy: thread.is_busy, progress_count: thread.progress_count });
+        }
+        progress
+    }
+}
+
+impl EpochLinks {
+    fn update_report(&self, report: &mut NodeReport) {
+        for statistics in self.monitor.get_links() {
+            let Some(link) = report.links.iter_mut().find(|link| link.peer_rank == statistics.peer_rank) else {
+                continue;
+            };
+            (link.sent_byte_count, link.received_byte_count) =
+                (statistics.sent_byte_count, statistics.received_byte_count);
+            (link.latency_us, link.bandwidth_gbps) =
+                (statistics.gbps > 0.0).then_some((statistics.latency_us, statistics.gbps)).unzip();
+            let socket = self.sockets.iter().find(|(peer_rank, _)| *peer_rank == link.peer_rank);
+            link.has_unread_bytes =
+                socket.is_some_and(|(_, socket)| rustix::io::ioctl_fionread(socket).is_ok_and(|count| count > 0));
+        }
+    }
+}
+
+impl StepAverages {
+    fn add_steps(&mut self, previous: &RankStatistics, current: &RankStatistics) {
+        if current.step_count > previous.step_count && std::mem::replace(&mut self.has_baseline, true) {
+            let add_difference = |sum: &mut f64, select: fn(&RankStatistics) -> u64| {
+                *sum = *sum * AVERAGE_DECAY + select(current).saturating_sub(select(previous)) as f64;
+            };
+            add_difference(&mut self.step_count, |statistics| statistics.step_count);
+            add_difference(&mut self.compute_ns, |statistics| statistics.times.get_compute_ns());
+            add_difference(&mut self.wait_ns, |statistics| statistics.times.wait_ns);
+        }
+    }
+}

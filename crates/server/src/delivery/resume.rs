@@ -1,0 +1,84 @@
+//! Reads the position after which a call resumes a stream, and adds it to a refusal of that call.
+
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
+use caldera_requests::RequestId;
+
+use crate::access::get_identifier;
+use crate::codec::ResumePoint;
+use crate::delivery::stream::FINAL_EVENT_ID;
+use crate::error::ApiError;
+
+pub const STREAM_ROUTE: &str = "/v1/requests/{id}/stream";
+pub const RESPONSE_ROUTE: &str = "/v1/responses/{id}";
+
+pub type Parameters = Query<Vec<(String, String)>>;
+
+/// Reads -1 as "before the first".
+fn parse_position<T: std::str::FromStr>(name: &str, text: &str) -> Result<Option<T>, ApiError> {
+    match text.trim() {
+        "-1" => Ok(None),
+        text => text.parse().map(Some).map_err(|_| ApiError::invalid_parameter(name, "an integer of at least -1")),
+    }
+}
+
+/// Parses a call of `STREAM_ROUTE`. Returns `None` if the client has the final event.
+pub fn parse_index_resume(query: &[(String, String)], headers: &HeaderMap) -> Result<Option<ResumePoint>, ApiError> {
+    // Ignoring a misspelled parameter would deliver indexes twice.
+    let mut token_index = match query {
+        [] => None,
+        [(name, index)] if name == "starting_after" => parse_position(name, index)?,
+        _ => return Err(ApiError::invalid_parameter("starting_after", "the only query parameter")),
+    };
+    match get_identifier(headers, "Last-Event-ID")?.as_deref() {
+        Some(FINAL_EVENT_ID) => return Ok(None),
+        Some(event_id) => token_index = token_index.max(parse_position("Last-Event-ID", event_id)?),
+        None => {}
+    }
+    Ok(Some(ResumePoint { token_index, ..ResumePoint::default() }))
+}
+
+/// Parses a read of `RESPONSE_ROUTE`. Returns `None` without `stream=true`.
+pub fn parse_response_resume(query: &[(String, String)]) -> Result<Option<ResumePoint>, ApiError> {
+    let (mut is_streamed, mut resume_point) = (false, ResumePoint::default());
+    for (name, value) in query {
+        match name.as_str() {
+            "stream" => is_streamed = value.eq_ignore_ascii_case("true"),
+            "starting_after" => resume_point.sequence_number = parse_position(name, value)?,
+            _ if name.starts_with("include") => {}
+            _ => return Err(ApiError::invalid_parameter("query", "made of `stream` and `starting_after`")),
+        }
+    }
+    Ok(is_streamed.then_some(resume_point))
+}
+
+/// The request and position that the client states. Repeating them reveals nothing about saved requests.
+pub struct ResumeCall {
+    id: RequestId,
+    resume_point: ResumePoint,
+}
+
+impl ResumeCall {
+    /// Returns `None` unless the call is a well-formed resume.
+    pub async fn from_parts(route: &str, parts: &mut Parts) -> Option<Self> {
+        let parse_query = || Parameters::try_from_uri(&parts.uri).ok();
+        let resume_point = match route {
+            STREAM_ROUTE => parse_index_resume(&parse_query()?, &parts.headers).ok()??,
+            RESPONSE_ROUTE => parse_response_resume(&parse_query()?).ok()??,
+            _ => return None,
+        };
+        let id = Path::<String>::from_request_parts(parts, &()).await.ok()?.parse().ok()?;
+        Some(Self { id, resume_point })
+    }
+
+    /// Returns `error` with the client's position, unless it has one, or rejects the call's key, ID or parameters.
+    pub fn add_position(&self, error: &ApiError) -> Option<ApiError> {
+        let concerns_request =
+            error.is_retryable() || error.status.is_server_error() || error.status == StatusCode::CONFLICT;
+        (concerns_request && error.position.is_none()).then(|| match self.resume_point.sequence_number {
+            Some(sequence_number) => error.clone().with_sequence_number(self.id, sequence_number),
+            None => error.clone().with_position(self.id, self.resume_point.token_index.map_or(-1, i64::from)),
+        })
+    }
+}

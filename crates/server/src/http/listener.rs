@@ -1,0 +1,129 @@
+//! Accepts connections and serves HTTP/1.1 on them, with or without TLS.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use futures_util::TryFutureExt;
+use http_body_util::BodyExt;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::http::idle::{ConnectionActivity, IdleConnections, MIN_IDLE_DURATION, TrackedStream};
+use crate::limits::{HEADER_TIMEOUT, MAX_CONNECTION_COUNT, TLS_HANDSHAKE_TIMEOUT};
+
+/// File descriptors that clients cannot take from the cables and the request store.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
+/// Bounds the headers of a request, and the output that is buffered for a client that does not read.
+const MAX_BUFFER_BYTE_COUNT: usize = 64 << 10;
+/// How long open responses get to send their last event.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns once `shutdown` is cancelled and the open responses have ended.
+pub async fn accept_connections(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    connection_limit: usize,
+    shutdown: CancellationToken,
+) {
+    let (slots, idle_connections) = (Arc::new(Semaphore::new(connection_limit)), Arc::new(IdleConnections::default()));
+    let graceful = GracefulShutdown::new();
+    let mut connections = JoinSet::new();
+    let accept =
+        || async { io::Result::Ok((listener.accept().await?.0, acquire_slot(&slots, &idle_connections).await)) };
+    while let Some(accepted) = shutdown.run_until_cancelled(accept()).await {
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok((stream, slot)) => {
+                let activity = idle_connections.register_connection();
+                let closed = activity.closed.clone();
+                let connection = serve_connection(stream, tls.clone(), router.clone(), graceful.watcher(), activity);
+                connections.spawn(async move {
+                    if let Some(Err(error)) = closed.run_until_cancelled(connection).await {
+                        tracing::debug!(kind = %error.kind(), "a client connection failed");
+                    }
+                    drop(slot);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+    drop(listener);
+    let _ = timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await;
+}
+
+/// While every slot is taken, closes the connection that has been idle longest.
+async fn acquire_slot(slots: &Arc<Semaphore>, idle_connections: &IdleConnections) -> OwnedSemaphorePermit {
+    loop {
+        if slots.available_permits() == 0 {
+            idle_connections.close_oldest_connection();
+        }
+        if let Ok(Ok(slot)) = timeout(MIN_IDLE_DURATION / 4, Arc::clone(slots).acquire_owned()).await {
+            return slot;
+        }
+    }
+}
+
+pub fn compute_connection_limit() -> usize {
+    let descriptor_count = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    let unreserved_count = descriptor_count.saturating_sub(RESERVED_DESCRIPTOR_COUNT).max(descriptor_count / 4);
+    unreserved_count.min(MAX_CONNECTION_COUNT as u64) as usize
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    watcher: Watcher,
+    activity: Arc<ConnectionActivity>,
+) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    rustix::net::sockopt::set_tcp_user_timeout(&stream, crate::limits::SEND_TIMEOUT.as_millis() as u32)?;
+    match tls {
+        Some(tls) => {
+            serve_http(timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??, router, watcher, activity).await
+        }
+        None => serve_http(stream, router, watcher, activity).await,
+    }
+}
+
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    router: Router,
+    watcher: Watcher,
+    activity: Arc<ConnectionActivity>,
+) -> io::Result<()> {
+    let (router, stream) =
+        (TowerToHyperService::new(router), TrackedStream { stream, activity: Arc::clone(&activity) });
+    let service = service_fn(move |request| {
+        let guard = activity.start_request();
+        let keep_guard = move |frame| {
+            let _ = &guard;
+            frame
+        };
+        router.call(request).map_ok(|response| response.map(|body| body.map_frame(keep_guard)))
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTE_COUNT)
+        .serve_connection(TokioIo::new(stream), service);
+    watcher.watch(connection).await.map_err(io::Error::other)
+}

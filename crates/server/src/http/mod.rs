@@ -1,0 +1,8 @@
+//! The HTTP transport: connections, TLS, request bodies, routing and the embedded pages.
+
+pub(crate) mod body;
+pub(crate) mod idle;
+pub(crate) mod listener;
+pub(crate) mod pages;
+pub(crate) mod routes;
+pub(crate) mod tls;

@@ -1,0 +1,277 @@
+//! The router, the state that its handlers share, and the handlers of the status.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use axum::extract::{Request, State};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderName, Method, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router, middleware};
+use caldera_requests::{Admission, RequestError, RequestId, RequestSnapshot};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
+
+use crate::access::guard::guard_request;
+use crate::access::{AccessPolicy, Caller};
+use crate::delivery::output::Output;
+use crate::delivery::resume::{RESPONSE_ROUTE, STREAM_ROUTE};
+use crate::delivery::unsent_results::{ResultAccount, UnsentResults};
+use crate::error::{ApiError, REQUEST_ID_HEADER, create_id_headers};
+use crate::http::body::discard_request;
+use crate::http::pages;
+use crate::limits::{MAX_BUFFERED_BYTE_COUNT, MAX_UNSENT_BYTE_COUNT};
+use crate::monitoring::metrics::{self, HttpMetrics};
+use crate::parse::Endpoint;
+use crate::records::listing::{delete_requests, list_requests};
+use crate::records::saved::{cancel_request, delete_request, get_request, get_response, resume_request};
+use crate::records::usage::list_usage;
+use crate::submission::submit::create_request;
+use crate::submission::tokenize::{count_input_tokens, describe_tokenizer, detokenize_tokens, tokenize_prompt};
+use crate::submission::workers::{FairWorkerPool, Priority, WorkerPool};
+use crate::{GroupView, KeyRing, ServerOptions, Services};
+
+pub const HEALTH_PATH: &str = "/health";
+/// Bounds the whole outputs that `GET` holds in memory before they are rendered.
+const SNAPSHOT_SLOT_COUNT: usize = 16;
+/// With two, one very large prompt does not hold up every other document.
+const LOW_PRIORITY_THREAD_COUNT: usize = 2;
+/// A longer output is rendered at low priority.
+const MAX_SMALL_TOKEN_COUNT: usize = 2048;
+
+pub struct ServerState {
+    pub group: Arc<dyn GroupView>,
+    services: Arc<OnceLock<Services>>,
+    pub metrics: HttpMetrics,
+    pub keep_alive_interval: Duration,
+    pub max_header_delay: Duration,
+    pub access: AccessPolicy,
+    pub body_budget: Arc<Semaphore>,
+    pub snapshot_slots: Semaphore,
+    unsent_results: UnsentResults,
+    small_job_workers: WorkerPool,
+    large_job_workers: WorkerPool,
+    /// For calls that compile a grammar, which can take seconds.
+    grammar_workers: FairWorkerPool,
+    start_unix_s: u64,
+    pub max_output_token_count: u32,
+    served_model_name: Option<String>,
+}
+
+pub type SharedState = State<Arc<ServerState>>;
+
+impl ServerState {
+    /// Returns the nodes that a deletion has not reached. They erase their copies before they serve again.
+    pub fn list_absent_nodes(&self) -> Vec<String> {
+        Vec::from_iter(self.group.get_status().get_excluded_name().map(str::to_owned))
+    }
+
+    pub fn new(
+        options: &ServerOptions,
+        keys: Arc<KeyRing>,
+        group: Arc<dyn GroupView>,
+        services: Arc<OnceLock<Services>>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            group,
+            services,
+            metrics: HttpMetrics::default(),
+            keep_alive_interval: options.keep_alive_interval,
+            max_header_delay: options.max_header_delay,
+            access: AccessPolicy::new(options, keys)?,
+            body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTE_COUNT)),
+            small_job_workers: WorkerPool::new("api-small-jobs", 1, Priority::Normal)?,
+            large_job_workers: WorkerPool::new("api-large-jobs", LOW_PRIORITY_THREAD_COUNT, Priority::Low)?,
+            grammar_workers: FairWorkerPool::new(WorkerPool::new(
+                "api-grammars",
+                LOW_PRIORITY_THREAD_COUNT,
+                Priority::Low,
+            )?),
+            max_output_token_count: options.max_output_token_count,
+            served_model_name: options.model_name.clone(),
+            snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT),
+            unsent_results: UnsentResults::new(MAX_UNSENT_BYTE_COUNT),
+            start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
+        })
+    }
+
+    pub fn get_services(&self) -> Result<&Services, ApiError> {
+        Ok(self.services.get().ok_or(RequestError::Unavailable)?)
+    }
+
+    pub fn get_model_name(&self) -> Result<&str, ApiError> {
+        Ok(self.served_model_name.as_ref().unwrap_or(&self.get_services()?.model_name))
+    }
+
+    /// Runs `job` on a worker thread. One that is not small runs at low priority.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        is_small: bool,
+        job: impl FnOnce(&Services) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (workers, services) =
+            (if is_small { &self.small_job_workers } else { &self.large_job_workers }, Arc::clone(&self.services));
+        workers.run(move || job(services.get().ok_or(RequestError::Unavailable)?)).await
+    }
+
+    /// Like `run_job`, for a job of `owner` that compiles a grammar.
+    pub async fn run_grammar_job<T: Send + 'static>(
+        &self,
+        owner: caldera_requests::Owner,
+        body_byte_count: usize,
+        job: impl FnOnce(&Services) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let services = Arc::clone(&self.services);
+        self.grammar_workers
+            .run_job(owner, body_byte_count, move || job(services.get().ok_or(RequestError::Unavailable)?))
+            .await
+    }
+
+    /// Runs `render` on a worker thread, and responds with its result.
+    pub async fn render_output(
+        &self,
+        account: ResultAccount,
+        id: RequestId,
+        token_count: usize,
+        render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        match self.render_json(account, token_count <= MAX_SMALL_TOKEN_COUNT, render).await {
+            Ok(response) => Ok((create_id_headers(id), response).into_response()),
+            Err(error) => Err(error.with_position(id, -1)),
+        }
+    }
+
+    /// Like `run_job`, for a response whose size depends on saved requests.
+    pub async fn render_json(
+        &self,
+        account: ResultAccount,
+        is_small: bool,
+        render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        let json: Box<str> = self.run_job(is_small, render).await?.into();
+        let length_header = [(CONTENT_LENGTH, json.len())];
+        let body = self.unsent_results.create_body(account, json.into())?;
+        Ok(([(CONTENT_TYPE, "application/json")], length_header, body).into_response())
+    }
+
+    pub async fn render_snapshot(
+        &self,
+        account: ResultAccount,
+        snapshot: RequestSnapshot,
+        render: fn(&Output) -> Box<RawValue>,
+    ) -> Result<Response, ApiError> {
+        let (id, token_count) = (snapshot.info.id, snapshot.tokens.len());
+        self.render_output(account, id, token_count, move |services| {
+            Ok(render(&Output::from_snapshot(&services.text, snapshot)?))
+        })
+        .await
+    }
+
+    pub fn get_admission(&self) -> Admission {
+        if self.group.is_draining() { Admission::Draining } else { Admission::Open }
+    }
+
+    /// `is_retry` says that the call may only join a saved request, which a drain allows.
+    pub fn check_readiness(&self, is_retry: bool) -> Result<(), RequestError> {
+        if self.group.is_draining() && !is_retry {
+            return Err(RequestError::Draining);
+        }
+        if self.group.is_serving() && !self.access.keys.is_stale() { Ok(()) } else { Err(RequestError::Unavailable) }
+    }
+
+    fn describe_model(&self) -> Result<Value, ApiError> {
+        let (max_length, model_name) = (self.get_usable_context_length()?, self.get_model_name()?);
+        Ok(
+            json!({"id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": max_length}),
+        )
+    }
+}
+
+pub fn create_router(state: Arc<ServerState>) -> Router {
+    let create_counter =
+        |endpoint| post(move |state, caller, request| count_input_tokens(state, caller, endpoint, request));
+    let not_found =
+        ApiError::new(StatusCode::NOT_FOUND, "unknown_path", "there is no such endpoint; see /openapi.json");
+    let wrong_method =
+        ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", "this endpoint needs another HTTP method");
+    let create_refusal = |error: ApiError| {
+        async move |request: Request| {
+            discard_request(request);
+            error
+        }
+    };
+    let cors_state = Arc::clone(&state);
+    // Credentials are not allowed, so a page needs the key itself to call another node.
+    let cors = CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(move |origin, _| cors_state.access.is_group_origin(origin)))
+        .allow_methods([Method::GET, Method::POST, Method::DELETE])
+        .allow_headers(AllowHeaders::mirror_request())
+        .expose_headers(
+            [REQUEST_ID_HEADER, "request-id", "x-should-retry"]
+                .map(HeaderName::from_static)
+                .into_iter()
+                .chain([RETRY_AFTER])
+                .collect::<Vec<_>>(),
+        );
+    let add_endpoint = |router: Router<_>, endpoint: Endpoint| {
+        router.route(
+            endpoint.get_path(),
+            post(move |state, caller, request| create_request(state, caller, endpoint, request)),
+        )
+    };
+    (Endpoint::ALL
+        .into_iter()
+        .fold(pages::create_page_routes(&state.access.peers, &state.access.group_id), add_endpoint))
+    .route(RESPONSE_ROUTE, get(get_response).delete(delete_request))
+    .route("/v1/responses/{id}/cancel", post(cancel_request))
+    .route("/v1/responses/input_tokens", create_counter(Endpoint::Responses))
+    .route("/v1/messages/count_tokens", create_counter(Endpoint::Messages))
+    .route("/tokenize", post(tokenize_prompt))
+    .route("/detokenize", post(detokenize_tokens))
+    .route("/tokenizer_info", get(describe_tokenizer))
+    .route("/v1/usage", get(list_usage))
+    .route("/v1/requests", get(list_requests).delete(delete_requests))
+    .route("/v1/requests/{id}", get(get_request).delete(delete_request))
+    .route(STREAM_ROUTE, get(resume_request))
+    .route("/v1/requests/{id}/cancel", post(cancel_request))
+    .route(
+        "/v1/models",
+        get(async |state: SharedState| {
+            state.describe_model().map(|model| Json(json!({"object": "list", "data": [model]})))
+        }),
+    )
+    .route("/v1/models/{*name}", get(async |state: SharedState| state.describe_model().map(Json)))
+    .route("/v1/cluster", get(async |state: SharedState| Json(state.group.get_status())))
+    .route("/metrics", get(get_metrics))
+    .route(HEALTH_PATH, get(get_health))
+    .fallback(create_refusal(not_found))
+    .method_not_allowed_fallback(create_refusal(wrong_method))
+    .layer(middleware::from_fn_with_state(Arc::clone(&state), guard_request))
+    .layer(cors)
+    .with_state(state)
+}
+
+/// Names what is missing only to a caller who may read `/v1/cluster`.
+async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>) -> Result<Json<Value>, ApiError> {
+    let is_authenticated = caller.is_some();
+    state.check_readiness(false).map_err(ApiError::from).map_err(|error| {
+        match caller.and_then(|_| state.group.get_status().problem) {
+            Some(message) => ApiError { message, ..error },
+            None => error,
+        }
+    })?;
+    // Not part of `check_readiness`, since a retry with an idempotency key needs no disk space.
+    if let Some(node_name) = state.group.find_full_node() {
+        let node_name = if is_authenticated { node_name } else { "(hidden without a key)".to_owned() };
+        return Err(RequestError::DiskFull { node_name }.into());
+    }
+    Ok(Json(json!({"status": "ok"})))
+}
+
+async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
+    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode_metrics(&state))
+}

@@ -1,0 +1,366 @@
+//! Turns a parsed call into the requests that the group saves. It runs on a worker thread.
+
+use std::cell::OnceCell;
+use std::time::SystemTime;
+
+use axum::http::StatusCode;
+use caldera_engine::{Refusal, SchedulingPolicy, ServiceClass};
+use caldera_grammar::{GrammarCompiler, GrammarError, ToolChoice};
+use caldera_requests::{FIRST_CHOICE_LABEL, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata};
+use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+
+use crate::delivery::presentation::{ChoicePosition, Presentation, PromptEcho};
+use crate::error::{ApiError, TOO_MANY_CHOICES_CODE};
+use crate::limits::MAX_SAVED_BYTE_COUNT;
+use crate::parse::{CompletionRequest, Endpoint, Prompt};
+use crate::submission::choices::derive_choice_key;
+use crate::submission::compaction::{expand_summaries, is_retainable, limit_retained_messages, request_summary};
+use crate::submission::next_turn::PendingConversation;
+use crate::submission::overflow::refuse_certain_overflow;
+use crate::submission::tokenize::join_token_texts;
+use crate::{KeyLimits, Services};
+
+/// How long a request with `store: false` can be resumed after it stops running.
+const UNSTORED_RETENTION_S: u32 = 900;
+
+pub struct Submission {
+    pub endpoint: Endpoint,
+    pub owner: Owner,
+    pub key_name: String,
+    pub key_generation: u32,
+    pub idempotency: Option<Idempotency>,
+    pub limits: KeyLimits,
+    pub max_output_token_count: u32,
+    /// Bounds the user messages that a compaction retains.
+    pub retained_token_limit: usize,
+    pub model_name: String,
+    /// The messages of `previous_response_id`.
+    pub history: Vec<Value>,
+}
+
+pub struct PreparedCall {
+    pub choices: Vec<(RequestId, NewRequest)>,
+    /// `Some` for an interactive chat.
+    pub conversation: Option<PendingConversation>,
+}
+
+#[derive(Clone)]
+struct PreparedChoice {
+    request: NewRequest,
+    presentation: Presentation,
+}
+
+impl PreparedChoice {
+    /// `first_id` is the ID of choice 0. A later choice gets a random one.
+    fn into_request(self, first_id: RequestId) -> (RequestId, NewRequest) {
+        let (Self { mut request, mut presentation }, mut id) = (self, first_id);
+        if let Some(position) = presentation.choice.as_mut().filter(|position| position.index > 0) {
+            (id, position.first_id) = (RequestId(rand::random()), Some(first_id));
+            request.metadata.labels.insert(FIRST_CHOICE_LABEL.into(), first_id.to_string());
+            request.metadata.call_idempotency.clone_from(&request.idempotency);
+            request.metadata.repeats_prompt = position.repeats_prompt;
+            request.idempotency =
+                request.idempotency.map(|_| derive_choice_key(request.owner, first_id, position.index as usize));
+        }
+        request.presentation = serde_json::to_vec(&presentation).expect("the presentation is valid JSON");
+        (id, request)
+    }
+}
+
+type DefinitionCell = OnceCell<Result<Option<String>, GrammarError>>;
+
+/// What the engine and the decoder need of one prompt.
+pub struct EncodedPrompt {
+    pub token_ids: Vec<u32>,
+    pub output_options: OutputOptions,
+    pub constraint_json: Option<String>,
+}
+
+impl CompletionRequest {
+    pub fn get_tools(&self) -> &[Value] {
+        if let [Prompt::Chat(chat)] = &self.prompts[..] { &chat.tools } else { &[] }
+    }
+
+    /// Completes the conversation of a Responses call. Returns its messages without the instructions, if they are stored.
+    pub fn prepend_history(&mut self, history: Vec<Value>) -> Option<Box<RawValue>> {
+        let (parameters, [Prompt::Chat(chat)]) = (self.responses_parameters.as_ref()?, &mut self.prompts[..]) else {
+            return None;
+        };
+        chat.messages.splice(..0, history);
+        let stored_history = self.is_stored.then(|| to_raw_value(&chat.messages).expect("messages are valid JSON"));
+        expand_summaries(&mut chat.messages);
+        parameters.add_instructions(&mut chat.messages);
+        stored_history
+    }
+
+    /// Completes the conversation of a compaction, and asks for its summary. Returns the messages that it may retain.
+    fn prepare_compaction(&mut self, history: Vec<Value>) -> Vec<Value> {
+        let mut retainable_messages = Vec::new();
+        if let [Prompt::Chat(chat)] = &self.prompts[..] {
+            retainable_messages
+                .extend(history.iter().chain(&chat.messages).filter(|message| is_retainable(message)).cloned());
+        }
+        self.prepend_history(history);
+        if let [Prompt::Chat(chat)] = &mut self.prompts[..] {
+            request_summary(&mut chat.messages);
+        }
+        retainable_messages
+    }
+
+    /// Encodes one of `prompts`, and compiles the rules for its reply. All prompts share one `definition`.
+    pub fn encode_prompt(
+        &self,
+        endpoint: Endpoint,
+        prompt: &Prompt,
+        text_model: &TextModel,
+        grammars: &GrammarCompiler,
+        definition: &DefinitionCell,
+    ) -> Result<EncodedPrompt, ApiError> {
+        let (token_ids, mut output_options) = encode_prompt(text_model, prompt)?;
+        let tools = match prompt {
+            Prompt::Chat(chat) if chat.continues_final_message && self.rules.json_schema.is_some() => {
+                let hint = "a schema applies to a whole reply, so omit it when a final message is continued";
+                return Err(ApiError::unsupported_parameter(endpoint.get_schema_parameter(), hint));
+            }
+            Prompt::Chat(chat) => &chat.tools[..],
+            _ => &[],
+        };
+        let choice_count = self.prompts.len() * self.choices_per_prompt as usize;
+        let define = || grammars.define_constraint(&self.rules, tools, output_options.chat.as_ref(), choice_count);
+        let constraint_json = definition.get_or_init(define).clone().map_err(|error| {
+            let (code, parameter) = match error {
+                GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
+                GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
+                GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
+                GrammarError::CompilerUnavailable(_) => {
+                    return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "compiler_unavailable", error.to_string());
+                }
+            };
+            ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
+        })?;
+        match (&mut output_options.chat, &self.rules.tool_choice) {
+            (Some(chat), ToolChoice::None) => chat.tool_call_format = None,
+            (Some(chat), ToolChoice::Auto) if self.rules.json_schema.is_some() => {
+                chat.has_json_content = true;
+                // The grammar takes a call without a marker for content, so it has not enforced a strict tool's schema.
+                let is_strict = |name: &str| {
+                    tools.iter().any(|tool| tool["function"]["name"] == name && tool["function"]["strict"] == true)
+                };
+                chat.bare_call_names.iter_mut().for_each(|names| names.retain(|name| !is_strict(name)));
+            }
+            _ => {}
+        }
+        if let Some(chat) = &mut output_options.chat {
+            chat.allows_repeated_keys = self.rules.needs_compilation(tools);
+        }
+        output_options.stop_strings = self.stop_strings.clone();
+        Ok(EncodedPrompt { token_ids, output_options, constraint_json })
+    }
+}
+
+pub fn prepare_call(
+    services: &Services,
+    submission: Submission,
+    mut parsed: CompletionRequest,
+) -> Result<PreparedCall, ApiError> {
+    let Submission {
+        endpoint,
+        owner,
+        key_name,
+        key_generation,
+        idempotency,
+        limits,
+        max_output_token_count,
+        retained_token_limit,
+        model_name,
+        history,
+    } = submission;
+    let vocabulary_size = services.vocabulary_size;
+    if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
+        return Err(ApiError::invalid_parameter("logit_bias", &format!("keyed by token IDs below {vocabulary_size}")));
+    }
+    if parsed.labels.contains_key(FIRST_CHOICE_LABEL) {
+        let expected = format!("an object without the reserved member `{FIRST_CHOICE_LABEL}`");
+        return Err(ApiError::invalid_parameter("metadata", &expected));
+    }
+    let (history, mut retainable_messages) = match endpoint {
+        Endpoint::Compaction => (None, Some(parsed.prepare_compaction(history))),
+        _ => (parsed.prepend_history(history), None),
+    };
+    let presentation = Presentation {
+        endpoint,
+        created_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
+        model_name,
+        includes_usage: parsed.includes_usage,
+        system_fingerprint: Some(services.system_fingerprint.clone()),
+        choice: None,
+        echo: None,
+        history,
+        retained_messages: None,
+        response_settings: parsed.responses_parameters.take().map(|parameters| parameters.settings).unwrap_or_default(),
+    };
+    let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
+    let choice_count = parsed.prompts.len() * parsed.choices_per_prompt as usize;
+    if let Some(max_count) =
+        limits.max_waiting_count.map(|count| count as usize + 1).filter(|&count| choice_count > count)
+    {
+        let message =
+            format!("the call has {choice_count} choices, and `--max-waiting` of this API key allows {max_count}");
+        return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, TOO_MANY_CHOICES_CODE, message).with_parameter("n"));
+    }
+    let (first_id, mut choices, mut saved_byte_count) = (RequestId(rand::random()), Vec::new(), 0);
+    let definition = OnceCell::new();
+    for prompt in &parsed.prompts {
+        let EncodedPrompt { token_ids, output_options, constraint_json } =
+            encode_within_context(services, endpoint, &parsed, prompt, &definition)?;
+        let request = NewRequest {
+            owner,
+            idempotency: idempotency.clone(),
+            prompt: token_ids,
+            sampling: parsed.sampling.clone(),
+            max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
+            policy: SchedulingPolicy {
+                class,
+                max_running_count: limits.max_running_count,
+                max_waiting_count: limits.max_waiting_count,
+            },
+            stop_token_ids: if parsed.ignores_eos { Vec::new() } else { services.text.get_stop_token_ids().to_vec() },
+            output_options_json: serde_json::to_string(&output_options).expect("the options are valid JSON"),
+            is_background: parsed.is_background,
+            cache_partition: parsed.cache_partition,
+            presentation: Vec::new(),
+            metadata: RequestMetadata {
+                key_name: key_name.clone(),
+                key_generation,
+                created_unix_s: presentation.created_unix_s,
+                labels: parsed.labels.clone(),
+                choice_count: if choice_count > 1 { choice_count as u32 } else { 0 },
+                ..RequestMetadata::default()
+            },
+            constraint_json,
+            max_retention_s: (!parsed.is_stored).then_some(UNSTORED_RETENTION_S),
+        };
+        let mut choice = PreparedChoice { request, presentation: presentation.clone() };
+        choice.presentation.retained_messages = retainable_messages
+            .take()
+            .map(|messages| limit_retained_messages(services, messages, retained_token_limit))
+            .transpose()?;
+        if parsed.echoes_prompt {
+            choice.echo_prompt(&services.text, prompt);
+        }
+        for (sample_index, mut choice) in std::iter::repeat_n(choice, parsed.choices_per_prompt as usize).enumerate() {
+            let seed =
+                if parsed.has_seed { parsed.sampling.seed.wrapping_add(sample_index as u64) } else { rand::random() };
+            let position =
+                ChoicePosition { index: choices.len() as u32, first_id: None, repeats_prompt: sample_index > 0 };
+            (choice.request.sampling.seed, choice.presentation.choice) = (seed, (choice_count > 1).then_some(position));
+            let (id, request) = choice.into_request(first_id);
+            saved_byte_count += count_saved_bytes(&request);
+            if saved_byte_count > MAX_SAVED_BYTE_COUNT {
+                let message = format!(
+                    "the prompts, grammars and stored conversation of this call exceed {MAX_SAVED_BYTE_COUNT} bytes; \
+                     ask for fewer choices, or compact the conversation"
+                );
+                return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "call_too_large", message));
+            }
+            choices.push((id, request));
+        }
+    }
+    let has_next_turn = |prompt: &Prompt| {
+        class == ServiceClass::Interactive
+            && choice_count == 1
+            && endpoint != Endpoint::Compaction
+            && matches!(prompt, Prompt::Chat(chat) if !chat.continues_final_message)
+    };
+    let create_conversation =
+        |prompt| PendingConversation { owner, prompt, prompt_token_ids: choices[0].1.prompt.clone() };
+    let conversation = parsed.prompts.pop().filter(has_next_turn).map(create_conversation);
+    Ok(PreparedCall { choices, conversation })
+}
+
+/// Counts the members of `request` that no small limit bounds.
+fn count_saved_bytes(request: &NewRequest) -> usize {
+    size_of_val(&request.prompt[..])
+        + size_of_val(&request.sampling.forced_token_ids[..])
+        + request.output_options_json.len()
+        + request.presentation.len()
+        + request.constraint_json.as_ref().map_or(0, String::len)
+}
+
+fn encode_within_context(
+    services: &Services,
+    endpoint: Endpoint,
+    parsed: &CompletionRequest,
+    prompt: &Prompt,
+    definition: &DefinitionCell,
+) -> Result<EncodedPrompt, ApiError> {
+    let Services { text, grammars, context_length, .. } = services;
+    let name_prompt = |error: ApiError| error.with_parameter(endpoint.get_prompt_parameter());
+    refuse_certain_overflow(text, prompt, *context_length).map_err(name_prompt)?;
+    let encoded = parsed.encode_prompt(endpoint, prompt, text, grammars, definition)?;
+    // The leader checks this too, but a prompt of millions of tokens should not be sent to it.
+    if encoded.token_ids.len() >= *context_length {
+        let refusal = Refusal::ContextLengthExceeded {
+            prompt_token_count: encoded.token_ids.len(),
+            context_length: *context_length,
+        };
+        return Err(name_prompt(RequestError::Refused(refusal).into()));
+    }
+    Ok(encoded)
+}
+
+impl PreparedChoice {
+    /// For log-probabilities, the prompt after its first token becomes forced output, which no cache may skip.
+    fn echo_prompt(&mut self, text_model: &TextModel, prompt: &Prompt) {
+        let request = &mut self.request;
+        let text = Some(match prompt {
+            Prompt::Text { text, .. } => text.clone(),
+            _ => join_token_texts(text_model, &request.prompt),
+        });
+        if request.sampling.top_logprob_count.is_some() && !request.prompt.is_empty() {
+            request.sampling.forced_token_ids = request.prompt.split_off(1);
+        }
+        let mut leading_token_ids = request.prompt.clone();
+        // A request ends with a token. If it only scores a prompt of one token, that token is its output.
+        if request.sampling.forced_token_ids.is_empty() && request.max_token_count == Some(0) {
+            request.sampling.forced_token_ids = std::mem::take(&mut leading_token_ids);
+            request.metadata.has_forced_prompt_copy = true;
+        }
+        let forced_token_count = request.sampling.forced_token_ids.len() as u32;
+        request.max_token_count = request.max_token_count.map(|count| count.saturating_add(forced_token_count));
+        self.presentation.echo = Some(PromptEcho { leading_token_ids, forced_token_count, text });
+    }
+}
+
+/// Returns the token IDs, and how to decode the reply apart from its stop strings.
+pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32>, OutputOptions), TextError> {
+    Ok(match prompt {
+        Prompt::TokenIds(token_ids) => (token_ids.clone(), OutputOptions::default()),
+        Prompt::Text { text, adds_special_tokens } => {
+            (text_model.encode_prompt(text, *adds_special_tokens)?, OutputOptions::default())
+        }
+        Prompt::Chat(chat) => {
+            let input = ChatInput {
+                messages: &chat.messages,
+                tools: &chat.tools,
+                template_arguments: Some(&chat.template_variables),
+                adds_special_tokens: chat.adds_special_tokens,
+                continues_final_message: chat.continues_final_message,
+            };
+            let ChatPrompt { token_ids, output_options } = match text_model.encode_chat(&input) {
+                Err(error) if chat.has_optional_tools && error.get_parameter() == "tools" => {
+                    text_model.encode_chat(&ChatInput { tools: &[], ..input })
+                }
+                result => result,
+            }?;
+            let starts_in_reasoning = output_options.chat.as_ref().is_some_and(|chat| chat.starts_in_reasoning);
+            if let Some(parameter) = chat.thinking_off_parameter.filter(|_| starts_in_reasoning) {
+                let problem = "cannot turn reasoning off, because the model's chat template always starts it";
+                return Err(TextError::InvalidParameter { parameter: parameter.into(), problem });
+            }
+            (token_ids, output_options)
+        }
+    })
+}

@@ -1,0 +1,194 @@
+//! Handles the calls that create a request, for every API.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use caldera_requests::{Idempotency, Owner, RequestError, RequestSnapshot, RequestStatus, RequestStream};
+use futures_util::future::try_join_all;
+use serde_json::Value;
+
+use crate::Services;
+use crate::access::{Caller, get_identifier};
+use crate::codec::{render_reply_message, render_request, render_result};
+use crate::delivery::late_result::respond_with_result;
+use crate::delivery::output::Output;
+use crate::delivery::source::OutputSource;
+use crate::delivery::stream::{StreamOptions, respond_with_events};
+use crate::delivery::unsent_results::ResultAccount;
+use crate::error::ApiError;
+use crate::http::body::read_body;
+use crate::http::routes::{ServerState, SharedState};
+use crate::monitoring::trace::CallStart;
+use crate::parse::{CompletionRequest, Delivery, Endpoint, parse_request};
+use crate::submission::choices::{join_choices, submit_choices};
+use crate::submission::compaction::{create_summary_message, extract_summary};
+use crate::submission::next_turn::prefill_after_reply;
+use crate::submission::prepare::{PreparedCall, Submission, prepare_call};
+
+pub async fn create_request(
+    State(state): SharedState,
+    Extension(caller): Extension<Caller>,
+    endpoint: Endpoint,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let (start, headers) = (CallStart::new(request.headers()), request.headers().clone());
+    let body = read_body(request, &state.body_budget).await?;
+    let (owner, idempotency_key) = (caller.get_owner(&headers)?, get_identifier(&headers, "Idempotency-Key")?);
+    state.check_readiness(idempotency_key.is_some())?;
+    let is_small = body.is_small();
+    // The job returns the body, so that it counts against the node's budget until the prompt is tokenized.
+    let (parsed, delivery, idempotency, body) = state
+        .run_job(is_small, move |services| {
+            let hash_body =
+                || *blake3::Hasher::new().update(&[endpoint as u8]).update(body.get_bytes()).finalize().as_bytes();
+            let idempotency = idempotency_key.map(|key| Idempotency::new(owner, key.as_bytes(), &hash_body()));
+            let parsed = parse_request(endpoint, body.get_bytes(), services.text.get_sampling_defaults());
+            let delivery = match &parsed {
+                Ok(request) => Delivery::from_request(request),
+                Err(error) => Delivery::parse_body(endpoint, body.get_bytes()).map_err(|_| error.clone())?,
+            };
+            Ok((parsed, delivery, idempotency, body))
+        })
+        .await?;
+    let Delivery { is_streamed, is_background, choice_count } = delivery;
+    let is_accepted = !is_streamed && prefers_async_response(&headers);
+    // The Responses API answers a background request at once, with a response in progress.
+    let responds_early = is_accepted || !is_streamed && endpoint == Endpoint::Responses && is_background;
+    let is_background = is_background || responds_early;
+    if responds_early && choice_count > 1 {
+        return Err(ApiError::unsupported_parameter("Prefer", "`respond-async` allows only one prompt and one choice"));
+    }
+    let preparation = async {
+        let parsed = parsed?;
+        let history = load_history(&state, owner, &parsed).await?;
+        let is_small = is_small && history.is_empty() && parsed.get_tools().is_empty();
+        let body_byte_count = body.get_bytes().len();
+        let needs_compilation = parsed.rules.needs_compilation(parsed.get_tools());
+        let submission = Submission {
+            endpoint,
+            owner,
+            key_name: caller.get_key_name(),
+            key_generation: caller.get_key_generation(),
+            idempotency: idempotency.clone(),
+            limits: caller.get_limits(),
+            max_output_token_count: state.max_output_token_count,
+            retained_token_limit: if endpoint == Endpoint::Compaction {
+                state.get_usable_context_length()? / 2
+            } else {
+                0
+            },
+            model_name: state.get_model_name()?.to_owned(),
+            history,
+        };
+        let prepare = move |services: &_| {
+            let _body = body;
+            prepare_call(services, submission, CompletionRequest { is_background, ..parsed })
+        };
+        if needs_compilation {
+            state.run_grammar_job(owner, body_byte_count, prepare).await
+        } else {
+            state.run_job(is_small, prepare).await
+        }
+    };
+    let (mut streams, conversation) = match (preparation.await, idempotency) {
+        (Ok(PreparedCall { choices, conversation }), _) => (submit_choices(&state, choices).await?, conversation),
+        (Err(error), None) => return Err(error),
+        // An earlier attempt may have been saved while the parser, template, limits or previous response still allowed it.
+        (Err(error), Some(idempotency)) => {
+            (join_choices(&state, owner, idempotency, choice_count).await?.ok_or(error)?, None)
+        }
+    };
+    let (first_info, is_new) = (streams[0].info.clone(), streams[0].is_new);
+    if let Some(conversation) = conversation.filter(|_| !responds_early) {
+        let stream = prefill_after_reply(&state, conversation, streams.remove(0));
+        streams.insert(0, stream);
+    }
+    let create_source = |stream: RequestStream| {
+        // The call that an early response joins may not be a background one, whose request stops without a reader.
+        let continues_in_background = responds_early || is_background && stream.is_new;
+        let mut source = OutputSource::new(&state, &caller, start.clone(), stream)?;
+        source.continues_in_background = continues_in_background;
+        Ok(source)
+    };
+    let sources = streams.into_iter().map(create_source).collect::<Result<Vec<_>, ApiError>>()?;
+    if is_streamed {
+        return Ok(respond_with_events(state, sources, StreamOptions::from_headers(&headers)));
+    }
+    let account = ResultAccount { key_name: caller.get_key_name(), owner };
+    if !responds_early {
+        let (header_delay, keep_alive_interval) =
+            (state.max_header_delay.saturating_sub(start.get_elapsed_time()), state.keep_alive_interval);
+        let result = async move {
+            let choice_ids = Vec::from_iter(sources.iter().map(|source| source.request.id));
+            let outputs = try_join_all(sources.into_iter().map(OutputSource::collect_output)).await;
+            let outputs = outputs.map_err(|error| error.with_choice_ids(&choice_ids))?;
+            if endpoint == Endpoint::Compaction {
+                extract_summary(&outputs[0])?;
+            }
+            let token_count = outputs.iter().map(|output| output.tokens.len()).sum();
+            state.render_output(account, first_info.id, token_count, move |_| Ok(render_result(&outputs))).await
+        };
+        return respond_with_result(endpoint, first_info.id, header_delay, keep_alive_interval, result).await;
+    }
+    let snapshot = match is_new {
+        true => RequestSnapshot {
+            info: first_info,
+            status: RequestStatus::Running,
+            token_count: 0,
+            tokens: Vec::new(),
+            cached_token_count: 0,
+            may_have_lost_tokens: false,
+        },
+        false => state.get_services()?.backend.get_request(owner, first_info.id).await?,
+    };
+    match is_accepted {
+        true => {
+            Ok((StatusCode::ACCEPTED, state.render_snapshot(account, snapshot, render_request).await?).into_response())
+        }
+        false => state.render_snapshot(account, snapshot, |output| render_result(std::slice::from_ref(output))).await,
+    }
+}
+
+/// Returns the conversation of `previous_response_id` with its reply, or no messages.
+pub async fn load_history(
+    state: &Arc<ServerState>,
+    owner: Owner,
+    request: &CompletionRequest,
+) -> Result<Vec<Value>, ApiError> {
+    let Some(id) = request.responses_parameters.as_ref().and_then(|parameters| parameters.previous_id) else {
+        return Ok(Vec::new());
+    };
+    let create_error =
+        |code, message: &str| ApiError::invalid_body(code, message.into()).with_parameter("previous_response_id");
+    let not_found = create_error("previous_response_not_found", "no stored response has this ID; it may have expired");
+    let snapshot = match state.get_services()?.backend.get_request(owner, id).await {
+        Err(RequestError::NotFound) => return Err(not_found),
+        result => result?,
+    };
+    if snapshot.status.is_generating() {
+        return Err(create_error("invalid_parameter", "the previous response is still in progress"));
+    }
+    let read_history = move |services: &Services| {
+        let output = Output::from_snapshot(&services.text, snapshot)?;
+        let Output { tokens, summary } = &output;
+        if let Some(messages) = &summary.request.presentation.retained_messages {
+            return Ok([&messages[..], &[create_summary_message(&extract_summary(&output)?)]].concat());
+        }
+        let history =
+            summary.request.presentation.history.as_ref().and_then(|json| serde_json::from_str(json.get()).ok());
+        let mut messages: Vec<Value> = history.ok_or(not_found)?;
+        messages.push(render_reply_message(&summary.request, tokens));
+        Ok(messages)
+    };
+    state.run_job(false, read_history).await
+}
+
+/// By RFC 7240, `Prefer` is a list that may span several headers, and each preference may have parameters.
+fn prefers_async_response(headers: &HeaderMap) -> bool {
+    let lists = headers.get_all("prefer").iter().filter_map(|list| list.to_str().ok());
+    let mut names = lists.flat_map(|list| list.split(',')).filter_map(|preference| preference.split(';').next());
+    names.any(|name| name.trim().eq_ignore_ascii_case("respond-async"))
+}
