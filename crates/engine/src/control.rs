@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use caldera_collective::{Communicator, LinkMonitor};
 use caldera_system::{NodeId, NodeSet};
-use serde::{Deserialize, Serialize};
 
-use crate::scheduler::ExcludedStatus;
+use crate::protocol::{ControlMessage, ExcludedStatus};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(3);
 /// The ticks stop once no step was watched for this time.
@@ -24,25 +23,6 @@ const MAX_ANSWER_NS: u64 = 100_000_000;
 const ANSWER_HALF_LIFE_NS: u64 = 5_000_000_000;
 /// The pings are repeated at this interval while the step waits, since the node may pause after it has answered.
 const PING_INTERVAL_NS: u64 = 10_000_000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ControlMessage {
-    /// `ping_ns` is the leader's time.
-    Ping {
-        ping_ns: u64,
-    },
-    Pong {
-        ping_ns: u64,
-    },
-    Abandon {
-        step_id: u64,
-    },
-    /// The fields of `ExcludedStatus`.
-    Status {
-        step_id: u64,
-        undisturbed_ns: u64,
-    },
-}
 
 /// The leader's step in progress.
 struct WatchedStep {
@@ -99,9 +79,7 @@ impl EpochControl {
             ControlMessage::Ping { ping_ns } => (self.send_message)(source, ControlMessage::Pong { ping_ns }),
             ControlMessage::Pong { ping_ns } => self.lock_state().record_answer(source, ping_ns),
             ControlMessage::Abandon { step_id } => self.links.abandon_step(step_id),
-            ControlMessage::Status { step_id, undisturbed_ns } => {
-                self.lock_state().status = Some((source, ExcludedStatus { step_id, undisturbed_ns }));
-            }
+            ControlMessage::Status(status) => self.lock_state().status = Some((source, status)),
         }
     }
 
@@ -149,8 +127,8 @@ impl EpochControl {
         self.lock_state().step.take()?.silent_node
     }
 
-    pub(crate) fn report_status(&self, ExcludedStatus { step_id, undisturbed_ns }: ExcludedStatus) {
-        let message = ControlMessage::Status { step_id, undisturbed_ns };
+    pub(crate) fn report_status(&self, status: ExcludedStatus) {
+        let message = ControlMessage::Status(status);
         match self.members.first().filter(|&leader| leader != self.node) {
             Some(leader) => (self.send_message)(leader, message),
             None => self.handle_message(self.node, message),

@@ -2,36 +2,41 @@
 
 mod api;
 mod block_manager;
+mod context;
 mod control;
+mod cost_model;
 mod draft;
+mod error;
 mod kv_disk;
+mod kv_store;
 mod monitor;
-mod plan;
-mod queue;
+mod protocol;
 mod rank;
 mod reference;
 mod scheduler;
+mod shard;
 
 pub use api::*;
 pub use block_manager::LOOKAHEAD_PAGE_COUNT;
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
-pub use control::{ControlMessage, EpochControl};
-pub use draft::{DraftModelOptions, MAX_DRAFT_COUNT};
+pub use control::EpochControl;
+pub use draft::DraftModelOptions;
+pub use error::{EpochError, LoadError};
 pub use kv_disk::{KvDisk, KvDiskOptions, predict_queue_byte_count};
+pub use kv_store::{EXCHANGE_BYTE_COUNT_PER_STEP_ROW, MAX_HEADROOM_BYTE_COUNT, RELOAD_BYTE_COUNT_PER_STEP_ROW};
 pub use monitor::{
     DiskStatistics, RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics, StandbyStatistics,
 };
-pub use queue::WaitingSet;
-pub use rank::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
-pub use rank::{
-    EXCHANGE_BYTE_COUNT_PER_STEP_ROW, EpochError, LoadError, MAX_HEADROOM_BYTE_COUNT, RELOAD_BYTE_COUNT_PER_STEP_ROW,
-    Rank, RankOptions, StandbyLoader,
+pub use protocol::{
+    CHUNK_ROWS_PER_STEP_ROW, ControlMessage, GenerationId, MAX_BUFFERED_ROW_COUNT, MAX_DRAFT_COUNT, MAX_STEP_ROW_COUNT,
+    OwnerId, RequestTag,
 };
+pub use rank::{BenchmarkError, Rank, RankOptions, StandbyLoader, StepBenchmark, StepSeries, StepShape};
 pub use reference::Reference;
 pub use scheduler::{
-    CHUNK_ROWS_PER_STEP_ROW, DecodeLoad, MAX_BUFFERED_ROW_COUNT, MAX_SHORT_PROMPT_TOKEN_COUNT, MAX_STEP_ROW_COUNT,
-    SchedulerOptions, StallLimits, get_max_sampled_row_count, predict_free_prefill_ns,
+    DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits, get_max_sampled_row_count,
+    predict_free_prefill_ns,
 };
 
 /// Returns a hash of everything besides a request itself that its tokens depend on.

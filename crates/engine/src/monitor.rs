@@ -7,8 +7,7 @@ use caldera_model::StepTimes;
 use caldera_system::{NodeId, NodeSet, ThreadPool, WorkCounters};
 use serde::{Deserialize, Serialize};
 
-use crate::api::GenerationId;
-use crate::draft::MAX_DRAFT_COUNT;
+use crate::protocol::{GenerationId, MAX_DRAFT_COUNT};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionStatistics {

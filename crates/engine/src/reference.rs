@@ -9,7 +9,8 @@ use caldera_sampling::{LogitsProcessor, Lookahead, Sampler};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
 use crate::api::{Generation, GroupLimits, Refusal};
-use crate::rank::{LoadError, load_shard};
+use crate::error::LoadError;
+use crate::shard::load_shard;
 
 const CHUNK_ROW_COUNT: usize = 256;
 

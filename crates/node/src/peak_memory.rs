@@ -40,17 +40,18 @@ pub fn extrapolate_resident_byte_count(config: &ModelConfig, measured_byte_count
 
 /// Returns the buffers that copy KV pages to or from a node that has rejoined, or from the disk of another node.
 pub fn predict_transfer_byte_count(rank_count: usize, step_row_count: usize, has_kv_disk: bool) -> usize {
-    /// The outgoing and the incoming message, and the copies of each in the router and the link. All keep their capacity.
-    const TRANSFER_COPY_COUNT: usize = 6;
+    /// Transfers and reloads each have an outgoing and an incoming message. All buffers keep their capacity.
+    const OWN_COPY_COUNT: usize = 2;
+    /// The copies in the router and the links, whose buffers both use.
+    const TRANSFER_LINK_COPY_COUNT: usize = 4;
+    const RELOAD_LINK_COPY_COUNT: usize = 2;
     /// A rank shares KV heads with its two neighbors.
     const TRANSFER_PEER_COUNT: usize = 2;
-    const RELOAD_COPY_COUNT: usize = 4;
-    let transfer_byte_count =
-        TRANSFER_COPY_COUNT * TRANSFER_PEER_COUNT.min(rank_count - 1) * EXCHANGE_BYTE_COUNT_PER_STEP_ROW;
-    let reload_byte_count =
-        usize::from(has_kv_disk && rank_count > 1) * RELOAD_COPY_COUNT * RELOAD_BYTE_COUNT_PER_STEP_ROW;
-    // Both use the same buffers.
-    step_row_count * transfer_byte_count.max(reload_byte_count)
+    let transfer_byte_count = TRANSFER_PEER_COUNT.min(rank_count - 1) * EXCHANGE_BYTE_COUNT_PER_STEP_ROW;
+    let reload_byte_count = usize::from(has_kv_disk && rank_count > 1) * RELOAD_BYTE_COUNT_PER_STEP_ROW;
+    let link_byte_count =
+        (TRANSFER_LINK_COPY_COUNT * transfer_byte_count).max(RELOAD_LINK_COPY_COUNT * reload_byte_count);
+    step_row_count * (OWN_COPY_COUNT * (transfer_byte_count + reload_byte_count) + link_byte_count)
 }
 
 /// Returns the peak while the weights and the tokenizer load.

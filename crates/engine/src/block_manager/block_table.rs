@@ -6,9 +6,8 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::NodeSet;
 
 use super::page_pool::PagePool;
-use super::tails::PageTail;
-use crate::api::{CacheScope, Generation, OwnerId, RequestTag};
-use crate::plan::{PageHash, PageId, PageIdentity};
+use crate::api::{CacheScope, Generation};
+use crate::protocol::{OwnerId, PageHash, PageId, PageIdentity, PageTail, RequestTag};
 
 /// Returns the prefix hash of the first page of every sequence in `cache_scope`.
 pub fn compute_root_hash(cache_scope: &CacheScope) -> PageHash {

@@ -8,12 +8,10 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{NodeId, NodeSet};
 
 use super::BlockManager;
-use crate::api::{GenerationId, RequestTag};
-use crate::kv_disk::{
-    DiskInventory, DiskOperation, DiskPlan, DiskReport, FileChange, HeadRead, KvHead, LoadId, PageBackup, PageLoad,
-    PageLocator,
+use crate::protocol::{
+    DiskInventory, DiskOperation, DiskPlan, DiskReport, FileChange, GenerationId, HeadRead, KvHead, LoadId, PageBackup,
+    PageHash, PageId, PageLoad, PageLocator, PageOperation, RequestTag,
 };
-use crate::plan::{PageHash, PageId, PageOperation};
 
 /// If a load is first in the disks' order for this time and `MIN_STALLED_STEP_COUNT` steps without advancing, its pages
 /// are read elsewhere or computed.

@@ -10,8 +10,7 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{MAX_RANK_COUNT, NodeSet};
 
 use super::BlockManager;
-use crate::api::{GenerationId, RequestTag};
-use crate::plan::PageOperation;
+use crate::protocol::{GenerationId, PageOperation, RequestTag};
 
 impl BlockManager {
     /// The pages leave the cache at once, and the next steps overwrite them. The requests' sequences must be removed.

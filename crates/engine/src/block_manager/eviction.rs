@@ -3,8 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::api::OwnerId;
-use crate::plan::PageId;
+use crate::protocol::{OwnerId, PageId};
 
 /// An owner may fill this fraction of the cache at the cost of others.
 const MAX_OWNER_FRACTION: f64 = 0.25;

@@ -28,13 +28,13 @@ use self::disk::DiskCatalog;
 pub use self::disk::GroupDisks;
 pub use self::eviction::{EvictionQueue, PageUse};
 use self::page_pool::PagePool;
-pub use self::recovery::{RecoveredPage, ReportedPage, merge_reports};
+pub use self::recovery::merge_reports;
 pub use self::replication::GroupReplicas;
 use self::replication::Replication;
 pub use self::retention::RetentionIndex;
-pub use self::tails::{PageTail, merge_tails};
-use crate::api::{Generation, GenerationId, RequestTag};
-use crate::plan::{PageHash, PageId, PageOperation};
+pub use self::tails::merge_tails;
+use crate::api::Generation;
+use crate::protocol::{GenerationId, PageHash, PageId, PageOperation, PageTail, RecoveredPage, RequestTag};
 
 /// Each rank has this many pages beyond its KV memory. They hold the tentative tokens of a sequence that has every page of
 /// the pool, so that only released tokens count against `kv_token_capacity`.

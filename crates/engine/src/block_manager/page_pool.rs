@@ -12,11 +12,8 @@ use caldera_system::{MAX_RANK_COUNT, NodeSet};
 
 use super::block_table::compute_page_hash;
 use super::eviction::{EvictionQueue, PageUse};
-use super::recovery::RecoveredPage;
 use super::retention::RetentionIndex;
-use super::tails::PageTail;
-use crate::api::{OwnerId, RequestTag};
-use crate::plan::{PageHash, PageId, PageIdentity, PageOperation};
+use crate::protocol::{OwnerId, PageHash, PageId, PageIdentity, PageOperation, PageTail, RecoveredPage, RequestTag};
 
 /// The hash of the preceding tokens, and the tokens of a page.
 type PageContent = (PageHash, Arc<[u32]>);

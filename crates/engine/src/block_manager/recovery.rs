@@ -6,31 +6,8 @@
 use std::collections::HashMap;
 
 use caldera_system::{NodeId, NodeSet};
-use serde::{Deserialize, Serialize};
 
-use crate::api::RequestTag;
-use crate::plan::{PageId, PageIdentity};
-
-/// A sealed page in the table of one node.
-#[derive(Serialize, Deserialize)]
-pub struct ReportedPage {
-    pub page: PageId,
-    pub identity: PageIdentity,
-    /// Whether the node's memory holds the page.
-    pub is_present: bool,
-    /// The saved requests that end in the page.
-    pub request_tags: Vec<RequestTag>,
-    pub idle_ns: u64,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct RecoveredPage {
-    pub page: PageId,
-    pub identity: PageIdentity,
-    pub missing_nodes: NodeSet,
-    pub request_tags: Vec<RequestTag>,
-    pub idle_ns: u64,
-}
+use crate::protocol::{PageId, PageIdentity, RecoveredPage, ReportedPage, RequestTag};
 
 /// What all nodes know about one hash.
 struct KnownPage {

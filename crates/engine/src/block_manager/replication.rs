@@ -9,8 +9,7 @@ use caldera_model::ReplicaSet;
 use caldera_system::{NodeId, NodeSet};
 
 use super::BlockManager;
-use crate::api::GenerationId;
-use crate::plan::{PageId, PageTransfer};
+use crate::protocol::{GenerationId, PageId, PageTransfer};
 
 /// The nodes of an epoch, as far as they concern pages.
 #[derive(Clone)]

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::api::RequestTag;
-use crate::plan::PageId;
+use crate::protocol::{PageId, RequestTag};
 
 /// A request retains a page and thereby all its ancestors, so only its last pages are recorded. The leader and every
 /// rank keep one index each, and apply the same operations to it.

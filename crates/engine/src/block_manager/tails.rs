@@ -4,22 +4,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use caldera_system::{NodeId, NodeSet};
-use serde::{Deserialize, Serialize};
 
-use super::recovery::RecoveredPage;
-use crate::api::RequestTag;
-use crate::plan::{PageHash, PageId};
-
-/// The leading token slots of an unsealed page, which are valid before the step that names them.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct PageTail {
-    pub page: PageId,
-    /// Of the sealed page that holds the preceding tokens.
-    pub parent_hash: PageHash,
-    pub request_tag: RequestTag,
-    pub token_ids: Vec<u32>,
-    pub missing_nodes: NodeSet,
-}
+use crate::protocol::{PageId, PageTail, RecoveredPage};
 
 /// Returns the tails below `page_count` of which every KV head has a copy, and whose request retains their parent among
 /// `recovered_pages`. A shorter tail has more holders. It wins if the nodes differ by a step, but not if one of them was
@@ -61,7 +47,7 @@ pub fn merge_tails<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::plan::PageIdentity;
+    use crate::protocol::{PageIdentity, RequestTag};
 
     /// Returns the length and the missing nodes of the merged tail. Nodes 0 and 1 hold one KV head, and 2 and 3 another.
     fn merge_lengths(token_counts: [u32; 4]) -> (usize, Vec<NodeId>) {

@@ -1,14 +1,10 @@
 //! Turns a model's confidence in a draft into the measured rate at which such drafts are accepted.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Draft, Drafter};
+use crate::protocol::{AcceptanceRates, CONFIDENCE_BIN_COUNT, get_confidence_bin};
 
-const BIN_COUNT: usize = 8;
-/// The confidence at which each bin after the first starts.
-const BIN_STARTS: [f32; BIN_COUNT - 1] = [0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 0.97];
 /// The acceptance rates of a greedy request before any measurement.
-const INITIAL_RATES: [f32; BIN_COUNT] = [0.25, 0.4, 0.55, 0.65, 0.8, 0.88, 0.92, 0.95];
+const INITIAL_RATES: [f32; CONFIDENCE_BIN_COUNT] = [0.25, 0.4, 0.55, 0.65, 0.8, 0.88, 0.92, 0.95];
 /// The temperature at which each class after the first starts, and each class's multiple of `INITIAL_RATES`.
 const CLASS_STARTS: [f32; 2] = [0.3, 0.85];
 const CLASS_FACTORS: [f32; 3] = [1.0, 0.92, 0.8];
@@ -20,26 +16,12 @@ const CLASS_DECAY: f32 = 0.9995;
 const SEQUENCE_DECAY: f32 = 0.995;
 const SEQUENCE_PRIOR_COUNT: f32 = 60.0;
 
-fn get_bin(confidence: f32) -> usize {
-    BIN_STARTS.partition_point(|&start| start <= confidence)
-}
-
 fn get_class(temperature: f32) -> usize {
     CLASS_STARTS.partition_point(|&start| start <= temperature)
 }
 
 /// (frequency, acceptance rate) of each bin of confidence.
-pub type RateDistribution = [(f64, f64); BIN_COUNT];
-
-/// Of one sequence, by bin of confidence.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct AcceptanceRates([f32; BIN_COUNT]);
-
-impl AcceptanceRates {
-    pub fn get_rate(&self, confidence: f32) -> f32 {
-        self.0[get_bin(confidence)]
-    }
-}
+pub type RateDistribution = [(f64, f64); CONFIDENCE_BIN_COUNT];
 
 #[derive(Clone, Copy, Default)]
 struct BinCounts {
@@ -50,7 +32,7 @@ struct BinCounts {
 /// The measurements of all sequences, by class of temperature and bin of confidence.
 #[derive(Default)]
 pub struct Calibration {
-    counts: [[BinCounts; BIN_COUNT]; CLASS_FACTORS.len()],
+    counts: [[BinCounts; CONFIDENCE_BIN_COUNT]; CLASS_FACTORS.len()],
 }
 
 impl Calibration {
@@ -115,7 +97,7 @@ impl ModelChain {
         }
         let rates = self.get_acceptance_rates(calibration);
         let calibrate = |&(token_id, confidence)| {
-            (Draft { token_id, probability: rates.get_rate(confidence) }, get_bin(confidence))
+            (Draft { token_id, probability: rates.get_rate(confidence) }, get_confidence_bin(confidence))
         };
         (self.drafts, self.accepted_count, self.is_rejected) = (proposed.iter().map(calibrate).collect(), 0, false);
     }
@@ -152,7 +134,7 @@ mod tests {
         score_drafts(&mut chain, &mut calibration, 1.0, 6);
         let rates = ModelChain::new(0.0).get_acceptance_rates(&calibration);
         assert!((rates.get_rate(1.0) - 0.6).abs() < 0.02, "{}", rates.get_rate(1.0));
-        let (frequency, rate) = chain.predict_rates(&calibration)[BIN_COUNT - 1];
+        let (frequency, rate) = chain.predict_rates(&calibration)[CONFIDENCE_BIN_COUNT - 1];
         assert!(frequency > 0.95 && (rate - 0.6).abs() < 0.05, "{frequency}, {rate}");
         assert_eq!(rates.get_rate(0.1), INITIAL_RATES[0]);
         assert_eq!(ModelChain::new(1.0).get_acceptance_rates(&calibration).get_rate(1.0), 0.8 * 0.95);

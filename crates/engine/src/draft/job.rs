@@ -2,8 +2,7 @@
 
 use caldera_system::NodeId;
 
-use super::DraftRequest;
-use crate::plan::PlannedSegment;
+use crate::protocol::{DraftRequest, PlannedSegment};
 
 /// What the step did with one sequence.
 pub struct DraftJob<'a> {

@@ -1,6 +1,7 @@
 //! Draft tokens by prompt lookup: the continuation of the longest earlier occurrence of the sequence's suffix.
 
-use super::{Draft, Drafter, MAX_DRAFT_COUNT};
+use super::{Draft, Drafter};
+use crate::protocol::MAX_DRAFT_COUNT;
 
 const MIN_MATCH_LENGTH: usize = 2;
 /// Longer matches are equally reliable, and share one hit rate.

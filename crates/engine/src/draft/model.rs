@@ -11,10 +11,11 @@ use caldera_model::{
 };
 use caldera_system::{ThreadPool, get_monotonic_ns};
 
+use super::MAX_MODEL_DRAFT_COUNT;
 use super::job::DraftJob;
-use super::{DraftProposal, DraftRequest, DraftTimes, MAX_DRAFT_COUNT, MAX_MODEL_DRAFT_COUNT};
-use crate::api::GenerationId;
-use crate::rank::{LoadError, load_shard};
+use crate::error::LoadError;
+use crate::protocol::{DraftProposal, DraftRequest, DraftTimes, GenerationId, MAX_DRAFT_COUNT};
+use crate::shard::load_shard;
 
 /// The tokens of one context. A context that reaches it starts again from its last ones.
 const MAX_CONTEXT_TOKEN_COUNT: usize = 2048;

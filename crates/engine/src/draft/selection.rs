@@ -2,7 +2,7 @@
 //! by the predicted step time.
 
 use super::Draft;
-use crate::scheduler::StepLoad;
+use crate::cost_model::StepLoad;
 
 /// Less likely drafts are never verified, which bounds the loss from an error of the cost model.
 const MIN_PROBABILITY: f64 = 0.08;
@@ -115,7 +115,7 @@ mod tests {
         let load = chains.iter().fold(StepLoad::default(), |load, chain| load.add_sampled_row(chain.context_length));
         let predict_ns =
             |load: &StepLoad| 1e6 * (fixed_ms + row_ms * load.row_count as f64) + 20.0 * load.score_count as f64;
-        select_drafts(&mut chains, load, crate::scheduler::MAX_STEP_ROW_COUNT, predict_ns, false);
+        select_drafts(&mut chains, load, crate::protocol::MAX_STEP_ROW_COUNT, predict_ns, false);
         chains.iter().map(|chain| chain.drafts.len()).collect()
     }
 

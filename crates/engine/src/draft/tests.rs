@@ -6,14 +6,14 @@ use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model
 use caldera_kernels::{Kernels, KvCache};
 use caldera_model::{AttentionSplit, BatchState, Executor, LoadOptions, Numerics, Partition, Segment, StepTimer};
 use caldera_sampling::{RowSampling, SamplingParameters};
-use caldera_system::{PoolOptions, ThreadPool};
+use caldera_system::{NodeId, PoolOptions, ThreadPool};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::job::DraftJob;
 use super::*;
-use crate::plan::PlannedSegment;
-use crate::rank::load_shard;
+use crate::protocol::{DraftRequest, GenerationId, PlannedSegment};
+use crate::shard::load_shard;
 
 const VOCABULARY_SIZE: u32 = 2048;
 const WINDOW_TOKEN_COUNT: usize = 64;

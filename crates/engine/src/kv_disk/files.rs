@@ -14,8 +14,7 @@ use std::path::{Path, PathBuf};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
 use super::index::{DiskIndex, Entry, FileSecret, Slot};
-use super::protocol::KvHead;
-use crate::plan::PageHash;
+use crate::protocol::{KvHead, PageHash};
 
 pub const PAGE_DIRECTORY_NAME: &str = "kv-pages";
 pub const INDEX_NAME: &str = "kv-pages.index";

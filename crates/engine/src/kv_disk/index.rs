@@ -7,9 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
-use super::protocol::{DiskInventory, FileChange, KvHead, PageLocator};
-use crate::api::{OwnerId, RequestTag};
 use crate::block_manager::{EvictionQueue, PageUse};
+use crate::protocol::{DiskInventory, FileChange, KvHead, OwnerId, PageLocator, RequestTag};
 
 pub type Slot = u32;
 

@@ -5,7 +5,6 @@
 
 mod files;
 mod index;
-mod protocol;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -23,13 +22,11 @@ use caldera_system::panic_guard::PanicGuard;
 use self::files::DiskFiles;
 pub(crate) use self::files::TAG_BYTE_COUNT;
 use self::index::{DiskIndex, Entry};
-pub use self::protocol::*;
 pub use self::reader::ReadJob;
 use self::reader::{READER_THREAD_COUNT, ReadQueue};
 use self::writer::{PageWrite, Writer};
-use crate::api::RequestTag;
 use crate::monitor::DiskStatistics;
-use crate::plan::{PageHash, PageIdentity};
+use crate::protocol::{DiskInventory, DiskReport, KvHead, PageHash, PageIdentity, PageLocator, RequestTag};
 
 const MAX_QUEUE_BYTE_COUNT: usize = 200 << 20;
 /// The share of `KvDiskOptions::queue_byte_count` for the pages that are read and not yet taken.

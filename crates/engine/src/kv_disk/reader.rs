@@ -8,8 +8,7 @@ use caldera_system::NodeSet;
 
 use super::SharedDiskState;
 use super::files::ReadBuffer;
-use super::protocol::{LoadId, PageLocator, ReadId};
-use crate::plan::PageHash;
+use crate::protocol::{LoadId, PageHash, PageLocator, ReadId};
 
 /// Enough concurrent reads to keep an SSD busy.
 pub const READER_THREAD_COUNT: usize = 4;

@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use super::files::get_file_byte_count;
 use super::index::{Entry, FileSecret, Slot};
-use super::protocol::{KvHead, PageLocator};
 use super::{SPARE_BUFFER_PERCENT, SharedDiskState, State};
-use crate::plan::PageHash;
+use crate::protocol::{KvHead, PageHash, PageLocator};
 
 /// Free space is checked at this interval, also without writes, since another program may fill the disk.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);

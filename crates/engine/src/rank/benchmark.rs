@@ -6,9 +6,13 @@ use caldera_sampling::SamplingParameters;
 use caldera_system::get_monotonic_ns;
 use serde::{Deserialize, Serialize};
 
-use super::{EpochError, Rank, encode_message};
-use crate::plan::{LeaderMessage, PageOperation, PlannedSegment, RowSampling, StepOutcome, StepPlan};
-use crate::scheduler::{Assigner, AttentionWork, GroupShape, MAX_CHUNK_ROW_COUNT, MAX_STEP_ROW_COUNT};
+use super::Rank;
+use super::step_executor::StepExecutor;
+use crate::error::EpochError;
+use crate::protocol::{
+    MAX_CHUNK_ROW_COUNT, MAX_STEP_ROW_COUNT, PageOperation, PlannedSegment, RowSampling, StepOutcome, StepPlan,
+};
+use crate::scheduler::{Assigner, AttentionWork, GroupShape};
 
 /// The pages whose KV is computed from random tokens. All other pages are copies of them.
 const COMPUTED_PAGE_COUNT: usize = 4;
@@ -53,7 +57,8 @@ fn is_prefill(shapes: &[SegmentShape]) -> bool {
 }
 
 pub struct StepBenchmark<'a> {
-    rank: &'a mut Rank,
+    executor: &'a mut StepExecutor,
+    max_chunk_row_count: usize,
     communicator: &'a mut Communicator,
     group: GroupShape,
     assigner: Assigner,
@@ -77,7 +82,15 @@ impl<'a> StepBenchmark<'a> {
     /// Panics unless `rank` is the leader and has just joined the epoch.
     pub fn new(rank: &'a mut Rank, communicator: &'a mut Communicator) -> Self {
         let group = rank.group_shape.take().expect("join_epoch precedes the benchmark");
-        Self { rank, communicator, assigner: Assigner::new(&group.placement), group, step_id: 0, filled_page_count: 0 }
+        Self {
+            max_chunk_row_count: rank.leader_loop.get_options().max_prefill_row_count.min(MAX_CHUNK_ROW_COUNT),
+            executor: &mut rank.executor,
+            communicator,
+            assigner: Assigner::new(&group.placement),
+            group,
+            step_id: 0,
+            filled_page_count: 0,
+        }
     }
 
     /// Checks `shape` against the group's limits, and fills the pages that it reads. When it returns, every rank has
@@ -131,7 +144,7 @@ impl<'a> StepBenchmark<'a> {
                 }
             }
             StepShape::Prefill { context_length, token_count } => {
-                let chunk_length = self.rank.options.scheduler.max_prefill_row_count.min(MAX_CHUNK_ROW_COUNT);
+                let chunk_length = self.max_chunk_row_count;
                 for start in (0..token_count).step_by(chunk_length) {
                     let (first_position, row_count) = (context_length + start, chunk_length.min(token_count - start));
                     let sampled_row_count = usize::from(start + row_count == token_count);
@@ -195,9 +208,7 @@ impl<'a> StepBenchmark<'a> {
 
     fn execute_plan(&mut self, plan: StepPlan) -> Result<StepOutcome, EpochError> {
         self.step_id += 1;
-        let message = LeaderMessage::Step(Box::new(StepPlan { step_id: self.step_id, ..plan }));
-        self.communicator.broadcast(&self.rank.pool, &mut encode_message(&message))?;
-        let LeaderMessage::Step(plan) = message else { unreachable!("the message was built from a plan") };
-        self.rank.execute_plan(self.communicator, &plan)
+        let plan = self.executor.broadcast_plan(self.communicator, StepPlan { step_id: self.step_id, ..plan })?;
+        self.executor.execute_plan(self.communicator, &plan)
     }
 }

@@ -1,49 +1,50 @@
-//! One rank: its slices of the model, its KV cache and its compute threads. It outlives epochs.
+//! One rank: its slices of the model, its KV and its compute threads. It outlives epochs.
+//!
+//! `LeaderLoop` or `follow_leader` passes each plan to the `StepExecutor`, which orders the work of the `KvStore`, the
+//! `ModelRunner` and the `RowSampler`. Each of those owns its state and its message buffers.
 
 mod benchmark;
-mod buffers;
-mod disk;
-mod drafting;
 mod epoch;
-mod excluded;
-pub(crate) mod page_table;
-mod pages;
-mod prefaulter;
+mod follower_loop;
+mod leader_loop;
+mod model_runner;
+mod outcome;
+mod row_sampler;
 mod run_delay;
-mod sampling;
 mod standby;
-mod step;
-mod step_loop;
-mod transfer;
+mod step_executor;
+mod thread_probe;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use caldera_checkpoint::Checkpoint;
-use caldera_collective::{CollectiveError, LinkModel};
-use caldera_kernels::{Kernels, KvCache};
-use caldera_model::{BatchState, LoadOptions, ModelShard, Numerics, Partition, RankWeights, StandbyWeights, StepTimer};
-use caldera_sampling::Sampler;
-use caldera_system::{NodeId, NodeSet, PoolOptions, ThreadPool};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use caldera_collective::{Communicator, LinkModel};
+use caldera_kernels::Kernels;
+use caldera_model::{LoadOptions, Numerics, Partition, StandbyWeights};
+use caldera_system::{NodeSet, PoolOptions, ThreadPool};
 
 pub use self::benchmark::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
-use self::disk::DiskState;
-pub use self::disk::RELOAD_BYTE_COUNT_PER_STEP_ROW;
-use self::excluded::ThreadProbe;
-use self::page_table::PageTable;
-use self::prefaulter::KvPrefaulter;
-pub use self::prefaulter::MAX_HEADROOM_BYTE_COUNT;
-use self::run_delay::RunDelayMeter;
-use self::sampling::SamplingWorker;
+use self::epoch::{EpochPlanner, Reports, compute_limits};
+use self::follower_loop::follow_leader;
+use self::leader_loop::LeaderLoop;
+use self::model_runner::ModelRunner;
 pub use self::standby::StandbyLoader;
-pub use self::transfer::EXCHANGE_BYTE_COUNT_PER_STEP_ROW;
-use crate::block_manager::LOOKAHEAD_PAGE_COUNT;
+use self::standby::is_standby_loaded;
+use self::step_executor::StepExecutor;
+use crate::api::{GroupLimits, SchedulerPort};
+use crate::context::{EpochGroup, RankContext};
 use crate::control::EpochControl;
 use crate::draft::{DraftModel, DraftModelOptions};
-use crate::monitor::{RankMonitor, SchedulerStatistics};
+use crate::error::{EpochError, LoadError};
+use crate::kv_disk::KvDisk;
+use crate::kv_store::KvStore;
+use crate::monitor::RankMonitor;
+use crate::protocol::{
+    EpochStart, LeaderMessage, MAX_STEP_ROW_COUNT, RankReport, StepPlan, decode_message, encode_message,
+};
 use crate::scheduler::{CostModels, GroupShape, SchedulerOptions};
+use crate::shard::load_shard;
 
 #[derive(Clone, Debug)]
 pub struct RankOptions {
@@ -64,86 +65,26 @@ pub struct RankOptions {
     pub draft_model: Option<DraftModelOptions>,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum LoadError {
-    #[error(transparent)]
-    Model(#[from] caldera_model::ModelError),
-    #[error("the KV memory of {byte_count} bytes is less than one page of {page_byte_count} bytes; raise --kv-memory")]
-    KvMemoryTooSmall { byte_count: usize, page_byte_count: usize },
-    #[error("cannot allocate {byte_count} bytes of KV memory: {cause}")]
-    KvAllocation { byte_count: usize, cause: std::io::Error },
-    #[error("cannot open or erase kv-pages.index in the data directory, so deletions would not reach its pages: {0}")]
-    KvDisk(std::io::Error),
-}
-
-/// Why an epoch ended on this rank.
-#[derive(Debug, thiserror::Error)]
-pub enum EpochError {
-    #[error(transparent)]
-    Collective(#[from] CollectiveError),
-    #[error("the hidden state of rank {rank} differs from that of another rank; cached KV is discarded")]
-    Diverged { rank: usize },
-    #[error("rank {rank} sent a malformed or corrupt message")]
-    InvalidMessage { rank: usize },
-    #[error("rank {rank} has the work shares {actual:?}, expected {expected:?}")]
-    WorkShareMismatch { rank: usize, actual: Vec<usize>, expected: Vec<usize> },
-    #[error("rank {rank} has no standby copies for the absent ranks {absent_nodes:?}")]
-    StandbyCopiesMissing { rank: usize, absent_nodes: NodeSet },
-    #[error("rank {rank} refused a transfer of KV page {page}, whose content it lacks or is loading from disk")]
-    InvalidTransfer { rank: usize, page: u32 },
-    #[error("the epoch was ended")]
-    Ended,
-}
-
 pub struct Rank {
-    options: RankOptions,
-    /// This field and the next two are those of the last epoch. The rank's own share is the same in every epoch.
-    partition: Partition,
-    members: NodeSet,
-    link_model: Option<LinkModel>,
-    shard: ModelShard,
-    pool: ThreadPool,
-    kv_cache: KvCache,
-    kv_prefaulter: KvPrefaulter,
-    page_table: PageTable,
-    disk_state: DiskState,
-    batch: BatchState,
-    /// The prefill chunk, which stays between steps.
-    chunk: BatchState,
-    sampling_workers: Vec<SamplingWorker>,
-    draft_model: Option<DraftModel>,
-    /// On the leader, for each output row of the current step.
-    mask_errors: Vec<Option<caldera_sampling::MaskError>>,
-    /// Message buffers, by rank.
-    outgoing: Vec<Vec<u8>>,
-    incoming: Vec<Vec<u8>>,
-    timer: StepTimer,
-    run_delay_meter: RunDelayMeter,
-    monitor: Arc<RankMonitor>,
-    control: Option<Arc<EpochControl>>,
-    /// `Some` while this rank is excluded from the steps.
-    thread_probe: Option<ThreadProbe>,
-    has_diverged: bool,
+    executor: StepExecutor,
+    leader_loop: LeaderLoop,
+    work_shares: Vec<usize>,
+    /// The members of the last calibration, and its result.
+    calibration: Option<(NodeSet, LinkModel)>,
     /// What `join_epoch` hands to `run_epoch` on the leader.
     group_shape: Option<GroupShape>,
-    /// The least `max_step_row_count` of the members.
-    group_step_row_count: usize,
-    cost_models: Option<CostModels>,
-    /// The totals of the epochs that this rank has led.
-    scheduler_totals: SchedulerStatistics,
 }
 
-/// Loads the slices that `rank` owns in `partition`.
-pub(crate) fn load_shard(
-    checkpoint: &Checkpoint,
-    partition: &Partition,
-    rank: usize,
-    (kernels, numerics): (Kernels, Numerics),
-    options: LoadOptions,
-) -> Result<ModelShard, LoadError> {
-    let share = partition.get_share(rank).clone();
-    let weights = RankWeights::load(checkpoint, &share, options)?;
-    Ok(ModelShard { config: checkpoint.get_config().clone(), share, weights, kernels, numerics })
+fn load_draft_model(options: &RankOptions, vocabulary_size: usize) -> Result<Option<DraftModel>, LoadError> {
+    let Some(draft) = &options.draft_model else { return Ok(None) };
+    match DraftModel::load(draft, options.kernels, vocabulary_size, options.pool.thread_count) {
+        // No setting requires the MTP layer, so the model runs without it.
+        Err(error) if draft.is_prediction_layer() => {
+            tracing::warn!("the MTP layer is not used: {error}");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
 }
 
 impl Rank {
@@ -156,7 +97,7 @@ impl Rank {
         // Larger chunks only spread the reads of experts over more rows, so a dense model saves their buffers.
         if checkpoint.get_config().experts.is_none() {
             let row_count = &mut options.scheduler.max_prefill_row_count;
-            *row_count = crate::scheduler::MAX_STEP_ROW_COUNT.min(*row_count);
+            *row_count = MAX_STEP_ROW_COUNT.min(*row_count);
         }
         caldera_system::CpuTopology::detect().interleave_memory(&options.pool.cores);
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
@@ -165,91 +106,143 @@ impl Rank {
         let load_options = LoadOptions { cache_directory: options.cache_directory.clone(), thread_count, progress };
         let shard =
             load_shard(checkpoint, &partition, options.rank, (options.kernels, options.numerics), load_options)?;
-
-        let kv_shape = shard.get_kv_shape();
-        // A rank without heads stores no KV. It reports the page count of a rank with one head, which is no limit.
-        let page_byte_count = kv_shape.get_page_byte_count().max(kv_shape.get_head_page_byte_count());
-        let page_count = byte_count / page_byte_count;
-        if page_count == 0 {
-            return Err(LoadError::KvMemoryTooSmall { byte_count, page_byte_count });
-        }
-        let kv_cache = KvCache::new(kv_shape.clone(), page_count + LOOKAHEAD_PAGE_COUNT)
-            .map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
+        let draft_model = load_draft_model(&options, shard.config.vocabulary_size)?;
 
         let pool = ThreadPool::new(&options.pool);
         let monitor = Arc::new(RankMonitor::new(&pool));
+        pool.pin_driver_thread();
+        let mut kv_store = KvStore::new(&shard, byte_count, &pool)?;
         {
             let mut statistics = monitor.lock_statistics();
             statistics.weight_byte_count = shard.weights.get_byte_count();
-            statistics.kv_page_byte_count = kv_shape.get_page_byte_count();
-            statistics.kv_page_count = page_count;
+            statistics.kv_page_byte_count = shard.get_kv_shape().get_page_byte_count();
+            statistics.kv_page_count = kv_store.get_page_count();
             statistics.standby.byte_count = StandbyWeights::predict_byte_count(checkpoint, &shard.share);
         }
-        let create_worker = |_| SamplingWorker {
-            sampler: Sampler::new(options.kernels),
-            logits: vec![0.0; shard.config.vocabulary_size],
-        };
-        let load_draft_model =
-            |draft| DraftModel::load(draft, options.kernels, shard.config.vocabulary_size, thread_count);
-        let draft_model = match options.draft_model.as_ref().map(|draft| (draft, load_draft_model(draft))) {
-            // No setting requires the MTP layer, so the model runs without it.
-            Some((draft, Err(error))) if draft.is_prediction_layer() => {
-                tracing::warn!("the MTP layer is not used: {error}");
-                None
-            }
-            other => other.map(|(_, result)| result).transpose()?,
-        };
-        pool.pin_driver_thread();
-        let mut rank = Self {
-            run_delay_meter: RunDelayMeter::new(&pool),
-            kv_prefaulter: KvPrefaulter::new(&kv_cache, &pool),
-            pool,
-            kv_cache,
-            page_table: PageTable::new(options.rank, page_count + LOOKAHEAD_PAGE_COUNT),
-            disk_state: DiskState::default(),
-            batch: BatchState::default(),
-            chunk: BatchState::default(),
-            draft_model,
-            mask_errors: Vec::new(),
-            sampling_workers: (0..thread_count).map(create_worker).collect(),
-            outgoing: vec![Vec::new(); partition.get_rank_count()],
-            incoming: vec![Vec::new(); partition.get_rank_count()],
-            timer: StepTimer::default(),
-            monitor,
-            link_model: None,
-            control: None,
-            thread_probe: None,
-            has_diverged: false,
+        let rank_count = partition.get_rank_count();
+        let cost_models = CostModels::new(&shard.config, rank_count * thread_count);
+        let mut runner = ModelRunner::new(shard, draft_model);
+        runner.allocate_buffers(&pool, kv_store.begin_segments(&pool, &StepPlan::default()), &options.scheduler);
+        let (members, max_step_row_count) = (NodeSet::from_count(rank_count), options.scheduler.max_step_row_count);
+        let group = EpochGroup { rank: options.rank, members, partition, max_step_row_count };
+        Ok(Self {
+            executor: StepExecutor::new(RankContext { pool, monitor, group }, runner, kv_store),
+            leader_loop: LeaderLoop::new(options.scheduler, cost_models),
+            work_shares: options.work_shares,
+            calibration: None,
             group_shape: None,
-            group_step_row_count: options.scheduler.max_step_row_count,
-            cost_models: None,
-            scheduler_totals: SchedulerStatistics::default(),
-            members: NodeSet::from_count(partition.get_rank_count()),
-            options,
-            partition,
-            shard,
-        };
-        rank.allocate_buffers();
-        Ok(rank)
+        })
     }
 
     pub fn get_monitor(&self) -> Arc<RankMonitor> {
-        Arc::clone(&self.monitor)
+        Arc::clone(&self.executor.get_context().monitor)
     }
 
-    fn get_leader(&self) -> NodeId {
-        self.members.first().expect("an epoch has a member")
+    /// Returns `None` if the rank has no standby copies, or has loaded them.
+    pub fn create_standby_loader(&self) -> Option<StandbyLoader> {
+        let shard = self.executor.get_runner().get_shard();
+        (shard.share.has_standby_copies && !is_standby_loaded(shard))
+            .then(|| StandbyLoader::new(shard, self.get_monitor()))
     }
 
-    fn is_leader(&self) -> bool {
-        self.options.rank == self.get_leader()
+    /// Call it between epochs.
+    pub fn set_kv_disk(&mut self, disk: Option<KvDisk>) {
+        self.executor.get_kv_store_mut().set_disk(disk);
     }
-}
 
-fn encode_message(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(message).expect("engine messages are serializable")
-}
+    /// Erases this rank's KV on disk, and makes all members of its next epoch discard theirs.
+    pub fn discard_cached_kv(&mut self) {
+        self.executor.get_kv_store_mut().discard_all_pages();
+    }
 
-fn decode_message<T: DeserializeOwned>(bytes: &[u8], rank: usize) -> Result<T, EpochError> {
-    postcard::from_bytes_exact(bytes).map_err(|_| EpochError::InvalidMessage { rank })
+    /// Lets the next epoch do without a node that stalls or goes silent. All members call it before `join_epoch`, or none.
+    pub fn set_control(&mut self, control: Arc<EpochControl>) {
+        self.executor.set_control(control);
+    }
+
+    /// Measures the links and tells the leader which KV pages survive. All members of the communicator's topology call
+    /// it at the start of an epoch. They are all ranks or all but one, and the first of them leads.
+    pub fn join_epoch(&mut self, communicator: &mut Communicator) -> Result<GroupLimits, EpochError> {
+        let (members, leader) = (communicator.get_topology().get_members(), communicator.get_topology().get_leader());
+        // If the same members meet again, a link may have ended the last epoch, and may now have another speed.
+        let link_model = self.calibration.as_mut().and_then(|(previous_members, link_model)| {
+            (std::mem::replace(previous_members, members) != members).then_some(*link_model)
+        });
+        communicator.recalibrate(&self.executor.get_context().pool, link_model)?;
+        self.calibration = Some((members, communicator.get_link_model()));
+
+        let report = encode_message(&self.take_report());
+        let (context, shard) = (self.executor.get_context(), self.executor.get_runner().get_shard());
+        let (rank, mut reports) = (context.group.rank, vec![Vec::new(); self.work_shares.len()]);
+        communicator.gather(&context.pool, &report, &mut reports)?;
+        let mut message = Vec::new();
+        if rank == leader {
+            let reports = Reports::decode_messages(&reports, members, &self.work_shares)?;
+            let planner = EpochPlanner {
+                shard,
+                partition: &self.create_partition(reports.list_standby_nodes()),
+                communicator,
+                queue_limit: self.leader_loop.get_options().queue_limit,
+                has_control: self.executor.get_control().is_some(),
+            };
+            let (start, group_shape) = planner.plan_epoch(&reports);
+            (message, self.group_shape) = (encode_message(&start), Some(group_shape));
+        }
+        communicator.broadcast(&context.pool, &mut message)?;
+
+        let start: EpochStart = decode_message(&message, leader)?;
+        let limits = compute_limits(shard, start.page_count, start.queue_limit);
+        let partition = self.create_partition(start.standby_nodes);
+        self.executor.begin_epoch(EpochGroup {
+            rank,
+            members,
+            partition,
+            max_step_row_count: start.max_step_row_count,
+        });
+        self.executor.get_kv_store_mut().begin_epoch(&start);
+        Ok(limits)
+    }
+
+    fn take_report(&mut self) -> RankReport {
+        let kv = self.executor.get_kv_store_mut().take_inventory();
+        let runner = self.executor.get_runner();
+        RankReport {
+            work_shares: self.work_shares.clone(),
+            has_standby_copies: runner.get_shard().share.has_standby_copies,
+            is_standby_loaded: is_standby_loaded(runner.get_shard()),
+            max_step_row_count: self.leader_loop.get_options().max_step_row_count,
+            draft_context_count: runner.get_draft_context_count(),
+            kv,
+        }
+    }
+
+    fn create_partition(&self, standby_nodes: NodeSet) -> Partition {
+        let partition = Partition::with_work_shares(
+            &self.executor.get_runner().get_shard().config,
+            &self.work_shares,
+            standby_nodes,
+        );
+        partition.expect("the rank was loaded with these work shares")
+    }
+
+    /// Executes steps until the epoch ends, and returns the cause. `port` is `Some` on the leader only.
+    pub fn run_epoch(&mut self, communicator: &mut Communicator, mut port: Option<SchedulerPort>) -> EpochError {
+        // Dropping `port` lets the caller close the links, so it outlives the notice of a divergence below.
+        let Err(error) = match &mut port {
+            Some(port) => {
+                let group = self.group_shape.take().expect("join_epoch precedes run_epoch");
+                Err(self.leader_loop.lead_epoch(&mut self.executor, communicator, group, port))
+            }
+            None => follow_leader(&mut self.executor, communicator),
+        };
+        self.executor.end_epoch();
+        if matches!(error, EpochError::Diverged { .. }) {
+            self.discard_cached_kv();
+            if port.is_some() {
+                // If this fails, the leader's own report discards the KV at the next formation.
+                let _ = self.executor.broadcast_message(communicator, &LeaderMessage::Diverged);
+            }
+        }
+        error
+    }
 }

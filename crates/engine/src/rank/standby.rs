@@ -3,10 +3,10 @@
 use std::sync::{Arc, OnceLock};
 
 use caldera_checkpoint::Checkpoint;
-use caldera_model::{RankShare, StandbyWeights};
+use caldera_model::{ModelShard, RankShare, StandbyWeights};
 use caldera_system::NodeSet;
 
-use super::{LoadError, Rank};
+use crate::error::LoadError;
 use crate::monitor::RankMonitor;
 
 pub struct StandbyLoader {
@@ -15,7 +15,15 @@ pub struct StandbyLoader {
     monitor: Arc<RankMonitor>,
 }
 
+pub fn is_standby_loaded(shard: &ModelShard) -> bool {
+    shard.weights.standby.get().is_some()
+}
+
 impl StandbyLoader {
+    pub(super) fn new(shard: &ModelShard, monitor: Arc<RankMonitor>) -> Self {
+        Self { share: shard.share.clone(), weights: Arc::clone(&shard.weights.standby), monitor }
+    }
+
     /// `checkpoint` is the one that the rank was loaded from. After an error the rank serves without standby copies.
     pub fn load_copies(self, checkpoint: &Checkpoint, thread_count: usize) -> Result<(), LoadError> {
         let add_progress = |byte_count| self.monitor.lock_statistics().standby.loaded_byte_count += byte_count;
@@ -25,20 +33,5 @@ impl StandbyLoader {
         let peers = NodeSet::from_count(self.share.rank_count).without(self.share.rank);
         self.monitor.lock_statistics().standby.covered_absences = peers;
         Ok(())
-    }
-}
-
-impl Rank {
-    /// Returns `None` if the rank has no standby copies, or has loaded them.
-    pub fn create_standby_loader(&self) -> Option<StandbyLoader> {
-        (self.shard.share.has_standby_copies && !self.is_standby_loaded()).then(|| StandbyLoader {
-            share: self.shard.share.clone(),
-            weights: Arc::clone(&self.shard.weights.standby),
-            monitor: self.get_monitor(),
-        })
-    }
-
-    pub(super) fn is_standby_loaded(&self) -> bool {
-        self.shard.weights.standby.get().is_some()
     }
 }

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
 
-use super::cost_model::StepLoad;
+use super::Scheduler;
 use super::sequence::{Sequence, Start};
-use super::{MAX_STEP_ROW_COUNT, Scheduler};
 use crate::api::{Account, GenerationEvent, ServiceClass};
+use crate::cost_model::StepLoad;
+use crate::protocol::MAX_STEP_ROW_COUNT;
 
 /// A sequence reserves this many tokens beyond its current length, or up to its output limit.
 const RESERVATION_INCREMENT_TOKEN_COUNT: usize = 256;

@@ -4,14 +4,14 @@ use caldera_sampling::MaskError;
 
 use super::Scheduler;
 use super::assignment::{AttentionWork, count_kv_reads};
-use super::cost_model::StepLoad;
 use super::prefill::find_greatest_count;
 use super::sequence::Sequence;
 use super::time_share::{DecodeLoad, IDLE_STEP_FACTOR, IDLE_STEP_NS};
 use crate::api::{GenerationEvent, Refusal};
 use crate::block_manager::BlockManager;
+use crate::cost_model::StepLoad;
 use crate::draft::DraftPrices;
-use crate::plan::{PlannedSegment, SegmentOutcome, StepOutcome};
+use crate::protocol::{MAX_STEP_ROW_COUNT, PlannedSegment, SegmentOutcome, StepOutcome};
 
 /// The least prefill rows in a step whose decode alone misses the floor. They also show the cost model what rows cost.
 const MIN_SLOW_STEP_PREFILL_ROW_COUNT: f64 = 16.0;
@@ -69,7 +69,7 @@ fn list_attention_work<'a>(
 pub fn get_max_sampled_row_count(vocabulary_size: usize) -> usize {
     // Each set of `TokenSets` has one bit for each token, its padding and its length.
     let row_byte_count = vocabulary_size * size_of::<f32>() + 5 * (vocabulary_size / 8 + 32);
-    (caldera_collective::MAX_PAYLOAD_BYTE_COUNT / row_byte_count).min(super::MAX_STEP_ROW_COUNT)
+    (caldera_collective::MAX_PAYLOAD_BYTE_COUNT / row_byte_count).min(MAX_STEP_ROW_COUNT)
 }
 
 impl Scheduler<'_> {

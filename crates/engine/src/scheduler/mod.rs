@@ -6,7 +6,6 @@
 mod admission;
 mod assignment;
 mod batch;
-mod cost_model;
 mod forced_tokens;
 mod participants;
 mod prefill;
@@ -25,11 +24,9 @@ use std::ops::Range;
 use caldera_checkpoint::ModelConfig;
 
 use self::assignment::StallTracker;
-pub use self::assignment::{Assigner, AttentionWork, ExcludedStatus, GroupPlacement, StallLimits};
+pub use self::assignment::{Assigner, AttentionWork, GroupPlacement, StallLimits};
 use self::batch::Batch;
 pub use self::batch::get_max_sampled_row_count;
-use self::cost_model::CostModel;
-pub use self::cost_model::StepLoad;
 use self::participants::Exclusion;
 use self::prefill::Chunk;
 pub use self::prefill::predict_free_prefill_ns;
@@ -40,19 +37,14 @@ use self::speculation::DraftNodes;
 pub use self::time_share::DecodeLoad;
 use self::time_share::TimeCredit;
 use self::wait_estimate::WaitEstimator;
-use crate::api::{Generation, GenerationEvent, GenerationId, GroupLimits, SchedulerCommand};
+use crate::api::{Generation, GenerationEvent, GroupLimits, SchedulerCommand, WaitingSet};
 use crate::block_manager::{BlockManager, GroupMemory};
+use crate::cost_model::CostModel;
 use crate::monitor::SchedulerStatistics;
-use crate::plan::{StepOutcome, StepPlan};
-use crate::queue::WaitingSet;
+use crate::protocol::{
+    CHUNK_ROWS_PER_STEP_ROW, GenerationId, MAX_CHUNK_ROW_COUNT, MAX_STEP_ROW_COUNT, StepOutcome, StepPlan,
+};
 
-/// The most rows in one step.
-pub const MAX_STEP_ROW_COUNT: usize = 1024;
-/// The most rows in a chunk of a long prompt: two micro-batches, each of which reads every expert.
-pub const MAX_CHUNK_ROW_COUNT: usize = 2048;
-pub const CHUNK_ROWS_PER_STEP_ROW: usize = MAX_CHUNK_ROW_COUNT / MAX_STEP_ROW_COUNT;
-/// The rows that a rank holds at once: a chunk, and a step with short prompts.
-pub const MAX_BUFFERED_ROW_COUNT: usize = MAX_CHUNK_ROW_COUNT + MAX_STEP_ROW_COUNT / 2;
 /// The share of `1 / min_tokens_per_s` that a predicted step may take. The rest absorbs prediction error.
 const STEP_BUDGET_SHARE: f64 = 0.9;
 

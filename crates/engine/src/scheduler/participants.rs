@@ -2,8 +2,8 @@
 
 use caldera_system::{NodeId, NodeSet};
 
-use super::{ExcludedStatus, Scheduler};
-use crate::api::GenerationId;
+use super::Scheduler;
+use crate::protocol::{ExcludedStatus, GenerationId};
 
 /// An idle group makes a step at this interval while a node is excluded, since the node reports only after a plan.
 const POLL_INTERVAL_NS: u64 = 50_000_000;

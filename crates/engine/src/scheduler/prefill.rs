@@ -10,10 +10,10 @@ use caldera_model::count_stages;
 
 use super::Scheduler;
 use super::assignment::AttentionWork;
-use super::cost_model::StepLoad;
 use super::time_share::{IDLE_STEP_FACTOR, IDLE_STEP_NS};
-use crate::api::{GenerationEvent, GenerationId, Refusal};
-use crate::plan::{NodeLoad, PlannedSegment, StepOutcome};
+use crate::api::{GenerationEvent, Refusal};
+use crate::cost_model::StepLoad;
+use crate::protocol::{GenerationId, MAX_CHUNK_ROW_COUNT, NodeLoad, PlannedSegment, StepOutcome};
 
 /// Predictions hold only near measured loads, so beside decode, chunks start at this size and at most double.
 pub const FIRST_CHUNK_ROW_COUNT: usize = 128;
@@ -75,7 +75,7 @@ pub fn predict_free_prefill_ns(link_latency_ns: f64, layer_count: usize, row_ns:
     let waits_ns =
         if link_latency_ns >= MIN_SLICE_ROW_COUNT * row_ns { 2.0 * layer_count as f64 * link_latency_ns } else { 0.0 };
     // The slices of a step end with their stage.
-    FREE_WAIT_FRACTION * waits_ns.min(super::MAX_CHUNK_ROW_COUNT as f64 * row_ns / 2.0)
+    FREE_WAIT_FRACTION * waits_ns.min(MAX_CHUNK_ROW_COUNT as f64 * row_ns / 2.0)
 }
 
 /// Returns the work that yields the inputs of `stages`, as multiples of the entries of `StageTimes`.
@@ -121,7 +121,7 @@ impl Scheduler<'_> {
     /// Returns whether the waits of decode are long enough for slices, and no page of the prompt awaits a transfer. Ranks
     /// run slices at different times, so a transfer could replace rows that its target has stored and its source has not.
     fn can_slice_stages(&self, id: GenerationId) -> bool {
-        let row_count = super::MAX_CHUNK_ROW_COUNT;
+        let row_count = MAX_CHUNK_ROW_COUNT;
         let row_ns = self.predict_stage_times(0, row_count).iter().sum::<f64>() / row_count as f64;
         (self.options.should_force_slices
             || predict_free_prefill_ns(self.link_latency_ns, self.layer_count, row_ns) > 0.0)
@@ -231,7 +231,7 @@ impl Scheduler<'_> {
         // With slices, a wrong prediction lengthens only the collectives.
         let growth_limit =
             self.chunk_row_limit.max(FIRST_CHUNK_ROW_COUNT) as f64 / if has_slices { COLLECTIVE_FRACTION } else { 1.0 };
-        let row_limit = self.options.max_prefill_row_count.min(super::MAX_CHUNK_ROW_COUNT);
+        let row_limit = self.options.max_prefill_row_count.min(MAX_CHUNK_ROW_COUNT);
         let row_limit = if has_streams { row_limit.min(growth_limit as usize) } else { row_limit };
         let max_row_count = find_greatest_count(MIN_CHUNK_ROW_COUNT.min(row_limit), row_limit, |row_count| {
             predict_step_ns(row_count) <= max_step_ns

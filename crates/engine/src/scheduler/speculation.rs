@@ -5,13 +5,11 @@ use caldera_system::NodeId;
 use super::Scheduler;
 use super::batch::Batch;
 use super::sequence::Sequence;
-use crate::api::GenerationId;
 use crate::draft::{
-    Calibration, Draft, DraftChain, DraftForecast, DraftProposal, DraftRequest, DraftTimes, Drafter, MAX_DRAFT_COUNT,
-    ModelChain, PromptLookup, RateHistory, choose_draft_count, compute_weights, merge_drafts, predict_row_ns,
-    select_drafts,
+    Calibration, Draft, DraftChain, DraftForecast, Drafter, ModelChain, PromptLookup, RateHistory, choose_draft_count,
+    compute_weights, merge_drafts, predict_row_ns, select_drafts,
 };
-use crate::plan::PlannedSegment;
+use crate::protocol::{DraftProposal, DraftRequest, DraftTimes, GenerationId, MAX_DRAFT_COUNT, PlannedSegment};
 
 /// One step in this many verifies more drafts than are predicted to pay.
 const EXPLORATION_INTERVAL: u64 = 32;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::Scheduler;
-use super::cost_model::StepLoad;
 use super::sequence::Sequence;
 use crate::api::{GenerationEvent, QueuePosition};
+use crate::cost_model::StepLoad;
 
 const REPORT_INTERVAL_NS: u64 = 1_000_000_000;
 /// The weight of each completed request in the mean output length.

@@ -4,8 +4,7 @@
 
 use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
-use crate::api::GenerationId;
-use crate::plan::NodeLoad;
+use crate::protocol::{GenerationId, NodeLoad};
 
 /// A node is excluded once it has delayed this many of the last 8 steps. A delay that exceeds the median busy time
 /// counts twice, because such steps soon take many times as long.
@@ -36,15 +35,6 @@ impl Default for StallLimits {
     fn default() -> Self {
         Self { cost_ratio: 1.25, min_delay_ns: 3_000_000, readmission_delay_ns: 250_000_000 }
     }
-}
-
-/// What an excluded node has told the leader last.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct ExcludedStatus {
-    /// The node has applied the plans up to this one.
-    pub step_id: u64,
-    /// For how long its probes have found its threads undisturbed.
-    pub undisturbed_ns: u64,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -2,7 +2,7 @@
 
 use caldera_system::{MAX_RANK_COUNT, NodeSet};
 
-use crate::plan::NodeLoad;
+use crate::protocol::NodeLoad;
 
 /// The weight of the last step in the costs.
 const SMOOTHING: f64 = 0.25;

@@ -9,9 +9,9 @@ use caldera_system::{NodeId, NodeSet};
 
 pub use self::attention::{AttentionWork, count_kv_reads};
 use self::attention::{ReplicaBalancer, assign_replicas};
-pub use self::exclusion::{ExcludedStatus, StallLimits, StallTracker};
+pub use self::exclusion::{StallLimits, StallTracker};
 use self::experts::ExpertBalancer;
-use crate::plan::NodeLoad;
+use crate::protocol::NodeLoad;
 
 /// What the nodes of an epoch can compute.
 #[derive(Clone)]

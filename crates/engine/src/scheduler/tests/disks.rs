@@ -9,8 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::node::Node;
 use super::simulation::RANK_COUNT;
-use crate::kv_disk::*;
-use crate::plan::{PageHash, StepPlan};
+use crate::protocol::*;
 
 /// The most reads that one disk finishes in a step.
 const MAX_READ_COUNT: usize = 8;

@@ -4,8 +4,8 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::NodeId;
 
 use crate::block_manager::{LOOKAHEAD_PAGE_COUNT, compute_page_hash, compute_root_hash};
-use crate::plan::{PageId, PlannedSegment};
-use crate::rank::page_table::{PageMemory, PageTable};
+use crate::kv_store::page_table::{PageMemory, PageTable};
+use crate::protocol::{PageId, PlannedSegment};
 
 const ERASED_TOKEN_ID: u32 = u32::MAX;
 /// The simulation uses only cache scopes whose bytes are all one value below this.

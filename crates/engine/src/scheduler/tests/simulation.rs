@@ -16,11 +16,11 @@ use super::node::Node;
 use crate::api::*;
 use crate::block_manager::{GroupDisks, GroupMemory, GroupReplicas, LOOKAHEAD_PAGE_COUNT, merge_reports, merge_tails};
 use crate::monitor::SchedulerStatistics;
-use crate::plan::{NodeLoad, PlannedSegment, SegmentOutcome, StepOutcome, StepPlan};
-use crate::queue::WaitingSet;
-use crate::scheduler::{
-    CHUNK_ROWS_PER_STEP_ROW, CostModels, ExcludedStatus, GroupPlacement, GroupShape, Scheduler, SchedulerOptions,
+use crate::protocol::{
+    CHUNK_ROWS_PER_STEP_ROW, ExcludedStatus, GenerationId, NodeLoad, PlannedSegment, RequestTag, SegmentOutcome,
+    StepOutcome, StepPlan,
 };
+use crate::scheduler::{CostModels, GroupPlacement, GroupShape, Scheduler, SchedulerOptions};
 
 pub const RANK_COUNT: usize = 4;
 pub const FAILING_TOKEN_ID: u32 = 999;

@@ -5,8 +5,10 @@ use std::collections::HashMap;
 use caldera_kernels::{KvCache, PAGE_TOKEN_COUNT};
 use caldera_system::NodeId;
 
-use crate::block_manager::{PageTail, RecoveredPage, ReportedPage, RetentionIndex};
-use crate::plan::{PageHash, PageId, PageIdentity, PageOperation, PlannedSegment};
+use crate::block_manager::RetentionIndex;
+use crate::protocol::{
+    PageHash, PageId, PageIdentity, PageOperation, PageTail, PlannedSegment, RecoveredPage, ReportedPage,
+};
 
 /// The memory that a `PageTable` describes.
 pub trait PageMemory {

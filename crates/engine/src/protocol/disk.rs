@@ -3,8 +3,7 @@
 use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
-use crate::api::RequestTag;
-use crate::plan::{PageHash, PageId};
+use super::{PageHash, PageId, RequestTag};
 
 /// A one-way hash of a page hash. A page's encryption key needs the page hash itself, which no file holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -119,4 +118,11 @@ pub struct DiskReport {
 pub struct DiskInventory {
     pub files: Vec<(PageLocator, KvHead)>,
     pub request_tags: Vec<RequestTag>,
+}
+
+/// In an exchange, each is followed by a head page.
+#[derive(Serialize, Deserialize)]
+pub enum PageHeader {
+    Loaded(ReadId),
+    Backup { hash: PageHash, kv_head: KvHead },
 }

@@ -5,28 +5,21 @@ use std::ops::Range;
 use caldera_model::{Assignment, AttentionSplit};
 pub use caldera_sampling::RowSampling;
 use caldera_sampling::{MaskError, SampledToken};
-use caldera_system::NodeSet;
+use caldera_system::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{GenerationId, OwnerId, RequestTag};
-use crate::block_manager::PageTail;
-use crate::draft::{DraftProposal, DraftRequest, DraftTimes};
-use crate::kv_disk::{DiskPlan, DiskReport};
+use super::{
+    DiskPlan, DiskReport, DraftProposal, DraftRequest, DraftTimes, GenerationId, PageId, PageOperation, PageTail,
+    PageTransfer,
+};
 
-/// Identifies the content of a KV page: its cache scope and every token up to its end.
-pub type PageHash = [u8; 16];
-
-/// The index of a page in the KV memory. It is the same on every rank.
-pub type PageId = u32;
-
-/// What a sealed page holds.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PageIdentity {
-    pub hash: PageHash,
-    /// Of the page that holds the preceding tokens.
-    pub parent_hash: Option<PageHash>,
-    pub owner: OwnerId,
-}
+/// The most rows in one step.
+pub const MAX_STEP_ROW_COUNT: usize = 1024;
+/// The most rows in a chunk of a long prompt: two micro-batches, each of which reads every expert.
+pub const MAX_CHUNK_ROW_COUNT: usize = 2048;
+pub const CHUNK_ROWS_PER_STEP_ROW: usize = MAX_CHUNK_ROW_COUNT / MAX_STEP_ROW_COUNT;
+/// The rows that a rank holds at once: a chunk, and a step with short prompts.
+pub const MAX_BUFFERED_ROW_COUNT: usize = MAX_CHUNK_ROW_COUNT + MAX_STEP_ROW_COUNT / 2;
 
 #[derive(Serialize, Deserialize)]
 pub enum LeaderMessage {
@@ -54,50 +47,6 @@ pub struct StepPlan {
     pub chunk_stages: Option<Range<usize>>,
     /// `Some` if each wait for the links computes a slice of about this duration of the paused chunk's next stage.
     pub slice_ns: Option<u64>,
-}
-
-/// `parent` is the page that holds the preceding tokens.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum PageOperation {
-    /// A completed step filled `page`.
-    Seal {
-        page: PageId,
-        identity: PageIdentity,
-        /// These members did not compute all of its rows.
-        missing_nodes: NodeSet,
-    },
-    /// The sealed `page` leaves the cache, and its requests retain `parent` instead.
-    Evict {
-        page: PageId,
-        parent: Option<PageId>,
-    },
-    /// The saved request contains the sealed `page`.
-    Retain {
-        request_tag: RequestTag,
-        page: PageId,
-        parent: Option<PageId>,
-    },
-    /// The request is deleted, and retains nothing.
-    Release {
-        request_tag: RequestTag,
-    },
-    Copy {
-        source: PageId,
-        target: PageId,
-    },
-    /// Overwrites the token slots from `first_token` on, on `nodes`.
-    Erase {
-        page: PageId,
-        first_token: usize,
-        nodes: NodeSet,
-    },
-}
-
-/// Restores a page on the participants that lack it, from the other holders of their KV heads.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct PageTransfer {
-    pub page: PageId,
-    pub missing_nodes: NodeSet,
 }
 
 /// Consecutive positions of one request.
@@ -165,7 +114,7 @@ pub struct NodeLoad {
 /// What the leader learns from a step.
 #[derive(Default)]
 pub struct StepOutcome {
-    pub disk_reports: Vec<(caldera_system::NodeId, DiskReport)>,
+    pub disk_reports: Vec<(NodeId, DiskReport)>,
     pub segments: Vec<SegmentOutcome>,
     /// By node, and all zero for one that is no participant. Empty for a step without segments.
     pub loads: Vec<NodeLoad>,

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::api::{Account, Generation, GenerationId, Refusal};
+use super::generation::{Account, Generation, Refusal};
+use crate::protocol::GenerationId;
 
 #[derive(Default)]
 struct Counts {

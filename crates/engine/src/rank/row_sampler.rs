@@ -1,15 +1,17 @@
-//! Samples the output rows of a step, and turns the ranks' reports into the step's outcome.
+//! Samples the output rows of a step.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use caldera_collective::{Communicator, LinkModel, Topology};
+use caldera_kernels::Kernels;
+use caldera_model::StepTimer;
 use caldera_sampling::{MaskError, SampledToken, Sampler, TokenSets};
 use caldera_system::split_evenly;
 
-use super::{EpochError, Rank, decode_message, encode_message};
-use crate::plan::{NodeLoad, SegmentOutcome, StepOutcome, StepPlan, StepReport};
+use crate::context::{EpochGroup, RankContext};
+use crate::error::EpochError;
+use crate::protocol::{StepPlan, decode_message, encode_message};
 
 /// Masks are computed during the forward pass. The step waits this much longer for them, so that no grammar delays the
 /// other requests. A row whose mask is late is computed again in the next step.
@@ -20,9 +22,9 @@ const EXCLUDED_MASK_TIMEOUT: Duration = Duration::from_millis(15);
 const SAMPLING_NS_PER_LOGIT: f64 = 2.0;
 
 /// One thread's sampler and its buffer for a whole row of logits.
-pub(super) struct SamplingWorker {
-    pub sampler: Sampler,
-    pub logits: Vec<f32>,
+struct SamplingWorker {
+    sampler: Sampler,
+    logits: Vec<f32>,
 }
 
 /// Returns whether the leader samples `row_count` rows sooner than all ranks together. It then has the tokens without the
@@ -36,14 +38,40 @@ fn is_leader_sampling_faster(topology: &Topology, links: LinkModel, row_count: u
     transmission_ns + receive_ns + sampling_ns < topology.compute_diameter() as f64 * links.latency_us * 1e3
 }
 
-impl Rank {
+pub struct RowSampler {
+    vocabulary_size: usize,
+    workers: Vec<SamplingWorker>,
+    /// On the leader, for each output row of the current step.
+    mask_errors: Vec<Option<MaskError>>,
+    /// Logits and token sets, by rank.
+    outgoing: Vec<Vec<u8>>,
+    incoming: Vec<Vec<u8>>,
+}
+
+impl RowSampler {
+    pub fn new(context: &RankContext, kernels: Kernels, vocabulary_size: usize) -> Self {
+        let create_worker = |_| SamplingWorker { sampler: Sampler::new(kernels), logits: vec![0.0; vocabulary_size] };
+        Self {
+            vocabulary_size,
+            workers: (0..context.pool.get_thread_count()).map(create_worker).collect(),
+            mask_errors: Vec::new(),
+            outgoing: vec![Vec::new(); context.group.get_rank_count()],
+            incoming: vec![Vec::new(); context.group.get_rank_count()],
+        }
+    }
+
+    /// Returns, on the leader, why each output row of the last step was sampled without its mask.
+    pub fn get_mask_errors(&self) -> &[Option<MaskError>] {
+        &self.mask_errors
+    }
+
     /// Returns the rank that samples each output row.
-    pub(super) fn list_sampling_ranks(&self, communicator: &Communicator, plan: &StepPlan) -> Vec<usize> {
-        let (mut ranks, leader_rank) = (plan.list_sampling_ranks(self.partition.get_rank_count()), self.get_leader());
+    pub fn list_sampling_ranks(&self, group: &EpochGroup, communicator: &Communicator, plan: &StepPlan) -> Vec<usize> {
+        let (mut ranks, leader_rank) = (plan.list_sampling_ranks(group.get_rank_count()), group.get_leader());
         let (topology, links) = (communicator.get_topology(), communicator.get_link_model());
-        if self.get_participants(plan).contains(leader_rank)
+        if group.get_participants(plan).contains(leader_rank)
             && plan.segments.iter().all(|segment| segment.draft_request.is_none())
-            && is_leader_sampling_faster(topology, links, ranks.len(), self.shard.config.vocabulary_size)
+            && is_leader_sampling_faster(topology, links, ranks.len(), self.vocabulary_size)
         {
             ranks.fill(leader_rank);
         }
@@ -51,24 +79,28 @@ impl Rank {
     }
 
     /// Output row `i` is sampled by `sampling_ranks[i]`, which receives every rank's share of its logits, and the
-    /// row's token sets from the leader.
-    pub(super) fn sample_own_rows(
+    /// row's token sets from the leader. `own_logits` yields this rank's share of each row.
+    pub fn sample_own_rows<'a>(
         &mut self,
+        context: &RankContext,
         communicator: &mut Communicator,
+        timer: &mut StepTimer,
         plan: &StepPlan,
         sampling_ranks: &[usize],
+        own_logits: impl Iterator<Item = &'a [f32]>,
     ) -> Result<Vec<Option<SampledToken>>, EpochError> {
         let samplings = plan.segments.iter().flat_map(|segment| &segment.sampling);
         if samplings.clone().next().is_none() {
             return Ok(Vec::new());
         }
-        let (own_rank, rank_count) = (self.options.rank, self.partition.get_rank_count());
+        let RankContext { pool, group, .. } = context;
+        let (own_rank, rank_count) = (group.rank, group.get_rank_count());
         self.outgoing.iter_mut().for_each(Vec::clear);
-        let is_participant = self.is_participant(plan);
-        for (row, logits) in self.batch.list_logits().enumerate().filter(|_| is_participant) {
+        let is_participant = group.is_participant(plan);
+        for (row, logits) in own_logits.enumerate() {
             self.outgoing[sampling_ranks[row]].extend_from_slice(bytemuck::cast_slice(logits));
         }
-        let leader_rank = self.get_leader();
+        let leader_rank = group.get_leader();
         if own_rank == leader_rank {
             let timeout = if is_participant { MASK_TIMEOUT } else { EXCLUDED_MASK_TIMEOUT };
             let (deadline, mut sets_by_rank) = (Instant::now() + timeout, vec![Vec::new(); rank_count]);
@@ -82,21 +114,21 @@ impl Rank {
                 message.extend(encode_message(sets));
             }
         }
-        self.timer.record_part(|times| &mut times.sampling_ns);
+        timer.record_part(|times| &mut times.sampling_ns);
         // Unlike an exchange, a gather lets the other ranks continue at once.
         let is_gathered = sampling_ranks.iter().all(|&rank| rank == leader_rank);
         match is_gathered {
-            true => communicator.gather(&self.pool, &self.outgoing[leader_rank], &mut self.incoming)?,
-            false => communicator.exchange(&self.pool, &self.outgoing, &mut self.incoming)?,
+            true => communicator.gather(pool, &self.outgoing[leader_rank], &mut self.incoming)?,
+            false => communicator.exchange(pool, &self.outgoing, &mut self.incoming)?,
         }
-        self.timer.record_part(|times| &mut times.wait_ns);
+        timer.record_part(|times| &mut times.wait_ns);
         if !is_participant || is_gathered && own_rank != leader_rank {
             return Ok(Vec::new());
         }
 
         let own_rows: Vec<_> =
             samplings.zip(sampling_ranks).filter(|&(_, &rank)| rank == own_rank).map(|(row, _)| row).collect();
-        let list_vocabulary = |rank| self.partition.get_share(rank).list_vocabulary(&plan.assignment);
+        let list_vocabulary = |rank| group.partition.get_share(rank).list_vocabulary(&plan.assignment);
         let shares: Vec<_> = (0..rank_count).map(list_vocabulary).collect();
         let get_row_byte_count = |rank: usize| shares[rank].iter().map(Range::len).sum::<usize>() * size_of::<f32>();
         let get_logits_byte_count = |rank: usize| own_rows.len() * get_row_byte_count(rank);
@@ -109,10 +141,10 @@ impl Rank {
         if let Some(rank) = (0..rank_count).find(is_incomplete) {
             return Err(EpochError::InvalidMessage { rank });
         }
-        let (incoming, worker_count) = (&self.incoming, self.sampling_workers.len());
+        let (incoming, worker_count) = (&self.incoming, self.workers.len());
         let mut tokens_by_worker = vec![Vec::new(); worker_count];
-        let workers = self.sampling_workers.iter_mut().zip(&mut tokens_by_worker);
-        self.pool.run_with(workers, |thread_index, (SamplingWorker { sampler, logits }, tokens)| {
+        let workers = self.workers.iter_mut().zip(&mut tokens_by_worker);
+        pool.run_with(workers, |thread_index, (SamplingWorker { sampler, logits }, tokens)| {
             for row in split_evenly(own_rows.len(), worker_count, thread_index) {
                 for (rank, (ranges, message)) in shares.iter().zip(incoming).enumerate() {
                     let mut source = &message[row * get_row_byte_count(rank)..];
@@ -125,59 +157,7 @@ impl Rank {
                 caldera_system::record_work_unit();
             }
         });
-        self.timer.record_part(|times| &mut times.sampling_ns);
+        timer.record_part(|times| &mut times.sampling_ns);
         Ok(tokens_by_worker.concat())
-    }
-
-    /// No token leaves unless every participant reports the same hidden state.
-    pub(super) fn collect_outcomes(
-        &self,
-        plan: &StepPlan,
-        sampling_ranks: &[usize],
-    ) -> Result<StepOutcome, EpochError> {
-        let rank_count = self.partition.get_rank_count();
-        let (mut tokens_by_rank, mut proposals_by_rank) =
-            (vec![Vec::new().into_iter(); rank_count], vec![Vec::new().into_iter(); rank_count]);
-        let mut outcome = StepOutcome { loads: vec![NodeLoad::default(); rank_count], ..StepOutcome::default() };
-        let (mut failed_rows, mut checksum) = (BTreeSet::new(), None);
-        for rank in self.get_participants(plan) {
-            let report: StepReport = decode_message(&self.incoming[rank], rank)?;
-            if report.step_id != plan.step_id {
-                return Err(EpochError::InvalidMessage { rank });
-            }
-            if report.hidden_state_checksum != *checksum.get_or_insert(report.hidden_state_checksum) {
-                return Err(EpochError::Diverged { rank });
-            }
-            outcome.disk_reports.push((rank, report.disk));
-            outcome.loads[rank] = report.load;
-            failed_rows.extend(report.failed_rows);
-            tokens_by_rank[rank] = report.tokens.into_iter();
-            proposals_by_rank[rank] = report.draft_proposals.into_iter();
-            outcome.draft_times.push(report.draft_times);
-        }
-        let mut row_failures = (0..).map(|row| failed_rows.contains(&row));
-        let mut sampling_ranks = sampling_ranks.iter().copied();
-        let mut mask_errors = self.mask_errors.iter();
-        for segment in &plan.segments {
-            let output_row_count = segment.sampling.len();
-            let failure_count = row_failures
-                .by_ref()
-                .take(segment.token_ids.len() - output_row_count)
-                .filter(|&has_failed| has_failed)
-                .count();
-            let mut tokens = Vec::new();
-            for (has_failed, rank) in row_failures.by_ref().take(output_row_count).zip(&mut sampling_ranks) {
-                let token = tokens_by_rank[rank].next().ok_or(EpochError::InvalidMessage { rank })?;
-                tokens.push(token.filter(|_| !has_failed));
-            }
-            let errors = mask_errors.by_ref().take(output_row_count).enumerate();
-            let mask_errors: Vec<(usize, MaskError)> =
-                errors.filter_map(|(index, error)| Some((index, (*error)?))).collect();
-            let mask_error = mask_errors.first().copied();
-            let draft_proposal =
-                segment.draft_request.as_ref().and_then(|request| proposals_by_rank[request.node].next()?);
-            outcome.segments.push(SegmentOutcome { has_failed: failure_count > 0, tokens, mask_error, draft_proposal });
-        }
-        Ok(outcome)
     }
 }

@@ -1,0 +1,53 @@
+//! What every part of a rank reads, and none changes during an epoch.
+
+use std::sync::Arc;
+
+use caldera_model::Partition;
+use caldera_system::{NodeId, NodeSet, ThreadPool};
+
+use crate::monitor::RankMonitor;
+use crate::protocol::StepPlan;
+
+pub struct RankContext {
+    pub pool: ThreadPool,
+    pub monitor: Arc<RankMonitor>,
+    /// Of the current or the last epoch.
+    pub group: EpochGroup,
+}
+
+/// The ranks of an epoch, as one of them sees them.
+pub struct EpochGroup {
+    /// It and its share of `partition` are the same in every epoch.
+    pub rank: NodeId,
+    pub members: NodeSet,
+    pub partition: Partition,
+    /// The least among the members.
+    pub max_step_row_count: usize,
+}
+
+impl EpochGroup {
+    pub fn get_rank_count(&self) -> usize {
+        self.partition.get_rank_count()
+    }
+
+    pub fn get_leader(&self) -> NodeId {
+        self.members.first().expect("an epoch has a member")
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.rank == self.get_leader()
+    }
+
+    pub fn get_participants(&self, plan: &StepPlan) -> NodeSet {
+        plan.assignment.get_participants(self.get_rank_count())
+    }
+
+    pub fn is_participant(&self, plan: &StepPlan) -> bool {
+        plan.assignment.absent_node != Some(self.rank)
+    }
+
+    /// Returns the member that is no participant.
+    pub fn get_excluded_node(&self, plan: &StepPlan) -> Option<NodeId> {
+        plan.assignment.absent_node.filter(|&node| self.members.contains(node))
+    }
+}

@@ -1,0 +1,97 @@
+//! A rank's KV memory, with the table that says what it holds. Every write passes through here, so the two agree.
+
+use std::ops::Range;
+
+use caldera_kernels::KvCache;
+use caldera_model::ModelShard;
+use caldera_system::{ThreadPool, get_monotonic_ns};
+
+use super::page_table::PageTable;
+use super::prefaulter::KvPrefaulter;
+use crate::block_manager::LOOKAHEAD_PAGE_COUNT;
+use crate::error::LoadError;
+use crate::protocol::{KvHead, PageId, PageOperation, RecoveredPage, StepPlan};
+
+pub struct KvMemory {
+    cache: KvCache,
+    prefaulter: KvPrefaulter,
+    table: PageTable,
+    kv_heads: Range<KvHead>,
+}
+
+impl KvMemory {
+    /// Reserves the pages that fit in `byte_count`, and the lookahead pages.
+    fn allocate_cache(shard: &ModelShard, byte_count: usize) -> Result<KvCache, LoadError> {
+        let shape = shard.get_kv_shape();
+        // A rank without heads stores no KV. It reports the page count of a rank with one head, which is no limit.
+        let page_byte_count = shape.get_page_byte_count().max(shape.get_head_page_byte_count());
+        let page_count = byte_count / page_byte_count;
+        if page_count == 0 {
+            return Err(LoadError::KvMemoryTooSmall { byte_count, page_byte_count });
+        }
+        KvCache::new(shape, page_count + LOOKAHEAD_PAGE_COUNT)
+            .map_err(|cause| LoadError::KvAllocation { byte_count, cause })
+    }
+
+    pub fn new(shard: &ModelShard, byte_count: usize, pool: &ThreadPool) -> Result<Self, LoadError> {
+        let (cache, kv_heads) = (Self::allocate_cache(shard, byte_count)?, &shard.share.kv_heads);
+        Ok(Self {
+            prefaulter: KvPrefaulter::new(&cache, pool),
+            table: PageTable::new(shard.share.rank, cache.get_page_count()),
+            cache,
+            kv_heads: kv_heads.start as KvHead..kv_heads.end as KvHead,
+        })
+    }
+
+    pub fn get_table(&self) -> &PageTable {
+        &self.table
+    }
+
+    pub fn get_kv_heads(&self) -> Range<KvHead> {
+        self.kv_heads.clone()
+    }
+
+    pub fn get_head_page_byte_count(&self) -> usize {
+        self.cache.get_shape().get_head_page_byte_count()
+    }
+
+    pub fn apply_operation(&mut self, operation: PageOperation, now_ns: u64) {
+        self.table.apply_operation(operation, &mut self.cache, now_ns);
+    }
+
+    pub fn restore_pages(&mut self, recovered_pages: &[RecoveredPage]) {
+        self.table.restore_pages(recovered_pages, get_monotonic_ns());
+    }
+
+    /// Appends a head page to `output`. `kv_head` must be one of `get_kv_heads`.
+    pub fn export_head_page(&self, page: PageId, kv_head: KvHead, output: &mut Vec<u8>) {
+        self.cache.export_head_page(page, (kv_head - self.kv_heads.start).into(), output);
+    }
+
+    /// `bytes` must be a whole head page. The page counts as missing until `record_transfer`, or until it is sealed.
+    pub fn import_head_page(&mut self, page: PageId, kv_head: KvHead, bytes: &[u8]) {
+        self.table.begin_write(page);
+        let result = self.cache.import_head_page(page, (kv_head - self.kv_heads.start).into(), bytes);
+        result.expect("reads and messages have whole head pages");
+    }
+
+    /// Records that every local KV head of `page` has arrived.
+    pub fn record_transfer(&mut self, page: PageId) {
+        self.table.record_transfer(page);
+    }
+
+    /// Commits a bounded part of the memory up to `page` and beyond.
+    pub fn prefault_page(&mut self, pool: &ThreadPool, page: PageId) {
+        self.prefaulter.extend_headroom(&self.cache, pool, page as usize + 1, true);
+    }
+
+    /// Readies the pages that the segments of `plan` write, and returns the cache for their forward pass.
+    pub fn begin_segments(&mut self, pool: &ThreadPool, plan: &StepPlan) -> &mut KvCache {
+        if let Some(&last_page) = plan.segments.iter().flat_map(|segment| &segment.pages).max() {
+            let is_decoding = self.prefaulter.record_step(plan.is_decoding(), plan.chunk_stages.is_some());
+            self.prefaulter.extend_headroom(&self.cache, pool, last_page as usize + 1, is_decoding);
+        }
+        self.table.begin_segments(&plan.segments);
+        &mut self.cache
+    }
+}

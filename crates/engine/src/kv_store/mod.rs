@@ -1,0 +1,142 @@
+//! All KV of one rank, in memory and on disk. It follows the leader's block manager, and outlives epochs.
+
+mod disk;
+mod exchange;
+mod memory;
+pub mod page_table;
+mod prefaulter;
+mod transfer;
+
+use caldera_collective::Communicator;
+use caldera_kernels::KvCache;
+use caldera_model::ModelShard;
+use caldera_system::{ThreadPool, get_monotonic_ns};
+
+use self::disk::DiskTier;
+pub use self::disk::RELOAD_BYTE_COUNT_PER_STEP_ROW;
+use self::memory::KvMemory;
+pub use self::prefaulter::MAX_HEADROOM_BYTE_COUNT;
+pub use self::transfer::EXCHANGE_BYTE_COUNT_PER_STEP_ROW;
+use self::transfer::PageCopier;
+use crate::block_manager::LOOKAHEAD_PAGE_COUNT;
+use crate::context::RankContext;
+use crate::error::{EpochError, LoadError};
+use crate::kv_disk::KvDisk;
+use crate::monitor::RankMonitor;
+use crate::protocol::{DiskReport, EpochStart, KvInventory, PageTransfer, StepPlan};
+
+pub struct KvStore {
+    memory: KvMemory,
+    disk: DiskTier,
+    copier: PageCopier,
+    /// Any page may be wrong, so the next epoch recovers none.
+    has_diverged: bool,
+}
+
+impl KvStore {
+    /// The pages in memory never exceed `byte_count`, apart from the lookahead pages.
+    pub fn new(shard: &ModelShard, byte_count: usize, pool: &ThreadPool) -> Result<Self, LoadError> {
+        Ok(Self {
+            memory: KvMemory::new(shard, byte_count, pool)?,
+            disk: DiskTier::new(shard.share.rank, shard.share.rank_count),
+            copier: PageCopier::new(shard.share.rank_count),
+            has_diverged: false,
+        })
+    }
+
+    /// Call it between epochs.
+    pub fn set_disk(&mut self, disk: Option<KvDisk>) {
+        self.disk.set_disk(disk);
+    }
+
+    /// Returns the number of pages without the lookahead pages.
+    pub fn get_page_count(&self) -> usize {
+        self.memory.get_table().get_page_count() - LOOKAHEAD_PAGE_COUNT
+    }
+
+    /// Returns how many of them were ever written.
+    pub fn get_used_page_count(&self) -> usize {
+        self.memory.get_table().get_used_count().min(self.get_page_count())
+    }
+
+    /// Erases the pages on disk, and makes all members of the next epoch discard their KV.
+    pub fn discard_all_pages(&mut self) {
+        self.has_diverged = true;
+        self.disk.clear_pages();
+    }
+
+    /// Ends all loads, and lists what the next epoch can recover. `begin_epoch` follows.
+    pub fn take_inventory(&mut self) -> KvInventory {
+        let table = self.memory.get_table();
+        KvInventory {
+            page_count: self.get_page_count(),
+            unused_start: table.find_unused_start(),
+            sealed_pages: table.list_sealed_pages(get_monotonic_ns()),
+            tails: table.list_tails(),
+            disk: self.disk.take_inventory(),
+            has_diverged: self.has_diverged,
+        }
+    }
+
+    /// Keeps only the pages that the leader has recovered.
+    pub fn begin_epoch(&mut self, start: &EpochStart) {
+        self.memory.restore_pages(&start.recovered_pages);
+        if start.has_diverged {
+            self.disk.clear_pages();
+        }
+        self.disk.restore_pages(self.memory.get_table(), &start.recovered_pages);
+        self.has_diverged = false;
+    }
+
+    /// Executes the operations of `plan` that hold even if its step is abandoned. Every member does so once, in order.
+    pub fn apply_operations(&mut self, monitor: &RankMonitor, plan: &StepPlan) {
+        let now_ns = get_monotonic_ns();
+        for (index, &operation) in plan.page_operations.iter().enumerate() {
+            monitor.record_progress();
+            self.memory.apply_operation(operation, now_ns);
+            self.disk.record_page_operation(self.memory.get_table(), &operation, plan.page_operations[..index].last());
+        }
+        plan.disk.operations.iter().for_each(|operation| self.disk.apply_operation(&self.memory, operation));
+    }
+
+    /// Executes the transfers, loads, backups and saves of `plan`, after its operations. The participants and the leader
+    /// call it.
+    pub fn move_pages(
+        &mut self,
+        context: &RankContext,
+        communicator: &mut Communicator,
+        plan: &StepPlan,
+    ) -> Result<(), EpochError> {
+        self.validate_transfers(context.group.rank, &plan.transfers)?;
+        self.copier.transfer_pages(context, communicator, &mut self.memory, plan)?;
+        self.disk.execute_plan(context, communicator, &mut self.memory, plan)
+    }
+
+    /// Replaces `move_pages` on an excluded follower.
+    pub fn save_pages(&mut self, plan: &StepPlan) {
+        self.disk.save_pages(&self.memory, plan);
+    }
+
+    /// Readies the pages that the segments of `plan` write, and returns the cache for their forward pass.
+    pub fn begin_segments(&mut self, pool: &ThreadPool, plan: &StepPlan) -> &mut KvCache {
+        self.memory.begin_segments(pool, plan)
+    }
+
+    /// Also publishes the statistics of the disk to `monitor`.
+    pub fn take_disk_report(&mut self, monitor: &RankMonitor) -> DiskReport {
+        self.disk.take_report(monitor)
+    }
+
+    /// Fails if the leader takes this node for a holder of a page that it lacks, or if a load also writes the page.
+    /// Stale memory has a valid checksum, so no later check would notice either.
+    fn validate_transfers(&self, rank: usize, transfers: &[PageTransfer]) -> Result<(), EpochError> {
+        if transfers.is_empty() || self.memory.get_kv_heads().is_empty() {
+            return Ok(());
+        }
+        let (table, unloaded_pages) = (self.memory.get_table(), self.disk.list_unloaded_pages());
+        let invalid_transfer = transfers.iter().find(|PageTransfer { page, missing_nodes }| {
+            unloaded_pages.contains(page) || (!missing_nodes.contains(rank) && table.lacks_sealed_page(*page))
+        });
+        invalid_transfer.map_or(Ok(()), |transfer| Err(EpochError::InvalidTransfer { rank, page: transfer.page }))
+    }
+}

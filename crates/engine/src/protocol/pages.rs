@@ -1,0 +1,76 @@
+//! KV pages, and the operations with which the leader changes them on every rank.
+
+use caldera_system::NodeSet;
+use serde::{Deserialize, Serialize};
+
+use super::{OwnerId, RequestTag};
+
+/// Identifies the content of a KV page: its cache scope and every token up to its end.
+pub type PageHash = [u8; 16];
+
+/// The index of a page in the KV memory. It is the same on every rank.
+pub type PageId = u32;
+
+/// What a sealed page holds.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageIdentity {
+    pub hash: PageHash,
+    /// Of the page that holds the preceding tokens.
+    pub parent_hash: Option<PageHash>,
+    pub owner: OwnerId,
+}
+
+/// `parent` is the page that holds the preceding tokens.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum PageOperation {
+    /// A completed step filled `page`.
+    Seal {
+        page: PageId,
+        identity: PageIdentity,
+        /// These members did not compute all of its rows.
+        missing_nodes: NodeSet,
+    },
+    /// The sealed `page` leaves the cache, and its requests retain `parent` instead.
+    Evict {
+        page: PageId,
+        parent: Option<PageId>,
+    },
+    /// The saved request contains the sealed `page`.
+    Retain {
+        request_tag: RequestTag,
+        page: PageId,
+        parent: Option<PageId>,
+    },
+    /// The request is deleted, and retains nothing.
+    Release {
+        request_tag: RequestTag,
+    },
+    Copy {
+        source: PageId,
+        target: PageId,
+    },
+    /// Overwrites the token slots from `first_token` on, on `nodes`.
+    Erase {
+        page: PageId,
+        first_token: usize,
+        nodes: NodeSet,
+    },
+}
+
+/// Restores a page on the participants that lack it, from the other holders of their KV heads.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PageTransfer {
+    pub page: PageId,
+    pub missing_nodes: NodeSet,
+}
+
+/// The leading token slots of an unsealed page, which are valid before the step that names them.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct PageTail {
+    pub page: PageId,
+    /// Of the sealed page that holds the preceding tokens.
+    pub parent_hash: PageHash,
+    pub request_tag: RequestTag,
+    pub token_ids: Vec<u32>,
+    pub missing_nodes: NodeSet,
+}

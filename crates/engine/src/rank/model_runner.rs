@@ -1,0 +1,175 @@
+//! Runs the forward pass of a plan on a rank's weights, and the draft model after it.
+
+use caldera_collective::{CollectiveError, Communicator};
+use caldera_kernels::{KvCache, PAGE_TOKEN_COUNT};
+use caldera_model::{
+    AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, ModelShard, Segment, StepTimer, count_stages,
+};
+use caldera_sampling::SampledToken;
+use caldera_system::ThreadPool;
+
+use crate::context::RankContext;
+use crate::draft::{DraftModel, list_draft_jobs};
+use crate::protocol::{CHUNK_ROWS_PER_STEP_ROW, DraftProposal, DraftTimes, GenerationId, StepPlan};
+use crate::scheduler::SchedulerOptions;
+
+/// Enough for the peak with drafts, and a follow-up turn.
+const BATCH_ROW_COUNT: usize = 256;
+
+/// What the last stage of a forward pass shows. It is empty if the plan ends before that stage.
+#[derive(Default)]
+pub struct ForwardResult {
+    pub hidden_state_checksum: u64,
+    /// The rows with a non-finite or out-of-range value.
+    pub failed_rows: Vec<usize>,
+}
+
+pub struct ModelRunner {
+    shard: ModelShard,
+    batch: BatchState,
+    /// The prefill chunk, which stays between steps.
+    chunk: BatchState,
+    draft_model: Option<DraftModel>,
+}
+
+impl ModelRunner {
+    pub fn new(shard: ModelShard, draft_model: Option<DraftModel>) -> Self {
+        Self { shard, batch: BatchState::default(), chunk: BatchState::default(), draft_model }
+    }
+
+    pub fn get_shard(&self) -> &ModelShard {
+        &self.shard
+    }
+
+    /// Begins a batch and the largest chunk, which computes no layer and touches no KV. Otherwise streams wait for the
+    /// page faults of their buffers in the first large step.
+    pub fn allocate_buffers(&mut self, pool: &ThreadPool, kv_cache: &mut KvCache, options: &SchedulerOptions) {
+        // The layout of a dense model's smaller chunks depends on the links, and the buffers of another would be wasted.
+        if self.shard.config.experts.is_none() {
+            return;
+        }
+        let max_row_count = options.max_prefill_row_count.min(self.shard.config.context_length);
+        let timer = &mut StepTimer::default();
+        let mut executor = Executor::with_single_rank(&self.shard, pool, kv_cache, timer);
+        let step_row_count = options.max_step_row_count;
+        for (batch, row_limit) in [
+            (&mut self.batch, BATCH_ROW_COUNT.min(step_row_count)),
+            (&mut self.chunk, CHUNK_ROWS_PER_STEP_ROW * step_row_count),
+        ] {
+            let row_count = row_limit.min(max_row_count);
+            let segment = Segment {
+                token_ids: &vec![0; row_count],
+                first_position: 0,
+                pages: &Vec::from_iter(0..row_count.div_ceil(PAGE_TOKEN_COUNT) as u32),
+                attention_split: AttentionSplit::Heads,
+                output_row_count: 0,
+            };
+            // Groups of several ranks usually divide large batches.
+            let is_divided = self.shard.share.rank_count > 1;
+            let layout = BatchLayout { split_row: is_divided.then_some(row_count / 2), ..BatchLayout::default() };
+            executor.begin_batch(batch, &[segment], layout);
+        }
+    }
+
+    /// Computes the segments of `plan`, or the planned stages of its chunk.
+    pub fn run_forward_pass(
+        &mut self,
+        context: &RankContext,
+        communicator: &mut Communicator,
+        kv_cache: &mut KvCache,
+        timer: &mut StepTimer,
+        plan: &StepPlan,
+    ) -> Result<ForwardResult, CollectiveError> {
+        let segments = plan.segments.iter().map(|planned| Segment {
+            token_ids: &planned.token_ids,
+            first_position: planned.first_position,
+            pages: &planned.pages,
+            attention_split: planned.attention_split,
+            output_row_count: planned.sampling.len(),
+        });
+        let segments: Vec<_> = segments.collect();
+        let mut slice_timer = StepTimer::default();
+        let mut executor = Executor {
+            shard: &self.shard,
+            pool: &context.pool,
+            kv_cache,
+            timer,
+            communicator: Some(communicator),
+            assignment: plan.assignment,
+            on_progress: &|| context.monitor.record_progress(),
+            background: None,
+        };
+        let stage_count = count_stages(self.shard.config.layer_count);
+        let stages = plan.chunk_stages.clone().unwrap_or(0..stage_count);
+        if plan.chunk_stages.is_none() {
+            executor.background = plan.slice_ns.map(|slice_ns| BackgroundWork {
+                batch: &mut self.chunk,
+                slice_ns,
+                timer: &mut slice_timer,
+            });
+            executor.run_step(&mut self.batch, &segments)?;
+        } else {
+            if stages.start == 0 {
+                executor.begin_batch(&mut self.chunk, &segments, executor.choose_layout(&segments));
+            }
+            executor.run_batches(&mut [(&mut self.chunk, stages.clone())])?;
+        }
+        if stages.end < stage_count {
+            return Ok(ForwardResult::default());
+        }
+        let batch = if plan.chunk_stages.is_some() { &self.chunk } else { &self.batch };
+        let failures = batch.list_row_failures().enumerate();
+        Ok(ForwardResult {
+            hidden_state_checksum: batch.get_checksum(),
+            failed_rows: failures.filter_map(|(row, has_failed)| has_failed.then_some(row)).collect(),
+        })
+    }
+
+    /// Returns this rank's share of the logits of each output row of the last batch.
+    pub fn list_logits(&self) -> impl Iterator<Item = &[f32]> {
+        self.batch.list_logits()
+    }
+
+    /// Returns whether the next stage of the paused chunk has more work for the waits of decode.
+    pub fn has_prefill_tasks(&self) -> bool {
+        self.chunk.has_slices(&self.shard)
+    }
+
+    /// Returns the number of sequences that the draft model can serve.
+    pub fn get_draft_context_count(&self) -> usize {
+        self.draft_model.as_ref().map_or(0, DraftModel::get_context_count)
+    }
+
+    pub fn release_draft_contexts(&mut self, ids: &[GenerationId]) {
+        if let Some(draft_model) = &mut self.draft_model {
+            ids.iter().for_each(|&id| draft_model.release_context(id));
+        }
+    }
+
+    pub fn release_all_draft_contexts(&mut self) {
+        self.draft_model.iter_mut().for_each(DraftModel::release_all_contexts);
+    }
+
+    /// `own_tokens` are those of the rows that this rank sampled, and `sampling_ranks` has the rank of each output row.
+    /// Returns a proposal for each of the plan's draft requests to this node.
+    pub fn propose_drafts(
+        &mut self,
+        context: &RankContext,
+        timer: &mut StepTimer,
+        plan: &StepPlan,
+        sampling_ranks: &[usize],
+        own_tokens: &[Option<SampledToken>],
+    ) -> (Vec<Option<DraftProposal>>, DraftTimes) {
+        let Some(draft_model) = &mut self.draft_model else { return Default::default() };
+        let mut token_ids = own_tokens.iter().map(|token| Some(token.as_ref()?.token_id));
+        let get_token_id = |&rank: &usize| (rank == context.group.rank).then(|| token_ids.next()?).flatten();
+        let token_ids: Vec<_> = sampling_ranks.iter().map(get_token_id).collect();
+        let (states, state_size): (Vec<_>, _) =
+            (self.batch.list_hidden_states().collect(), draft_model.get_state_size());
+        let get_state = |row: usize| self.shard.normalize_hidden_state(states[row]).take(state_size);
+        let jobs = list_draft_jobs(&plan.segments, context.group.rank, &token_ids, get_state);
+        let result = draft_model.propose_drafts(&context.pool, &jobs, &|| context.monitor.record_progress());
+        timer.record_part(|times| &mut times.draft_ns);
+        result
+    }
+}

@@ -1,0 +1,243 @@
+//! Executes plans. Every rank runs this code with the same plans, and it only orders the work of its parts.
+
+use std::sync::Arc;
+
+use caldera_collective::{CollectiveError, Communicator};
+use caldera_model::{StepTimer, StepTimes};
+
+use super::model_runner::{ForwardResult, ModelRunner};
+use super::outcome::merge_step_reports;
+use super::row_sampler::RowSampler;
+use super::run_delay::RunDelayMeter;
+use super::standby::is_standby_loaded;
+use super::thread_probe::ThreadProbe;
+use crate::context::{EpochGroup, RankContext};
+use crate::control::EpochControl;
+use crate::error::EpochError;
+use crate::kv_store::KvStore;
+use crate::protocol::{
+    ExcludedStatus, LeaderMessage, NodeLoad, StepOutcome, StepPlan, StepReport, decode_message, encode_message,
+};
+
+pub struct StepExecutor {
+    context: RankContext,
+    runner: ModelRunner,
+    kv_store: KvStore,
+    sampler: RowSampler,
+    /// On the leader, the encoded report of each rank.
+    reports: Vec<Vec<u8>>,
+    timer: StepTimer,
+    run_delay_meter: RunDelayMeter,
+    control: Option<Arc<EpochControl>>,
+    /// `Some` while this rank is excluded from the steps.
+    thread_probe: Option<ThreadProbe>,
+}
+
+impl StepExecutor {
+    pub fn new(context: RankContext, runner: ModelRunner, kv_store: KvStore) -> Self {
+        let shard = runner.get_shard();
+        Self {
+            sampler: RowSampler::new(&context, shard.kernels, shard.config.vocabulary_size),
+            reports: vec![Vec::new(); context.group.get_rank_count()],
+            timer: StepTimer::default(),
+            run_delay_meter: RunDelayMeter::new(&context.pool),
+            control: None,
+            thread_probe: None,
+            context,
+            runner,
+            kv_store,
+        }
+    }
+
+    pub fn get_context(&self) -> &RankContext {
+        &self.context
+    }
+
+    pub fn get_runner(&self) -> &ModelRunner {
+        &self.runner
+    }
+
+    pub fn get_kv_store_mut(&mut self) -> &mut KvStore {
+        &mut self.kv_store
+    }
+
+    pub fn get_control(&self) -> Option<&Arc<EpochControl>> {
+        self.control.as_ref()
+    }
+
+    /// `control` applies until `end_epoch`.
+    pub fn set_control(&mut self, control: Arc<EpochControl>) {
+        self.control = Some(control);
+    }
+
+    pub fn begin_epoch(&mut self, group: EpochGroup) {
+        self.context.group = group;
+    }
+
+    pub fn end_epoch(&mut self) {
+        self.context.monitor.set_in_step(false);
+        (self.control, self.thread_probe) = (None, None);
+        self.runner.release_all_draft_contexts();
+    }
+
+    /// Sends `message` from the leader to the followers.
+    pub fn broadcast_message(
+        &self,
+        communicator: &mut Communicator,
+        message: &LeaderMessage,
+    ) -> Result<(), CollectiveError> {
+        communicator.broadcast(&self.context.pool, &mut encode_message(message))
+    }
+
+    /// Sends `plan` from the leader to the followers, and returns it.
+    pub fn broadcast_plan(&self, communicator: &mut Communicator, plan: StepPlan) -> Result<StepPlan, CollectiveError> {
+        communicator.set_excluded_rank(self.context.group.get_excluded_node(&plan))?;
+        let message = LeaderMessage::Step(Box::new(plan));
+        self.broadcast_message(communicator, &message)?;
+        let LeaderMessage::Step(plan) = message else { unreachable!("the message was built from a plan") };
+        Ok(*plan)
+    }
+
+    /// Executes the operations of `plan` that hold even if its step is abandoned. Every member does so once, in order.
+    pub fn apply_operations(&mut self, plan: &StepPlan) {
+        self.runner.release_draft_contexts(&plan.released_draft_ids);
+        self.kv_store.apply_operations(&self.context.monitor, plan);
+    }
+
+    /// Returns `None` if the step was abandoned.
+    pub fn attempt_plan(
+        &mut self,
+        communicator: &mut Communicator,
+        plan: &StepPlan,
+    ) -> Result<Option<StepOutcome>, EpochError> {
+        match self.execute_plan(communicator, plan) {
+            Err(EpochError::Collective(CollectiveError::StepAbandoned)) => {
+                self.context.monitor.set_in_step(false);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// The outcome is empty except on the leader.
+    pub fn execute_plan(
+        &mut self,
+        communicator: &mut Communicator,
+        plan: &StepPlan,
+    ) -> Result<StepOutcome, EpochError> {
+        self.context.monitor.set_in_step(true);
+        communicator.set_excluded_rank(self.context.group.get_excluded_node(plan))?;
+        communicator.begin_step(plan.step_id)?;
+        self.apply_operations(plan);
+        if self.context.group.is_participant(plan) {
+            self.thread_probe = None;
+        } else {
+            self.report_excluded_status(plan.step_id);
+            if !self.context.group.is_leader() {
+                self.kv_store.save_pages(plan);
+                self.context.monitor.set_in_step(false);
+                return Ok(StepOutcome::default());
+            }
+        }
+        self.kv_store.move_pages(&self.context, communicator, plan)?;
+        let outcome = if plan.segments.is_empty() {
+            self.gather_disk_reports(communicator, plan)?
+        } else {
+            self.run_segments(communicator, plan)?
+        };
+        self.timer.times.add_collective_times(communicator.take_times());
+        let mut statistics = self.context.monitor.lock_statistics();
+        statistics.step_count += u64::from(!plan.segments.is_empty() && self.context.group.is_participant(plan));
+        statistics.times = self.timer.times;
+        statistics.used_page_count = self.kv_store.get_used_page_count();
+        self.context.monitor.set_in_step(false);
+        Ok(outcome)
+    }
+
+    /// Tells the leader that this excluded rank has applied the plan `step_id`.
+    fn report_excluded_status(&mut self, step_id: u64) {
+        let pool = &self.context.pool;
+        let undisturbed_ns = self.thread_probe.get_or_insert_with(ThreadProbe::new).measure_undisturbed_ns(pool);
+        // The delays of the probes must not count against the first step after the return.
+        self.run_delay_meter.take_delay_ns(pool);
+        self.control.iter().for_each(|control| control.report_status(ExcludedStatus { step_id, undisturbed_ns }));
+    }
+
+    /// Ends a step without segments. It tells the leader that every participant has applied the page operations.
+    fn gather_disk_reports(
+        &mut self,
+        communicator: &mut Communicator,
+        plan: &StepPlan,
+    ) -> Result<StepOutcome, EpochError> {
+        let RankContext { pool, monitor, group } = &self.context;
+        let report = group.is_participant(plan).then(|| encode_message(&self.kv_store.take_disk_report(monitor)));
+        communicator.gather(pool, &report.unwrap_or_default(), &mut self.reports)?;
+        let nodes = group.get_participants(plan).iter().filter(|_| group.is_leader());
+        let disk_reports = nodes.map(|node| Ok((node, decode_message(&self.reports[node], node)?)));
+        Ok(StepOutcome { disk_reports: disk_reports.collect::<Result<_, EpochError>>()?, ..StepOutcome::default() })
+    }
+
+    fn run_segments(&mut self, communicator: &mut Communicator, plan: &StepPlan) -> Result<StepOutcome, EpochError> {
+        let sampling_ranks = self.sampler.list_sampling_ranks(&self.context.group, communicator, plan);
+        let mut report = Vec::new();
+        if self.context.group.is_participant(plan) {
+            report = encode_message(&self.compute_segments(communicator, plan, &sampling_ranks)?);
+        } else {
+            // An excluded leader still sends the token masks.
+            let Self { context, sampler, timer, .. } = self;
+            timer.start_step();
+            sampler.sample_own_rows(context, communicator, timer, plan, &sampling_ranks, std::iter::empty())?;
+        }
+        let RankContext { pool, group, .. } = &self.context;
+        communicator.gather(pool, &report, &mut self.reports)?;
+        self.timer.record_part(|times| &mut times.wait_ns);
+        if !group.is_leader() {
+            return Ok(StepOutcome::default());
+        }
+        merge_step_reports(group, plan, &self.reports, &sampling_ranks, self.sampler.get_mask_errors())
+    }
+
+    fn compute_segments(
+        &mut self,
+        communicator: &mut Communicator,
+        plan: &StepPlan,
+        sampling_ranks: &[usize],
+    ) -> Result<StepReport, EpochError> {
+        let Self { context, runner, kv_store, sampler, timer, .. } = self;
+        let kv_cache = kv_store.begin_segments(&context.pool, plan);
+        timer.start_step();
+        timer.times.add_collective_times(communicator.take_times());
+        let previous_times = timer.times;
+        let ForwardResult { hidden_state_checksum, failed_rows } =
+            runner.run_forward_pass(context, communicator, kv_cache, timer, plan)?;
+        let tokens =
+            sampler.sample_own_rows(context, communicator, timer, plan, sampling_ranks, runner.list_logits())?;
+        let (draft_proposals, draft_times) = runner.propose_drafts(context, timer, plan, sampling_ranks, &tokens);
+        let disk = kv_store.take_disk_report(&context.monitor);
+        timer.times.add_collective_times(communicator.take_times());
+        Ok(StepReport {
+            step_id: plan.step_id,
+            draft_proposals,
+            draft_times,
+            hidden_state_checksum,
+            load: self.measure_load(&previous_times),
+            failed_rows,
+            tokens,
+            disk,
+        })
+    }
+
+    fn measure_load(&mut self, previous_times: &StepTimes) -> NodeLoad {
+        let get_increase = |get_total: fn(&StepTimes) -> u64| get_total(&self.timer.times) - get_total(previous_times);
+        NodeLoad {
+            busy_ns: get_increase(|times| times.get_compute_ns() + times.wait_cpu_ns),
+            attention_ns: get_increase(StepTimes::get_attention_stage_ns),
+            expert_ns: get_increase(|times| times.mlp_ns - times.router_ns),
+            expert_byte_count: get_increase(|times| times.expert_byte_count),
+            run_delay_ns: self.run_delay_meter.take_delay_ns(&self.context.pool),
+            is_standby_loaded: is_standby_loaded(self.runner.get_shard()),
+            background_ns: get_increase(|times| times.background_ns),
+            has_slices: self.runner.has_prefill_tasks(),
+        }
+    }
+}
