@@ -60,7 +60,8 @@ fn keys_of_a_removed_node_do_not_replace_a_later_corrupt_list() {
     std::fs::write(own_file.get_path(), "{").unwrap();
     group.restart(1, &[]);
     assert_eq!(get_status_code(&group, &key), 401);
-    assert_eq!(std::fs::read(own_file.get_path()).unwrap(), b"{");
+    wait_until("the corrupt list is replaced", || own_file.read().is_ok());
+    assert_eq!(own_file.read().unwrap().list_records().count(), 0);
 }
 
 #[test]
@@ -86,10 +87,8 @@ fn smaller_group_does_not_start_without_keys_if_the_only_list_is_corrupt() {
     assert!(message.contains("is not an intact key list"), "{message}");
 }
 
-/// See journal/bug-empty-node-requires-no-key.md.
 #[test]
-#[should_panic(expected = "node-0 answers 200 without a key")]
-fn known_issue_empty_node_requires_a_key_if_the_only_list_is_corrupt() {
+fn empty_node_requires_a_key_if_the_only_list_is_corrupt() {
     let mut group = TestGroup::start(2, &[]);
     group.stop();
     let directory = group.get_data_directory();
@@ -100,6 +99,9 @@ fn known_issue_empty_node_requires_a_key_if_the_only_list_is_corrupt() {
     assert_eq!(group.send_post(1, "/v1/completions", &body).status(), 401);
     let status_code = group.send_post(0, "/v1/completions", &body).status().as_u16();
     assert_eq!(status_code, 401, "node-0 answers {status_code} without a key");
+    let output = create_command().args(["keys", "create", "alice", "--config"]).arg(&directory).output().unwrap();
+    let key = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(get_status_code(&group, key.trim()), 200);
 }
 
 /// Returns the error of `caldera up --ranks 1`, which must not change the cluster file.

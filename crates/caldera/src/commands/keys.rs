@@ -1,5 +1,6 @@
 //! `caldera keys`: edits the key list of this machine's node, which the node then sends to its peers.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io::{self, Write};
 use std::num::NonZeroU32;
@@ -32,7 +33,7 @@ pub struct KeysArguments {
 
 #[derive(Subcommand)]
 enum KeysCommand {
-    /// Create a key and print it. It cannot be shown again. Exits with 1 if nodes run and no group confirms it
+    /// Create a key and print it. It cannot be shown again. Exits with 1 unless a group confirms it, or this machine has the data directories of all stopped nodes
     Create {
         /// Keys of one owner share their requests and their prefix cache
         owner: String,
@@ -98,9 +99,9 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
                 KeyLimits { is_batch: batch, max_running_count, max_waiting_count, is_monitoring_only: monitoring };
             let mut new_keys = KeyList::default();
             let key = new_keys.create_limited_key(&owner, identity_header.as_deref(), limits)?;
-            let scope = block_on(add_key(&OperatorClient::new(config)?, &files, new_keys))?;
+            block_on(add_key(&OperatorClient::new(config)?, &files, new_keys))?;
             writeln!(io::stdout(), "{key}")?;
-            eprintln!("The key is valid {scope}. Every request now needs a key.");
+            eprintln!("The key is valid on every node of the group. Every request now needs a key.");
         }
         KeysCommand::List => write!(io::stdout(), "{}", format_keys(&read_merged_keys(&files)?)?)?,
         KeysCommand::Revoke { id_or_owner } => {
@@ -117,21 +118,38 @@ fn read_merged_keys(files: &[KeyFile]) -> Result<KeyList, KeyError> {
     Ok(keys)
 }
 
-/// `new_keys` has one key. No operator may get it before every member has it: a revocation of the owner's
-/// previous key would then cancel the owner's requests.
-async fn add_key(client: &OperatorClient, files: &[KeyFile], mut new_keys: KeyList) -> Result<Scope> {
+/// Returns whether `files` has the list of each node. Nodes on separate machines may use one path.
+fn has_every_list(client: &OperatorClient, files: &[KeyFile]) -> bool {
+    BTreeSet::from_iter(files.iter().map(KeyFile::get_path)).len() == client.get_config().nodes.len()
+}
+
+/// `new_keys` has one key. No operator may get it before every member has it: a revocation by owner could miss it, and
+/// one of the owner's previous key would cancel the owner's requests.
+async fn add_key(client: &OperatorClient, files: &[KeyFile], mut new_keys: KeyList) -> Result<()> {
     const FAILURE: &str =
         "no key was created, because no group can confirm it; repeat this command on a node that serves";
-    wait_for_confirmation(client, |_| Ok(true)).await.context(FAILURE)?;
+    let check_scope = |scope| {
+        ensure!(matches!(scope, Scope::Group { .. }) || has_every_list(client, files), "no node is running");
+        Ok(())
+    };
+    // A list that lacks a change cannot tell a rotation from a new key after the revocation of the owner's last one.
+    let mut confirmed_keys = None;
+    let find_confirmed_list = |digest| {
+        let lists: Vec<_> = files.iter().map(KeyFile::read).collect::<Result<_, _>>()?;
+        confirmed_keys = lists.into_iter().find(|keys| keys.compute_digest() == digest);
+        Ok(confirmed_keys.is_some())
+    };
+    wait_for_confirmation(client, find_confirmed_list).await.and_then(check_scope).context(FAILURE)?;
+    new_keys.assign_generations(&confirmed_keys.map_or_else(|| read_merged_keys(files), Ok)?);
     let save_keys = |new_keys: &KeyList| -> Result<Vec<u64>, KeyError> {
         let add_keys = |keys: &mut KeyList| keys.add_new_keys(new_keys).map(|()| keys.compute_digest());
         files.iter().map(|file| file.update(add_keys)).collect()
     };
-    new_keys.assign_generations(&read_merged_keys(files)?);
     // An unused directory may accept a key that the node's own list refuses.
     files.iter().try_for_each(|file| file.read()?.add_new_keys(&new_keys))?;
     save_keys(&new_keys)?;
     let result = wait_for_confirmation(client, |digest| Ok(save_keys(&new_keys)?.contains(&digest))).await;
+    let result = result.and_then(check_scope);
     if result.is_err() {
         new_keys.withdraw_keys();
         save_keys(&new_keys)?;
@@ -162,7 +180,7 @@ async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &s
     // A stopped node on another machine may have further keys of an owner, but an ID names one key.
     let has_id = |keys: KeyList| keys.list_records().any(|(id, _)| id.eq_ignore_ascii_case(id_or_owner.trim()));
     let is_key_id = files.iter().any(|file| file.read().is_ok_and(has_id));
-    let has_all_keys = files.len() == client.get_config().nodes.len() || is_key_id;
+    let has_all_keys = has_every_list(client, files) || is_key_id;
     let check_scope = |scope| {
         ensure!(matches!(scope, Scope::Group { .. }) || has_all_keys, "no node is running");
         Ok(scope)

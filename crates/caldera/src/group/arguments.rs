@@ -223,8 +223,8 @@ fn import_keys(source_directory: &Path, target_directory: &Path) -> Result<()> {
         match KeyFile::read_path(path) {
             Err(error @ KeyError::Corrupt { .. }) => {
                 // Without any record, the group would require no key.
-                let has_records = |keys: &KeyList| keys.list_records().next().is_some();
-                if !has_records(&keys) && KeyFile::new(target_directory).read().is_ok_and(|keys| !has_records(&keys)) {
+                if !keys.has_had_keys() && KeyFile::new(target_directory).read().is_ok_and(|keys| !keys.has_had_keys())
+                {
                     return Err(error).context("node-0 has no API keys; start once with the previous --ranks");
                 }
                 tracing::warn!(%error, "ignoring the API keys of a removed node");

@@ -300,7 +300,8 @@ fn revocation_by_name_fails_while_the_absent_machine_may_have_another_key() {
     let mut site = start_site(3, "mesh", 1);
     create_key(&site, 0, "alice --name ws0");
     (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
-    let second_key = create_key(&site, 2, "alice --name ws2");
+    // Version 0.6.0 created such a key on a stopped node.
+    let second_key = KeyFile::new(&site.get_path("data/ws2")).update(|keys| keys.create_key("alice", None)).unwrap();
     (0..2).for_each(|index| site.start_node(index));
     wait_until(TIMEOUT, "failover succeeds", || site.run_on_machine(0, "failover --without ws2").status.success());
     let message = get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), false);
@@ -370,8 +371,7 @@ fn peer_with_an_empty_or_old_disk_does_not_confirm_outdated_keys() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked key reads the status")]
-fn known_issue_starting_node_with_an_old_disk_refuses_a_key_whose_revocation_its_peer_missed() {
+fn starting_node_with_an_old_disk_refuses_a_key_whose_revocation_its_peer_missed() {
     let mut site = start_site(3, "mesh", 1);
     let [old_key, _] = rotate_key_without_last_machine(&mut site);
     std::fs::rename(site.get_path("old-keys.json"), site.get_path("data/ws1/api-keys.json")).unwrap();
@@ -455,20 +455,31 @@ fn revocation_by_owner_fails_while_a_node_that_reported_an_unreadable_key_file_i
     wait_until(TIMEOUT, "the revocation succeeds", || revoke_keys(&site).status.success());
 }
 
-/// The node stops before it reports the file.
+/// The node stops before it reports the file, so its peers must have every key that the command has printed there.
 #[test]
-#[should_panic(expected = "the revocation reports success")]
-fn known_issue_revocation_by_owner_fails_if_an_absent_node_has_an_unreadable_key_file() {
+fn no_printed_key_survives_a_revocation_by_owner_in_the_unreadable_file_of_an_absent_node() {
     let mut site = start_site(3, "mesh", 1);
-    create_key(&site, 0, "alice --name ws0");
-    std::fs::write(site.get_path("data/ws2/api-keys.unreadable-0"), "damaged").unwrap();
+    let try_creation = |site: &Site| site.run_on_machine(2, "keys create alice --name ws2").stdout;
+    let mut output = try_creation(&site);
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    output.extend(try_creation(&site));
+    std::fs::rename(site.get_path("data/ws2/api-keys.json"), site.get_path("hidden-keys.json")).unwrap();
+    (0..3).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
     site.stop_node(2, Signal::KILL);
-    wait_until(TIMEOUT, "ws0 is healthy", || site.is_healthy(0));
-    assert!(!site.run_on_machine(0, "keys revoke alice --name ws0").status.success(), "the revocation reports success");
+    wait_until(TIMEOUT, "the others serve", || site.run_on_machine(0, "status").stdout.starts_with(b"reduced"));
+    output.extend(try_creation(&site));
+    get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), true);
+
+    std::fs::rename(site.get_path("hidden-keys.json"), site.get_path("data/ws2/api-keys.unreadable-0")).unwrap();
+    site.start_node(2);
+    site.wait_until_serving();
+    let keys = String::from_utf8(output).unwrap();
+    assert_eq!(Vec::from_iter(keys.lines().map(|key| get_status_code(&site, 2, "/v1/cluster", key))), [401]);
 }
 
 #[test]
-fn key_reads_the_status_of_a_starting_node_after_a_failed_start_of_its_peer() {
+fn key_reads_the_status_of_starting_nodes_only_while_all_confirm_their_list() {
     let mut site = Site::start(3, "mesh", "");
     let key = create_key(&site, 0, "alice --name ws0");
     (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
@@ -477,7 +488,10 @@ fn key_reads_the_status_of_a_starting_node_after_a_failed_start_of_its_peer() {
     site.edit_config(2, |config| config.settings.chat_template = Some(template_path));
     (0..3).for_each(|index| site.start_node(index));
     wait_until(TIMEOUT, "ws0 has all lists", || get_status_code(&site, 0, "/v1/cluster", "unknown") == 401);
-    site.stop_node(2, Signal::KILL);
     wait_until(TIMEOUT, "the key reads the status", || get_status_code(&site, 0, "/v1/cluster", &key) == 200);
-    assert_eq!(get_status_code(&site, 0, "/v1/cluster", "unknown"), 503);
+    site.stop_node(2, Signal::KILL);
+    assert_eq!([&key, "unknown"].map(|key| get_status_code(&site, 0, "/v1/cluster", key)), [503, 503]);
+    wait_until(TIMEOUT, "the health check names the absent node", || {
+        site.http.get(site.get_url(0, "/health")).bearer_auth(&key).send().unwrap().text().unwrap().contains("ws2")
+    });
 }

@@ -4,11 +4,12 @@ use std::process::Stdio;
 
 use caldera_server::{KeyFile, KeyList};
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use crate::failover::start_site;
 use crate::site::*;
 
-fn get_key_file(site: &Site, index: usize) -> KeyFile {
+pub fn get_key_file(site: &Site, index: usize) -> KeyFile {
     KeyFile::new(&site.get_path(&format!("data/ws{index}")))
 }
 
@@ -56,7 +57,7 @@ fn revocation_by_name_covers_a_key_that_the_node_receives_meanwhile() {
     let [old_key, new_key] =
         [0, 1].map(|index| get_key_file(&site, index).update(|keys| keys.create_key("alice", None)).unwrap());
     site.start_node(1);
-    wait_for_status_code(&site, 1, "/v1/cluster", &new_key, 200);
+    wait_for_status_code(&site, 1, "/health", &new_key, 503);
     let mut command = site.create_command("keys revoke alice --name ws0 --config site/bundles/ws0");
     let mut revocation = command.stderr(Stdio::null()).spawn().unwrap();
     wait_until(TIMEOUT, "the old key is revoked", || {
@@ -82,17 +83,20 @@ fn command_without_a_name_reaches_the_running_node_beside_an_old_directory() {
 }
 
 #[test]
-fn isolated_node_answers_only_monitoring_keys() {
+fn isolated_node_refuses_every_key_and_explains_the_outage() {
     let mut site = Site::start(3, "mesh", "");
     let [key, monitoring_key] = ["alice", "prometheus --monitoring"].map(|arguments| create_key(&site, 0, arguments));
     site.stop_node(1, Signal::KILL);
     wait_for_status_code(&site, 0, "/v1/requests", &key, 503);
-    assert_eq!(get_status_code(&site, 0, "/v1/cluster", &key), 200);
+    assert_eq!([&key, &monitoring_key].map(|key| get_status_code(&site, 0, "/v1/cluster", key)), [200, 200]);
     site.stop_node(2, Signal::KILL);
     for path in ["/v1/cluster", "/metrics", "/v1/models"] {
         wait_for_status_code(&site, 0, path, &key, 503);
-        assert_eq!(get_status_code(&site, 0, path, &monitoring_key), 200);
+        assert_eq!(get_status_code(&site, 0, path, &monitoring_key), 503);
     }
+    let health = site.http.get(site.get_url(0, "/health")).bearer_auth(&monitoring_key).send().unwrap().text().unwrap();
+    assert!(health.contains("ws1"), "{health}");
+    assert!(get_text(site.run_on_machine(0, "status"), false).contains("ws1"));
 }
 
 #[test]
@@ -157,8 +161,7 @@ fn revocation_with_every_data_directory_finds_the_unreadable_file_of_an_absent_n
 }
 
 #[test]
-#[should_panic(expected = "the revoked key read the status")]
-fn known_issue_isolated_node_refuses_a_revoked_monitoring_key() {
+fn isolated_node_refuses_a_revoked_monitoring_key() {
     let mut site = start_site(3, "mesh", 1);
     let key = create_key(&site, 1, "prometheus --monitoring --name ws1");
     site.stop_node(0, Signal::KILL);
@@ -169,4 +172,69 @@ fn known_issue_isolated_node_refuses_a_revoked_monitoring_key() {
     site.start_node(0);
     wait_until(TIMEOUT, "the node answers", || get_status_code(&site, 0, "/health", &key) != 0);
     assert_ne!(get_status_code(&site, 0, "/v1/cluster", &key), 200, "the revoked key read the status");
+}
+
+#[test]
+fn node_of_two_that_starts_alone_on_an_old_disk_refuses_a_revoked_key() {
+    let mut site = Site::start(2, "mesh", "");
+    let key = create_key(&site, 0, "alice --name ws0");
+    let old_json = std::fs::read(get_key_file(&site, 0).get_path()).unwrap();
+    get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), true);
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    std::fs::write(get_key_file(&site, 0).get_path(), old_json).unwrap();
+    site.start_node(0);
+    wait_for_status_code(&site, 0, "/health", &key, 503);
+    assert_eq!(get_status_code(&site, 0, "/metrics", &key), 503);
+}
+
+#[test]
+fn creation_in_a_stopped_group_succeeds_only_with_the_lists_of_all_nodes() {
+    let mut site = Site::install(2, "mesh", "");
+    (0..2).for_each(|index| std::fs::create_dir_all(site.get_path(&format!("data/ws{index}"))).unwrap());
+    // With this bundle, both machines have their data directory at one path.
+    site.edit_config(1, |config| config.nodes[0].settings.data_directory = Some(site.get_path("data/ws1")));
+    for (index, arguments) in [(0, "keys create alice --name ws0"), (1, "keys create alice")] {
+        let message = get_text(site.run_on_machine(index, arguments), false);
+        assert!(message.contains("no node is running") && !message.contains("sk-caldera"), "{message}");
+        assert!(!get_key_file(&site, index).get_path().exists());
+    }
+    site.edit_config(1, |config| config.nodes[0].settings.data_directory = Some(site.get_path("data/ws0")));
+    let key = create_key(&site, 0, "alice");
+    assert!((0..2).all(|index| get_key_file(&site, index).read().unwrap().find_active_record(&key).is_some()));
+    (0..2).for_each(|index| site.start_node(index));
+    wait_for_status_code(&site, 1, "/v1/requests", &key, 200);
+}
+
+/// The revoking machine has also missed the creation and the revocation of a second key.
+#[test]
+fn revocation_in_a_stopped_group_cancels_requests_although_another_machine_creates_a_new_key() {
+    let mut site = Site::start(2, "mesh", "link_latency_us = 1000");
+    let old_key = create_key(&site, 0, "alice --name ws0");
+    let stale_keys = get_key_file(&site, 0).read().unwrap();
+    let old_id = stale_keys.list_records().next().unwrap().0;
+    create_key(&site, 0, "alice --name ws0");
+    let keys = get_key_file(&site, 0).read().unwrap();
+    let (missed_id, _) = keys.list_records().find(|&(id, _)| id != old_id).unwrap();
+    get_text(site.run_on_machine(0, &format!("keys revoke {missed_id} --name ws0")), true);
+    let request = site.http.post(site.get_url(0, "/v1/completions")).header("Prefer", "respond-async");
+    let body = json!({"prompt": [5], "max_tokens": 30_000, "ignore_eos": true});
+    let response = request.bearer_auth(old_key).json(&body).send().unwrap().error_for_status().unwrap();
+    let path = format!("/v1/requests/{}", response.headers()["x-request-id"].to_str().unwrap());
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+
+    std::fs::write(get_key_file(&site, 0).get_path(), stale_keys.to_json()).unwrap();
+    get_text(site.run_on_machine(0, &format!("keys revoke {old_id} --name ws0")), true);
+    for index in 0..2 {
+        get_text(site.run_on_machine(index, &format!("keys create alice --name ws{index}")), false);
+    }
+    (0..2).for_each(|index| site.start_node(index));
+    let mut new_key = String::new();
+    wait_until(TIMEOUT, "the new key is created", || {
+        new_key = String::from_utf8(site.run_on_machine(1, "keys create alice --name ws1").stdout).unwrap();
+        !new_key.is_empty()
+    });
+    wait_until(TIMEOUT, "the request is cancelled", || {
+        let response = site.http.get(site.get_url(1, &path)).bearer_auth(new_key.trim()).send().unwrap();
+        response.json::<Value>().unwrap()["status"] == "cancelled"
+    });
 }

@@ -175,20 +175,18 @@ fn flipped_byte_or_other_kv_type_is_refused_and_a_changed_model_continues_nothin
 #[test]
 fn node_with_an_old_key_list_gives_a_retryable_refusal_until_it_has_the_lists_of_all_peers() {
     let mut site = Site::install(3, "mesh", "");
-    let [known_key, newer_key] = [0, 2].map(|index| {
-        std::fs::create_dir_all(site.get_path(&format!("data/ws{index}"))).unwrap();
-        let output = site.run_on_machine(index, &format!("keys create alice --name ws{index}"));
-        assert!(output.status.success(), "{output:?}");
-        String::from_utf8(output.stdout).unwrap().trim().to_owned()
-    });
+    let [known_key, newer_key] = [0, 2]
+        .map(|index| crate::keys::get_key_file(&site, index).update(|keys| keys.create_key("alice", None)).unwrap());
     let (client, url) = (site.http.clone(), site.get_url(0, ""));
     let get_status = |path: &str, key: &str| {
         client.get(format!("{url}{path}")).bearer_auth(key).send().map_or(0, |response| response.status().as_u16())
     };
     let request_path = format!("/v1/requests/req-{:032}", 0);
     (0..2).for_each(|index| site.start_node(index));
-    wait_until(TIMEOUT, "the node answers a key that it has", || get_status("/v1/cluster", &known_key) == 200);
-    assert_eq!([&request_path, "/v1/cluster"].map(|path| get_status(path, &newer_key)), [503, 503]);
+    wait_until(TIMEOUT, "the node answers", || get_status("/health", &known_key) == 503);
+    for key in [&known_key, &newer_key] {
+        assert_eq!([&request_path, "/v1/cluster"].map(|path| get_status(path, key)), [503, 503]);
+    }
     assert_eq!(site.send_get(0, "/v1/cluster").unwrap().status(), 401);
     site.start_node(2);
     site.wait_until_serving();

@@ -102,10 +102,10 @@ impl Membership {
     }
 
     /// Waits until every change that a group confirmed before this call is in effect on this node. Returns false if
-    /// the node has no peer, or after `SILENCE_TIMEOUT_NS`. `is_status_read` says that a known key reads the status.
-    pub async fn wait_for_current_api_keys(&self, is_status_read: bool) -> bool {
+    /// the node has no peer, or after `SILENCE_TIMEOUT_NS`.
+    pub async fn wait_for_current_api_keys(&self) -> bool {
         let start_ns = get_monotonic_ns();
-        while self.get_peer_count() >= 2 && !self.has_api_keys_confirmed_before(start_ns, is_status_read) {
+        while self.get_peer_count() >= 2 && !self.has_api_keys_confirmed_before(start_ns) {
             if self.may_miss_api_keys() || get_monotonic_ns() - start_ns >= SILENCE_TIMEOUT_NS {
                 return false;
             }
@@ -115,11 +115,7 @@ impl Membership {
     }
 
     /// Compares timestamps, since a process that wakes from a pause still has its channels and its epoch.
-    fn has_api_keys_confirmed_before(&self, time_ns: u64, is_status_read: bool) -> bool {
-        let is_starting = {
-            let peer_keys = self.received_api_keys.borrow();
-            peer_keys.is_incomplete(self.get_peer_count()) || (is_status_read && !peer_keys.has_agreed)
-        };
+    fn has_api_keys_confirmed_before(&self, time_ns: u64) -> bool {
         let (state, nodes) = (self.lock_state(), NodeSet::from_count(self.config.nodes.len()));
         let get_echoed_ns = |peer| state.formation.get_echoed_ns(ChannelId::for_control(peer));
         if state.formation.get_own_announcement().stage == Stage::Serving {
@@ -134,13 +130,9 @@ impl Membership {
             is_recent && get_digest(node).is_some() && get_digest(node) == get_digest(self.rank)
         };
         let agreeing_nodes: NodeSet = nodes.iter().filter(has_same_list).collect();
-        // One of any two nodes has saved each confirmed change, but a restarted one may have an empty or old disk. A
-        // starting node only lets known keys read its status, so it needs only a disk that has served, if any has.
-        let announcements =
-            Vec::from_iter(agreeing_nodes.iter().filter_map(|node| state.formation.get_announcement(node)));
-        let is_new_group = announcements.iter().all(|node| node.merged_epoch_counter == 0);
-        let witnesses = (announcements.iter())
-            .filter(|node| node.is_caught_up || (is_starting && (is_new_group || node.merged_epoch_counter > 0)));
+        // One of any two nodes has saved each confirmed change, but a restarted one may have an empty or old disk.
+        let announcements = agreeing_nodes.iter().filter_map(|node| state.formation.get_announcement(node));
+        let witnesses = announcements.filter(|announcement| announcement.is_caught_up);
         agreeing_nodes == nodes || witnesses.count() >= 2
     }
 

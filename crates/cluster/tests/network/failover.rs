@@ -130,7 +130,7 @@ async fn api_keys_are_agreed_when_all_members_have_them_and_confirmed_when_all_h
 async fn api_keys_of_a_member_are_not_current_after_a_pause() {
     let (config, _directory) = create_config(3);
     let nodes = start_group(&config).await;
-    let are_keys_current = || nodes[2].membership.wait_for_current_api_keys(false).now_or_never() == Some(true);
+    let are_keys_current = || nodes[2].membership.wait_for_current_api_keys().now_or_never() == Some(true);
     wait_until(TIMEOUT, "a member does not wait", are_keys_current).await;
     // This blocks the runtime's only thread, so no tick or heartbeat precedes the assertion.
     std::thread::sleep(Duration::from_nanos(SILENCE_TIMEOUT_NS));
@@ -143,10 +143,10 @@ async fn api_keys_outside_an_epoch_are_current_only_if_a_peer_has_the_same_list_
     let nodes = [TestNode::start(&config, 0).await, TestNode::start(&config, 1).await];
     for digest in [1, 2] {
         nodes[1].membership.publish_api_keys(Vec::new(), digest);
-        assert!(!nodes[0].membership.wait_for_current_api_keys(false).await);
+        assert!(!nodes[0].membership.wait_for_current_api_keys().await);
         nodes[0].membership.publish_api_keys(Vec::new(), digest);
         let wait_until_current = async {
-            while !nodes[0].membership.wait_for_current_api_keys(false).await {
+            while !nodes[0].membership.wait_for_current_api_keys().await {
                 tokio::time::sleep(HEARTBEAT_INTERVAL / 4).await;
             }
         };

@@ -29,29 +29,35 @@ const STATUS_ROUTES: [&str; 9] = [
     UNKNOWN_ROUTE,
 ];
 const UNKNOWN_ROUTE: &str = "other";
+const UNCONFIRMED_KEYS_MESSAGE: &str = "this node is in no serving group, and too few peers confirm its API keys; retry \
+    later or on another node. `caldera status` names the cause";
 
 /// Returns `None` for a route that needs no key, if the request has no valid one.
 async fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap) -> Result<Option<Caller>, ApiError> {
     access.check_host_and_origin(headers)?;
     let is_status_route = STATUS_ROUTES.contains(&route);
-    // After a start on an empty or old disk, an unknown key may be valid and a known one revoked. No group is serving
-    // this node then, so only the routes that answer during an outage use the keys that it has.
+    // After a start on an empty or old disk, an unknown key may be valid, a known one revoked, and a key required.
     let are_keys_stale = access.keys.is_stale();
-    let is_public_route = route == HEALTH_PATH || is_public_page(route);
-    // A monitoring key may still find out why the node is isolated.
-    let caller = match access.authenticate(headers) {
-        Ok(caller) if caller.0.is_none() || caller.get_limits().is_monitoring_only => Ok(caller),
-        caller if extract_key(headers).is_none() || (is_public_route && !access.keys.is_isolated()) => caller,
-        // The key list may change during the wait.
-        caller if access.keys.wait_for_current_keys(is_status_route && caller.is_ok()).await => {
-            access.authenticate(headers)
-        }
-        _ => Err(RequestError::Unavailable.into()),
-    };
-    match caller {
-        caller if is_public_route => Ok(caller.ok()),
-        _ if are_keys_stale && !is_status_route => Err(RequestError::Unavailable.into()),
-        Err(_) if are_keys_stale && extract_key(headers).is_some() => Err(RequestError::Unavailable.into()),
+    let caller = access.authenticate(headers);
+    if route == HEALTH_PATH || is_public_page(route) {
+        // A health check never waits. A key only adds the cause to its 503.
+        return Ok(caller.ok().filter(|caller| {
+            caller.0.is_none() || caller.get_limits().is_monitoring_only || !access.keys.is_isolated()
+        }));
+    }
+    let needs_no_key = matches!(caller, Ok(Caller(None)));
+    if needs_no_key || extract_key(headers).is_none() {
+        return if are_keys_stale && !is_status_route {
+            Err(RequestError::Unavailable.into())
+        } else {
+            caller.map(Some)
+        };
+    }
+    if are_keys_stale || !access.keys.wait_for_current_keys().await {
+        return Err(ApiError { message: UNCONFIRMED_KEYS_MESSAGE.into(), ..RequestError::Unavailable.into() });
+    }
+    // The key list may have changed during the wait.
+    match access.authenticate(headers) {
         Ok(caller) if caller.get_limits().is_monitoring_only && !is_status_route => Err(ApiError::new(
             StatusCode::FORBIDDEN,
             "monitoring_key",

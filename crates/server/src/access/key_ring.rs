@@ -19,13 +19,12 @@ pub struct KeyRing {
     file_version: Mutex<(FileVersion, bool)>,
     keys: watch::Sender<Arc<KeyList>>,
     is_stale: AtomicBool,
-    was_file_damaged: bool,
     /// Unset for a server without a node.
     membership: OnceLock<Arc<Membership>>,
 }
 
 impl KeyRing {
-    /// A damaged file counts as an empty list until a peer's list replaces it.
+    /// A damaged file counts as `KeyList::create_placeholder`, so that this node and its peers require a key.
     pub fn open(file: KeyFile) -> Result<Self, KeyError> {
         let version = get_file_version(&file);
         let keys = match file.read_with_retry() {
@@ -35,15 +34,17 @@ impl KeyRing {
             }
             result => result?,
         };
+        let is_file_damaged = keys.is_none();
         let ring = Self {
-            was_file_damaged: keys.is_none() || !file.list_unreadable_paths().is_empty(),
             file,
             file_version: Mutex::new((version, keys.is_some())),
             keys: watch::Sender::new(Arc::new(keys.unwrap_or_default())),
             is_stale: AtomicBool::new(false),
             membership: OnceLock::new(),
         };
-        ring.merge_unreadable_files();
+        if !ring.merge_unreadable_files() || is_file_damaged {
+            ring.add_keys(&KeyList::create_placeholder());
+        }
         Ok(ring)
     }
 
@@ -71,11 +72,6 @@ impl KeyRing {
         !self.file.list_unreadable_paths().is_empty()
     }
 
-    /// Returns whether a key has ever been created. The file exists only then, so a damaged one counts.
-    pub fn has_had_keys(&self) -> bool {
-        self.was_file_damaged || self.get_keys().list_records().next().is_some()
-    }
-
     /// Returns whether a peer may have keys or revocations that this node has not merged since it started.
     pub fn is_stale(&self) -> bool {
         self.is_stale.load(Ordering::Acquire)
@@ -91,9 +87,9 @@ impl KeyRing {
     }
 
     /// Returns false if a group may have confirmed a key or a revocation that this node still lacks.
-    pub async fn wait_for_current_keys(&self, is_status_read: bool) -> bool {
+    pub async fn wait_for_current_keys(&self) -> bool {
         match self.membership.get() {
-            Some(membership) => membership.wait_for_current_api_keys(is_status_read).await,
+            Some(membership) => membership.wait_for_current_api_keys().await,
             None => true,
         }
     }

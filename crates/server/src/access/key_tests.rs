@@ -93,19 +93,6 @@ fn key_from_a_stale_list_makes_no_later_rotation_cancel_requests() {
 
 /// See journal/bug-new-key-skips-cancellation.md.
 #[test]
-#[should_panic(expected = "the requests of the revoked key keep running")]
-fn known_issue_new_key_on_another_stopped_node_does_not_prevent_a_cancellation() {
-    let mut keys = KeyList::default();
-    let key = keys.create_key("alice", None).unwrap();
-    let mut other_keys = keys.clone();
-    revoke_key(&mut keys, &key);
-    other_keys.create_key("alice", None).unwrap();
-    keys.merge(&other_keys);
-    assert!(keys.compute_generation_limits().contains_key("alice"), "the requests of the revoked key keep running");
-}
-
-/// See journal/bug-new-key-skips-cancellation.md.
-#[test]
 #[should_panic(expected = "the request of an active key is cancelled")]
 fn known_issue_request_survives_an_upgrade_that_follows_the_creation_of_its_key() {
     let mut keys = KeyList::default();
@@ -116,20 +103,23 @@ fn known_issue_request_survives_an_upgrade_that_follows_the_creation_of_its_key(
     assert!(request_generation >= limit, "the request of an active key is cancelled");
 }
 
-/// See journal/bug-stale-list-skips-cancellation.md.
 #[test]
-#[should_panic(expected = "the requests of the revoked key keep running")]
-fn known_issue_revocation_of_the_last_key_on_a_stale_list_cancels_requests() {
-    let mut keys = KeyList::default();
-    let key = keys.create_key("alice", None).unwrap();
-    let mut stale_keys = keys.clone();
-    let missed_key = keys.create_key("alice", None).unwrap();
-    revoke_key(&mut keys, &missed_key);
-    revoke_key(&mut stale_keys, &key);
-    stale_keys.create_key("alice", None).unwrap();
-    assert!(stale_keys.compute_generation_limits().contains_key("alice"));
-    keys.merge(&stale_keys);
-    assert!(keys.compute_generation_limits().contains_key("alice"), "the requests of the revoked key keep running");
+fn corrupt_file_is_kept_and_makes_this_node_and_its_peers_require_a_key() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [file, peer_file] = directories.each_ref().map(|directory| KeyFile::new(directory.path()));
+    std::fs::write(file.get_path(), "{").unwrap();
+    let [ring, peer_ring] = [&file, &peer_file].map(|file| KeyRing::open(file.clone()).unwrap());
+    assert!(!peer_ring.get_keys().has_had_keys());
+    peer_ring.merge_peer_keys(&ring.get_keys().to_json());
+    for (ring, file) in [(ring, file), (peer_ring, peer_file)] {
+        ring.save_keys(&ring.get_keys()).unwrap();
+        let keys = KeyRing::open(file).unwrap().get_keys();
+        assert!(keys.has_had_keys());
+        assert_eq!((keys.list_records().count(), keys.compute_generation_limits().len()), (0, 0));
+    }
+    let mut paths = std::fs::read_dir(&directories[0]).unwrap().map(|entry| entry.unwrap().path());
+    let copy_path = paths.find(|path| path.to_string_lossy().contains("api-keys.corrupt-")).unwrap();
+    assert_eq!(std::fs::read(copy_path).unwrap(), b"{");
 }
 
 #[tokio::test]

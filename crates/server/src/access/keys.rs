@@ -17,18 +17,21 @@ use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "api-keys.json";
 const UNREADABLE_FILE_PREFIX: &str = "api-keys.unreadable-";
+const CORRUPT_FILE_PREFIX: &str = "api-keys.corrupt-";
 const READ_RETRY_DELAY: std::time::Duration = std::time::Duration::from_secs(2);
 const LOCK_FILE_NAME: &str = "api-keys.lock";
 const KEY_PREFIX: &str = "sk-caldera-";
 const KEY_ID_LENGTH: usize = 12;
 const CHECKSUM_LENGTH: usize = 16;
 const MAX_NAME_LENGTH: usize = 64;
+/// The hash and the name of the record of `KeyList::create_placeholder`. No key has either.
+const PLACEHOLDER_NAME: &str = "(damaged list)";
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyError {
     #[error("cannot access {}: {source}", path.display())]
     Io { path: PathBuf, source: io::Error },
-    #[error("{} is not an intact key list{}; the node replaces it with a peer's list, and if no peer has one, delete it and create the keys again", path.display(), if *line > 0 { format!(" (line {line})") } else { String::new() })]
+    #[error("{} is not an intact key list{}; a running node keeps a copy as {CORRUPT_FILE_PREFIX}* and replaces it with its peers' list; if no peer has one, create the keys again", path.display(), if *line > 0 { format!(" (line {line})") } else { String::new() })]
     Corrupt { path: PathBuf, line: usize },
     #[error("a key name must have 1 to {MAX_NAME_LENGTH} ASCII letters, digits or characters of `._@-`")]
     InvalidName,
@@ -140,6 +143,24 @@ impl TryFrom<BTreeMap<String, StoredKeyRecord>> for KeyList {
 }
 
 impl KeyList {
+    /// Returns the list that stands for a damaged file. Its one revoked record says that a key has been created.
+    pub(super) fn create_placeholder() -> Self {
+        let record = KeyRecord {
+            name: PLACEHOLDER_NAME.into(),
+            identity_header: None,
+            created_unix_s: 0,
+            is_revoked: true,
+            limits: KeyLimits::default(),
+            generation: 0,
+        };
+        Self([(PLACEHOLDER_NAME.into(), record)].into())
+    }
+
+    /// Returns whether a key has ever been created.
+    pub fn has_had_keys(&self) -> bool {
+        self.0.contains_key(PLACEHOLDER_NAME) || self.list_records().next().is_some()
+    }
+
     pub fn create_key(&mut self, name: &str, identity_header: Option<&str>) -> Result<String, KeyError> {
         self.create_limited_key(name, identity_header, KeyLimits::default())
     }
@@ -205,7 +226,7 @@ impl KeyList {
         u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes hold 8"))
     }
 
-    /// Returns (ID, record) for each key, including revoked ones, but no withdrawn one.
+    /// Returns (ID, record) for each key, including revoked ones, but no withdrawn one and no placeholder.
     pub fn list_records(&self) -> impl Iterator<Item = (&str, &KeyRecord)> {
         let records = self.0.iter().filter(|(_, record)| !record.is_revoked || record.created_unix_s > 0);
         records.map(|(hash, record)| (get_key_id(hash), record))
@@ -344,17 +365,19 @@ impl KeyFile {
         let (result, json) = (change(&mut list)?, list.to_json());
         // Comparing the bytes also adds the checksums to the file of an earlier version.
         if !list.is_empty() && !std::fs::read(self.get_path()).is_ok_and(|saved_json| saved_json == json) {
-            self.write(&json).map_err(create_error)?;
+            self.write_file(FILE_NAME, &json).map_err(create_error)?;
         }
         Ok(result)
     }
 
     /// Adds `keys` to the file. A damaged file is replaced, but never by an empty list, with which a node on loopback
     /// would require no key after its next start. An unreadable file is renamed first, since the error may be temporary
-    /// and the file may have the only copy of a change.
+    /// and the file may have the only copy of a change. A corrupt one is copied first, so that an operator can repair it.
     pub fn merge_keys(&self, keys: &KeyList) -> Result<(), KeyError> {
         let read_list = || match self.read_with_retry() {
-            Err(KeyError::Corrupt { .. }) => Ok(KeyList::default()),
+            Err(KeyError::Corrupt { path, .. }) => {
+                self.copy_corrupt_file().map(|()| KeyList::default()).map_err(|source| KeyError::Io { path, source })
+            }
             Ok(None) => {
                 let name = format!("{UNREADABLE_FILE_PREFIX}{:016x}", rand::random::<u64>());
                 let result = std::fs::rename(self.get_path(), self.directory.join(name));
@@ -368,6 +391,12 @@ impl KeyFile {
         })
     }
 
+    /// After a rename instead, a crash would leave no list, and a node on loopback would require no key.
+    fn copy_corrupt_file(&self) -> io::Result<()> {
+        let json = std::fs::read(self.get_path())?;
+        self.write_file(&format!("{CORRUPT_FILE_PREFIX}{}", &blake3::hash(&json).to_hex()[..CHECKSUM_LENGTH]), &json)
+    }
+
     fn lock(&self) -> io::Result<File> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
         let file = self.create_temporary_file()?;
@@ -378,11 +407,11 @@ impl KeyFile {
         Ok(file)
     }
 
-    fn write(&self, json: &[u8]) -> io::Result<()> {
+    fn write_file(&self, name: &str, json: &[u8]) -> io::Result<()> {
         let mut file = self.create_temporary_file()?;
         file.write_all(json)?;
         file.as_file().sync_all()?;
-        file.persist(self.get_path())?;
+        file.persist(self.directory.join(name))?;
         File::open(&self.directory)?.sync_all()
     }
 

@@ -117,10 +117,10 @@ impl AccessPolicy {
 
     /// A key is required off loopback, behind a reverse proxy, and as soon as one has been created.
     pub fn authenticate(&self, headers: &HeaderMap) -> Result<Caller, ApiError> {
-        if self.is_loopback && self.allowed_hosts.is_empty() && !self.keys.has_had_keys() {
+        let keys = self.keys.get_keys();
+        if self.is_loopback && self.allowed_hosts.is_empty() && !keys.has_had_keys() {
             return Ok(Caller(None));
         }
-        let keys = self.keys.get_keys();
         let find_key = |hash: String| {
             Some(CallerKey { record: keys.get_active_record(&hash)?.clone(), hash, keys: Arc::clone(&keys) })
         };

@@ -59,7 +59,7 @@ fn damaged_key_file_requires_a_key_until_a_list_with_keys_replaces_it() {
         fs::write(file.get_path(), damaged_json).unwrap();
         merge_and_save(&KeyRing::open(file.clone()).unwrap(), b"{}");
         let ring = KeyRing::open(file.clone()).unwrap();
-        assert!(ring.has_had_keys() && ring.get_keys().is_empty());
+        assert!(ring.get_keys().has_had_keys() && ring.get_keys().list_records().next().is_none());
         merge_and_save(&ring, &json);
         assert!(file.read().unwrap().find_active_record(&key).is_some());
     }
