@@ -8,6 +8,6 @@ answers 401. `--ranks 1` stays refused afterwards. 0.5.0 also generates without 
 
 **Cause.** Only the import from a removed node checks for this state. A peer's corrupt list does not make an empty node require a key.
 
-**Open.** No fix was attempted.
+**Fix.** A damaged list is replicated as a [placeholder](confirmed-keys.md).
 
-**Test.** The expected failure is `known_issue_empty_node_requires_a_key_if_the_only_list_is_corrupt`.
+**Test.** `empty_node_requires_a_key_if_the_only_list_is_corrupt`.

@@ -19,9 +19,8 @@ had missed another active key. A later rotation then cancelled requests, althoug
 generation is now the number of the owner's known records, and counts only while the list has exactly that many earlier ones.
 `key_from_a_stale_list_makes_no_later_rotation_cancel_requests` failed without that.
 
-**Open.** With all nodes stopped, a revocation by ID on one and a new key on another cancel nothing. The files are the same as
-after the opposite order, which is a rotation. The expected failure is
-`known_issue_new_key_on_another_stopped_node_does_not_prevent_a_cancellation`.
+**Left open by 0.6.0.** With all nodes stopped, a revocation by ID on one and a new key on another cancel nothing. The files are the same as
+after the opposite order, which is a rotation. That creation is now [refused](confirmed-keys.md).
 
 If this version creates a revoked owner's new key, and nodes of 0.5.0 then serve it, their requests have generation 0, so the
 upgrade cancels the unfinished ones. Exempting all older requests would keep the original bug for them. The expected failure is

@@ -59,8 +59,7 @@ A survivor beside only restarted peers therefore answers 503 to ordinary keys wh
 
 A starting node uses its keys only for the status and the metrics, and also accepts two disks that have served, or two
 new ones if none has. An old disk cannot be distinguished from a current one, so a revoked key may read those routes.
-Refusing would hide the status from every ordinary key after a power failure that one node does not survive. The expected
-failure is `known_issue_starting_node_with_an_old_disk_refuses_a_key_whose_revocation_its_peer_missed`.
+Refusing would hide the status from every ordinary key after a power failure that one node does not survive.
 
 **A connection reset that only the peers see.** By reading, they could form a group and confirm a change while the
 excluded node still trusted an echo from the last second. A reduced group now confirms nothing in its first second, and
@@ -82,9 +81,11 @@ epoch. The test is `key_reads_the_status_of_a_starting_node_after_a_failed_start
 that are known to have one, and only a node's own report removes it. The test is
 `revocation_by_owner_fails_while_a_node_that_reported_an_unreadable_key_file_is_absent`. One case stays: the node stops
 before it reports the file. Its peers have then received the same bytes as without the file, so they could only fail every
-revocation by owner in a reduced group. `known_issue_revocation_by_owner_fails_if_an_absent_node_has_an_unreadable_key_file`
-shows it.
+revocation by owner in a reduced group.
 
 A model that read that change found that the command ignored such a file on its own machine while a group served. With every
 data directory, it now always checks them. `revocation_with_every_data_directory_finds_the_unreadable_file_of_an_absent_node`
 failed without the fix.
+
+**After 0.6.0,** [three rules](confirmed-keys.md) replaced the exemptions for monitoring keys and starting nodes, and closed the
+case of the unreported file.

@@ -9,8 +9,8 @@ key is revoked by ID and replaced, both on that node. After the restart, the rev
 more, the missed key, so the new generation is ignored. 0.5.0 has the symptom too. The first fix removed it, and 420fbcd, which added
 this rule so that a rotation cancels nothing, reintroduced it.
 
-**Open.** No fix was attempted. The merged records have the same generations and revocations as in
+**Why no merge rule helps.** The merged records have the same generations and revocations as in
 `key_from_a_stale_list_makes_no_later_rotation_cancel_requests`, where nothing may be cancelled. A fix must therefore also store
 whether the missed key was revoked before or after the merge.
 
-**Test.** The expected failure is `known_issue_revocation_of_the_last_key_on_a_stale_list_cancels_requests`.
+**Fix.** No key is [created on an unconfirmed list](confirmed-keys.md) any more.

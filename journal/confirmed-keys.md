@@ -1,0 +1,43 @@
+# API keys are confirmed or refused
+
+**Problem.** 0.6.0 had four access bugs that separate fixes had not closed. In each, a node acted on a key list that no
+other node had confirmed.
+
+| Bug | Unconfirmed fact | Earlier attempts |
+|---|---|---|
+| A revocation on one stopped node and a new key on another counted as a rotation | The new key's generation | [1](bug-new-key-skips-cancellation.md), [2](bug-stale-list-skips-cancellation.md) |
+| A revocation by owner missed a key in an absent node's unreadable file | The key itself | [3](bug-revoked-key-keeps-working.md) |
+| An empty node required no key beside a corrupt list | That no key had ever existed | [4](bug-empty-node-requires-no-key.md) |
+| A revoked key read the status of an isolated or starting node | That the key was still active | [3](bug-revoked-key-keeps-working.md) |
+
+**Rules.**
+
+1. `keys create` needs a confirming group, or the data directory of every stopped node. It takes the generation from a
+   list that has the confirmed digest. Revoking and then creating leaves the same two files as the opposite order, so no
+   merge rule can tell them apart, and only a refusal works. A revocation still works offline, since it only restricts.
+2. A damaged list becomes a placeholder: one revoked record, which is replicated like any other. The file format is
+   unchanged. A corrupt file is copied before it is replaced. A rename was rejected, because a crash after it would leave
+   no list, and a node on loopback would then require no key.
+3. Every key waits until the list is current, on every route but `/health` and the pages' files. Outside an epoch, that
+   takes all nodes, or two processes that have served.
+
+So each printed key is on every member's disk, and without a restore of all disks, no call that starts after a confirmed
+revocation succeeds.
+
+**Cost.** After a power failure that one node does not survive, no key reads the metrics or the cluster page until
+`caldera failover`. `CalderaScrapeFailed` and `CalderaGroupDown` fire then, and `caldera status` uses the node's
+certificate instead of a key. `/health` must not wait, so it still adds the one-line cause to its 503 for a key in the
+node's own list.
+
+**Rejected.** Keys in the request store would get its confirmed writes, but authentication must work before the store
+opens, and while it is damaged. Failing every revocation by owner in a reduced group would close the second bug, and
+would refuse a revocation just when a machine has been stolen.
+
+**Found while building it.** The command counted one data directory as those of all nodes if the cluster file gave each
+machine the same path. A node of a group of two never waited, so alone on an old disk it also showed its status to a
+revoked key. Both have tests in `crates/caldera/tests/operations/keys.rs`.
+
+**Changed tests.** Two expected failures merged two lists that the command no longer produces. They became
+`revocation_in_a_stopped_group_cancels_requests_although_another_machine_creates_a_new_key`. The one about an unreadable
+file demanded a failed revocation, and now demands that no printed key survives. Three tests expected 200 for the status
+of an isolated or starting node, and now expect 503.
