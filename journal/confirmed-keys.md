@@ -41,3 +41,5 @@ revoked key. Both have tests in `crates/caldera/tests/operations/keys.rs`.
 `revocation_in_a_stopped_group_cancels_requests_although_another_machine_creates_a_new_key`. The one about an unreadable
 file demanded a failed revocation, and now demands that no printed key survives. Three tests expected 200 for the status
 of an isolated or starting node, and now expect 503.
+One fault test made the empty list `{}` unreadable, which no version writes, and expected
+access without a key. It now creates a key and uses it.

@@ -45,6 +45,7 @@ class Client:
     def __init__(self, group: NodeGroup, history_file: TextIO) -> None:
         self.group = group
         self.history_file = history_file
+        self.api_key: str | None = None
 
     @contextlib.asynccontextmanager
     async def send_request(
@@ -52,6 +53,8 @@ class Client:
     ) -> AsyncIterator[Response]:
         content = b"" if body is None else json.dumps(body).encode()
         lines = [f"{method} {path} HTTP/1.1", f"Host: {HOST}", f"Content-Length: {len(content)}"]
+        if self.api_key:
+            lines.append(f"Authorization: Bearer {self.api_key}")
         if key:
             lines += ["Content-Type: application/json", f"Idempotency-Key: {key}"]
         async with asyncio.timeout(SILENCE_TIMEOUT_S):

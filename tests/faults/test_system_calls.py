@@ -39,11 +39,15 @@ def test_group_serves_after_an_unreadable_block_on_one_node(
         try:
             await group.start("mesh")
             await wait_for_health(client, 0, True)
+            if file_name == "api-keys.json":
+                options = ["--name=node-0", f"--config={tmp_path / 'node-0.toml'}"]
+                # The links between the nodes run on this event loop.
+                output = await asyncio.to_thread(subprocess.check_output, [BINARY, "keys", "create", "alice", *options])
+                client.api_key = output.decode().strip()
             body = {"prompt": [300], "max_tokens": 50, "ignore_eos": True}
             async with client.send_request(0, "POST", "/v1/completions", body, "key") as response:
                 request_path = f"/v1/requests/{response.headers['x-request-id']}"
             await group.kill_nodes([0])
-            (group.get_data_directory(0) / "api-keys.json").write_text("{}")
             path = group.get_data_directory(0) / file_name
             if "corrupt" in file_name:  # Only the salvage reads a quarantined file.
                 path.write_bytes(path.with_name("requests.sqlite3").read_bytes())

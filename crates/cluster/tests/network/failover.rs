@@ -140,7 +140,14 @@ async fn api_keys_of_a_member_are_not_current_after_a_pause() {
 #[tokio::test]
 async fn api_keys_outside_an_epoch_are_current_only_if_a_peer_has_the_same_list_after_the_call() {
     let (config, _directory) = create_config(3);
-    let nodes = [TestNode::start(&config, 0).await, TestNode::start(&config, 1).await];
+    let mut nodes = vec![TestNode::start(&config, 0).await, TestNode::start(&config, 1).await];
+    nodes.iter().for_each(|node| node.membership.publish_api_keys(Vec::new(), 0));
+    wait_until(TIMEOUT, "the two nodes are connected", || !nodes[0].membership.may_miss_api_keys()).await;
+    assert!(!nodes[0].membership.wait_for_current_api_keys().await, "a node that has not served confirmed the list");
+    nodes.push(TestNode::start(&config, 2).await);
+    wait_until_serving(&nodes).await;
+    nodes.pop().unwrap().membership.shutdown().await;
+    wait_until_halted(&nodes).await;
     for digest in [1, 2] {
         nodes[1].membership.publish_api_keys(Vec::new(), digest);
         assert!(!nodes[0].membership.wait_for_current_api_keys().await);
