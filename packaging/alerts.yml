@@ -17,7 +17,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Check its service and the office network."
+          summary: "{{ $labels.instance }} does not answer, or cannot confirm its API keys. `caldera status` names the cause."
 
       - alert: CalderaGroupDown
         expr: |
