@@ -5,7 +5,6 @@ It needs `promtool` in PATH, and root or unprivileged user namespaces.
 
 import asyncio
 import contextlib
-import functools
 import json
 import os
 import re
@@ -28,7 +27,6 @@ TIMEOUT_S = 60
 SAMPLE_COUNT = 65
 FAULTY_RANK = 5
 FAULTY_NODE = f"node-{FAULTY_RANK}"
-LATENCY_SERIES_PREFIXES = ("caldera_link_slow{", "caldera_node_round_trip_seconds{")
 
 # The value of each series, in the notation of promtool.
 Samples = dict[str, str]
@@ -78,31 +76,13 @@ def find_alert_mismatch(samples: Samples, expected_alerts: set[Alert], directory
 
 
 async def wait_for_alerts(group: NodeGroup, expected_alerts: set[Alert]) -> Samples:
-    """Returns the first samples that would fire exactly `expected_alerts` if they persisted.
-
-    CPU contention delays a few heartbeats in every scrape, so a link without an injected delay keeps its lowest value.
-    Only scrapes that otherwise match count, since an earlier one may precede the detection of the fault.
-    """
+    """Returns the first samples that would fire exactly `expected_alerts` if they persisted."""
     deadline = time.monotonic() + TIMEOUT_S
-    lowest_latencies: Samples = {}
-    find_mismatch = functools.partial(find_alert_mismatch, expected_alerts=expected_alerts, directory=group.directory)
     while True:
         await asyncio.sleep(0.5)
         node_samples = await asyncio.gather(*(asyncio.to_thread(fetch_samples, group, rank) for rank in RANKS))
         samples = {series: values for samples in node_samples for series, values in samples.items()}
-        latencies = {
-            series: values
-            for series, values in samples.items()
-            if series.startswith(LATENCY_SERIES_PREFIXES)
-            and not (expected_alerts >= SLOW_CABLES and FAULTY_NODE in series)
-        }
-        zero_latencies = dict.fromkeys(latencies, f"0x{SAMPLE_COUNT}")
-        mismatch = await asyncio.to_thread(find_mismatch, samples | zero_latencies)
-        if mismatch is None:
-            for series, values in latencies.items():
-                candidates = (values, lowest_latencies.get(series, values))
-                samples[series] = lowest_latencies[series] = min(candidates, key=lambda text: float(text.split("x")[0]))
-            mismatch = await asyncio.to_thread(find_mismatch, samples)
+        mismatch = await asyncio.to_thread(find_alert_mismatch, samples, expected_alerts, group.directory)
         if mismatch is None:
             return samples
         assert time.monotonic() < deadline, mismatch

@@ -157,7 +157,7 @@ pub struct NodeStatus {
     pub problem: Option<String>,
     pub control_address: SocketAddr,
     pub api_address: SocketAddr,
-    /// From the reporting node, on the control network.
+    /// From the reporting node, on the control network. It is the shortest of the last 3 s.
     pub control_round_trip_us: Option<f64>,
     pub version: Option<String>,
     pub kernels: Option<String>,
@@ -189,18 +189,22 @@ pub struct LinkStatus {
     pub nodes: [String; 2],
     pub addresses: [SocketAddr; 2],
     pub state: LinkState,
-    /// Of heartbeats. It includes thread wake-ups, and excludes emulated latency.
+    /// Of the fastest heartbeat in the last 3 s. It includes thread wake-ups, and excludes emulated latency.
     pub round_trip_us: Option<f64>,
     /// One-way, as the collectives measured it at formation. It includes emulated latency.
     pub latency_us: Option<f64>,
     /// Of one connection, at formation. It understates a link whose latency exceeds the time to transfer 256 KiB.
+    /// A rate under 10 Mbit/s appears only after repeated probes have confirmed it.
     pub bandwidth_gbps: Option<f64>,
 }
 
+/// Both limits are far beyond any working cable.
+pub(crate) const MAX_HEALTHY_ROUND_TRIP_US: f64 = 20_000.0;
+pub(crate) const MIN_HEALTHY_GBPS: f64 = 0.01;
+
 impl LinkStatus {
-    /// Both limits are far beyond any working cable, and beyond the noise of one measurement on a busy machine.
     pub fn is_slow(&self) -> bool {
-        self.round_trip_us.is_some_and(|round_trip_us| round_trip_us > 20_000.0)
-            || self.bandwidth_gbps.is_some_and(|bandwidth_gbps| bandwidth_gbps < 0.01)
+        self.round_trip_us.is_some_and(|round_trip_us| round_trip_us > MAX_HEALTHY_ROUND_TRIP_US)
+            || self.bandwidth_gbps.is_some_and(|bandwidth_gbps| bandwidth_gbps < MIN_HEALTHY_GBPS)
     }
 }

@@ -17,6 +17,7 @@ use tokio_util::task::TaskTracker;
 use super::acceptor::{bind_listener, run_acceptor};
 use super::api_keys::PeerApiKeys;
 use super::channel::{ChannelHandle, run_dialer};
+use super::link_quality::LinkQuality;
 use super::links::LinkInbox;
 use super::problem::describe_end;
 use super::stall_watch::{StallWatch, TickView};
@@ -89,6 +90,7 @@ pub(super) struct CurrentEpoch {
 pub(super) struct State {
     pub formation: Formation,
     pub channels: BTreeMap<ChannelId, ChannelHandle>,
+    pub link_qualities: BTreeMap<ChannelId, LinkQuality>,
     pub epoch: Option<CurrentEpoch>,
     /// By rank, including this node's. A peer's report is removed when its control channel closes.
     pub reports: Vec<Option<NodeReport>>,
@@ -162,6 +164,7 @@ impl Membership {
         let state = State {
             formation,
             channels: BTreeMap::new(),
+            link_qualities: BTreeMap::new(),
             epoch: None,
             reports,
             refusals: vec![None; rank_count],
@@ -374,6 +377,7 @@ impl Membership {
                 }
                 Action::Close(id) => {
                     state.channels.remove(&id);
+                    state.link_qualities.remove(&id);
                     if id.kind == ChannelKind::Control {
                         state.reports[id.peer_rank] = None;
                     }
@@ -433,17 +437,13 @@ impl Membership {
         }
     }
 
-    fn handle_tick(&self) {
+    fn handle_tick(self: &Arc<Self>) {
         let mut state = self.lock_state();
-        let State { formation, reports, .. } = &mut *state;
-        let report = reports[self.rank].get_or_insert_default();
+        let report = self.get_own_report(&mut state);
         let progress = self.local.update_report(report);
         report.progress_count = progress.compute.progress_count;
-        for link in &mut report.links {
-            let round_trip_ns = formation.get_round_trip_ns(ChannelId::for_cable(link.peer_rank));
-            link.round_trip_us = round_trip_ns.map(|round_trip_ns| round_trip_ns as f64 / 1e3);
-        }
         let covered_absences = report.covered_absences;
+        self.update_link_qualities(&mut state);
         state.formation.handle_tick(get_monotonic_ns());
         self.run_actions(&mut state, true);
         self.apply_event(&mut state, |formation, now_ns| formation.handle_coverage(covered_absences, now_ns));

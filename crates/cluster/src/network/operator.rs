@@ -27,12 +27,14 @@ use crate::status::ClusterStatus;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// For each cable of the node.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const PROBE_PHASE_DURATION: Duration = Duration::from_millis(50);
 const MAX_PING_COUNT: usize = 200;
 const PROBE_BLOCK_BYTE_COUNT: usize = 256 << 10;
 /// In a probe, each read that ends with this byte is answered with one byte. Filler bytes are zero.
 const PING_BYTE: u8 = 1;
+/// Each read that ends with this byte is sent back whole.
+pub(super) const ECHO_BYTE: u8 = 2;
 
 /// What a running node finds on its own machine and cables.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -183,10 +185,14 @@ pub(super) async fn diagnose_node(membership: &Membership) -> Diagnosis {
     }
 }
 
-async fn probe_cable(membership: &Membership, peer_rank: usize) -> Result<CableMeasurement> {
+pub(super) async fn connect_probe(membership: &Membership, peer_rank: usize) -> Result<std::net::TcpStream> {
     let (route, hello) =
         (membership.get_route(ChannelId::for_cable(peer_rank)), membership.create_hello(Purpose::Probe));
-    let stream = unwrap_client_tls(membership.credentials.connect(route, &hello).await?.0).await?.stream;
+    Ok(unwrap_client_tls(membership.credentials.connect(route, &hello).await?.0).await?.stream)
+}
+
+async fn probe_cable(membership: &Membership, peer_rank: usize) -> Result<CableMeasurement> {
+    let stream = connect_probe(membership, peer_rank).await?;
     spawn_blocking(move || measure_stream(make_blocking(stream)?)).await?
 }
 
@@ -217,8 +223,10 @@ pub(super) async fn answer_probe(stream: std::net::TcpStream) -> Result<()> {
     spawn_blocking(move || {
         let (mut stream, mut block) = (make_blocking(stream)?, vec![0; PROBE_BLOCK_BYTE_COUNT]);
         while let Some(last_index) = stream.read(&mut block)?.checked_sub(1) {
-            if block[last_index] == PING_BYTE {
-                stream.write_all(&[PING_BYTE])?;
+            match block[last_index] {
+                PING_BYTE => stream.write_all(&[PING_BYTE])?,
+                ECHO_BYTE => stream.write_all(&block[..=last_index])?,
+                _ => {}
             }
         }
         Ok(())

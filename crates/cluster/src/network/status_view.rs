@@ -2,12 +2,15 @@
 
 use caldera_system::get_monotonic_ns;
 
+use super::link_quality::LinkQuality;
 use super::membership::{Membership, State};
 use super::problem::{describe_end, describe_slow_links};
 use super::wire::{LinkReport, NodeReport, encode_frame};
 use crate::config::CableConfig;
 use crate::formation::{ChannelId, Obstacle, Stage};
-use crate::status::{ClusterStatus, EpochEnd, GroupState, LinkState, LinkStatus, NodeState, NodeStatus};
+use crate::status::{
+    ClusterStatus, EpochEnd, GroupState, LinkState, LinkStatus, MIN_HEALTHY_GBPS, NodeState, NodeStatus,
+};
 
 /// A refused peer retries several times a second, so an older refusal is of a process that has stopped.
 const REFUSAL_LIFETIME_NS: u64 = 2_000_000_000;
@@ -129,10 +132,7 @@ impl Membership {
             problem: mismatch.or(refusal).or_else(|| state.dial_errors.get(&id).cloned()),
             control_address: node.control,
             api_address: node.api,
-            control_round_trip_us: state
-                .formation
-                .get_round_trip_ns(id)
-                .map(|round_trip_ns| round_trip_ns as f64 / 1e3),
+            control_round_trip_us: state.link_qualities.get(&id).and_then(LinkQuality::get_round_trip_us),
             version: report.map(|report| report.version.clone()),
             kernels: report.map(|report| report.kernels.clone()),
             thread_count: report.map(|report| report.thread_count),
@@ -166,7 +166,8 @@ impl Membership {
                 },
                 round_trip_us: select_lowest(|link| link.round_trip_us),
                 latency_us: select_lowest(|link| link.latency_us),
-                bandwidth_gbps: select_lowest(|link| link.bandwidth_gbps),
+                bandwidth_gbps: select_lowest(|link| link.probed_gbps)
+                    .or_else(|| select_lowest(|link| link.bandwidth_gbps.filter(|&gbps| gbps >= MIN_HEALTHY_GBPS))),
             }
         };
         self.config.cables.iter().zip(self.config.list_cable_ranks()).map(get_link_status).collect()

@@ -130,6 +130,8 @@ pub struct LinkReport {
     pub round_trip_us: Option<f64>,
     pub latency_us: Option<f64>,
     pub bandwidth_gbps: Option<f64>,
+    /// Replaces `bandwidth_gbps`, which is from the formation. Only the dialer of a suspect cable has it.
+    pub probed_gbps: Option<f64>,
     pub sent_byte_count: u64,
     pub received_byte_count: u64,
     /// Whether the data socket holds bytes that the rank has not read.

@@ -138,3 +138,35 @@ async fn node_whose_cables_become_slow_is_named() {
     }
     assert_eq!(nodes[0].get_status().ended_epoch_count, 0);
 }
+
+#[tokio::test]
+async fn disturbed_measurement_at_formation_never_names_a_healthy_cable() {
+    let (config, _directory) = create_config(2);
+    let nodes = start_group(&config).await;
+    nodes.iter().for_each(|node| node.rank.0.lock().unwrap().bandwidth_gbps = Some(0.004));
+    wait_until(TIMEOUT, "a probe replaces the rate", || {
+        let gbps = nodes[0].get_status().links[0].bandwidth_gbps;
+        gbps.inspect(|&gbps| assert!(gbps >= 0.01, "the status has {gbps} Gbps")).is_some()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn cable_with_a_low_rate_in_one_direction_is_named_until_it_is_repaired() {
+    let run_case = async |direction: usize| {
+        let (mut config, _directory) = create_config(2);
+        let proxy = Proxy::start(config.cables[0].a.address).await;
+        config.cables[0].a.dial = Some(proxy.address);
+        let nodes = start_group(&config).await;
+        // 1 Mbit/s, at which a heartbeat takes about 1 ms.
+        proxy.conditions.send_modify(|conditions| conditions.byte_durations[direction] = Duration::from_micros(8));
+        nodes.iter().for_each(|node| node.rank.0.lock().unwrap().bandwidth_gbps = Some(0.001));
+        wait_until(TIMEOUT, "the rate is confirmed", || nodes[0].get_status().links[0].bandwidth_gbps.is_some()).await;
+        assert_eq!(nodes[0].get_status().warning.as_deref(), Some("slow cable: node-0 to node-1"));
+        proxy.conditions.send_modify(|conditions| conditions.byte_durations[direction] = Duration::ZERO);
+        let timeout = TIMEOUT + Duration::from_secs(10);
+        wait_until(timeout, "the warning ends", || nodes[0].get_status().warning.is_none()).await;
+        assert_eq!(nodes[0].get_status().ended_epoch_count, 0);
+    };
+    tokio::join!(run_case(0), run_case(1));
+}

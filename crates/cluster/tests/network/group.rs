@@ -41,6 +41,8 @@ pub struct ScriptedRank {
     pub epoch_id: Option<u64>,
     pub sent_byte_count: u64,
     pub received_byte_count: u64,
+    /// What the collectives measured on each cable at the formation.
+    pub bandwidth_gbps: Option<f64>,
     /// The member that the steps do without, as the leader reports it.
     pub excluded_node: Option<usize>,
     pub links: Vec<DataLink>,
@@ -58,6 +60,7 @@ impl LocalNode for SharedRank {
         report.covered_absences = NodeSet::from_count(MAX_RANK_COUNT);
         for link in &mut report.links {
             (link.sent_byte_count, link.received_byte_count) = (rank.sent_byte_count, rank.received_byte_count);
+            link.bandwidth_gbps = rank.bandwidth_gbps;
         }
         report.statistics.get_or_insert_default().scheduler.get_or_insert_default().excluded_node = rank.excluded_node;
         rank.progress

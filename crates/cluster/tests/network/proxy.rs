@@ -15,6 +15,8 @@ pub struct Conditions {
     /// Index 0 is from the dialer to the target, and index 1 is back. A blocked direction also hides a close.
     pub is_blocked: [bool; 2],
     pub delay: Duration,
+    /// By direction: the time to forward one byte.
+    pub byte_durations: [Duration; 2],
 }
 
 pub struct Proxy {
@@ -70,7 +72,9 @@ async fn forward_bytes(
     loop {
         let byte_count = reader.read(&mut buffer).await.unwrap_or(0);
         let unblocked = conditions.wait_for(|conditions| !conditions.is_blocked[direction]).await;
-        let Ok(delay) = unblocked.map(|conditions| conditions.delay) else { return };
+        let get_delay =
+            |conditions: &Conditions| conditions.delay + conditions.byte_durations[direction] * byte_count as u32;
+        let Ok(delay) = unblocked.map(|conditions| get_delay(&conditions)) else { return };
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
