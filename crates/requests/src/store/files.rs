@@ -4,6 +4,7 @@ use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 use std::time::Duration;
 
 use caldera_system::{is_unreadable_block, overwrite_blocks};
@@ -115,11 +116,15 @@ pub(super) fn get_file_ids(database_path: &Path) -> io::Result<[Option<(u64, u64
     Ok([get_file_id(database_path)?, get_file_id(&get_wal_path(database_path))?])
 }
 
-/// Leaves the file's size unchanged. It has no effect on a file system that cannot do that.
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-pub(super) fn preallocate_space(file: &File, offset: u64) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, offset, PREALLOCATED_BYTE_COUNT);
+/// Leaves the file's size unchanged. Returns whether the blocks are allocated, which not every file system supports.
+#[cfg(target_os = "linux")]
+pub(super) fn preallocate_space(file: &File, offset: u64) -> bool {
+    rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, offset, PREALLOCATED_BYTE_COUNT).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn preallocate_space(_file: &File, _offset: u64) -> bool {
+    false
 }
 
 impl StoreFiles {
@@ -157,8 +162,8 @@ impl StoreFiles {
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 
-    /// Also allocates the reserve if it is missing. `statvfs` ignores user and group quotas, so a disk also counts as
-    /// nearly full from the release of the reserve until twice its size can be allocated.
+    /// Also allocates the reserve if it is incomplete. `statvfs` ignores user and group quotas, so a disk also counts
+    /// as nearly full from the release of the reserve until twice its size can be allocated.
     pub fn is_nearly_full(&self, reusable_byte_count: u64) -> io::Result<bool> {
         if self.get_free_byte_count()?.saturating_add(reusable_byte_count) < self.min_free_byte_count {
             return Ok(true);
@@ -168,7 +173,11 @@ impl StoreFiles {
                 self.release_reserve();
                 return Ok(true);
             }
-            Err(error) => tracing::warn!(%error, "cannot allocate the disk reserve of the request store"),
+            Err(error) => {
+                // Each submission repeats the attempt.
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| tracing::warn!(%error, "cannot allocate the disk reserve of the request store"));
+            }
             Ok(()) => {}
         }
         Ok(false)
@@ -176,7 +185,11 @@ impl StoreFiles {
 
     fn allocate_reserve(&self) -> io::Result<()> {
         let path = self.directory.join(RESERVE_NAME);
-        if path.exists() {
+        // An interrupted allocation leaves another size, and a copy of the directory can leave a sparse file.
+        let is_complete = |metadata: fs::Metadata| {
+            metadata.len() == RESERVE_BYTE_COUNT && 512 * metadata.blocks() >= RESERVE_BYTE_COUNT
+        };
+        if path.metadata().is_ok_and(is_complete) {
             return Ok(());
         }
         let file = open_private_file(&path)?;

@@ -13,6 +13,7 @@
 //! has its default. A value with a valid checksum and an unknown field is reported as written by a newer program, and
 //! never as corrupt.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
@@ -192,8 +193,8 @@ pub(crate) struct SqliteDatabase {
     /// The WAL holds erased content until it is truncated.
     has_erased_content: bool,
     has_wal: bool,
-    /// The size of the database file at the last `preallocate_space`, unless the WAL was truncated since.
-    preallocated_offset: Option<u64>,
+    /// The size of the database file at the last successful `preallocate_space`, unless the WAL was truncated since.
+    preallocated_offset: Cell<Option<u64>>,
     /// Of the parts of new values. At most `MAX_PART_BYTE_COUNT`.
     pub(super) part_byte_count: usize,
 }
@@ -220,7 +221,7 @@ impl SqliteDatabase {
             unerased_ids: Vec::new(),
             has_erased_content: true,
             has_wal: true,
-            preallocated_offset: None,
+            preallocated_offset: Cell::new(None),
             part_byte_count: MAX_PART_BYTE_COUNT,
         };
         database.set_cache_size(CACHE_KIB).map(|()| database)
@@ -314,7 +315,7 @@ impl SqliteDatabase {
             // SQLite does not sync the truncation.
             self.truncate_wal()?;
             StoreFiles::sync_wal(&self.path)?;
-            (self.has_erased_content, self.preallocated_offset) = (false, None);
+            self.has_erased_content = false;
         }
         Ok(())
     }
@@ -324,10 +325,10 @@ impl SqliteDatabase {
     pub fn preallocate_space(&mut self) -> StoreResult<()> {
         let offset = self.file.metadata()?.len();
         let has_space = |free_byte_count| free_byte_count >= 4 * PREALLOCATED_BYTE_COUNT;
-        if self.preallocated_offset != Some(offset) && self.files.get_free_byte_count().is_ok_and(has_space) {
-            preallocate_space(&File::options().write(true).open(get_wal_path(&self.path))?, 0);
-            preallocate_space(&self.file, offset);
-            self.preallocated_offset = Some(offset);
+        if self.preallocated_offset.get() != Some(offset) && self.files.get_free_byte_count().is_ok_and(has_space) {
+            let wal_file = File::options().write(true).open(get_wal_path(&self.path))?;
+            let is_allocated = preallocate_space(&wal_file, 0) && preallocate_space(&self.file, offset);
+            self.preallocated_offset.set(is_allocated.then_some(offset));
         }
         Ok(())
     }
@@ -449,6 +450,7 @@ impl SqliteDatabase {
 
     /// With an exclusive lock no reader can block the checkpoint. On a nearly full disk, the WAL is overwritten instead.
     pub fn truncate_wal(&self) -> StoreResult<()> {
+        self.preallocated_offset.set(None);
         KEEPS_WAL_SPACE.set(self.keeps_wal_space());
         let result = self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()));
         KEEPS_WAL_SPACE.set(false);

@@ -323,25 +323,3 @@ fn deletion_that_a_power_loss_tears_counts_its_request_once() {
     }
     assert!(!salvage_counts.contains(&0), "salvages without and with the tombstone: {salvage_counts:?}");
 }
-
-/// A deletion truncates the log, which releases its blocks.
-#[cfg(target_os = "linux")]
-#[test]
-fn database_and_log_have_preallocated_blocks_after_a_write_and_after_a_deletion() {
-    use std::os::unix::fs::MetadataExt;
-
-    let probe_file = tempfile::tempfile().unwrap();
-    let _ = rustix::fs::fallocate(&probe_file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, 1 << 20);
-    if 512 * probe_file.metadata().unwrap().blocks() < 1 << 20 {
-        return eprintln!("skipped: the temporary directory's file system does not support FALLOC_FL_KEEP_SIZE");
-    }
-    let directory = tempdir().unwrap();
-    let (path, mut worker) = (get_files(directory.path()).get_database_path(), open_worker(directory.path()));
-    for update in [create_canary_record(1, 1), Update::from_state(create_id(1), State::TOMBSTONE)] {
-        execute_command(&mut worker, StoreCommand::Write(vec![update]));
-        for path in [&path, &get_wal_path(&path)] {
-            let allocated_byte_count = 512 * path.metadata().unwrap().blocks();
-            assert!(allocated_byte_count >= 8 << 20, "{} has {allocated_byte_count} allocated bytes", path.display());
-        }
-    }
-}

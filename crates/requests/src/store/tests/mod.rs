@@ -7,6 +7,8 @@ mod formats;
 mod frames;
 mod images;
 mod page_checksums;
+#[cfg(target_os = "linux")]
+mod reserve;
 mod salvage;
 mod token_log;
 

@@ -1,0 +1,54 @@
+//! The disk space that a store allocates in advance.
+
+use std::os::unix::fs::MetadataExt;
+
+use tempfile::TempDir;
+
+use super::*;
+use crate::store::files::get_wal_path;
+
+const EXPECTED_BYTE_COUNT: u64 = 8 << 20;
+
+/// Returns a temporary directory on a file system that supports `FALLOC_FL_KEEP_SIZE`.
+fn create_preallocating_directory() -> TempDir {
+    let supports_preallocation = |directory: &TempDir| {
+        let file = tempfile::tempfile_in(directory).unwrap();
+        rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, 1 << 20).is_ok()
+            && 512 * file.metadata().unwrap().blocks() >= 1 << 20
+    };
+    let mut directories = [tempdir(), tempfile::tempdir_in("/dev/shm")].into_iter().flatten();
+    directories.find(supports_preallocation).expect("neither TMPDIR nor /dev/shm supports FALLOC_FL_KEEP_SIZE")
+}
+
+fn assert_allocated(path: &Path, case: &str) {
+    let byte_count = 512 * path.metadata().unwrap().blocks();
+    assert!(byte_count >= EXPECTED_BYTE_COUNT, "{case}: {} has {byte_count} allocated bytes", path.display());
+}
+
+#[test]
+fn empty_short_sparse_or_oversized_reserve_is_allocated_again() {
+    let directory = create_preallocating_directory();
+    let path = directory.path().join("requests.reserve");
+    for byte_count in [0, 4096, EXPECTED_BYTE_COUNT, 2 * EXPECTED_BYTE_COUNT] {
+        fs::File::create(&path).unwrap().set_len(byte_count).unwrap();
+        assert!(!get_files(directory.path()).is_nearly_full(0).unwrap());
+        assert_eq!(path.metadata().unwrap().len(), EXPECTED_BYTE_COUNT);
+        assert_allocated(&path, &format!("initial size {byte_count}"));
+    }
+}
+
+/// A deletion and the read of an image truncate the log, which releases its blocks.
+#[test]
+fn database_and_log_have_preallocated_blocks_after_a_write_a_deletion_and_the_read_of_an_image() {
+    let directory = create_preallocating_directory();
+    let (path, mut worker) = (get_files(directory.path()).get_database_path(), open_worker(directory.path()));
+    let cases = [
+        ("write", vec![StoreCommand::Write(vec![create_canary_record(1, 1)])]),
+        ("deletion", vec![create_deletion(&[1])]),
+        ("image", vec![StoreCommand::Image(ImageCommand::Read { offset: 0 }), StoreCommand::BeginEpoch { counter: 1 }]),
+    ];
+    for (case, commands) in cases {
+        worker.execute_batch(&commands).unwrap();
+        [&path, &get_wal_path(&path)].into_iter().for_each(|path| assert_allocated(path, case));
+    }
+}
