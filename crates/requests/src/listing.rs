@@ -89,6 +89,8 @@ pub struct RequestFilter {
     pub labels: BTreeMap<String, String>,
     /// Only queued and generating requests. The leader lists these without reading its store.
     pub is_running_only: bool,
+    /// `apply_action` sets this. Every member first erases its damaged files, which may hold further matches.
+    pub is_for_deletion: bool,
 }
 
 impl RequestFilter {
@@ -171,6 +173,7 @@ pub async fn apply_action(
     action: RequestAction,
     filter: RequestFilter,
 ) -> Result<Vec<RequestListing>, RequestError> {
+    let filter = RequestFilter { is_for_deletion: action == RequestAction::Delete, ..filter };
     let mut listings = Vec::new();
     if action != RequestAction::List {
         // The first full listing of an epoch reads the whole store, and the running requests must not wait for that.

@@ -10,16 +10,12 @@ use crate::api::RequestId;
 use crate::clients::Clients;
 use crate::epoch::{RequestEpochEnd, StoreState};
 use crate::leader::{EpochIdentity, Leader};
-use crate::marker::EpochId;
 use crate::message::{LEADER_RANK, Message, ProtocolError};
 use crate::options::ServiceSettings;
 use crate::page_ends::{PageEnd, PageEnds};
 use crate::record::Update;
 use crate::store::worker::{ReplyAddress, StoreJob};
 use crate::store::{ImageCommand, StoreCommand, StoreError, StoreReply};
-
-/// Bounds `StoreReply::Digests`. An unreadable store that has missed this many merges is waited for and kept.
-const MAX_MERGED_EPOCH_COUNT: usize = 1024;
 
 pub(crate) enum Output {
     /// (destination rank, message), for the current epoch.
@@ -42,9 +38,6 @@ pub(crate) struct RequestNode {
     backups: BTreeMap<RequestId, Update>,
     outputs: Vec<Output>,
     is_caught_up: bool,
-    /// The epochs whose merge this process has completed since its store last lost data, oldest first. The store has every
-    /// confirmed write of each. They are never saved, since a backup lacks the later writes of its epoch.
-    merged_epoch_ids: Vec<EpochId>,
     /// `EpochIdentity::may_lack_writes` of the latest epoch.
     epoch_may_lack_writes: bool,
     /// Since this time, the node has been caught up, and each merge that it completed had `may_lack_writes`.
@@ -69,7 +62,6 @@ impl RequestNode {
             backups: BTreeMap::new(),
             outputs: Vec::new(),
             is_caught_up: false,
-            merged_epoch_ids: Vec::new(),
             epoch_may_lack_writes: false,
             unproven_since: None,
             loss_count: 0,
@@ -124,7 +116,6 @@ impl RequestNode {
         if matches!(error, StoreError::Corrupt(_)) {
             (self.is_caught_up, self.loss_count) = (false, self.loss_count + 1);
             self.unproven_since = None;
-            self.merged_epoch_ids.clear();
         }
         self.fail_epoch(RequestEpochEnd::Store(error.to_string()));
     }
@@ -163,8 +154,7 @@ impl RequestNode {
     }
 
     pub fn handle_store_reply(&mut self, address: ReplyAddress, mut reply: StoreReply) {
-        if let StoreReply::Digests { is_current, unproven_duration_ms, merged_epoch_ids, .. } = &mut reply {
-            merged_epoch_ids.clone_from(&self.merged_epoch_ids);
+        if let StoreReply::Digests { is_current, unproven_duration_ms, .. } = &mut reply {
             *is_current = self.is_caught_up && self.unproven_since.is_none();
             *unproven_duration_ms = self.unproven_since.map_or(0, |time| (self.now - time).as_millis() as u64);
         }
@@ -247,11 +237,7 @@ impl RequestNode {
                     updates.iter().for_each(|update| drop(self.backups.remove(&update.id)));
                 }
                 // The leader sends this once every store has synced the merge.
-                if let StoreCommand::FinishMerge { epoch_id } = command {
-                    if self.merged_epoch_ids.len() == MAX_MERGED_EPOCH_COUNT {
-                        self.merged_epoch_ids.remove(0);
-                    }
-                    self.merged_epoch_ids.push(epoch_id);
+                if let StoreCommand::FinishMerge = command {
                     self.is_caught_up = true;
                     self.unproven_since = self.epoch_may_lack_writes.then(|| self.unproven_since.unwrap_or(self.now));
                 }

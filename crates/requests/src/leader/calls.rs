@@ -33,6 +33,7 @@ impl Leader {
     /// The call has passed the read barrier.
     pub(super) fn start_call(&mut self, call: RankCall) {
         match call.call.operation {
+            ref operation if self.damaged_files.blocks_operation(operation) => self.erase_damaged_files(call),
             Operation::ListUsage(ref filter) => {
                 let command = StoreCommand::ListUsage(filter.clone());
                 self.query_store(Pending::ListUsage(call), command);

@@ -4,6 +4,7 @@
 //! it. Only running requests stay in memory; others are read from the leader's own store for the time of a call.
 
 mod calls;
+mod damaged_files;
 mod deletion;
 mod directory;
 mod entry;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use caldera_engine::{GenerationId, SchedulerHandle};
 
+use self::damaged_files::{DamagedFiles, ERASURE_CORRELATION_ID};
 use self::directory::Directory;
 use self::entry::Entry;
 use self::read_barrier::ReadBarrier;
@@ -104,6 +106,7 @@ pub(crate) struct Leader {
     entries: BTreeMap<RequestId, Entry>,
     generations: BTreeMap<GenerationId, RequestId>,
     barrier: ReadBarrier,
+    damaged_files: DamagedFiles,
     /// Calls that wait for a record from the store.
     loading_calls: BTreeMap<RequestId, Vec<RankCall>>,
     /// Submissions that wait for the lookup of their idempotency key.
@@ -139,6 +142,7 @@ impl Leader {
             settings,
             epoch,
             barrier: ReadBarrier::default(),
+            damaged_files: DamagedFiles::default(),
             rank_events: vec![Vec::new(); node_names.len()],
             unproven_durations_ms: vec![0; node_names.len()],
             node_names,
@@ -274,9 +278,13 @@ impl Leader {
         if correlation_id == BACKGROUND_CORRELATION_ID {
             return Ok(());
         }
+        if correlation_id == ERASURE_CORRELATION_ID {
+            return self.handle_erasure_reply(reply);
+        }
         if correlation_id == MERGE_CORRELATION_ID {
-            if let StoreReply::Digests { unproven_duration_ms, intact_epoch_counter, .. } = reply {
-                self.unproven_durations_ms[rank] = intact_epoch_counter.map_or(0, |_| unproven_duration_ms);
+            if let StoreReply::Digests { unproven_duration_ms, has_quarantined_file, .. } = reply {
+                self.unproven_durations_ms[rank] = unproven_duration_ms;
+                self.damaged_files.may_exist |= has_quarantined_file;
             }
             let action = self.merge.as_mut().ok_or(ProtocolError)?.handle_reply(rank, reply)?;
             self.apply_merge_action(action);
@@ -363,8 +371,7 @@ impl Leader {
                 let entries = running_records.into_iter().filter_map(Entry::from_record);
                 let entries = entries.filter(|entry| !self.is_cancellation_blocked(entry));
                 self.entries = entries.map(|entry| (entry.id, entry)).collect();
-                let command = StoreCommand::FinishMerge { epoch_id: self.epoch.id };
-                self.broadcast_command(BACKGROUND_CORRELATION_ID, command);
+                self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::FinishMerge);
                 self.query_store(Pending::InspectMarkers, StoreCommand::InspectMarkers);
             }
         }

@@ -7,11 +7,10 @@
 
 mod image;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use self::image::{ImageRound, Sample};
 use crate::api::RequestId;
-use crate::marker::EpochId;
 use crate::message::{LEADER_RANK, ProtocolError};
 use crate::record::{Summary, Update};
 use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
@@ -61,12 +60,10 @@ pub(crate) struct Merge {
     image_round_count: usize,
     /// By rank.
     file_byte_counts: Vec<u64>,
-    /// By rank, before any store was changed.
-    intact_epoch_counters: Vec<Option<u64>>,
-    /// The nodes with an intact store that was current then.
+    /// The ranks that have a quarantined file.
+    damaged_ranks: Vec<usize>,
+    /// The nodes whose `StoreReply::Digests` has `is_current`.
     current_count: usize,
-    /// Of all nodes with an intact store.
-    merged_epoch_ids: BTreeSet<EpochId>,
     step: Step,
     awaited_ranks: Vec<usize>,
     replies: BTreeMap<usize, StoreReply>,
@@ -85,9 +82,8 @@ impl Merge {
             image_round: None,
             image_round_count: 0,
             file_byte_counts: Vec::new(),
-            intact_epoch_counters: Vec::new(),
+            damaged_ranks: Vec::new(),
             current_count: 0,
-            merged_epoch_ids: BTreeSet::new(),
             step: Step::Digests,
             awaited_ranks: Vec::new(),
             replies: BTreeMap::new(),
@@ -151,17 +147,11 @@ impl Merge {
             return self.start_step(Step::Read, [(source_rank, command)]);
         }
         if self.buckets.is_empty() {
-            let counters = std::mem::take(&mut self.intact_epoch_counters);
-            let epoch_counter = counters.iter().flatten().copied().max().unwrap_or(0);
             // A group lacks at most one node, so one of two running nodes was in the latest. A single one may have missed it.
-            let is_current = self.current_count >= 2;
-            let damaged_ranks = (0..self.rank_count).filter(|&rank| counters[rank].is_none());
-            let epoch_ids = Vec::from_iter(self.merged_epoch_ids.iter().copied());
-            let reports = damaged_ranks.map(|rank| {
-                let merged_epoch_ids = epoch_ids.clone();
-                (rank, StoreCommand::ReportIntactStore { epoch_counter, is_current, merged_epoch_ids })
-            });
-            return self.start_step(Step::ReadRunning, reports.chain([(LEADER_RANK, StoreCommand::ReadRunning)]));
+            let ranks = std::mem::take(&mut self.damaged_ranks).into_iter().filter(|_| self.current_count < 2);
+            let mut commands = Vec::from_iter(ranks.map(|rank| (rank, StoreCommand::RequireReadableFiles)));
+            commands.push((LEADER_RANK, StoreCommand::ReadRunning));
+            return self.start_step(Step::ReadRunning, commands);
         }
         let step = match self.step {
             Step::Digests if self.image_round_count < MAX_IMAGE_ROUND_COUNT => {
@@ -179,28 +169,20 @@ impl Merge {
     }
 
     fn compare_digests(&mut self, replies: BTreeMap<usize, StoreReply>) -> Result<(), ProtocolError> {
-        let get_digests = |reply| match reply {
-            StoreReply::Digests {
-                digests,
-                file_byte_count,
-                intact_epoch_counter,
-                is_current,
-                merged_epoch_ids,
-                ..
-            } if digests.len() == BUCKET_COUNT => {
+        let get_digests = |(rank, reply)| match reply {
+            StoreReply::Digests { digests, file_byte_count, has_quarantined_file, is_current, .. }
+                if digests.len() == BUCKET_COUNT =>
+            {
                 if self.image_round_count == 0 {
-                    self.intact_epoch_counters.push(intact_epoch_counter);
-                    self.current_count += usize::from(is_current && intact_epoch_counter.is_some());
-                    if intact_epoch_counter.is_some() {
-                        self.merged_epoch_ids.extend(merged_epoch_ids);
-                    }
+                    self.damaged_ranks.extend(has_quarantined_file.then_some(rank));
+                    self.current_count += usize::from(is_current);
                 }
                 Ok((digests, file_byte_count))
             }
             _ => Err(ProtocolError),
         };
         let rank_digests: Vec<_>;
-        (rank_digests, self.file_byte_counts) = replies.into_values().map(get_digests).collect::<Result<_, _>>()?;
+        (rank_digests, self.file_byte_counts) = replies.into_iter().map(get_digests).collect::<Result<_, _>>()?;
         self.buckets = (0..BUCKET_COUNT)
             .filter(|&bucket| rank_digests.iter().any(|digests| digests[bucket] != rank_digests[0][bucket]))
             .map(|bucket| (bucket, rank_digests.iter().map(|digests| digests[bucket]).collect()))

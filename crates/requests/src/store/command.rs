@@ -30,18 +30,14 @@ pub(crate) enum StoreCommand {
     Read(Vec<ReadRange>),
     /// Returns `Records` with the requests that run, or whose cancellation has not finished.
     ReadRunning,
-    /// Gives a store that may have lost records the highest `intact_epoch_counter` of the merge.
-    ReportIntactStore {
-        epoch_counter: u64,
-        /// One of the intact stores was in the last group and has been open since, so it is no restored copy.
-        is_current: bool,
-        /// The union of `merged_epoch_ids` of the intact stores.
-        merged_epoch_ids: Vec<EpochId>,
-    },
-    /// Removes the quarantined files, and an image that was not installed. Saves `epoch_id` in `requests.epoch`.
-    FinishMerge {
-        epoch_id: EpochId,
-    },
+    /// Fails while a quarantined file has a block that has been unreadable for less than 60 s.
+    RequireReadableFiles,
+    /// Returns `QuarantinedFiles`.
+    EraseQuarantinedFiles,
+    /// The worker's own periodic command while it has a quarantined file.
+    MaintainQuarantine,
+    /// Erases the quarantined files whose records are all in the store, and an image that was not installed.
+    FinishMerge,
     /// Returns `Space`.
     CheckSpace,
     Write(Vec<Update>),
@@ -111,14 +107,16 @@ pub(crate) enum StoreReply {
     Digests {
         digests: Vec<u128>,
         file_byte_count: u64,
-        /// The counter before this command, 0 for an empty store, and `None` if a salvage may have lost records.
-        intact_epoch_counter: Option<u64>,
+        /// The worker sets this, not the store.
+        has_quarantined_file: bool,
         /// The node is caught up with an epoch that lacked no writes. The node sets this, not the store.
         is_current: bool,
         /// For how long the node has been caught up only with epochs that may lack writes. The node sets this too.
         unproven_duration_ms: u64,
-        /// `RequestNode::merged_epoch_ids`. The node sets this too.
-        merged_epoch_ids: Vec<EpochId>,
+    },
+    /// If `is_erased` is false, `RequireReadableFiles` would fail, and the command had no effect.
+    QuarantinedFiles {
+        is_erased: bool,
     },
     Summaries(Vec<Summary>),
     Records(Vec<Update>),

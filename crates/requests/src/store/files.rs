@@ -19,9 +19,16 @@ const CORRUPT_PREFIX: &str = "requests.corrupt-";
 const REPLACED_PREFIX: &str = "requests.replaced-";
 const IMAGE_NAME: &str = "requests.image";
 const TOKEN_LOG_NAME: &str = "requests.tokens";
+/// An empty file. It says that the store may lack records of a quarantined file that was erased before a merge.
+const LOSS_MARKER_NAME: &str = "requests.incomplete";
+/// Only version 0.6.0 used this file.
+const OBSOLETE_EPOCH_FILE_NAME: &str = "requests.epoch";
 const WAL_SUFFIX: &str = "-wal";
 /// Of the file beside a quarantined database that a merge has not replaced.
 const PARTIAL_EXTENSION: &str = "partial";
+
+/// The unit in which a read fails.
+pub(super) const BLOCK_BYTE_COUNT: u64 = 4096;
 
 /// Released when another program fills the disk, so that running requests can still finish.
 const RESERVE_BYTE_COUNT: u64 = 8 << 20;
@@ -52,25 +59,24 @@ pub(super) struct DamagedFileReader<'a, F> {
     file: &'a F,
     pub offset: u64,
     byte_count: u64,
-    pub has_unreadable_block: bool,
+    pub unreadable_offsets: Vec<u64>,
 }
 
 impl<'a, F> DamagedFileReader<'a, F> {
     pub fn new(file: &'a F, byte_count: u64) -> Self {
-        Self { file, offset: 0, byte_count, has_unreadable_block: false }
+        Self { file, offset: 0, byte_count, unreadable_offsets: Vec::new() }
     }
 }
 
 impl<F: FileExt> Read for DamagedFileReader<'_, F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        const BLOCK_BYTE_COUNT: u64 = 4096;
         let block_end = (self.offset + 1).next_multiple_of(BLOCK_BYTE_COUNT).min(self.byte_count);
         let max_byte_count = buffer.len().min((block_end - self.offset) as usize);
         let buffer = &mut buffer[..max_byte_count];
         let byte_count = match self.file.read_at(buffer, self.offset) {
             Err(error) if is_unreadable_block(&error) => {
                 tracing::warn!(%error, offset = self.offset, "skipping an unreadable block of the request store");
-                self.has_unreadable_block = true;
+                self.unreadable_offsets.push(self.offset - self.offset % BLOCK_BYTE_COUNT);
                 buffer.fill(0);
                 buffer.len()
             }
@@ -144,6 +150,7 @@ impl StoreFiles {
     pub fn create_database_file(&self) -> io::Result<PathBuf> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
         self.complete_quarantine()?;
+        let _ = fs::remove_file(self.directory.join(OBSOLETE_EPOCH_FILE_NAME));
         let path = self.get_database_path();
         open_private_file(&path)?;
         if get_wal_path(&path).exists() {
@@ -245,6 +252,21 @@ impl StoreFiles {
         Ok(paths)
     }
 
+    pub fn has_loss_marker(&self) -> bool {
+        self.directory.join(LOSS_MARKER_NAME).exists()
+    }
+
+    pub fn create_loss_marker(&self) -> io::Result<()> {
+        open_private_file(&self.directory.join(LOSS_MARKER_NAME)).and_then(|_| self.sync_directory())
+    }
+
+    pub fn remove_loss_marker(&self) -> io::Result<()> {
+        match fs::remove_file(self.directory.join(LOSS_MARKER_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| self.sync_directory()),
+        }
+    }
+
     pub fn get_image_path(&self) -> PathBuf {
         self.directory.join(IMAGE_NAME)
     }
@@ -281,8 +303,6 @@ impl StoreFiles {
     /// Overwrites a database and its WAL before it unlinks them, since they hold client text. A crash in between must
     /// leave no file that is salvaged in part, so they first get the name of an image, which is never read at a start.
     pub fn erase_database(&self, path: &Path, record_progress: &dyn Fn()) -> io::Result<()> {
-        const CHUNK_BYTE_COUNT: u64 = 64 << 10;
-        const SYNC_BYTE_COUNT: u64 = 16 << 20;
         let target = self.directory.join(format!("{IMAGE_NAME}-{:016x}", rand::random::<u64>()));
         let list_paths = |path: &Path| [get_wal_path(path), path.to_owned(), get_partial_state_path(path)];
         for (source, target) in list_paths(path).into_iter().zip(list_paths(&target)) {
@@ -291,7 +311,14 @@ impl StoreFiles {
                 self.sync_directory()?;
             }
         }
-        for path in self.list_files(&[IMAGE_NAME])? {
+        self.finish_erasures(record_progress)
+    }
+
+    /// Overwrites and unlinks the files that `erase_database` has renamed, also in an earlier process.
+    fn finish_erasures(&self, record_progress: &dyn Fn()) -> io::Result<()> {
+        const CHUNK_BYTE_COUNT: u64 = 64 << 10;
+        const SYNC_BYTE_COUNT: u64 = 16 << 20;
+        for path in self.list_files(&[&format!("{IMAGE_NAME}-")])? {
             let file = open_private_file(&path)?;
             let byte_count = file.metadata()?.len();
             for offset in (0..byte_count).step_by(CHUNK_BYTE_COUNT as usize) {

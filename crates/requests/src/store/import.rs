@@ -19,8 +19,7 @@ pub fn import_store(source_directory: &Path, target_directory: &Path, retention:
     // This also moves the token logs into the stores.
     let begin = [StoreCommand::BeginEpoch { counter: source.get_epoch_counter() }];
     source.execute_batch(&begin)?;
-    // Checked before the target gets the source's counter, with which it would supersede the unreadable file.
-    if source.has_unreadable_block() {
+    if source.quarantine.require_readable_files().is_err() {
         let message = "the source has an unreadable block and may be the only copy; try again, or start once with the \
                        previous --ranks";
         return Err(StoreError::Io(message.into()));

@@ -188,7 +188,7 @@ fn convert_row(id: RequestId, data: &[u8]) -> Option<StoreResult<Row>> {
 }
 
 /// Restores the header fields that are the same in every store, and makes SQLite take the page count from the file size.
-fn repair_header(path: &Path) -> StoreResult<()> {
+fn repair_header(path: &Path) -> std::io::Result<()> {
     let fields: [(u64, &[u8]); 4] = [
         (0, b"SQLite format 3\0\x10\x00\x02\x02\x00\x40\x20\x20"),
         (28, &[0; 4]),
@@ -196,7 +196,7 @@ fn repair_header(path: &Path) -> StoreResult<()> {
         (52, &[0, 0, 0, 0, 0, 0, 0, 1]),
     ];
     let file = OpenOptions::new().write(true).open(path)?;
-    Ok(fields.into_iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, offset))?)
+    fields.into_iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, offset))
 }
 
 struct LegacyReader {
@@ -245,7 +245,11 @@ impl LegacyReader {
 
 /// Copies each intact record. Returns whether every row was seen.
 pub fn import_records(path: &Path, salvage: &mut Salvage) -> StoreResult<bool> {
-    repair_header(path)?;
+    match repair_header(path) {
+        // The kernel reads a block before it writes a part of it.
+        Err(error) if caldera_system::is_unreadable_block(&error) => return Ok(false),
+        result => result?,
+    }
     let is_complete = verify_wal(path).is_ok();
     let mut reader = match open_connection(path) {
         Err(StoreError::Corrupt(_)) => return Ok(false),

@@ -3,7 +3,6 @@
 mod cells;
 mod command;
 mod duplicates;
-mod epoch_file;
 pub(crate) mod files;
 mod frame;
 pub(crate) mod import;
@@ -78,6 +77,9 @@ pub enum StoreError {
     Sql(String),
     #[error("cannot access the request store: {0}")]
     Io(String),
+    /// The store is intact, but differs from the others until the next merge.
+    #[error("a quarantined file has become readable, and its records need a merge")]
+    RecordsRecovered,
 }
 
 pub(crate) type StoreResult<T> = Result<T, StoreError>;
@@ -271,15 +273,12 @@ impl<D: Database> Store<D> {
             }
             StoreCommand::GetDigests => {
                 let file_byte_count = self.database.get_file_byte_count()?;
-                let intact_epoch_counter =
-                    Some(if self.metadata.id_checksum == 0 { 0 } else { self.metadata.epoch_counter });
                 return Ok(StoreReply::Digests {
                     unproven_duration_ms: 0,
                     digests: self.index.digests.clone(),
                     file_byte_count,
-                    intact_epoch_counter,
+                    has_quarantined_file: false,
                     is_current: false,
-                    merged_epoch_ids: Vec::new(),
                 });
             }
             StoreCommand::ListBuckets(buckets) => {
@@ -326,7 +325,11 @@ impl<D: Database> Store<D> {
             }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
             // The worker has the files.
-            StoreCommand::ReportIntactStore { .. } | StoreCommand::FinishMerge { .. } | StoreCommand::LogTokens(_) => {}
+            StoreCommand::RequireReadableFiles
+            | StoreCommand::MaintainQuarantine
+            | StoreCommand::FinishMerge
+            | StoreCommand::LogTokens(_) => {}
+            StoreCommand::EraseQuarantinedFiles => return Ok(StoreReply::QuarantinedFiles { is_erased: true }),
             StoreCommand::SaveClock => self.is_dirty = true,
             StoreCommand::Image(_) => unreachable!("the worker executes image commands"),
             #[cfg(test)]

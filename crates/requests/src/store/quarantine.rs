@@ -1,407 +1,273 @@
-//! Decides when a quarantined file is erased. It may be the only copy of a record, but deletions do not reach it.
+//! Decides when a quarantined file is erased. Its damaged part may hold the only copy of a record, or deleted text.
 //!
-//! The first merge erases it if the store has each of its records, or if another node's store is intact and as new.
-//! Otherwise it stays, without the text of the copied records, until the store has the others or they would have expired.
+//! A merge erases the file if the store has each of its records. Otherwise the next deletion or expiry does, or the end of
+//! the retention. No rule depends on whether another node's store is current, since a restored disk can look so.
 //!
-//! A read error may be transient and hides what the file holds. Unless the other stores are known to be current, no merge
-//! completes until the file is readable or `READ_TIMEOUT` has passed. Epoch counters repeat after a restore from a backup,
-//! so only a running node that completed the file's latest merge can supersede such a file.
+//! A read error may be transient. Unreadable blocks are retried for as long as the file exists, and nothing erases it
+//! before they have been unreadable for `READ_TIMEOUT`. See journal/damaged-files.md.
 
-use std::io::{self, Write};
+mod retry;
+
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use caldera_system::overwrite_blocks;
 use serde::{Deserialize, Serialize};
 
-use super::epoch_file::{load_epoch_id, save_epoch_id};
-use super::files::{StoreFiles, get_partial_state_path, open_private_file};
-use super::salvage::{SalvageReport, erase_salvaged_frames, salvage_records};
+use self::retry::{RetryResult, start_retries};
+use super::files::{DamagedFileReader, StoreFiles, get_partial_state_path, open_private_file};
+use super::salvage::{SalvageReport, erase_deleted_frames, salvage_records};
 use super::sqlite::SqliteDatabase;
 use super::{Store, StoreError, StoreResult};
-use crate::marker::EpochId;
-
-/// A file with an unreadable block is read again after at least this time, since the error may be transient.
-const READ_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Saved beside a file that its first merge did not replace. After that merge, the other stores may be copies of this one.
+/// A crash sets the age of a file back by at most this time.
+const AGE_SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Saved beside a file that may hold records which the store lacks.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
 struct PartialState {
-    /// The uptime for which the file has been kept.
+    /// The uptime since the file's first salvage.
     age: Duration,
-    /// The group has served without the file's unreadable blocks, so reading them later could undo a deletion.
+    /// The file must not be imported. Version 0.6.0 set this when deletions began to bypass its unreadable blocks.
     skips_salvage: bool,
     /// The store has completed a merge since the file was quarantined.
-    #[serde(default)]
     is_merged: bool,
-    /// The first merge had an intact store from the file's latest epoch, but not two current ones, so it waited.
-    #[serde(default)]
-    is_superseded: bool,
+    /// The store has taken a deletion or an expiry, so the file is erased as soon as `READ_TIMEOUT` allows.
+    is_erasure_due: bool,
 }
 
 impl PartialState {
-    fn load_file(database_path: &Path) -> io::Result<Option<Self>> {
-        match std::fs::read(get_partial_state_path(database_path)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => Ok(Some(serde_json::from_slice(&result?).unwrap_or_default())),
-        }
+    fn load_file(database_path: &Path) -> io::Result<Self> {
+        let file = match File::open(get_partial_state_path(database_path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            result => result?,
+        };
+        let mut bytes = Vec::new();
+        io::copy(&mut DamagedFileReader::new(&file, file.metadata()?.len()), &mut bytes)?;
+        // This ignores the padding.
+        Ok(Self::deserialize(&mut serde_json::Deserializer::from_slice(&bytes)).unwrap_or_default())
+    }
+
+    /// The padding lets each save overwrite the last in place, which needs no free space.
+    fn save_file(&self, database_path: &Path) -> io::Result<()> {
+        let file = open_private_file(&get_partial_state_path(database_path))?;
+        overwrite_blocks(&file, format!("{:160}", serde_json::to_string(self)?).into_bytes(), 0)?;
+        file.sync_all()
     }
 }
 
 struct QuarantinedFile {
     path: PathBuf,
     report: SalvageReport,
-    salvaged_at: Instant,
-    is_retried: bool,
-    /// With the age at `salvaged_at`.
-    partial_state: Option<PartialState>,
+    /// With the age at `state_updated_at`.
+    state: PartialState,
+    state_updated_at: Instant,
+    /// `Some` while the file has unreadable blocks.
+    retry_results: Option<mpsc::Receiver<RetryResult>>,
+    /// A read that started after `READ_TIMEOUT` has failed.
+    has_timed_out: bool,
+    /// A block has become readable since the last salvage.
+    needs_salvage: bool,
 }
 
 impl QuarantinedFile {
-    fn may_have_lost_records(&self) -> bool {
-        !self.report.has_found_all_ids || !self.report.lost_ids.is_empty()
+    fn open(path: PathBuf, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<Self> {
+        let mut file = Self {
+            state: PartialState::load_file(&path)?,
+            path,
+            report: SalvageReport::default(),
+            state_updated_at: Instant::now(),
+            retry_results: None,
+            has_timed_out: false,
+            needs_salvage: false,
+        };
+        if !file.state.skips_salvage {
+            file.salvage_records(store, record_progress)?;
+        }
+        // A read error may have begun at the end of the salvage.
+        Ok(Self { state_updated_at: Instant::now(), ..file })
     }
 
-    fn are_lost_records_in(&self, store: &mut Store<SqliteDatabase>) -> StoreResult<bool> {
-        self.report.lost_ids.iter().try_fold(true, |has_all, &id| Ok(has_all && store.read_row(id)?.is_some()))
+    fn salvage_records(&mut self, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<()> {
+        self.has_timed_out = self.compute_age(Instant::now()) >= READ_TIMEOUT;
+        self.report = salvage_records(&self.path, store, record_progress).inspect_err(|error| {
+            tracing::error!(
+                %error,
+                file = %self.path.display(),
+                "cannot copy this file into the request store; free disk space of twice its size, or remove it and \
+                 its -wal file if another node has its own store"
+            );
+        })?;
+        let blocks = Vec::from_iter(self.report.unreadable_blocks.iter().copied());
+        self.retry_results = (!blocks.is_empty()).then(|| start_retries(self.path.clone(), blocks)).transpose()?;
+        self.needs_salvage = false;
+        Ok(())
     }
 
-    /// Returns whether this is the file's first merge, and an intact store with `epoch_counter` is as new.
-    fn is_superseded_by(&self, epoch_counter: u64) -> bool {
-        self.partial_state.is_none() && epoch_counter >= self.report.epoch_counter.max(1)
+    fn compute_age(&self, time: Instant) -> Duration {
+        self.state.age.saturating_add(self.state_updated_at.elapsed()).saturating_sub(time.elapsed())
     }
 
-    /// The padding lets each save overwrite the last in place, which needs no free space.
-    fn save_partial_state(&mut self) -> io::Result<()> {
-        let state = *self.partial_state.get_or_insert_default();
-        let json = serde_json::to_string(&PartialState { age: state.age + self.salvaged_at.elapsed(), ..state })?;
-        let mut file = open_private_file(&get_partial_state_path(&self.path))?;
-        file.write_all(format!("{json:128}").as_bytes())?;
-        file.sync_all()
+    fn save_state(&mut self) -> io::Result<()> {
+        let now = Instant::now();
+        (self.state.age, self.state_updated_at) = (self.compute_age(now), now);
+        self.state.save_file(&self.path)
+    }
+
+    fn receive_retry_results(&mut self) {
+        while let Some(result) = self.retry_results.as_ref().and_then(|results| results.try_recv().ok()) {
+            match result {
+                RetryResult::Failed(started_at) => self.has_timed_out = self.compute_age(started_at) >= READ_TIMEOUT,
+                RetryResult::Readable => self.needs_salvage = true,
+            }
+        }
+    }
+
+    fn is_within_read_timeout(&self) -> bool {
+        self.retry_results.is_some() && !self.has_timed_out
+    }
+
+    fn has_unmerged_loss(&self) -> bool {
+        !self.state.is_merged && (!self.report.has_found_all_ids || !self.report.lost_ids.is_empty())
+    }
+
+    fn are_all_records_in(&self, store: &mut Store<SqliteDatabase>) -> StoreResult<bool> {
+        let SalvageReport { lost_ids, has_found_all_ids, .. } = &self.report;
+        lost_ids.iter().try_fold(*has_found_all_ids, |has_all, &id| Ok(has_all && store.read_row(id)?.is_some()))
     }
 }
 
-#[derive(Default)]
 pub(super) struct Quarantine {
+    store_files: StoreFiles,
     files: Vec<QuarantinedFile>,
-    /// From `StoreCommand::ReportIntactStore`, or 0.
-    intact_epoch_counter: u64,
-    /// Of this node's latest merge before the salvage, if that is known.
-    merged_epoch_id: Option<EpochId>,
-    /// When merges stop waiting for an unreadable file.
-    pub read_deadline: Option<Instant>,
 }
 
 impl Quarantine {
-    /// Copies the records of every quarantined file into `store`.
-    pub fn salvage_files(
-        files: &StoreFiles,
-        store: &mut Store<SqliteDatabase>,
-        record_progress: &dyn Fn(),
-    ) -> StoreResult<Self> {
-        let mut quarantine = Self { merged_epoch_id: load_epoch_id(files), ..Self::default() };
-        for path in files.list_quarantined_databases()? {
-            let partial_state = PartialState::load_file(&path)?;
-            let result = match partial_state {
-                // A crash may have preceded `erase_salvaged_frames`.
-                Some(PartialState { skips_salvage: true, .. }) => {
-                    Ok(SalvageReport { has_copied_content: true, ..SalvageReport::default() })
-                }
-                _ => salvage_records(&path, store, record_progress),
-            };
-            let report = result.inspect_err(|error| {
-                tracing::error!(
-                    %error,
-                    file = %path.display(),
-                    "cannot copy this file into the request store; free disk space of twice its size, or remove it \
-                     and its -wal file if another node has its own store"
-                );
-            })?;
-            quarantine.files.push(QuarantinedFile {
-                path,
-                report,
-                salvaged_at: Instant::now(),
-                is_retried: false,
-                partial_state,
-            });
-        }
-        Ok(quarantine)
+    pub fn new(store_files: StoreFiles) -> Self {
+        Self { store_files, files: Vec::new() }
     }
 
-    /// Repeats each salvage that met an unreadable block, once.
-    pub fn retry_unreadable_files(
-        &mut self,
-        store: &mut Store<SqliteDatabase>,
-        record_progress: &dyn Fn(),
-    ) -> StoreResult<()> {
-        for file in self.files.iter_mut().filter(|file| file.report.has_unreadable_block && !file.is_retried) {
-            std::thread::sleep(READ_RETRY_DELAY.saturating_sub(file.salvaged_at.elapsed()));
-            (file.report, file.is_retried) = (salvage_records(&file.path, store, record_progress)?, true);
-        }
-        Ok(())
-    }
-
-    /// Takes `StoreCommand::ReportIntactStore`. After an error, the worker opens the store and salvages the files again.
-    pub fn record_intact_store(
-        &mut self,
-        epoch_counter: u64,
-        is_current: bool,
-        merged_epoch_ids: &[EpochId],
-    ) -> StoreResult<()> {
-        self.intact_epoch_counter = epoch_counter;
-        let has_same_history = self.merged_epoch_id.is_some_and(|id| merged_epoch_ids.contains(&id));
-        for file in self.files.iter_mut().filter(|file| file.report.has_unreadable_block) {
-            let is_superseded = has_same_history && file.is_superseded_by(epoch_counter);
-            if is_current && is_superseded {
-                continue;
-            }
-            let has_timed_out =
-                Instant::now() >= *self.read_deadline.get_or_insert_with(|| Instant::now() + READ_TIMEOUT);
-            file.partial_state.get_or_insert(PartialState { is_superseded, ..PartialState::default() }).skips_salvage =
-                has_timed_out;
-            file.save_partial_state()?;
-            if !has_timed_out {
-                return Err(StoreError::Io(format!(
-                    "{} has an unreadable block and may be the only copy; retrying for up to {READ_TIMEOUT:?}",
-                    file.path.display()
-                )));
-            }
-            // The timeout is final: no later merge waits for this file or reads it again.
-            file.report.has_unreadable_block = false;
-        }
-        Ok(())
-    }
-
-    pub fn has_unreadable_block(&self) -> bool {
-        self.files.iter().any(|file| file.report.has_unreadable_block)
-    }
-
-    pub fn may_have_lost_records(&self) -> bool {
-        self.files.iter().any(QuarantinedFile::may_have_lost_records)
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty()
     }
 
     /// Returns whether the store may have lost records since its last merge.
     pub fn has_unmerged_loss(&self) -> bool {
-        let is_merged = |file: &QuarantinedFile| file.partial_state.is_some_and(|state| state.is_merged);
-        self.files.iter().any(|file| file.may_have_lost_records() && !is_merged(file))
+        self.files.iter().any(QuarantinedFile::has_unmerged_loss) || self.store_files.has_loss_marker()
+    }
+
+    /// Returns an error while a file has an unreadable block and must not be erased.
+    pub fn require_readable_files(&self) -> StoreResult<()> {
+        self.files.iter().find(|file| file.is_within_read_timeout()).map_or(Ok(()), |file| {
+            Err(StoreError::Io(format!(
+                "{} has an unreadable block and may be the only copy; retrying for up to {READ_TIMEOUT:?}",
+                file.path.display()
+            )))
+        })
+    }
+
+    /// Copies the records of each quarantined file into `store`, unless an earlier call has done that.
+    pub fn salvage_new_files(
+        &mut self,
+        store: &mut Store<SqliteDatabase>,
+        record_progress: &dyn Fn(),
+    ) -> StoreResult<()> {
+        for path in self.store_files.list_quarantined_databases()? {
+            if self.files.iter().all(|file| file.path != path) {
+                self.files.push(QuarantinedFile::open(path, store, record_progress)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the results of the retries, without I/O. Returns whether `salvage_recovered_files` has work.
+    pub fn poll_retries(&mut self) -> bool {
+        self.files.iter_mut().for_each(QuarantinedFile::receive_retry_results);
+        self.files.iter().any(|file| file.needs_salvage)
+    }
+
+    pub fn salvage_recovered_files(
+        &mut self,
+        store: &mut Store<SqliteDatabase>,
+        record_progress: &dyn Fn(),
+    ) -> StoreResult<()> {
+        let mut files = self.files.iter_mut().filter(|file| file.needs_salvage);
+        files.try_for_each(|file| file.salvage_records(store, record_progress))
     }
 
     /// Call it when `store` has committed a whole merge.
-    pub fn erase_merged_files(
-        &mut self,
-        files: &StoreFiles,
-        store: &mut Store<SqliteDatabase>,
-        epoch_id: EpochId,
-        record_progress: &dyn Fn(),
-    ) -> StoreResult<()> {
-        self.read_deadline = None;
-        for mut file in std::mem::take(&mut self.files) {
-            let has_all_records = file.report.has_found_all_ids && file.are_lost_records_in(store)?;
-            let was_superseded = file.partial_state.is_some_and(|state| state.is_superseded);
-            if has_all_records || was_superseded || file.is_superseded_by(self.intact_epoch_counter) {
-                files.erase_database(&file.path, record_progress)?;
-                continue;
+    pub fn finish_merge(&mut self, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<()> {
+        for file in &mut self.files {
+            file.state.is_merged = true;
+            file.state.is_erasure_due |= file.are_all_records_in(store)?;
+        }
+        self.erase_due_files(record_progress)?;
+        for file in &mut self.files {
+            // The merge may have brought a deletion that was confirmed while this node was absent.
+            if file.state.is_erasure_due {
+                erase_deleted_frames(&file.path, store, record_progress)?;
             }
-            if std::mem::take(&mut file.report.has_copied_content) {
-                erase_salvaged_frames(&file.path, store, record_progress)?;
-            }
-            file.partial_state.get_or_insert_default().is_merged = true;
-            file.save_partial_state()?;
+            file.save_state()?;
             tracing::error!(
                 file = %file.path.display(),
-                "keeping a request store that cannot be read in full for request_retention_s, since no other node had its \
-                 records; deletions do not reach this file"
+                "keeping a request store that cannot be read in full, until the next deletion or expiry"
             );
-            self.files.push(file);
         }
-        Ok(save_epoch_id(files, epoch_id)?)
+        Ok(self.store_files.remove_loss_marker()?)
     }
 
-    pub fn erase_expired_files(
-        &mut self,
-        files: &StoreFiles,
-        retention: Duration,
-        record_progress: &dyn Fn(),
-    ) -> StoreResult<()> {
-        self.files
-            .iter_mut()
-            .filter(|file| file.partial_state.is_some())
-            .try_for_each(QuarantinedFile::save_partial_state)?;
-        let mut expired_files = self.files.extract_if(.., |file| {
-            file.partial_state.is_some_and(|state| state.age + file.salvaged_at.elapsed() >= retention)
-        });
-        Ok(expired_files.try_for_each(|file| files.erase_database(&file.path, record_progress))?)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use super::*;
-
-    const FILE_EPOCH_ID: EpochId = 71;
-    const NEXT_EPOCH_ID: EpochId = 72;
-    const RESTORED_EPOCH_ID: EpochId = 73;
-
-    /// Returns a new store beside one quarantined file from `FILE_EPOCH_ID` without a readable record.
-    fn open_quarantine(directory: &Path) -> (StoreFiles, Store<SqliteDatabase>, Quarantine) {
-        let files = StoreFiles::new(directory);
-        save_epoch_id(&files, FILE_EPOCH_ID).unwrap();
-        std::fs::write(directory.join("requests.corrupt-0"), [1; 8192]).unwrap();
-        let database = SqliteDatabase::open(&files.create_database_file().unwrap(), files.clone(), Arc::default());
-        let mut store = Store::open(database.unwrap()).unwrap();
-        let quarantine = Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
-        (files, store, quarantine)
+    /// Call it before a deletion or an expiry. Erases every file, at once or at the end of its `READ_TIMEOUT`.
+    pub fn request_erasure(&mut self, record_progress: &dyn Fn()) -> StoreResult<()> {
+        self.erase_expired_files(Duration::ZERO, record_progress)
     }
 
-    #[test]
-    fn unreadable_file_without_a_current_peer_delays_the_merge_and_is_never_imported_later() {
-        let directory = tempfile::tempdir().unwrap();
-        let (files, mut store, mut quarantine) = open_quarantine(directory.path());
-        quarantine.files[0].report.has_unreadable_block = true;
-        quarantine.files[0].report.epoch_counter = 9;
-        // The peers of the third merge may have copied this store.
-        let results = [(9, true), (8, false), (9, true)]
-            .map(|(counter, is_current)| quarantine.record_intact_store(counter, is_current, &[FILE_EPOCH_ID]).is_ok());
-        assert_eq!(results, [true, false, false]);
-        quarantine.read_deadline = Some(Instant::now());
-        quarantine.record_intact_store(9, true, &[FILE_EPOCH_ID]).unwrap();
-        quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
-
-        std::fs::write(&quarantine.files[0].path, include_bytes!("tests/fixtures/format-3-phases.sqlite3")).unwrap();
-        Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
-        assert_eq!(store.compute_digest(), 0);
-    }
-
-    #[test]
-    fn unreadable_file_is_erased_at_once_beside_current_stores_and_after_the_timeout_beside_equally_new_ones() {
-        let cases =
-            [(5, 5, true, true), (5, 4, true, false), (5, 5, false, false), (0, 5, true, true), (0, 5, false, false)];
-        for case @ (file_epoch_counter, epoch_counter, is_current, is_success_expected) in cases {
-            let directory = tempfile::tempdir().unwrap();
-            let (files, mut store, mut quarantine) = open_quarantine(directory.path());
-            let report = &mut quarantine.files[0].report;
-            (report.has_unreadable_block, report.epoch_counter) = (true, file_epoch_counter);
-            let result = quarantine.record_intact_store(epoch_counter, is_current, &[FILE_EPOCH_ID]);
-            assert_eq!(result.is_ok(), is_success_expected, "{case:?}");
-            // The failed merges raise the counters of all stores.
-            quarantine.read_deadline = Some(Instant::now());
-            quarantine.record_intact_store(99, is_current, &[FILE_EPOCH_ID]).unwrap();
-            quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
-            let is_erasure_expected = file_epoch_counter <= epoch_counter;
-            assert_eq!(quarantine.files.is_empty(), is_erasure_expected, "{case:?}");
-        }
-    }
-
-    #[test]
-    fn unreadable_file_is_superseded_only_by_a_node_that_completed_its_latest_merge() {
-        // In a group of two members, `is_current` is always false.
-        for is_current in [true, false] {
-            for peer_epoch_id in [NEXT_EPOCH_ID, RESTORED_EPOCH_ID] {
-                let (case, directory) = ((peer_epoch_id, is_current), tempfile::tempdir().unwrap());
-                let (files, mut store, _) = open_quarantine(directory.path());
-                Quarantine::default().erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
-
-                let mut quarantine = Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
-                let report = &mut quarantine.files[0].report;
-                (report.has_unreadable_block, report.epoch_counter) = (true, 5);
-                let merged_epoch_ids = [FILE_EPOCH_ID, peer_epoch_id];
-                let result = quarantine.record_intact_store(5, is_current, &merged_epoch_ids);
-                assert_eq!(result.is_ok(), case == (NEXT_EPOCH_ID, true), "{case:?}");
-                quarantine.read_deadline = Some(Instant::now());
-                quarantine.record_intact_store(99, is_current, &merged_epoch_ids).unwrap();
-                quarantine.erase_merged_files(&files, &mut store, 99, &|| {}).unwrap();
-                let is_erased = files.list_quarantined_databases().unwrap().is_empty();
-                assert_eq!(is_erased, peer_epoch_id == NEXT_EPOCH_ID, "{case:?}");
+    /// `request_erasure` for the files whose age has reached `retention`.
+    pub fn erase_expired_files(&mut self, retention: Duration, record_progress: &dyn Fn()) -> StoreResult<()> {
+        for file in &mut self.files {
+            if !file.state.is_erasure_due && file.compute_age(Instant::now()) >= retention {
+                if file.is_within_read_timeout() {
+                    PartialState { is_erasure_due: true, ..file.state }.save_file(&file.path)?;
+                }
+                file.state.is_erasure_due = true;
             }
         }
+        self.erase_due_files(record_progress)
     }
 
-    /// See journal/bug-unreadable-sector-stops-group.md.
-    #[test]
-    #[should_panic(expected = "the damaged file is kept")]
-    fn known_issue_unreadable_file_is_erased_without_a_readable_epoch_id() {
-        let directory = tempfile::tempdir().unwrap();
-        let (files, mut store, _) = open_quarantine(directory.path());
-        std::fs::write(directory.path().join("requests.epoch"), [1; 16]).unwrap();
-        let mut quarantine = Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
-        quarantine.files[0].report.has_unreadable_block = true;
-        quarantine.read_deadline = Some(Instant::now());
-        quarantine.record_intact_store(5, true, &[FILE_EPOCH_ID]).unwrap();
-        quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
-        assert!(files.list_quarantined_databases().unwrap().is_empty(), "the damaged file is kept");
-    }
-
-    #[test]
-    fn newer_file_with_an_unreadable_epoch_counter_survives_a_merge_with_restored_stores() {
-        let directory = tempfile::tempdir().unwrap();
-        let (files, mut store, mut quarantine) = open_quarantine(directory.path());
-        let file = &mut quarantine.files[0];
-        (file.report.has_unreadable_block, file.report.epoch_counter) = (true, 0);
-        // The read error ends after the salvage.
-        std::fs::write(&file.path, include_bytes!("tests/fixtures/format-3-phases.sqlite3")).unwrap();
-        // Restored stores count as current once a full group has served on them.
-        if quarantine.record_intact_store(1, true, &[RESTORED_EPOCH_ID]).is_ok() {
-            quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
+    /// Call it periodically.
+    pub fn maintain_files(&mut self, record_progress: &dyn Fn()) -> StoreResult<()> {
+        self.erase_due_files(record_progress)?;
+        for file in self.files.iter_mut().filter(|file| file.state_updated_at.elapsed() >= AGE_SAVE_INTERVAL) {
+            // A lower age only keeps the file for longer.
+            if let Err(error) = file.save_state() {
+                tracing::warn!(%error, file = %file.path.display(), "cannot save the age of a quarantined file");
+            }
         }
-        Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
-        assert_ne!(store.compute_digest(), 0, "the records of the newer disk are lost");
+        Ok(())
     }
 
-    #[test]
-    fn later_merge_neither_waits_for_nor_imports_a_file_that_has_timed_out() {
-        let directory = tempfile::tempdir().unwrap();
-        let (files, mut store, mut quarantine) = open_quarantine(directory.path());
-        quarantine.files[0].report.has_unreadable_block = true;
-        quarantine.read_deadline = Some(Instant::now());
-        for is_current in [false, true, false] {
-            quarantine.record_intact_store(0, is_current, &[FILE_EPOCH_ID]).unwrap();
-            quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
+    fn erase_due_files(&mut self, record_progress: &dyn Fn()) -> StoreResult<()> {
+        let is_due = |file: &QuarantinedFile| file.state.is_erasure_due && !file.is_within_read_timeout();
+        while let Some(index) = self.files.iter().position(is_due) {
+            if self.files[index].has_unmerged_loss() {
+                self.store_files.create_loss_marker()?;
+            }
+            self.store_files.erase_database(&self.files[index].path, record_progress)?;
+            let file = self.files.remove(index);
+            tracing::info!(file = %file.path.display(), "erased a quarantined request store");
         }
-
-        std::fs::write(&quarantine.files[0].path, include_bytes!("tests/fixtures/format-3-phases.sqlite3")).unwrap();
-        quarantine.retry_unreadable_files(&mut store, &|| {}).unwrap();
-        Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
-        assert_eq!(store.compute_digest(), 0);
+        Ok(())
     }
 
-    /// See journal/bug-unreadable-sector-stops-group.md.
-    #[test]
-    #[should_panic(expected = "the merged store does not count as intact")]
-    fn known_issue_store_beside_a_kept_file_is_intact_after_a_merge() {
-        let directory = tempfile::tempdir().unwrap();
-        let (files, mut store, mut quarantine) = open_quarantine(directory.path());
-        quarantine.files[0].report.has_unreadable_block = true;
-        quarantine.read_deadline = Some(Instant::now());
-        quarantine.record_intact_store(5, false, &[]).unwrap();
-        quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
-        assert!(!quarantine.may_have_lost_records(), "the merged store does not count as intact");
-    }
-
-    /// See journal/bug-unreadable-sector-stops-group.md.
-    #[test]
-    #[should_panic(expected = "the merge does not wait for the file")]
-    fn known_issue_epoch_file_of_another_database_supersedes_no_file() {
-        let directory = tempfile::tempdir().unwrap();
-        let (files, mut store, _) = open_quarantine(directory.path());
-        Quarantine::default().erase_merged_files(&files, &mut store, RESTORED_EPOCH_ID, &|| {}).unwrap();
-        let mut quarantine = Quarantine::salvage_files(&files, &mut store, &|| {}).unwrap();
-        quarantine.files[0].report.has_unreadable_block = true;
-        let result = quarantine.record_intact_store(5, true, &[RESTORED_EPOCH_ID]);
-        assert!(result.is_err(), "the merge does not wait for the file");
-    }
-
-    #[test]
-    fn age_of_a_kept_file_survives_a_restart() {
-        let directory = tempfile::tempdir().unwrap();
-        for expected_count in [1, 0] {
-            let (files, mut store, mut quarantine) = open_quarantine(directory.path());
-            quarantine.erase_merged_files(&files, &mut store, NEXT_EPOCH_ID, &|| {}).unwrap();
-            quarantine.files[0].salvaged_at -= Duration::from_secs(600);
-            quarantine.erase_expired_files(&files, Duration::from_secs(1000), &|| {}).unwrap();
-            assert_eq!(files.list_quarantined_databases().unwrap().len(), expected_count);
-        }
+    #[cfg(test)]
+    pub fn advance_ages(&mut self, duration: Duration) {
+        self.poll_retries();
+        self.files.iter_mut().for_each(|file| file.state.age += duration);
     }
 }

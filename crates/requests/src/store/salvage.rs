@@ -14,7 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use super::cells::{INDEX_LEAF_TYPE, MIN_FREE_BLOCK_BYTE_COUNT, Page};
-use super::files::{DamagedFileReader, get_wal_path};
+use super::files::{BLOCK_BYTE_COUNT, DamagedFileReader, get_wal_path};
 use super::frame::{BODY_INDEX, Frame, FrameKind, FrameLocation, MAX_PART_BYTE_COUNT, ValueAssembler, scan_frames};
 use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, SqliteDatabase, read_format_versions};
 use super::stored::{decode_body, decode_metadata, decode_row, decode_tokens};
@@ -35,6 +35,14 @@ const RECORD_OVERHEAD_BYTE_COUNT: usize = 512;
 /// The bytes that precede all pages, and those that precede each page, in a database and in its write-ahead log.
 const FILE_LAYOUTS: [(usize, usize); 2] = [(0, 0), (wal::HEADER_BYTE_COUNT, wal::FRAME_HEADER_BYTE_COUNT)];
 
+#[cfg(not(test))]
+type SourceFile = File;
+#[cfg(test)]
+type SourceFile = super::tests::unreadable_file::FaultyFile;
+
+/// (index in the result of `open_files`, offset).
+pub type BlockLocation = (usize, u64);
+
 /// What a quarantined file holds and the store lacks.
 #[derive(Default)]
 pub struct SalvageReport {
@@ -42,10 +50,7 @@ pub struct SalvageReport {
     pub lost_ids: Vec<RequestId>,
     /// The file has no record besides those that were copied and `lost_ids`.
     pub has_found_all_ids: bool,
-    pub has_unreadable_block: bool,
-    /// The file has the text of a record that the store may have too.
-    pub has_copied_content: bool,
-    pub epoch_counter: u64,
+    pub unreadable_blocks: BTreeSet<BlockLocation>,
 }
 
 #[derive(Default)]
@@ -82,7 +87,6 @@ pub struct Salvage<'a> {
 impl Salvage<'_> {
     pub fn add_metadata(&mut self, metadata: Metadata) -> StoreResult<()> {
         self.clock_ms = self.clock_ms.max(metadata.clock_ms);
-        self.report.epoch_counter = self.report.epoch_counter.max(metadata.epoch_counter);
         self.store.execute_command(&StoreCommand::BeginEpoch { counter: metadata.epoch_counter }).map(drop)
     }
 
@@ -155,8 +159,9 @@ struct FoundFrame {
 }
 
 /// Returns the database at `path`, and then its write-ahead log if it has one.
-fn open_files(path: &Path) -> io::Result<Vec<File>> {
-    let open_file = |path: &Path| File::options().read(true).write(true).open(path);
+#[cfg_attr(not(test), expect(clippy::useless_conversion))]
+fn open_files(path: &Path) -> io::Result<Vec<SourceFile>> {
+    let open_file = |path: &Path| File::options().read(true).write(true).open(path).map(SourceFile::from);
     let mut files = vec![open_file(path)?];
     match open_file(&get_wal_path(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -167,8 +172,9 @@ fn open_files(path: &Path) -> io::Result<Vec<File>> {
 
 /// Returns whether `files` are of format 3 or later. The header may be damaged, and client bytes of an earlier format
 /// can spell a frame. So this examines the leaf pages of indexes, which hold the rows but never client bytes.
-fn has_frames(files: &[File], report: &mut SalvageReport, record_progress: &dyn Fn()) -> io::Result<bool> {
-    for (file, (header_byte_count, page_offset)) in files.iter().zip(FILE_LAYOUTS) {
+fn has_frames(files: &[SourceFile], report: &mut SalvageReport, record_progress: &dyn Fn()) -> io::Result<bool> {
+    for (file_index, file) in files.iter().enumerate() {
+        let (header_byte_count, page_offset) = FILE_LAYOUTS[file_index];
         let mut reader = DamagedFileReader::new(file, file.metadata()?.len());
         let mut read_bytes = |byte_count: usize| {
             let mut bytes = Vec::with_capacity(byte_count);
@@ -185,13 +191,17 @@ fn has_frames(files: &[File], report: &mut SalvageReport, record_progress: &dyn 
             }
             record_progress();
         }
-        report.has_unreadable_block |= reader.has_unreadable_block;
+        report.unreadable_blocks.extend(reader.unreadable_offsets.iter().map(|&offset| (file_index, offset)));
     }
     Ok(false)
 }
 
 /// Returns the start of each frame in `files[file_index]` that may be a client's bytes.
-fn find_embedded_frames(files: &[File], file_index: usize, record_progress: &dyn Fn()) -> io::Result<BTreeSet<u64>> {
+fn find_embedded_frames(
+    files: &[SourceFile],
+    file_index: usize,
+    record_progress: &dyn Fn(),
+) -> io::Result<BTreeSet<u64>> {
     let create_reader =
         |index: usize| io::Result::Ok(DamagedFileReader::new(&files[index], files[index].metadata()?.len()));
     let (mut page_frames, mut starts) = (BTreeMap::<u64, Vec<_>>::new(), BTreeSet::new());
@@ -234,7 +244,7 @@ fn is_deletion_pending(rows: &[Row], content: &SalvagedContent) -> bool {
 }
 
 /// Returns `SalvageReport::has_found_all_ids`.
-fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn()) -> StoreResult<bool> {
+fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &dyn Fn()) -> StoreResult<bool> {
     let (mut metadata_payloads, mut corrected_count) = (Vec::new(), 0);
     let mut torn_tombstone_ids = BTreeSet::new();
     let mut record_frames = BTreeMap::<RequestId, Vec<FoundFrame>>::new();
@@ -273,7 +283,7 @@ fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn
             };
             record_frames.entry(frame.get_id()).or_default().push(FoundFrame { kind, key: key.to_vec(), payload });
         })?;
-        salvage.report.has_unreadable_block |= reader.has_unreadable_block;
+        salvage.report.unreadable_blocks.extend(reader.unreadable_offsets.iter().map(|&offset| (file_index, offset)));
     }
     if corrected_count > 0 {
         tracing::warn!(corrected_count, "corrected flipped bits in a quarantined request store");
@@ -300,7 +310,6 @@ fn import_frames(files: &[File], salvage: &mut Salvage, record_progress: &dyn Fn
                 }
             };
             let frame = Frame { kind, key: &key, payload: &payload };
-            salvage.report.has_copied_content |= kind.is_part();
             match assembler.add_part(frame) {
                 Some((BODY_INDEX, value)) => content.body = Some(decode_body(id, value)?),
                 Some((first_index, value)) => content.add_tokens(first_index, decode_tokens(id, value)?),
@@ -351,12 +360,19 @@ pub fn salvage_records(
     let Salvage { record_count, report, .. } = salvage;
     let lost_record_count = report.lost_ids.len();
     tracing::info!(file = %path.display(), record_count, lost_record_count, "copied records into the request store");
-    Ok(SalvageReport { has_found_all_ids: has_found_all_ids && !report.has_unreadable_block, ..report })
+    Ok(SalvageReport { has_found_all_ids: has_found_all_ids && report.unreadable_blocks.is_empty(), ..report })
 }
 
-/// Overwrites the frames of the records that `store` has, so that a file which stays holds no text that a later deletion
-/// or expiry must erase. It has no effect on formats 1 and 2.
-pub fn erase_salvaged_frames(
+pub fn is_any_block_readable(path: &Path, blocks: &[BlockLocation]) -> bool {
+    let Ok(files) = open_files(path) else { return false };
+    blocks.iter().any(|&(file_index, offset)| {
+        files.get(file_index).is_some_and(|file| file.read_at(&mut [0; BLOCK_BYTE_COUNT as usize], offset).is_ok())
+    })
+}
+
+/// Overwrites the text of the records that `store` has as deleted, in a file that cannot be erased yet. Other frames stay,
+/// since a later salvage may need them to complete a record. It has no effect on formats 1 and 2.
+pub fn erase_deleted_frames(
     path: &Path,
     store: &mut Store<SqliteDatabase>,
     record_progress: &dyn Fn(),
@@ -366,7 +382,7 @@ pub fn erase_salvaged_frames(
         return Ok(());
     }
     for file in files {
-        let (mut frames, mut saved_ids) = (Vec::new(), BTreeSet::new());
+        let (mut frames, mut deleted_ids) = (Vec::new(), BTreeSet::new());
         scan_frames(DamagedFileReader::new(&file, file.metadata()?.len()), record_progress, |frame, location| {
             // Rows hold no client text, and let a later salvage account for their records.
             if frame.kind.is_part() {
@@ -374,8 +390,10 @@ pub fn erase_salvaged_frames(
             }
         })?;
         for (id, range) in frames {
-            if saved_ids.contains(&id) || store.database.read_row(id)?.is_some() {
-                saved_ids.insert(id);
+            if deleted_ids.contains(&id)
+                || store.database.read_row(id)?.is_some_and(|row| row.summary.state.is_deleted())
+            {
+                deleted_ids.insert(id);
                 file.write_all_at(&vec![0; (range.end - range.start) as usize], range.start)?;
                 record_progress();
             }

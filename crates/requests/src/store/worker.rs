@@ -13,9 +13,12 @@ use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
 use super::token_log::SharedTokenLog;
 use super::verification::Verification;
 use super::{IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult};
+use crate::record::Phase;
 
 /// A crash sets the store's clock back by at most this time, which delays the expiry of its requests.
 const CLOCK_SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+const QUARANTINE_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Says where the reply of a store command goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +60,10 @@ pub(crate) struct StoreWorker {
     image_byte_count: u64,
     /// Of this store's own file, while its image is read.
     verification: Verification,
-    quarantine: Quarantine,
+    pub(super) quarantine: Quarantine,
+    quarantine_maintained_at: Instant,
+    /// The next batch that succeeds must return `StoreError::RecordsRecovered`.
+    has_recovered_records: bool,
     /// `Store::compute_digest` of the last commit that succeeded, and of any later attempt. A reopened store that has
     /// another digest lacks confirmed writes. Empty if nothing is expected.
     expected_digests: Vec<u128>,
@@ -86,6 +92,9 @@ impl StoreWorker {
     pub fn open(files: StoreFiles, counters: Arc<StoreCounters>) -> StoreResult<Self> {
         let mut worker = Self {
             token_log: Arc::new(SharedTokenLog::open(files.get_token_log_path())?),
+            quarantine: Quarantine::new(files.clone()),
+            quarantine_maintained_at: Instant::now(),
+            has_recovered_records: false,
             files,
             counters,
             store: None,
@@ -93,7 +102,6 @@ impl StoreWorker {
             clock_saved_at: Instant::now(),
             image_byte_count: 0,
             verification: Verification::default(),
-            quarantine: Quarantine::default(),
             expected_digests: Vec::new(),
         };
         match worker.execute_batch(&[]) {
@@ -106,10 +114,6 @@ impl StoreWorker {
 
     pub fn has_unmerged_loss(&self) -> bool {
         self.quarantine.has_unmerged_loss()
-    }
-
-    pub fn has_unreadable_block(&self) -> bool {
-        self.quarantine.has_unreadable_block()
     }
 
     pub fn get_epoch_counter(&self) -> u64 {
@@ -134,7 +138,15 @@ impl StoreWorker {
                     return Some(StoreJob { command: StoreCommand::SaveClock, address: None });
                 }
             }
-            match jobs.recv_timeout(CLOCK_SAVE_INTERVAL.saturating_sub(self.clock_saved_at.elapsed())) {
+            let mut timeout = CLOCK_SAVE_INTERVAL.saturating_sub(self.clock_saved_at.elapsed());
+            if !self.quarantine.is_empty() {
+                if self.quarantine_maintained_at.elapsed() >= QUARANTINE_MAINTENANCE_INTERVAL {
+                    self.quarantine_maintained_at = Instant::now();
+                    return Some(StoreJob { command: StoreCommand::MaintainQuarantine, address: None });
+                }
+                timeout = timeout.min(QUARANTINE_MAINTENANCE_INTERVAL);
+            }
+            match jobs.recv_timeout(timeout) {
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 result => return result.ok().flatten(),
             }
@@ -175,6 +187,7 @@ impl StoreWorker {
             Err(error @ StoreError::Corrupt(_)) => {
                 tracing::error!(%error, "rebuilding the request store; this node then catches up from the others");
                 self.expected_digests.clear();
+                self.quarantine = Quarantine::new(self.files.clone());
                 if let Err(error) = self.files.quarantine_database(true) {
                     tracing::error!(%error, "cannot quarantine the request store");
                 }
@@ -192,6 +205,7 @@ impl StoreWorker {
         store.advance_clock(elapsed_ms);
         let (mut replies, counters) = (Vec::new(), Arc::clone(&self.counters));
         let record_progress = &|| counters.record_progress();
+        self.recover_records(&mut store, record_progress)?;
         for command in commands {
             let mut reply = StoreReply::Done;
             match command {
@@ -199,31 +213,35 @@ impl StoreWorker {
                 StoreCommand::Image(ImageCommand::Discard) => self.discard_image()?,
                 StoreCommand::Image(ImageCommand::Write { offset, bytes, .. }) => self.write_image(*offset, bytes)?,
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
-                StoreCommand::ReportIntactStore { epoch_counter, is_current, merged_epoch_ids } => {
-                    self.quarantine.record_intact_store(*epoch_counter, *is_current, merged_epoch_ids)?
+                StoreCommand::RequireReadableFiles => self.quarantine.require_readable_files()?,
+                StoreCommand::MaintainQuarantine => self.quarantine.maintain_files(record_progress)?,
+                StoreCommand::EraseQuarantinedFiles => {
+                    if self.quarantine.require_readable_files().is_ok() {
+                        self.quarantine.request_erasure(record_progress)?;
+                    }
+                    reply = StoreReply::QuarantinedFiles { is_erased: self.quarantine.is_empty() };
                 }
-                &StoreCommand::FinishMerge { epoch_id } => {
+                StoreCommand::Write(updates) if updates.iter().any(|update| update.state.phase == Phase::Deleted) => {
+                    self.quarantine.request_erasure(record_progress)?;
+                    reply = store.execute_command(command)?;
+                }
+                StoreCommand::FinishMerge => {
                     self.commit_store(&mut store)?;
-                    self.quarantine.erase_merged_files(&self.files, &mut store, epoch_id, record_progress)?;
+                    self.quarantine.finish_merge(&mut store, record_progress)?;
                     self.discard_image()?;
                 }
                 StoreCommand::ListExpired { retention_ms, .. } => {
-                    self.quarantine.erase_expired_files(
-                        &self.files,
-                        Duration::from_millis(*retention_ms),
-                        record_progress,
-                    )?;
+                    self.quarantine.erase_expired_files(Duration::from_millis(*retention_ms), record_progress)?;
                     reply = store.execute_command(command)?;
                 }
                 StoreCommand::LogTokens(runs) => self.token_log.lock_log().append_runs(runs),
                 StoreCommand::BeginEpoch { .. } => {
-                    self.quarantine.retry_unreadable_files(&mut store, record_progress)?;
                     self.token_log.lock_log().replay_runs(&mut store)?;
                     self.commit_store(&mut store)?;
                     self.token_log.lock_log().erase_runs()?;
                     reply = store.execute_command(command)?;
-                    if let StoreReply::Digests { intact_epoch_counter, .. } = &mut reply {
-                        intact_epoch_counter.take_if(|_| self.quarantine.may_have_lost_records());
+                    if let StoreReply::Digests { has_quarantined_file, .. } = &mut reply {
+                        *has_quarantined_file = !self.quarantine.is_empty();
                     }
                 }
                 _ => reply = store.execute_command(command)?,
@@ -244,7 +262,22 @@ impl StoreWorker {
             }
         }
         self.store = Some(store);
-        Ok(replies)
+        if std::mem::take(&mut self.has_recovered_records) { Err(StoreError::RecordsRecovered) } else { Ok(replies) }
+    }
+
+    /// Salvages the quarantined files in which a block has become readable.
+    fn recover_records(&mut self, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<()> {
+        if !self.quarantine.poll_retries() {
+            return Ok(());
+        }
+        let previous_digest = store.compute_digest();
+        // A salvage that fails may have committed a part of its records.
+        let had_recovered_records = std::mem::replace(&mut self.has_recovered_records, true);
+        self.expected_digests.clear();
+        self.quarantine.salvage_recovered_files(store, record_progress)?;
+        self.expected_digests = vec![store.compute_digest()];
+        self.has_recovered_records = had_recovered_records || store.compute_digest() != previous_digest;
+        Ok(())
     }
 
     fn commit_store(&mut self, store: &mut Store<SqliteDatabase>) -> StoreResult<()> {
@@ -365,9 +398,7 @@ impl StoreWorker {
             tracing::info!(from, to = STORE_FORMAT_VERSION, "upgrading the format of the request store");
             store.upgrade_format_3()?;
         }
-        let read_deadline = self.quarantine.read_deadline;
-        self.quarantine = Quarantine::salvage_files(&self.files, &mut store, &|| self.record_progress())?;
-        self.quarantine.read_deadline = read_deadline;
+        self.quarantine.salvage_new_files(&mut store, &|| self.counters.record_progress())?;
         let digest = store.compute_digest();
         if !self.expected_digests.is_empty() && !self.expected_digests.contains(&digest) {
             return Err(StoreError::Corrupt("its files no longer hold what this process has written".into()));

@@ -27,6 +27,8 @@ pub struct Machine {
     jobs: VecDeque<StoreJob>,
     replies: VecDeque<(ReplyAddress, StoreReply)>,
     pub is_in_epoch: bool,
+    /// Its store refuses `EraseQuarantinedFiles`.
+    pub is_within_read_timeout: bool,
     /// The index of each token that it was told to log. The simulated disks do not keep them.
     pub logged_indexes: Vec<u32>,
 }
@@ -91,6 +93,7 @@ impl Group {
             jobs: VecDeque::new(),
             replies: VecDeque::new(),
             is_in_epoch: false,
+            is_within_read_timeout: false,
             logged_indexes: Vec::new(),
         }
     }
@@ -195,10 +198,13 @@ impl Group {
     }
 
     pub fn commit_jobs(&mut self, rank: usize, max_job_count: usize) -> bool {
-        let Machine { store, jobs, replies, .. } = &mut self.machines[rank];
+        let Machine { store, jobs, replies, is_within_read_timeout, .. } = &mut self.machines[rank];
         let job_count = max_job_count.min(jobs.len());
         for job in jobs.drain(..job_count) {
-            let reply = store.execute_command(&job.command).unwrap();
+            let mut reply = store.execute_command(&job.command).unwrap();
+            if let StoreReply::QuarantinedFiles { is_erased } = &mut reply {
+                *is_erased = !*is_within_read_timeout;
+            }
             replies.extend(job.address.map(|address| (address, reply)));
         }
         store.commit_commands().unwrap();
@@ -212,8 +218,8 @@ impl Group {
     /// Makes the queued `Digests` of `rank` those of a salvaged store.
     pub fn report_salvage(&mut self, rank: usize) {
         for (_, reply) in &mut self.machines[rank].replies {
-            if let StoreReply::Digests { intact_epoch_counter, .. } = reply {
-                *intact_epoch_counter = None;
+            if let StoreReply::Digests { has_quarantined_file, .. } = reply {
+                *has_quarantined_file = true;
             }
         }
     }

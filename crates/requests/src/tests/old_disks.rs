@@ -1,5 +1,6 @@
 //! A disk returns after the group has deleted other requests.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::absences::{create_keyed_request, form_without, sync_only_on};
@@ -8,11 +9,12 @@ use super::group::Group;
 use super::scenarios::{read_stream, restart_all_nodes};
 use super::{create_id, create_record};
 use crate::api::*;
-use crate::marker::{EpochId, Marker};
+use crate::listing::RequestFilter;
+use crate::marker::Marker;
 use crate::message::Operation;
 use crate::record::{CrashHistory, Phase, Update};
+use crate::store::StoreCommand;
 use crate::store::memory::Disk;
-use crate::store::{StoreCommand, StoreError};
 
 fn delete_unrelated_request(group: &mut Group) {
     let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
@@ -290,10 +292,9 @@ fn only_stores_that_stayed_open_count_as_current_for_a_salvaged_one() {
         group.commit_jobs(0, usize::MAX);
         group.report_salvage(0);
         group.deliver_all_except(0);
-        let Some(&StoreCommand::ReportIntactStore { is_current, .. }) = group.list_queued_commands(0).next() else {
-            panic!("expected ReportIntactStore");
-        };
-        assert_eq!(is_current, case == (3, 1, false), "{case:?}");
+        let is_waiting =
+            group.list_queued_commands(0).any(|command| matches!(command, StoreCommand::RequireReadableFiles));
+        assert_eq!(is_waiting, case != (3, 1, false), "{case:?}");
     }
 }
 
@@ -345,49 +346,35 @@ fn merge_with_a_cancelled_copy_on_an_old_disk_keeps_the_age_of_a_completion() {
     assert!(!group.get_disk(0).bodies.contains_key(&id), "the request outlived its retention");
 }
 
-/// Starts an epoch in which rank 0 has a salvaged store, and returns `merged_epoch_ids` of its `ReportIntactStore`.
-fn collect_reported_epoch_ids(group: &mut Group) -> Vec<EpochId> {
+#[test]
+fn merged_store_beside_a_kept_file_counts_as_current() {
+    let mut group = Group::start(3);
+    group.restart_node(0, None);
+    group.start_epoch();
+    group.deliver_message(0, 1);
+    for rank in 0..2 {
+        assert!(group.commit_jobs(rank, usize::MAX));
+        group.report_salvage(rank);
+    }
+    group.deliver_all_except(0);
+    assert!(matches!(group.list_queued_commands(0).next(), Some(StoreCommand::ReadRunning)));
+}
+
+#[test]
+fn deletion_gets_503_until_every_member_has_erased_its_damaged_files() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(0, create_request(1, 5)).unwrap();
     group.start_epoch();
     group.commit_jobs(0, usize::MAX);
     group.report_salvage(0);
-    loop {
-        group.deliver_all_except(0);
-        if let Some(StoreCommand::ReportIntactStore { merged_epoch_ids, .. }) = group.list_queued_commands(0).next() {
-            return merged_epoch_ids.clone();
-        }
-        assert!(group.commit_jobs(0, 1), "expected ReportIntactStore");
+    group.deliver_all();
+    let filter = Arc::new(RequestFilter { is_for_deletion: true, ..RequestFilter::default() });
+    group.machines[1].is_within_read_timeout = true;
+    for operation in [Operation::Delete, Operation::List { filter, after: None }] {
+        assert_eq!(group.call_operation(id, operation).err(), Some(RequestError::Unavailable));
+        assert_eq!(group.get_snapshot(id).unwrap().status, RequestStatus::Running);
     }
-}
-
-#[test]
-fn restored_stores_do_not_report_the_epoch_of_a_salvaged_newer_one() {
-    for is_snapshot_from_same_epoch in [false, true] {
-        let mut group = Group::start(3);
-        let snapshot = group.get_disk(0).clone();
-        if !is_snapshot_from_same_epoch {
-            group.form_epoch();
-        }
-        group.submit_request(0, create_request(1, 5)).unwrap();
-        let newer_disk = group.get_disk(0).clone();
-        (0..3).for_each(|rank| group.restart_node(rank, Some(snapshot.clone())));
-        group.form_epoch();
-        let restored_epoch_id = group.epoch_count;
-        group.restart_node(0, Some(newer_disk));
-        assert_eq!(collect_reported_epoch_ids(&mut group), [restored_epoch_id]);
-    }
-}
-
-#[test]
-fn running_node_reports_each_merged_epoch_until_its_store_loses_data() {
-    for (is_corrupt, expected_ids) in [(false, vec![1, 2]), (true, vec![])] {
-        let mut group = Group::start(2);
-        group.form_epoch();
-        group.restart_node(0, None);
-        if is_corrupt {
-            let node = &mut group.machines[1].node;
-            node.handle_store_error(&StoreError::Corrupt("injected".into()));
-            node.failure = None;
-        }
-        assert_eq!(collect_reported_epoch_ids(&mut group), expected_ids);
-    }
+    group.machines[1].is_within_read_timeout = false;
+    group.call_operation(id, Operation::Delete).unwrap();
+    assert_eq!(group.get_snapshot(id).err(), Some(RequestError::NotFound));
 }

@@ -442,7 +442,7 @@ async fn kept_file_counts_as_a_loss_at_each_start_until_its_first_merge() {
 }
 
 #[tokio::test]
-async fn unreadable_store_is_erased_beside_an_intact_one_and_kept_beside_an_empty_one() {
+async fn destroyed_store_is_kept_until_a_deletion_even_one_that_matches_nothing() {
     for (damaged_rank, has_intact_store) in [(0, true), (1, true), (0, false)] {
         let directories = create_directories(2);
         if has_intact_store {
@@ -454,7 +454,15 @@ async fn unreadable_store_is_erased_beside_an_intact_one_and_kept_beside_an_empt
             RunningEpoch::start(&open_services(&directories)).await.end_epoch().await;
         }
         let files = StoreFiles::new(directories[damaged_rank].path());
-        assert_eq!(files.list_quarantined_databases().unwrap().is_empty(), has_intact_store);
+        let services = open_services(&directories);
+        let epoch = RunningEpoch::start(&services).await;
+        for (action, expected_file_count) in
+            [(RequestAction::List, 1), (RequestAction::Cancel, 1), (RequestAction::Delete, 0)]
+        {
+            assert!(apply_action(&services[1], action, RequestFilter::default()).await.unwrap().is_empty());
+            assert_eq!(files.list_quarantined_databases().unwrap().len(), expected_file_count, "{action:?}");
+        }
+        epoch.end_epoch().await;
     }
 }
 

@@ -103,7 +103,7 @@ fn assert_no_loss(worker: &mut StoreWorker, directory: &TempDir, case: &str) {
     assert_eq!(worker.get_epoch_counter(), 9, "{case}");
     assert!(!find_canaries(directory.path()).is_empty(), "{case}");
     retry_command(worker, create_deletion(&live_indexes));
-    execute_command(worker, StoreCommand::FinishMerge { epoch_id: 1 });
+    execute_command(worker, StoreCommand::FinishMerge);
     assert_eq!(find_canaries(directory.path()), BTreeSet::new(), "{case}");
 }
 
@@ -270,24 +270,6 @@ fn crash_between_the_renames_of_a_quarantine_loses_nothing() {
     let directory = Snapshot::create().restore_files();
     fs::rename(&get_paths(&directory)[1], directory.path().join("requests.corrupt-0-wal")).unwrap();
     assert_no_loss(&mut open_worker(directory.path()), &directory, "quarantine");
-}
-
-#[test]
-fn unreadable_file_is_erased_only_if_its_first_merge_has_an_intact_store() {
-    for (epoch_counters, expected) in [(&[0, 1][..], vec![1, 2]), (&[1], vec![2])] {
-        let directory = tempdir().unwrap();
-        fs::write(&get_paths(&directory)[0], b"canary00001".repeat(1000)).unwrap();
-        for &epoch_counter in epoch_counters {
-            let commands = [
-                StoreCommand::BeginEpoch { counter: epoch_counter + 1 },
-                StoreCommand::Write(vec![create_canary_record(2, 1)]),
-                StoreCommand::ReportIntactStore { epoch_counter, is_current: false, merged_epoch_ids: Vec::new() },
-                StoreCommand::FinishMerge { epoch_id: 1 },
-            ];
-            open_worker(directory.path()).execute_batch(&commands).unwrap();
-        }
-        assert_eq!(Vec::from_iter(find_canaries(directory.path())), expected);
-    }
 }
 
 #[test]

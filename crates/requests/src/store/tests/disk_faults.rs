@@ -88,7 +88,7 @@ fn store_that_is_reopened_with_other_content_reports_a_loss() {
         // A directory cannot be overwritten, and the error closes the store.
         let blocking_path = directory.path().join("requests.image-0");
         fs::create_dir(&blocking_path).unwrap();
-        assert!(matches!(worker.execute_batch(&[StoreCommand::FinishMerge { epoch_id: 1 }]), Err(StoreError::Io(_))));
+        assert!(matches!(worker.execute_batch(&[StoreCommand::FinishMerge]), Err(StoreError::Io(_))));
         fs::remove_dir(blocking_path).unwrap();
         fs::write(files.get_database_path(), &snapshots[restored_record_count]).unwrap();
         let result = worker.execute_batch(&[StoreCommand::BeginEpoch { counter: 1 }]);
@@ -138,9 +138,9 @@ fn only_an_unreadable_block_counts_as_damage_and_reads_as_zeros() {
         let mut bytes = Vec::new();
         let file = FailingFile(errno);
         let mut reader = DamagedFileReader::new(&file, 10_000);
-        reader.read_to_end(&mut bytes).map(|_| (bytes, reader.has_unreadable_block))
+        reader.read_to_end(&mut bytes).map(|_| (bytes, reader.unreadable_offsets))
     };
-    assert!(read_file(Errno::IO).unwrap() == ([vec![1; 4096], vec![0; 4096], vec![1; 1808]].concat(), true));
+    assert!(read_file(Errno::IO).unwrap() == ([vec![1; 4096], vec![0; 4096], vec![1; 1808]].concat(), vec![4096]));
     assert!(matches!(convert_read_error(Errno::IO.into()), StoreError::Corrupt(_)));
     for errno in [Errno::NOMEM, Errno::MFILE] {
         assert!(matches!(convert_read_error(read_file(errno).unwrap_err()), StoreError::Io(_)));
@@ -243,8 +243,7 @@ fn check_of_all_pages_reports_progress() {
 
 fn merge_and_delete_request(directory: &Path, index: u32) {
     assert!(find_canaries(directory).contains(&index));
-    let commands =
-        [StoreCommand::BeginEpoch { counter: 2 }, StoreCommand::FinishMerge { epoch_id: 1 }, create_deletion(&[index])];
+    let commands = [StoreCommand::BeginEpoch { counter: 2 }, StoreCommand::FinishMerge, create_deletion(&[index])];
     open_worker(directory).execute_batch(&commands).unwrap();
 }
 
@@ -260,18 +259,6 @@ fn quarantined_log_without_its_database_is_erased() {
     }
     merge_and_delete_request(directory.path(), 1);
     assert_eq!(find_canaries(directory.path()), BTreeSet::new());
-}
-
-#[test]
-fn file_that_timed_out_just_before_a_crash_loses_the_text_of_its_copied_records() {
-    let directory = tempdir().unwrap();
-    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 3)]));
-    let path = directory.path().join("requests.corrupt-0");
-    fs::copy(get_files(directory.path()).get_database_path(), &path).unwrap();
-    fs::write(files::get_partial_state_path(&path), r#"{"age": {"secs": 0, "nanos": 0}, "skips_salvage": true}"#)
-        .unwrap();
-    merge_and_delete_request(directory.path(), 1);
-    assert_eq!((path.exists(), find_canaries(directory.path())), (true, BTreeSet::new()));
 }
 
 #[test]

@@ -54,11 +54,8 @@ fn assert_store_opens_whole(bytes: &[u8]) {
 
         (records[0].state.release_limit, records[0].state.is_cancelling) = (300, true);
         records[3] = Update::from_state(create_id(3), State::TOMBSTONE);
-        let commands = [
-            StoreCommand::Write(records.clone()),
-            StoreCommand::BeginEpoch { counter: 41 },
-            StoreCommand::FinishMerge { epoch_id: 1 },
-        ];
+        let commands =
+            [StoreCommand::Write(records.clone()), StoreCommand::BeginEpoch { counter: 41 }, StoreCommand::FinishMerge];
         let [digests, new_digests] = [&mut worker, &mut new_worker]
             .map(|worker| worker.execute_batch(&commands).map(|_| get_digests(worker)).unwrap());
         assert_eq!(digests, new_digests);
@@ -77,9 +74,7 @@ fn old_store_with_a_flipped_bit_in_its_header_is_upgraded_whole_or_kept() {
         fs::write(files.get_database_path(), FORMAT_1_STORE).unwrap();
         flip_bit(&files.get_database_path(), offset, offset % 8);
         let mut worker = open_worker(directory.path());
-        worker
-            .execute_batch(&[StoreCommand::BeginEpoch { counter: 0 }, StoreCommand::FinishMerge { epoch_id: 1 }])
-            .unwrap();
+        worker.execute_batch(&[StoreCommand::BeginEpoch { counter: 0 }, StoreCommand::FinishMerge]).unwrap();
         for (index, expected) in (0..).zip(&records) {
             let record = read_one_record(&mut worker, index).unwrap();
             assert!(record.is_some_and(|record| is_same_record(&record, expected)), "offset {offset}, record {index}");
@@ -222,9 +217,7 @@ fn upgrade_and_salvage_of_format_3_give_a_request_its_own_retention_and_its_forc
         is_quarantined.then(|| files.quarantine_database(true).unwrap());
 
         let mut worker = open_worker(directory.path());
-        worker
-            .execute_batch(&[StoreCommand::BeginEpoch { counter: 1 }, StoreCommand::FinishMerge { epoch_id: 1 }])
-            .unwrap();
+        worker.execute_batch(&[StoreCommand::BeginEpoch { counter: 1 }, StoreCommand::FinishMerge]).unwrap();
         let upgraded = read_one_record(&mut worker, 1).unwrap().unwrap();
         assert!(is_same_record(&upgraded, &record) && upgraded.age_ms < 900_000);
         assert_eq!(list_offsets(&files.get_database_path(), &[0xfe, 0xf9, 0xc1, 9]), [0; 0]);

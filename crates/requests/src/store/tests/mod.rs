@@ -7,10 +7,12 @@ mod formats;
 mod frames;
 mod images;
 mod page_checksums;
+mod quarantine;
 #[cfg(target_os = "linux")]
 mod reserve;
 mod salvage;
 mod token_log;
+pub(super) mod unreadable_file;
 
 use std::collections::BTreeSet;
 use std::fs;

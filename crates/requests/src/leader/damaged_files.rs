@@ -1,0 +1,57 @@
+//! Holds each deletion until no member has a quarantined file, whose damaged part may hold the selected requests.
+//!
+//! That includes a deletion which matches nothing. A store quarantines a file only between epochs, so one successful
+//! round suffices for an epoch.
+
+use super::{Leader, RankCall};
+use crate::api::RequestError;
+use crate::message::{Operation, ProtocolError};
+use crate::store::{StoreCommand, StoreReply};
+
+/// Of `StoreCommand::EraseQuarantinedFiles`. `Leader::allocate_sequence` never reaches it.
+pub(super) const ERASURE_CORRELATION_ID: u64 = u64::MAX;
+
+#[derive(Default)]
+pub(super) struct DamagedFiles {
+    /// A member may have a quarantined file.
+    pub may_exist: bool,
+    /// The deletions that wait for the current round.
+    held_calls: Vec<RankCall>,
+    /// `is_erased` of each reply in the current round.
+    results: Vec<bool>,
+}
+
+impl DamagedFiles {
+    pub fn blocks_operation(&self, operation: &Operation) -> bool {
+        let is_deletion = match operation {
+            Operation::List { filter, .. } => filter.is_for_deletion,
+            operation => matches!(operation, Operation::Delete),
+        };
+        self.may_exist && is_deletion
+    }
+}
+
+impl Leader {
+    pub(super) fn erase_damaged_files(&mut self, call: RankCall) {
+        self.damaged_files.held_calls.push(call);
+        if self.damaged_files.held_calls.len() == 1 {
+            self.broadcast_command(ERASURE_CORRELATION_ID, StoreCommand::EraseQuarantinedFiles);
+        }
+    }
+
+    pub(super) fn handle_erasure_reply(&mut self, reply: StoreReply) -> Result<(), ProtocolError> {
+        let StoreReply::QuarantinedFiles { is_erased } = reply else { return Err(ProtocolError) };
+        self.damaged_files.results.push(is_erased);
+        if self.damaged_files.results.len() < self.node_names.len() {
+            return Ok(());
+        }
+        let DamagedFiles { held_calls, results, .. } = std::mem::take(&mut self.damaged_files);
+        if results.contains(&false) {
+            self.damaged_files.may_exist = true;
+            held_calls.iter().for_each(|call| self.send_reply(call, Err(RequestError::Unavailable)));
+        } else {
+            held_calls.into_iter().for_each(|call| self.start_call(call));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! Reads the unreadable blocks of a quarantined file again, on a thread of its own: a failing read can take seconds.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use caldera_system::panic_guard::PanicGuard;
+
+use crate::store::salvage::{BlockLocation, is_any_block_readable};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) enum RetryResult {
+    /// No block was readable in an attempt that started at this time.
+    Failed(Instant),
+    /// At least one block is readable. No result follows.
+    Readable,
+}
+
+/// The thread ends when the receiver is dropped.
+pub(super) fn start_retries(path: PathBuf, blocks: Vec<BlockLocation>) -> io::Result<mpsc::Receiver<RetryResult>> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().name("store-retry".into()).spawn(move || {
+        let _guard = PanicGuard::new();
+        loop {
+            std::thread::sleep(RETRY_INTERVAL);
+            let started_at = Instant::now();
+            if is_any_block_readable(&path, &blocks) {
+                return sender.send(RetryResult::Readable);
+            }
+            sender.send(RetryResult::Failed(started_at))?;
+        }
+    })?;
+    Ok(receiver)
+}

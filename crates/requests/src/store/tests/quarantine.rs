@@ -1,0 +1,212 @@
+//! When a quarantined file is read again, and when it is erased.
+
+use std::time::{Duration, Instant};
+
+use super::unreadable_file::ReadFault;
+use super::*;
+
+const RECORD_COUNT: u32 = 20;
+const HIDDEN_INDEX: u32 = 11;
+
+/// Quarantines a store with `records`, and makes the block with the first occurrence of `pattern` unreadable.
+fn quarantine_records(directory: &Path, records: Vec<Update>, pattern: &[u8]) -> Arc<ReadFault> {
+    execute_command(&mut open_worker(directory), StoreCommand::Write(records));
+    let path = get_files(directory).quarantine_database(true).unwrap();
+    let offset = list_offsets(&path, pattern)[0] as u64 / 4096 * 4096;
+    ReadFault::inject(&path, offset..offset + 4096)
+}
+
+fn hide_one_record(directory: &Path) -> Arc<ReadFault> {
+    let records = (0..RECORD_COUNT).map(|index| create_canary_record(index, 250)).collect();
+    quarantine_records(directory, records, format!("canary{HIDDEN_INDEX:05}").as_bytes())
+}
+
+fn open_merged_worker(directory: &Path) -> StoreWorker {
+    let mut worker = open_worker(directory);
+    salvage::run_merge(&mut worker, Vec::new());
+    worker
+}
+
+fn has_quarantined_file(directory: &Path) -> bool {
+    !get_files(directory).list_quarantined_databases().unwrap().is_empty()
+}
+
+/// Returns whether the deletion that needs the erasure may proceed.
+fn erase_files(worker: &mut StoreWorker) -> bool {
+    let reply = execute_command(worker, StoreCommand::EraseQuarantinedFiles);
+    matches!(reply, StoreReply::QuarantinedFiles { is_erased: true })
+}
+
+fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !is_done() {
+        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn wait_for_recovery(worker: &mut StoreWorker) {
+    wait_until("the store recovers records", || {
+        matches!(worker.execute_batch(&[StoreCommand::MaintainQuarantine]), Err(StoreError::RecordsRecovered))
+    });
+}
+
+fn pass_read_timeout(worker: &mut StoreWorker) {
+    worker.quarantine.advance_ages(Duration::from_secs(60));
+    wait_until("a retry fails", || worker.execute_batch(&[StoreCommand::RequireReadableFiles]).is_ok());
+}
+
+#[test]
+fn read_error_shorter_than_the_timeout_loses_nothing() {
+    let directory = tempdir().unwrap();
+    let fault = hide_one_record(directory.path());
+    let mut worker = open_merged_worker(directory.path());
+    worker.quarantine.advance_ages(Duration::from_secs(30));
+    assert!(read_one_record(&mut worker, HIDDEN_INDEX).unwrap().is_none());
+    assert!(!erase_files(&mut worker));
+    assert!(worker.execute_batch(&[StoreCommand::RequireReadableFiles]).is_err());
+    execute_command(&mut worker, create_deletion(&[0]));
+    worker.quarantine.erase_expired_files(Duration::ZERO, &|| {}).unwrap();
+    drop(fault);
+    wait_for_recovery(&mut worker);
+    let record = read_one_record(&mut worker, HIDDEN_INDEX).unwrap().unwrap();
+    assert!(is_same_record(&record, &create_canary_record(HIDDEN_INDEX, 250)));
+    salvage::run_merge(&mut worker, Vec::new());
+    assert!(!has_quarantined_file(directory.path()));
+    assert_eq!(find_canaries(directory.path()), (1..RECORD_COUNT).collect());
+}
+
+/// The first salvage copies the body and the first tokens. The second needs those frames again.
+#[test]
+fn recovered_block_completes_a_record_that_was_copied_in_part() {
+    let directory = tempdir().unwrap();
+    let create_part = |token_count| {
+        create_record(create_id(1), create_request(1, 9000), Phase::Running(CrashHistory::default()), token_count)
+    };
+    let pattern = stored::encode_tokens(&create_part(8000).tokens[4000..]);
+    let fault = quarantine_records(directory.path(), [4000, 8000, 8100].map(create_part).into(), &pattern[..200]);
+    let mut worker = open_merged_worker(directory.path());
+    assert_eq!(read_one_record(&mut worker, 1).unwrap().unwrap().tokens.len(), 4000);
+    drop(fault);
+    wait_for_recovery(&mut worker);
+    assert_eq!(read_one_record(&mut worker, 1).unwrap().unwrap().tokens.len(), 8100);
+}
+
+#[test]
+fn block_is_retried_after_the_timeout_and_after_a_restart() {
+    let directory = tempdir().unwrap();
+    let fault = hide_one_record(directory.path());
+    let mut worker = open_merged_worker(directory.path());
+    assert!(!erase_files(&mut worker), "a refused deletion must not make the erasure due");
+    pass_read_timeout(&mut worker);
+    salvage::run_merge(&mut worker, Vec::new());
+    drop(worker);
+    let mut worker = open_worker(directory.path());
+    assert!(!worker.has_unmerged_loss());
+    execute_command(&mut worker, StoreCommand::RequireReadableFiles);
+    drop(fault);
+    wait_for_recovery(&mut worker);
+    assert!(read_one_record(&mut worker, HIDDEN_INDEX).unwrap().is_some());
+}
+
+#[test]
+fn deletion_or_tombstone_erases_an_unreadable_file_after_the_timeout() {
+    for command in [StoreCommand::EraseQuarantinedFiles, create_deletion(&[99])] {
+        let directory = tempdir().unwrap();
+        let _fault = hide_one_record(directory.path());
+        let mut worker = open_merged_worker(directory.path());
+        pass_read_timeout(&mut worker);
+        execute_command(&mut worker, StoreCommand::MaintainQuarantine);
+        assert!(find_canaries(directory.path()).contains(&HIDDEN_INDEX));
+        execute_command(&mut worker, command);
+        assert!(!find_canaries(directory.path()).contains(&HIDDEN_INDEX));
+        assert!(!has_quarantined_file(directory.path()) && erase_files(&mut worker));
+    }
+}
+
+#[test]
+fn deletion_from_a_merge_erases_readable_text_at_once_and_the_file_at_its_timeout() {
+    let directory = tempdir().unwrap();
+    let _fault = hide_one_record(directory.path());
+    let StoreCommand::Write(tombstones) = create_deletion(&[2, HIDDEN_INDEX]) else { unreachable!() };
+    salvage::run_merge(&mut open_worker(directory.path()), tombstones);
+    let indexes = find_canaries(directory.path());
+    assert!(!indexes.contains(&2) && indexes.contains(&HIDDEN_INDEX), "{indexes:?}");
+    let mut worker = open_worker(directory.path());
+    pass_read_timeout(&mut worker);
+    execute_command(&mut worker, StoreCommand::MaintainQuarantine);
+    assert!(!find_canaries(directory.path()).contains(&HIDDEN_INDEX));
+}
+
+#[test]
+fn blocked_retry_delays_no_command_and_authorizes_no_erasure() {
+    let directory = tempdir().unwrap();
+    let fault = hide_one_record(directory.path());
+    let mut worker = open_worker(directory.path());
+    let _read_guard = fault.read_lock.lock().unwrap();
+    std::thread::sleep(Duration::from_millis(1500));
+    worker.quarantine.advance_ages(Duration::from_secs(60));
+    salvage::run_merge(&mut worker, vec![create_canary_record(99, 1)]);
+    execute_command(&mut worker, StoreCommand::MaintainQuarantine);
+    assert!(!erase_files(&mut worker));
+}
+
+#[test]
+fn loss_outlasts_the_erasure_of_its_file_until_a_merge() {
+    let directory = tempdir().unwrap();
+    fs::write(directory.path().join("requests.corrupt-0"), b"canary00001".repeat(1000)).unwrap();
+    execute_command(&mut open_worker(directory.path()), create_deletion(&[1]));
+    assert_eq!(find_canaries(directory.path()), BTreeSet::new());
+    assert!(open_worker(directory.path()).has_unmerged_loss());
+    drop(open_merged_worker(directory.path()));
+    assert!(!open_worker(directory.path()).has_unmerged_loss());
+}
+
+#[test]
+fn file_that_timed_out_in_version_0_6_0_is_never_imported_and_a_deletion_erases_it() {
+    let directory = tempdir().unwrap();
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 3)]));
+    let path = get_files(directory.path()).quarantine_database(true).unwrap();
+    let state = r#"{"age":{"secs":61,"nanos":5},"skips_salvage":true,"is_merged":true,"is_superseded":false}"#;
+    fs::write(files::get_partial_state_path(&path), format!("{state:128}")).unwrap();
+    fs::write(directory.path().join("requests.epoch"), [1; 16]).unwrap();
+    for _ in 0..2 {
+        assert!(read_one_record(&mut open_merged_worker(directory.path()), 1).unwrap().is_none());
+    }
+    assert!(path.exists() && !directory.path().join("requests.epoch").exists());
+    assert!(erase_files(&mut open_worker(directory.path())));
+    assert_eq!(find_canaries(directory.path()), BTreeSet::new());
+}
+
+#[test]
+fn deletion_erases_a_damaged_file_after_an_import() {
+    let [source, target] = [(); 2].map(|()| tempdir().unwrap());
+    salvage::run_merge(&mut open_worker(source.path()), vec![create_canary_record(1, 3)]);
+    fs::write(target.path().join("requests.corrupt-0"), b"canary00001".repeat(1000)).unwrap();
+    crate::import_store(source.path(), target.path(), get_files(target.path()).retention).unwrap();
+    execute_command(&mut open_merged_worker(target.path()), create_deletion(&[1]));
+    assert_eq!(find_canaries(target.path()), BTreeSet::new());
+}
+
+#[test]
+fn erasure_of_a_quarantined_file_keeps_an_image_that_is_being_received() {
+    let directory = tempdir().unwrap();
+    fs::write(directory.path().join("requests.corrupt-0"), [1; 8192]).unwrap();
+    let (files, mut worker) = (get_files(directory.path()), open_worker(directory.path()));
+    files.write_image(0, &[2; 4096], &|| {}).unwrap();
+    assert!(erase_files(&mut worker));
+    assert_eq!(fs::read(files.get_image_path()).unwrap(), [2; 4096]);
+}
+
+#[test]
+fn age_of_a_kept_file_survives_a_restart() {
+    let directory = tempdir().unwrap();
+    fs::write(directory.path().join("requests.corrupt-0"), [1; 8192]).unwrap();
+    for is_kept in [true, false] {
+        let mut worker = open_worker(directory.path());
+        worker.quarantine.advance_ages(Duration::from_secs(600));
+        salvage::run_merge(&mut worker, Vec::new());
+        worker.quarantine.erase_expired_files(Duration::from_secs(1000), &|| {}).unwrap();
+        assert_eq!(has_quarantined_file(directory.path()), is_kept);
+    }
+}

@@ -1,0 +1,61 @@
+//! The file type with which tests salvage. Its reads fail in the ranges that a test has chosen.
+
+use std::fs::File;
+use std::io;
+use std::ops::{Deref, Range};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::{Arc, Mutex, Weak};
+
+use rustix::io::Errno;
+
+static FAULTS: Mutex<Vec<Weak<ReadFault>>> = Mutex::new(Vec::new());
+
+/// Follows its file through renames, and ends when it is dropped.
+pub(crate) struct ReadFault {
+    /// Prevents the reuse of the inode number.
+    file: File,
+    range: Range<u64>,
+    /// A failing read blocks while a test holds this.
+    pub read_lock: Mutex<()>,
+}
+
+impl ReadFault {
+    pub fn inject(path: &Path, range: Range<u64>) -> Arc<Self> {
+        let fault = Arc::new(Self { file: File::open(path).unwrap(), range, read_lock: Mutex::default() });
+        FAULTS.lock().unwrap().push(Arc::downgrade(&fault));
+        fault
+    }
+}
+
+pub(crate) struct FaultyFile(File);
+
+impl From<File> for FaultyFile {
+    fn from(file: File) -> Self {
+        Self(file)
+    }
+}
+
+impl Deref for FaultyFile {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.0
+    }
+}
+
+impl FileExt for FaultyFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let get_id = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino())).unwrap();
+        let is_hit = |fault: &Arc<ReadFault>| fault.range.contains(&offset) && get_id(&fault.file) == get_id(self);
+        let Some(fault) = FAULTS.lock().unwrap().iter().filter_map(Weak::upgrade).find(is_hit) else {
+            return self.0.read_at(buffer, offset);
+        };
+        drop(fault.read_lock.lock());
+        Err(Errno::IO.into())
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+        self.0.write_at(bytes, offset)
+    }
+}
