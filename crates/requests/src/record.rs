@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{NewRequest, RequestError, RequestId, Token};
 use crate::marker::{EpochId, Marker};
+use crate::store::encode_tie_breaker;
 use crate::usage::Usage;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -101,6 +102,14 @@ pub(crate) struct State {
     pub released_count: Option<u32>,
     /// Another copy had completed, and has lost a join to this phase. See `get_visible_phase`.
     pub superseded_completion: Option<FinishReason>,
+    /// The runs whose first write every member has synced. A request of store format 4 or earlier has had at most one.
+    pub run_count: u32,
+    /// The content was erased after the run `run_count`. A later run replaces this tombstone.
+    pub is_expired: bool,
+    /// Every member has synced the completion. A join keeps it.
+    pub is_completion_confirmed: bool,
+    /// A retry has made this a background request. A join keeps it.
+    pub is_background: bool,
 }
 
 impl State {
@@ -117,6 +126,10 @@ impl State {
             is_provisional: false,
             released_count: None,
             superseded_completion: None,
+            run_count: 1,
+            is_expired: false,
+            is_completion_confirmed: false,
+            is_background: false,
         }
     }
 
@@ -180,7 +193,7 @@ impl State {
             return self.clone();
         }
         let get_key = |state: &Self| {
-            let tie_breaker = encode_value(&(&state.phase, state.cached_token_count, state.release_limit));
+            let tie_breaker = encode_tie_breaker(state);
             (!state.is_provisional, state.phase == Phase::Deleted, state.is_deleted(), state.version, tie_breaker)
         };
         let mut joined = if get_key(other) > get_key(self) { other.clone() } else { self.clone() };

@@ -31,6 +31,7 @@ impl Store<SqliteDatabase> {
             Ok(())
         })?;
         store.database.copy_content(&source.database, part_counts)?;
+        store.metadata.is_merged = source.metadata.is_merged;
         store.execute_command(&StoreCommand::BeginEpoch { counter: source.get_epoch_counter() })?;
         Ok(store)
     }

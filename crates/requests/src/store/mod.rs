@@ -39,8 +39,10 @@ use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_marker_keys}
 use self::markers::MarkerIndex;
 use self::row::ExpiryTimes;
 pub(crate) use self::row::Row;
+use self::stored::encode_summary;
+pub(crate) use self::stored::encode_tie_breaker;
 use crate::api::{RequestId, Token};
-use crate::record::{Body, Phase, State, Summary, Update, encode_value};
+use crate::record::{Body, Phase, State, Summary, Update};
 use crate::usage::{Usage, UsageTotals};
 
 /// Records are grouped by the leading bits of their IDs, and formation lists only buckets whose digests differ.
@@ -91,6 +93,8 @@ pub(crate) struct Metadata {
     pub clock_ms: i64,
     /// The wrapping sum of `hash_id` over all rows. It shows that a row is missing, since none is ever removed.
     pub id_checksum: u64,
+    /// This store has been in a serving group of format 5 or later. Neither an image nor a salvage copies it.
+    pub is_merged: bool,
 }
 
 /// Writes are visible at once and durable after `commit_transaction`.
@@ -136,7 +140,7 @@ fn hash_id(id: RequestId) -> u64 {
 }
 
 fn hash_summary(summary: &Summary) -> u128 {
-    u128::from_le_bytes(*blake3::hash(&encode_value(summary)).as_bytes().first_chunk().expect("32 bytes hold 16"))
+    u128::from_le_bytes(*blake3::hash(&encode_summary(summary)).as_bytes().first_chunk().expect("32 bytes hold 16"))
 }
 
 /// After an error, the index may include uncommitted writes, so the store must be opened again.

@@ -205,7 +205,8 @@ fn find_embedded_frames(
     let create_reader =
         |index: usize| io::Result::Ok(DamagedFileReader::new(&files[index], files[index].metadata()?.len()));
     let (mut page_frames, mut starts) = (BTreeMap::<u64, Vec<_>>::new(), BTreeSet::new());
-    if read_format_versions(create_reader(0)?).is_ok_and(|versions| versions.contains(&STORE_FORMAT_VERSION)) {
+    let escapes_markers = |version: &u32| (4..=STORE_FORMAT_VERSION).contains(version);
+    if read_format_versions(create_reader(0)?).is_ok_and(|versions| versions.iter().any(escapes_markers)) {
         return Ok(starts);
     }
     let (header_byte_count, page_offset) = FILE_LAYOUTS[file_index];

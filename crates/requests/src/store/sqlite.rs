@@ -42,7 +42,7 @@ use crate::api::{RequestId, Token};
 use crate::record::Body;
 
 /// Covers the schema, the frames, and the meaning of the names in `stored`.
-pub const STORE_FORMAT_VERSION: u32 = 4;
+pub const STORE_FORMAT_VERSION: u32 = 5;
 
 /// The first format with `SCHEMA`.
 const MIN_SCHEMA_FORMAT_VERSION: u32 = 3;

@@ -5,6 +5,9 @@
 //! Also raise `STORE_FORMAT_VERSION` if a release has that format, so that it refuses the store at its start.
 //! Keep a renamed field's saved name with `#[serde(rename = "...")]`.
 //!
+//! Digests and ties between copies use this form too, so programs agree on both for each record that lacks the fields of
+//! the newer one. Never reorder the fields of a state or of its parts.
+//!
 //! Fields that nearly every record has are saved under short names, since the full ones would make a store of small
 //! requests 40% larger, and its image as much slower. `legacy` produces the aliases.
 //!
@@ -376,6 +379,36 @@ struct StoredState {
     released_count: Option<u32>,
     #[serde(with = "optional_finish_reason", default, skip_serializing_if = "is_default")]
     superseded_completion: Option<FinishReason>,
+    #[serde(rename = "u", default = "get_default_run_count", skip_serializing_if = "is_default_run_count")]
+    run_count: u32,
+    #[serde(rename = "x", default, skip_serializing_if = "is_default")]
+    is_expired: bool,
+    #[serde(rename = "f", default, skip_serializing_if = "is_default")]
+    is_completion_confirmed: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_background: bool,
+}
+
+fn get_default_run_count() -> u32 {
+    1
+}
+
+fn is_default_run_count(run_count: &u32) -> bool {
+    *run_count == get_default_run_count()
+}
+
+/// Returns the input of a record's hash in the digests that nodes compare.
+pub fn encode_summary(Summary { id, state, token_count }: &Summary) -> Vec<u8> {
+    #[derive(Serialize)]
+    struct Fields<'a>(#[serde(with = "serde_bytes")] [u8; 16], #[serde(with = "StoredState")] &'a State, u32);
+    encode_named(&Fields(id.0, state, *token_count))
+}
+
+/// Returns the bytes that order two states of equal version: every other field that a join takes from one copy.
+pub fn encode_tie_breaker(state: &State) -> Vec<u8> {
+    #[derive(Serialize)]
+    struct Fields<'a>(#[serde(with = "StoredPhase")] &'a Phase, Option<u32>, u32);
+    encode_named(&Fields(&state.phase, state.cached_token_count, state.release_limit))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -414,6 +447,8 @@ struct StoredMetadata {
     clock_ms: i64,
     #[serde(default)]
     id_checksum: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_merged: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Upgrades a store of format 3 in place. Each step is idempotent, so the next start completes an interrupted upgrade.
+//! Upgrades a store of format 3 or 4 in place. Each step is idempotent, so the next start completes an interrupted upgrade.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -53,8 +53,17 @@ impl Store<SqliteDatabase> {
         Ok(request.metadata.call_idempotency.is_some().then(|| Body { request: Arc::new(request), ..*body }))
     }
 
+    /// Each field that format 5 adds has a default, so no row of format 4 is rewritten.
+    pub(super) fn upgrade_format(&mut self, saved_version: u32) -> StoreResult<()> {
+        if saved_version == 3 {
+            self.upgrade_format_3()?;
+        }
+        self.commit_commands()?;
+        self.database.save_format_version()
+    }
+
     /// Adds the fields of format 4 to each row and body, and escapes each value that contains a marker.
-    pub(super) fn upgrade_format_3(&mut self) -> StoreResult<()> {
+    fn upgrade_format_3(&mut self) -> StoreResult<()> {
         let mut changed_row_count = 0usize;
         for bucket in 0..BUCKET_COUNT {
             for previous in self.list_bucket(bucket)?.into_iter().filter(|row| !row.summary.state.is_deleted()) {
@@ -82,8 +91,6 @@ impl Store<SqliteDatabase> {
                 }
             }
         }
-        self.save_upgrade_marker()?;
-        self.commit_commands()?;
-        self.database.save_format_version()
+        self.save_upgrade_marker()
     }
 }

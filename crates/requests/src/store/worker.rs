@@ -396,7 +396,7 @@ impl StoreWorker {
         let mut store = Store::open(database)?;
         if let from @ ..STORE_FORMAT_VERSION = store.database.get_format_version()? {
             tracing::info!(from, to = STORE_FORMAT_VERSION, "upgrading the format of the request store");
-            store.upgrade_format_3()?;
+            store.upgrade_format(from)?;
         }
         self.quarantine.salvage_new_files(&mut store, &|| self.counters.record_progress())?;
         let digest = store.compute_digest();

@@ -11,10 +11,10 @@ fn newer_format_is_refused_and_kept() {
     let directory = tempdir().unwrap();
     drop(open_worker(directory.path()));
     let files = get_files(directory.path());
-    let statements = format!("PRAGMA user_version = 5; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 5);
+    let statements = format!("PRAGMA user_version = 6; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 6);
     rusqlite::Connection::open(files.get_database_path()).unwrap().execute_batch(&statements).unwrap();
     let result = StoreWorker::open(files.clone(), Arc::default());
-    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 5, supported: 4 })));
+    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 6, supported: 5 })));
     assert!(files.list_quarantined_databases().unwrap().is_empty());
 }
 
@@ -62,7 +62,7 @@ fn assert_store_opens_whole(bytes: &[u8]) {
     }
     assert!(files.list_quarantined_databases().unwrap().is_empty());
     let connection = rusqlite::Connection::open(files.get_database_path()).unwrap();
-    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(4));
+    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(5));
 }
 
 #[test]

@@ -30,7 +30,7 @@ use super::files::StoreFiles;
 use super::worker::StoreWorker;
 use super::*;
 use crate::api::{Idempotency, NewRequest, RequestError};
-use crate::record::{CrashHistory, Phase, State};
+use crate::record::{CrashHistory, Phase, State, encode_value};
 use crate::tests::{create_id, create_record, create_request};
 
 const COMPLETED: Phase = Phase::Completed(FinishReason::Length);
