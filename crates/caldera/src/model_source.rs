@@ -12,8 +12,8 @@ use clap::Args;
 
 #[derive(Args, Clone)]
 pub struct ModelArguments {
-    /// A GGUF file, a safetensors directory, or a Hugging Face repository to download
-    #[arg(long, value_name = "PATH|hf:REPO")]
+    /// A GGUF file, a safetensors directory, a Hugging Face repository, or generated:SHAPE[,layers=N][,seed=N]
+    #[arg(long, value_name = "PATH|hf:REPO|generated:SHAPE")]
     pub model: String,
     /// Quantize a safetensors model at load, for example to q8_0
     #[arg(long, value_name = "TYPE", value_parser = parse_weight_type)]

@@ -33,6 +33,13 @@ fn a_draft_model_has_drafts_accepted_and_changes_no_token() {
 }
 
 #[test]
+fn generated_model_and_draft_model_serve_without_files() {
+    let name = "generated:tiny,layers=3,seed=5";
+    let group = TestGroup::start_with_model(TempDir::new().unwrap(), name.into(), RANK_COUNT, &["--draft-model", name]);
+    assert!(stream_across_crash(&group)["accepted_totals_by_depth"][0].as_u64() > Some(0));
+}
+
+#[test]
 fn an_mtp_layer_drafts_by_default_and_not_without_speculation() {
     let directory = TempDir::new().unwrap();
     let model_path = generate_model(directory.path(), "tiny-mtp");

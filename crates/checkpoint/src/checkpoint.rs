@@ -11,9 +11,8 @@ use crate::binding::BoundModel;
 use crate::config::ModelConfig;
 use crate::error::{Result, ensure, refusal};
 use crate::file::{SourceFile, WeightContent};
-use crate::generate::{GeneratedShape, build_header};
+use crate::generate::{GeneratedShape, build_header, is_generated_model};
 use crate::gguf::{self, Metadata};
-use crate::hash::{get_file_digest, get_file_sha256};
 use crate::parallel::{get_core_count, run_in_parallel};
 use crate::roles::ModelTensors;
 use crate::transformers;
@@ -67,8 +66,8 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Opens a GGUF file, any part of a split GGUF file, or a safetensors directory. Reads only the headers and
-    /// the last rows of each file.
+    /// Opens a GGUF file, any part of a split GGUF file, a safetensors directory or a generated model. Reads only the
+    /// headers and the last rows of each file.
     pub fn open(path: impl AsRef<Path>, options: OpenOptions) -> Result<Self> {
         let checkpoint = Self::open_files(path.as_ref(), options, WeightContent::Weights)?;
         verify_file_tails(&checkpoint)?;
@@ -144,6 +143,11 @@ impl Checkpoint {
         &self.model.config
     }
 
+    /// Returns whether the weights are computed instead of read, so that caching them on disk gains little.
+    pub fn is_generated(&self) -> bool {
+        is_generated_model(&self.path)
+    }
+
     pub fn get_name(&self) -> &str {
         &self.model.name
     }
@@ -158,7 +162,7 @@ impl Checkpoint {
 
     /// Returns the total size of the model's files.
     pub fn get_file_byte_count(&self) -> u64 {
-        self.model.files.iter().map(|file| file.identity.byte_count).sum()
+        self.model.files.iter().map(|file| file.source.get_byte_count()).sum()
     }
 
     /// Returns a hash of the quantization option and of every byte of the weight and configuration files.
@@ -173,7 +177,7 @@ impl Checkpoint {
         hasher.update(&self.options.quantize.map_or(u32::MAX, gguf::get_type_id).to_le_bytes());
         self.hashed_byte_count.store(0, Ordering::Relaxed);
         for file in &self.model.files {
-            hasher.update(&get_file_digest(file, cache_directory, &self.hashed_byte_count)?);
+            hasher.update(&file.source.get_digest(cache_directory, &self.hashed_byte_count)?);
         }
         if self.model.is_reinterpreted {
             hasher.update(b"interpretation 2");
@@ -201,7 +205,7 @@ impl Checkpoint {
         }
         let jobs = self.model.files.iter().filter_map(|file| Some((file, expected_hashes.get(&get_name(file))?)));
         run_in_parallel(get_core_count().min(names.len()), jobs, |(): &mut (), (file, expected)| {
-            let actual = blake3::Hash::from_bytes(get_file_sha256(file, cache_directory)?).to_hex();
+            let actual = blake3::Hash::from_bytes(file.source.get_sha256(cache_directory)?).to_hex();
             let is_equal = actual.eq_ignore_ascii_case(expected.trim());
             ensure!(is_equal, "{}: the SHA-256 is {actual}, expected {expected}", file.path.display());
             Ok(())
@@ -215,7 +219,7 @@ impl Checkpoint {
 
     /// Fails if a file was written after [`Self::open`], in which case weights and content hash may disagree.
     pub fn verify_unchanged(&self) -> Result<()> {
-        self.model.files.iter().try_for_each(|file| file.verify_unchanged())
+        self.model.files.iter().try_for_each(|file| file.source.verify_unchanged())
     }
 }
 

@@ -1,45 +1,37 @@
-//! An open model file and its identity.
+//! One file of a model, wherever its bytes come from.
 
-use std::fs::File;
+use std::fmt::Debug;
 use std::io::{self, Cursor, Read};
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
-use crate::block_checksums::{BLOCK_BYTE_COUNT, BlockChecksums, compute_checksum};
-use crate::error::{CheckpointError, Result, ensure};
+use crate::block_checksums::BLOCK_BYTE_COUNT;
+use crate::disk_file::DiskFile;
+use crate::error::{CheckpointError, Result};
+use crate::generate::GeneratedModel;
 
-/// The attributes that change whenever a file's content does.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct FileIdentity {
-    pub inode: u64,
-    pub byte_count: u64,
-    /// Seconds and nanoseconds since the Unix epoch.
-    pub mtime: (i64, i64),
-    pub ctime: (i64, i64),
+pub(crate) type Digest = [u8; 32];
+
+/// The content of a model file. Every read returns the bytes that its digest stands for, or fails.
+pub(crate) trait ByteSource: Debug + Send + Sync {
+    fn get_byte_count(&self) -> u64;
+    /// Replaces the content of `buffer` with `byte_count` bytes from `offset`. The range must be within the source.
+    fn read_range(&self, offset: u64, byte_count: usize, buffer: &mut Vec<u8>) -> Result<()>;
+    /// Identifies the content. Adds the bytes that the digest covers to `hashed_byte_count` as it proceeds.
+    fn get_digest(&self, cache_directory: Option<&Path>, hashed_byte_count: &AtomicU64) -> Result<Digest>;
+    /// Returns the hash that publishers list.
+    fn get_sha256(&self, cache_directory: Option<&Path>) -> Result<Digest>;
+    /// Fails if the content was modified after the source was opened.
+    fn verify_unchanged(&self) -> Result<()>;
 }
 
-impl FileIdentity {
-    fn read(file: &File, path: &Path) -> Result<Self> {
-        let status = file.metadata().map_err(CheckpointError::from_io(path))?;
-        Ok(Self {
-            inode: status.ino(),
-            byte_count: status.len(),
-            mtime: (status.mtime(), status.mtime_nsec()),
-            ctime: (status.ctime(), status.ctime_nsec()),
-        })
-    }
-}
-
-/// Stays open for the checkpoint's lifetime, so headers, hash and weights all come from one inode.
 #[derive(Debug)]
 pub(crate) struct SourceFile {
     pub path: PathBuf,
-    pub identity: FileIdentity,
     /// The size that the header must agree with. It is unbounded for `WeightContent::Headers`.
     pub declared_byte_count: u64,
-    pub checksums: BlockChecksums,
-    file: File,
+    pub source: Box<dyn ByteSource>,
 }
 
 /// What the weight files of a model contain.
@@ -51,62 +43,31 @@ pub(crate) enum WeightContent {
 }
 
 impl SourceFile {
+    /// `path` names a file on disk or a generated model.
     pub fn open(path: &Path, content: WeightContent) -> Result<Arc<Self>> {
-        let file = File::open(path).map_err(CheckpointError::from_io(path))?;
-        let identity = FileIdentity::read(&file, path)?;
-        let declared_byte_count = if content == WeightContent::Weights { identity.byte_count } else { i64::MAX as u64 };
-        let checksums = BlockChecksums::new(identity.byte_count);
-        Ok(Arc::new(Self { path: path.to_owned(), identity, declared_byte_count, checksums, file }))
+        let source: Box<dyn ByteSource> = match GeneratedModel::parse_name(path)? {
+            Some(model) => Box::new(model.create_source()?),
+            None => Box::new(DiskFile::open(path)?),
+        };
+        let declared_byte_count =
+            if content == WeightContent::Weights { source.get_byte_count() } else { i64::MAX as u64 };
+        Ok(Arc::new(Self { path: path.to_owned(), declared_byte_count, source }))
     }
 
     pub fn has_weights(&self) -> bool {
-        self.declared_byte_count == self.identity.byte_count
+        self.declared_byte_count == self.source.get_byte_count()
     }
 
     pub fn create_reader(&self) -> impl Read {
         BlockReader { file: self, next_offset: 0, block: Cursor::default() }
     }
 
-    /// Replaces the content of `buffer` with `byte_count` bytes from `offset`. Fails if they differ from those of an
-    /// earlier read, or from those that a cached hash covers.
+    /// Replaces the content of `buffer` with `byte_count` bytes from `offset`.
     pub fn read_range(&self, offset: u64, byte_count: usize, buffer: &mut Vec<u8>) -> Result<()> {
-        let end = offset.checked_add(byte_count as u64).filter(|&end| end <= self.identity.byte_count);
-        let end = end.ok_or_else(|| CheckpointError::from_io(&self.path)(io::ErrorKind::UnexpectedEof.into()))?;
-        let (first_block_index, prefix_length) =
-            (offset as usize / BLOCK_BYTE_COUNT, offset as usize % BLOCK_BYTE_COUNT);
-        let blocks =
-            offset - prefix_length as u64..end.next_multiple_of(BLOCK_BYTE_COUNT as u64).min(self.identity.byte_count);
-        buffer.resize((blocks.end - blocks.start) as usize, 0);
-        self.file.read_exact_at(buffer, blocks.start).map_err(CheckpointError::from_io(&self.path))?;
-        self.verify_checksums(first_block_index, buffer.chunks(BLOCK_BYTE_COUNT).map(compute_checksum))?;
-        buffer.truncate(prefix_length + byte_count);
-        buffer.drain(..prefix_length);
-        Ok(())
-    }
-
-    /// Records the checksums of consecutive blocks, and fails if one of those blocks already has another.
-    pub fn verify_checksums(&self, first_block_index: usize, checksums: impl Iterator<Item = u64>) -> Result<()> {
-        for (block_index, checksum) in (first_block_index..).zip(checksums) {
-            ensure!(
-                self.checksums.record_checksum(block_index, checksum),
-                "{}: the file is damaged or was overwritten: the block at byte {} has changed since it was first read; \
-                 copy the file again",
-                self.path.display(),
-                block_index * BLOCK_BYTE_COUNT
-            );
+        if offset.checked_add(byte_count as u64).is_none_or(|end| end > self.source.get_byte_count()) {
+            return Err(CheckpointError::from_io(&self.path)(io::ErrorKind::UnexpectedEof.into()));
         }
-        Ok(())
-    }
-
-    /// Compares size and mtime only, because creating or removing a link to an open file changes its ctime.
-    pub fn verify_unchanged(&self) -> Result<()> {
-        let current = FileIdentity::read(&self.file, &self.path)?;
-        ensure!(
-            (current.byte_count, current.mtime) == (self.identity.byte_count, self.identity.mtime),
-            "{}: the file was modified after it was opened",
-            self.path.display()
-        );
-        Ok(())
+        self.source.read_range(offset, byte_count, buffer)
     }
 }
 
@@ -119,7 +80,7 @@ struct BlockReader<'a> {
 
 impl Read for BlockReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let remaining_count = self.file.identity.byte_count - self.next_offset;
+        let remaining_count = self.file.source.get_byte_count() - self.next_offset;
         if self.block.position() == self.block.get_ref().len() as u64 && remaining_count > 0 {
             let byte_count = remaining_count.min(BLOCK_BYTE_COUNT as u64);
             let mut bytes = std::mem::take(&mut self.block).into_inner();

@@ -1,5 +1,5 @@
 //! Parallel content hashes of model files, cached by file identity. An entry also has the checksums of the bytes that
-//! were hashed, against which `SourceFile` verifies every read.
+//! were hashed, against which `DiskFile` verifies every read.
 
 use std::fs;
 use std::io::{self, Write};
@@ -9,19 +9,18 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use sha2::{Digest as _, Sha256};
 
+use crate::disk_file::{DiskFile, FileIdentity};
 use crate::error::Result;
-use crate::file::{FileIdentity, SourceFile};
+use crate::file::{ByteSource, Digest};
 use crate::parallel::{get_core_count, run_in_parallel};
 
 /// Part of the hash's definition: a file's digest is the BLAKE3 hash of the BLAKE3 hashes of its chunks.
 const CHUNK_BYTE_COUNT: u64 = 1 << 20;
 const PROGRESS_BYTE_COUNT: u64 = 8 << 30;
 
-type Digest = [u8; 32];
-
 /// Adds the bytes that the digest covers to `hashed_byte_count` as it proceeds.
 pub(crate) fn get_file_digest(
-    file: &SourceFile,
+    file: &DiskFile,
     cache_directory: Option<&Path>,
     hashed_byte_count: &AtomicU64,
 ) -> Result<Digest> {
@@ -37,7 +36,7 @@ pub(crate) fn get_file_digest(
 }
 
 /// Returns the hash that publishers list. Unlike the digest, it takes one thread per file.
-pub(crate) fn get_file_sha256(file: &SourceFile, cache_directory: Option<&Path>) -> Result<Digest> {
+pub(crate) fn get_file_sha256(file: &DiskFile, cache_directory: Option<&Path>) -> Result<Digest> {
     get_cached_digest(file, cache_directory, "sha256", || {
         tracing::info!("computing the SHA-256 of {}", file.path.display());
         let (byte_count, mut hasher, mut buffer) = (file.identity.byte_count, Sha256::new(), Vec::new());
@@ -51,7 +50,7 @@ pub(crate) fn get_file_sha256(file: &SourceFile, cache_directory: Option<&Path>)
 }
 
 fn get_cached_digest(
-    file: &SourceFile,
+    file: &DiskFile,
     cache_directory: Option<&Path>,
     extension: &str,
     compute_digest: impl FnOnce() -> Result<Digest>,
@@ -78,7 +77,7 @@ fn get_cached_digest(
     Ok(digest)
 }
 
-fn compute_file_digest(file: &SourceFile, hashed_byte_count: &AtomicU64) -> Result<Digest> {
+fn compute_file_digest(file: &DiskFile, hashed_byte_count: &AtomicU64) -> Result<Digest> {
     let byte_count = file.identity.byte_count;
     let mut digests = vec![[0; 32]; byte_count.div_ceil(CHUNK_BYTE_COUNT) as usize];
     let thread_count = get_core_count().min(digests.len());
@@ -98,7 +97,7 @@ fn compute_file_digest(file: &SourceFile, hashed_byte_count: &AtomicU64) -> Resu
 }
 
 /// An entry is the digest, the checksum of each block, and a tag. Every block of `file` must have been read.
-fn encode_entry(digest: &Digest, file: &SourceFile) -> Vec<u8> {
+fn encode_entry(digest: &Digest, file: &DiskFile) -> Vec<u8> {
     let mut entry = digest.to_vec();
     entry.extend(file.checksums.list_checksums().flat_map(u64::to_le_bytes));
     entry.extend(compute_entry_tag(&entry, &file.identity));

@@ -1,4 +1,4 @@
-//! Model files: GGUF (single or split) and Transformers safetensors directories.
+//! Model files: GGUF (single or split), Transformers safetensors directories and generated models.
 //!
 //! [`Checkpoint::open`] reads headers only. It either binds every tensor to a role in the forward pass or refuses the
 //! model by the name of the unsupported key or tensor.
@@ -9,6 +9,7 @@ mod binding;
 mod block_checksums;
 mod checkpoint;
 mod config;
+mod disk_file;
 mod error;
 mod file;
 mod generate;
@@ -29,7 +30,10 @@ pub use caldera_kernels::WeightType;
 pub use checkpoint::{Checkpoint, OpenOptions, TokenizerSource};
 pub use config::{ExpertConfig, ModelConfig, Scoring};
 pub use error::CheckpointError;
-pub use generate::{GeneratedAttention, GeneratedShape, WeightTypeMix, generate_model, list_router_gains};
+pub use generate::{
+    GeneratedAttention, GeneratedModel, GeneratedShape, WeightTypeMix, generate_model, is_generated_model,
+    list_router_gains,
+};
 pub use gguf::{Metadata, MetadataValue};
 pub use parallel::run_in_parallel;
 pub use roles::{IndexerTensors, LatentTensors, LayerTensors, MlpTensors, ModelTensors, PredictionTensors};

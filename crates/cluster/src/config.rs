@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
+use caldera_checkpoint::is_generated_model;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
@@ -175,8 +176,9 @@ impl ClusterConfig {
         settings.data_directory = Some(self.get_data_directory(rank));
         settings.cache_directory = Some(self.get_cache_directory(rank));
         settings.certificate_directory = Some(self.get_certificate_directory(rank));
-        settings.model = settings.model.map(|path| self.directory.join(path));
-        settings.draft_model = settings.draft_model.map(|path| self.directory.join(path));
+        let resolve_model = |path: PathBuf| if is_generated_model(&path) { path } else { self.directory.join(path) };
+        settings.model = settings.model.map(resolve_model);
+        settings.draft_model = settings.draft_model.map(resolve_model);
         settings.chat_template = settings.chat_template.map(|path| self.directory.join(path));
         settings
     }

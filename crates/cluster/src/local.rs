@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use caldera_checkpoint::is_generated_model;
 use caldera_requests::{RequestOptions, import_store};
 use caldera_system::WaitPolicy;
 
@@ -121,11 +122,9 @@ pub fn write_local_cluster(
     if settings.kv_memory.is_none() {
         settings.memory_limit.get_or_insert(ByteSize(get_available_memory() / rank_count as u64));
     }
-    for path in
-        [&mut settings.model, &mut settings.draft_model, &mut settings.chat_template, &mut settings.cache_directory]
-            .into_iter()
-            .flatten()
-    {
+    let models = [&mut settings.model, &mut settings.draft_model].into_iter().flatten();
+    let other_paths = [&mut settings.chat_template, &mut settings.cache_directory].into_iter().flatten();
+    for path in models.filter(|model| !is_generated_model(model)).chain(other_paths) {
         *path = std::path::absolute(&path)?;
     }
     let config_path = ClusterConfig { settings, api, nodes, cables, ..ClusterConfig::default() }.save(&directory)?;

@@ -147,7 +147,7 @@ impl NodePlan {
             numerics,
             has_standby_copies: memory.has_standby_copies,
             kv_memory_byte_count: memory.kv_byte_count,
-            cache_directory: settings.cache_directory.clone(),
+            cache_directory: settings.cache_directory.clone().filter(|_| !checkpoint.is_generated()),
             scheduler,
             draft_model,
         };

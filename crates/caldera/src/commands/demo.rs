@@ -28,7 +28,7 @@ const PREVIEW_CHARACTER_COUNT: usize = 32;
 #[derive(Args)]
 pub struct DemoArguments {
     /// A GGUF file, a safetensors directory, or a Hugging Face repository [default: a generated random-weight model]
-    #[arg(long, value_name = "PATH|hf:REPO")]
+    #[arg(long, value_name = "PATH|hf:REPO|generated:SHAPE")]
     model: Option<String>,
     /// Output tokens of each session [default: 192, or 48 with fewer than 16 cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(24..))]

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use caldera_checkpoint::{Checkpoint, GeneratedShape, WeightTypeMix, generate_model};
+use caldera_checkpoint::{Checkpoint, GeneratedModel, GeneratedShape, WeightTypeMix, generate_model};
 use caldera_kernels::WeightType;
 use clap::Args;
 
@@ -16,7 +16,7 @@ pub struct GenerateModelArguments {
     #[arg(long, default_value = "narrow-96", value_parser = GeneratedShape::PRESET_NAMES, ignore_case = true)]
     shape: String,
     /// The number of layers [default: that of the shape]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=GeneratedModel::MAX_LAYER_COUNT as i64))]
     layers: Option<u16>,
     /// The number of KV heads, which must divide that of the query heads [default: that of the shape]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]

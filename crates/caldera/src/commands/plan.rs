@@ -1,7 +1,7 @@
 //! `caldera plan`.
 
 use anyhow::{Result, ensure};
-use caldera_checkpoint::{Architecture, Checkpoint, GeneratedShape, WeightTypeMix};
+use caldera_checkpoint::{Architecture, Checkpoint, GeneratedModel, GeneratedShape, WeightTypeMix};
 use caldera_cluster::ByteSize;
 use caldera_cluster::resources::{get_available_memory, get_core_count, get_default_thread_count};
 use caldera_collective::{LinkModel, TopologyKind};
@@ -23,7 +23,7 @@ const DEFAULT_CONTEXT_LENGTH: usize = 4096;
 #[command(group(ArgGroup::new("source").args(["model", "shape"]).required(true)))]
 pub struct PlanArguments {
     /// A GGUF file, a safetensors directory, or a repository to download. Only its headers are read
-    #[arg(long, value_name = "PATH|hf:REPO", conflicts_with = "DimensionArguments")]
+    #[arg(long, value_name = "PATH|hf:REPO|generated:SHAPE", conflicts_with = "DimensionArguments")]
     model: Option<String>,
     /// Quantize a safetensors model at load, for example to q8_0
     #[arg(long, value_name = "TYPE", value_parser = parse_weight_type, conflicts_with = "shape")]
@@ -211,7 +211,11 @@ impl HardwareArguments {
 pub fn run(arguments: &PlanArguments) -> Result<()> {
     let mut routing_skew = arguments.routing_skew.map(|skew| skew as f32);
     let checkpoint = match (&arguments.model, &arguments.shape) {
-        (Some(model), _) => open_headers(model, arguments.quantize)?,
+        (Some(model), _) => {
+            let generated = GeneratedModel::parse_name(model.as_ref())?;
+            routing_skew = routing_skew.or(generated.map(|model| model.shape.routing_skew));
+            open_headers(model, arguments.quantize)?
+        }
         (None, name) => {
             let preset = GeneratedShape::from_name(&name.as_deref().unwrap_or_default().to_lowercase())?;
             routing_skew.get_or_insert(preset.routing_skew);

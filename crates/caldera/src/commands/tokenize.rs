@@ -16,7 +16,7 @@ use crate::model_source::open_headers;
 #[derive(Args)]
 pub struct TokenizeArguments {
     /// A GGUF file, a directory with tokenizer.json, or a Hugging Face repository to download
-    #[arg(long, value_name = "PATH|hf:REPO")]
+    #[arg(long, value_name = "PATH|hf:REPO|generated:SHAPE")]
     model: String,
     /// A Jinja file that replaces the model's chat template
     #[arg(long, value_name = "FILE")]

@@ -35,8 +35,9 @@ fn create_wait_parser() -> impl TypedValueParser<Value = WaitPolicy> {
 
 #[derive(Args, Clone, Default)]
 pub struct GroupArguments {
-    /// A GGUF file, a safetensors directory, or a Hugging Face repository [default: a generated random-weight model]
-    #[arg(long, value_name = "PATH|hf:REPO")]
+    /// A GGUF file, a safetensors directory, a Hugging Face repository, or generated:SHAPE[,layers=N][,seed=N] for
+    /// random weights [default: a file with the shape narrow-96]
+    #[arg(long, value_name = "PATH|hf:REPO|generated:SHAPE")]
     pub model: Option<String>,
     /// Node processes
     #[arg(long, value_name = "N", default_value_t = 8)]
@@ -104,7 +105,7 @@ pub struct GroupArguments {
     #[arg(long)]
     no_speculation: bool,
     /// A small model with the same tokenizer, which proposes tokens. The output is the same
-    #[arg(long, value_name = "PATH|hf:REPO", conflicts_with = "no_speculation")]
+    #[arg(long, value_name = "PATH|hf:REPO|generated:SHAPE", conflicts_with = "no_speculation")]
     draft_model: Option<String>,
     /// 1 lets the other nodes serve while one is down [default: 0]
     #[arg(long, value_name = "0|1")]

@@ -3,7 +3,7 @@
 use super::working_day::create_working_day_sessions;
 use super::{Session, Turn, Workload};
 
-pub const PRESET_NAMES: [&str; 12] = [
+pub const PRESET_NAMES: [&str; 14] = [
     "drafting",
     "short-16",
     "single",
@@ -11,6 +11,8 @@ pub const PRESET_NAMES: [&str; 12] = [
     "cold-prompts",
     "prefill",
     "prefill-9000",
+    "peak-16",
+    "tool-results",
     "patents-16",
     "patents-4",
     "new-document",
@@ -32,6 +34,8 @@ pub fn create_preset(name: &str, seed: u32) -> Option<Workload> {
         "cold-prompts" => (false, create_cold_sessions()),
         "prefill" => (false, vec![create_session(0, 0.0, (0, 2040), &[(8, 1)])]),
         "prefill-9000" => (false, vec![create_session(0, 0.0, (0, 0), &[(9000, 2)])]),
+        "peak-16" => (true, create_peak_sessions()),
+        "tool-results" => (true, create_tool_result_sessions()),
         "patents-4" => (true, create_patent_sessions(4, 0.35)),
         "new-document" => (true, create_new_document_sessions()),
         "patents-16-new-document" => (true, create_peak_document_sessions()),
@@ -41,7 +45,8 @@ pub fn create_preset(name: &str, seed: u32) -> Option<Workload> {
             (true, create_patent_sessions(session_count, 0.6))
         }
     };
-    let append_replies = Some(name.starts_with("patents") || name == "working-day");
+    let append_replies =
+        Some(name.starts_with("patents") || matches!(name, "peak-16" | "tool-results" | "working-day"));
     Some(Workload { name: name.to_owned(), seed, warm: Some(is_warm), append_replies, document_seed: None, sessions })
 }
 
@@ -101,6 +106,35 @@ fn create_patent_sessions(session_count: u32, start_interval_s: f64) -> Vec<Sess
     let sessions = (0..session_count).zip(PATENT_LENGTHS).map(|(index, length)| {
         let turns = [(26 + 11 * index % 43, 200 + 37 * index % 86), (44 + 29 * index % 70, 208 + 23 * index % 73)];
         create_session(index, start_interval_s * f64::from(7 * index % session_count), (index, length), &turns)
+    });
+    sessions.collect()
+}
+
+/// The documents of `patents-16`. All sessions start within 2 s and generate 800 tokens, so all 16 stay active.
+fn create_peak_sessions() -> Vec<Session> {
+    let sessions = (0..).zip(PATENT_LENGTHS).map(|(index, length)| {
+        let answer_length = 300 + (92 + 73 * index) % 200;
+        let turns = [(26 + 11 * index % 43, answer_length), (44 + 29 * index % 70, 800 - answer_length)];
+        let mut session = create_session(index, 0.125 * f64::from((7 * index + 7) % 16), (index, length), &turns);
+        session.turns[1].think_s = Some(0.1 * f64::from(1 + index % 4));
+        session
+    });
+    sessions.collect()
+}
+
+/// On 12 documents of `patents-16`, eight sessions write a long draft, while four agents each send six tool results.
+fn create_tool_result_sessions() -> Vec<Session> {
+    let sessions = (0..).zip(PATENT_LENGTHS).skip(4).map(|(index, length)| {
+        let turns: Vec<_> = if index % 3 == 2 {
+            (6 * index..6 * index + 6).map(|turn| (350 + 647 * turn % 1700, 60 + 43 * turn % 110)).collect()
+        } else {
+            vec![(26 + 11 * index % 43, 1300 + 157 * index % 400)]
+        };
+        let mut session = create_session(index, 0.25 * f64::from(5 * index % 16), (index, length), &turns);
+        for (turn_index, turn) in (0..).zip(&mut session.turns).skip(1) {
+            turn.think_s = Some(0.6 * f64::from(1 + (index + 2 * turn_index) % 5));
+        }
+        session
     });
     sessions.collect()
 }

@@ -79,33 +79,61 @@ fn find_normal_quantile(probability: f64) -> f64 {
 }
 
 impl Recipe {
+    fn has_random_blocks(&self) -> bool {
+        match (&self.distribution, self.weight_type) {
+            (Distribution::RandomBlocks(_), WeightType::Q4_0) => true,
+            (_, WeightType::Q4_0 | WeightType::Q8_0) => false,
+            // The other quantized types have no encoder.
+            (_, weight_type) => weight_type.is_quantized(),
+        }
+    }
+
+    /// Returns the random stream of a row's job, at that row. All rows of a tensor take equally many 32-bit words.
+    fn create_row_rng(&self, row_index: usize, column_count: usize, seed: u64, first_job_index: u64) -> ChaCha8Rng {
+        let row_word_count = match self.distribution {
+            Distribution::Uniform { .. } => column_count,
+            _ if self.has_random_blocks() => self.weight_type.get_row_byte_count(column_count).div_ceil(4),
+            _ => 2 * column_count,
+        };
+        let mut rng = create_job_rng(seed, first_job_index + (row_index / JOB_ROW_COUNT) as u64);
+        rng.set_word_pos((row_index % JOB_ROW_COUNT * row_word_count) as u128);
+        rng
+    }
+
+    /// `first_job_index` is the job of the tensor's row 0.
     pub fn append_rows(
         &self,
         rows: Range<usize>,
         column_count: usize,
         seed: u64,
-        job_index: u64,
+        first_job_index: u64,
         output: &mut Vec<u8>,
     ) {
-        let (weight_type, rng) = (self.weight_type, &mut create_job_rng(seed, job_index));
-        let lacks_encoder = weight_type.is_quantized() && !matches!(weight_type, WeightType::Q4_0 | WeightType::Q8_0);
+        let create_rng = |row_index| self.create_row_rng(row_index, column_count, seed, first_job_index);
+        let (weight_type, rng) = (self.weight_type, &mut create_rng(rows.start));
         let mut values = vec![0.0; column_count];
         for row_index in rows {
-            let (gain, has_random_blocks) = match self.distribution {
+            if row_index.is_multiple_of(JOB_ROW_COUNT) {
+                *rng = create_rng(row_index);
+            }
+            let gain = match self.distribution {
                 Distribution::Uniform { mean, radius } => {
                     values.fill_with(|| mean + radius * (rng.next_u32() as i32 as f32 / -(i32::MIN as f32)));
                     quantize_row(weight_type, &values, output);
                     continue;
                 }
-                Distribution::Normal(gain) => (gain, lacks_encoder),
-                Distribution::NormalByRow(ref gains) => (gains[row_index], lacks_encoder),
+                Distribution::Normal(gain) | Distribution::RandomBlocks(gain) => gain,
+                Distribution::NormalByRow(ref gains) => gains[row_index],
                 Distribution::Logits { gain, ref word_ids, .. } => {
-                    (if word_ids.contains(&row_index) { gain } else { gain * RESERVED_ROW_SCALE }, lacks_encoder)
+                    if word_ids.contains(&row_index) {
+                        gain
+                    } else {
+                        gain * RESERVED_ROW_SCALE
+                    }
                 }
-                Distribution::RandomBlocks(gain) => (gain, lacks_encoder || weight_type == WeightType::Q4_0),
             };
             let rms = gain / (column_count as f32).sqrt();
-            if has_random_blocks {
+            if self.has_random_blocks() {
                 append_random_blocks(weight_type, column_count, rms, rng, output);
                 continue;
             }

@@ -28,7 +28,7 @@ const MAX_JSON_VALUE_COUNT: usize = 1 << 20;
 
 pub(crate) fn validate_config(directory: &Path) -> Result<()> {
     let file = SourceFile::open(&directory.join("config.json"), WeightContent::Weights)?;
-    let json = read_json(&file, 0, file.identity.byte_count)?;
+    let json = read_json(&file, 0, file.source.get_byte_count())?;
     read_quantization(&json)
         .and_then(|_| config::read_config(&json))
         .map(|_| ())
@@ -37,7 +37,7 @@ pub(crate) fn validate_config(directory: &Path) -> Result<()> {
 
 pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<ModelFiles> {
     let config_file = SourceFile::open(&directory.join("config.json"), content)?;
-    let json = read_json(&config_file, 0, config_file.identity.byte_count)?;
+    let json = read_json(&config_file, 0, config_file.source.get_byte_count())?;
     let add_path = |error: CheckpointError| error.add_path(&config_file.path);
     let (config, mut schema, is_reinterpreted) = config::read_config(&json).map_err(add_path)?;
     let weight_file_name = config::get_weight_file_name(&json).map_err(add_path)?;
@@ -67,7 +67,7 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
 fn read_json<T: DeserializeOwned>(file: &SourceFile, offset: u64, byte_count: u64) -> Result<T> {
     let path = file.path.display();
     ensure!(byte_count <= MAX_JSON_BYTE_COUNT, "{path}: JSON of {byte_count} bytes exceeds {MAX_JSON_BYTE_COUNT}");
-    ensure!(offset + byte_count <= file.identity.byte_count, "{path}: the file is truncated inside its header");
+    ensure!(offset + byte_count <= file.source.get_byte_count(), "{path}: the file is truncated inside its header");
     let mut bytes = Vec::new();
     file.read_range(offset, byte_count as usize, &mut bytes)?;
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
@@ -95,7 +95,7 @@ fn list_weight_files(directory: &Path, explicit_name: Option<&str>) -> Result<Ve
         return Ok(vec![index_path]);
     }
     let index_file = SourceFile::open(&index_path, WeightContent::Weights)?;
-    let index: Index = read_json(&index_file, 0, index_file.identity.byte_count)?;
+    let index: Index = read_json(&index_file, 0, index_file.source.get_byte_count())?;
     let names: BTreeSet<String> = index.weight_map.into_values().collect();
     if let Some(name) = names.iter().find(|name| name.contains('/')) {
         return Err(refusal!("shard {name:?} is outside the model directory").add_path(&index_path));
