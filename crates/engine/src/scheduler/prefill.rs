@@ -1,22 +1,23 @@
 //! Prefill by stage. A large chunk of one long prompt passes a few stages between two decode steps, so that gaps stay
 //! short and each weight is read once per chunk. See journal/prefill-by-layer.md.
 //!
-//! Where decode waits long enough for its links, the ranks compute the chunk's next stage in those waits, and a step of
-//! the chunk has only its collectives. See journal/background-prefill.md.
+//! Where decode waits long enough for its links, the ranks compute the chunk's next stage in those waits, in prefill
+//! tasks, and a step of the chunk has only its collectives. See journal/background-prefill.md.
 
 use std::ops::Range;
 
 use caldera_model::count_stages;
 
-use super::Scheduler;
-use super::assignment::AttentionWork;
-use super::time_share::{IDLE_STEP_FACTOR, IDLE_STEP_NS};
-use crate::api::{GenerationEvent, Refusal};
-use crate::cost_model::StepLoad;
+use super::assignment::{Assigner, AttentionWork};
+use super::prefill_queue::PrefillQueue;
+use super::sequence::Sequence;
+use super::time_share::{IDLE_STEP_FACTOR, IDLE_STEP_NS, TimeShare};
+use super::workload::Workload;
+use crate::cost_model::{CostModel, StepLoad};
 use crate::protocol::{GenerationId, MAX_CHUNK_ROW_COUNT, NodeLoad, PlannedSegment, StepOutcome};
 
 /// Predictions hold only near measured loads, so beside decode, chunks start at this size and at most double.
-pub const FIRST_CHUNK_ROW_COUNT: usize = 128;
+const FIRST_CHUNK_ROW_COUNT: usize = 128;
 /// A chunk has this many rows whatever their predicted time. They also show the cost model what rows cost.
 const MIN_CHUNK_ROW_COUNT: usize = 16;
 /// The duration of a step while no request has a slot. A new request waits for its end.
@@ -29,31 +30,33 @@ const OUTER_STAGE_COST: f64 = 0.12;
 const MLP_FRACTION: f64 = 0.55;
 /// The collectives, the norm and the router after a stage cost about this fraction of an MLP stage.
 const COLLECTIVE_FRACTION: f64 = 0.25;
-/// Slices pay if the latency of a link is at least the time of this many rows in one layer.
-const MIN_SLICE_ROW_COUNT: f64 = 3.0;
-/// What remains of the waits after the costs of slicing, fitted to full-width.
+/// Tasks pay if the latency of a link is at least the time of this many rows in one layer.
+const MIN_TASK_ROW_COUNT: f64 = 3.0;
+/// What remains of the waits after the overhead of tasks, fitted to full-width.
 const FREE_WAIT_FRACTION: f64 = 0.35;
-/// The collectives after a sliced stage may overdraw the credit by this much, so that slices continue at once.
+/// The collectives after the tasks of a stage may overdraw the credit by this much, so that tasks continue at once.
 const MAX_OVERDRAFT_NS: f64 = 50e6;
-/// The fraction of the credit that the slices of one step spend, if it waits twice in each layer.
-const SLICE_CREDIT_FRACTION: f64 = 0.4;
+/// The fraction of the credit that the tasks of one step spend, if it waits twice in each layer.
+const TASK_CREDIT_FRACTION: f64 = 0.4;
 
 /// The durations of one layer's attention stage and MLP stage, with their collectives.
 type StageTimes = [f64; 2];
 
 /// Rows of a long prompt on their way through the layers. They are never its last, so they sample nothing.
-pub struct Chunk {
-    pub id: GenerationId,
+struct Chunk {
+    id: GenerationId,
+    /// Of its sequence. A preempted sequence starts again with another order, and with other pages.
+    start_order: Option<u64>,
     segment: PlannedSegment,
     load: StepLoad,
     /// The first stage that has no input yet.
-    pub next_stage_index: usize,
+    next_stage_index: usize,
     /// Predicted at first, and then measured.
     stage_ns: StageTimes,
-    /// The time of the slices since its last step, and whether any rank has more.
-    sliced_ns: f64,
-    has_slices: bool,
-    /// The duration of its steps and slices so far.
+    /// The time of the tasks since its last step, and whether any rank has more.
+    background_ns: f64,
+    has_tasks: bool,
+    /// The duration of its steps and tasks so far.
     elapsed_ns: f64,
     /// No step of it has also transferred pages.
     is_timed: bool,
@@ -70,11 +73,11 @@ pub fn find_greatest_count(mut low: usize, mut high: usize, fits: impl Fn(usize)
     low
 }
 
-/// Returns about the prefill time that slices add to a decode step for free, if a row takes `row_ns` in one layer.
+/// Returns about the prefill time that tasks add to a decode step for free, if a row takes `row_ns` in one layer.
 pub fn predict_free_prefill_ns(link_latency_ns: f64, layer_count: usize, row_ns: f64) -> f64 {
     let waits_ns =
-        if link_latency_ns >= MIN_SLICE_ROW_COUNT * row_ns { 2.0 * layer_count as f64 * link_latency_ns } else { 0.0 };
-    // The slices of a step end with their stage.
+        if link_latency_ns >= MIN_TASK_ROW_COUNT * row_ns { 2.0 * layer_count as f64 * link_latency_ns } else { 0.0 };
+    // The tasks of a step end with their stage.
     FREE_WAIT_FRACTION * waits_ns.min(MAX_CHUNK_ROW_COUNT as f64 * row_ns / 2.0)
 }
 
@@ -92,7 +95,7 @@ fn weigh_stages(stages: &Range<usize>, layer_count: usize) -> StageTimes {
 }
 
 impl Chunk {
-    /// Returns the duration of the work that yields the inputs of `stages`, if no slice does any of it.
+    /// Returns the duration of the work that yields the inputs of `stages`, if no task does any of it.
     fn predict_work_ns(&self, stages: &Range<usize>, layer_count: usize) -> f64 {
         weigh_stages(stages, layer_count).iter().zip(self.stage_ns).map(|(weight, ns)| weight * ns).sum()
     }
@@ -101,37 +104,92 @@ impl Chunk {
     fn predict_step_ns(&self, end_index: usize, layer_count: usize) -> f64 {
         let first_index = self.next_stage_index;
         let first_ns = self.predict_work_ns(&(first_index..first_index + 1), layer_count);
-        let is_sliced = self.sliced_ns > 0.0 && !self.has_slices;
-        let remaining_ns = if is_sliced { 0.0 } else { first_ns - self.sliced_ns };
+        let are_tasks_done = self.background_ns > 0.0 && !self.has_tasks;
+        let remaining_ns = if are_tasks_done { 0.0 } else { first_ns - self.background_ns };
         remaining_ns.max(first_ns.min(COLLECTIVE_FRACTION * self.stage_ns[1]))
             + self.predict_work_ns(&(first_index + 1..end_index), layer_count)
     }
 }
 
-impl Scheduler<'_> {
+/// Plans the chunks of long prompts, one chunk at a time.
+pub struct PrefillPlanner<'a> {
+    layer_count: usize,
+    link_latency_ns: f64,
+    /// Whether prefill tasks can compute an attention stage.
+    has_attention_tasks: bool,
+    costs: &'a mut CostModel,
+    queue: PrefillQueue,
+    chunk: Option<Chunk>,
+    /// The most rows of a chunk beside decode, if above `FIRST_CHUNK_ROW_COUNT`. 0 at first and after an outlier.
+    chunk_row_limit: usize,
+}
+
+impl<'a> PrefillPlanner<'a> {
+    pub fn new(layer_count: usize, link_latency_ns: f64, has_attention_tasks: bool, costs: &'a mut CostModel) -> Self {
+        let queue = PrefillQueue::default();
+        Self { layer_count, link_latency_ns, has_attention_tasks, costs, queue, chunk: None, chunk_row_limit: 0 }
+    }
+
+    pub fn get_costs(&self) -> &CostModel {
+        self.costs
+    }
+
+    pub fn get_queue(&self) -> &PrefillQueue {
+        &self.queue
+    }
+
+    pub fn update_queue(&mut self, workload: &mut Workload) {
+        self.queue.update_accounts(&mut workload.sequences);
+    }
+
+    /// Returns the sequence and the first position of the chunk in progress.
+    pub fn get_chunk_start(&self) -> Option<(GenerationId, usize)> {
+        self.chunk.as_ref().map(|chunk| (chunk.id, chunk.segment.first_position))
+    }
+
+    /// Returns the sequence whose chunk has passed only some layers.
+    pub fn get_paused_id(&self) -> Option<GenerationId> {
+        self.chunk.as_ref().filter(|chunk| chunk.next_stage_index > 0).map(|chunk| chunk.id)
+    }
+
+    pub fn discard_chunk(&mut self) {
+        self.chunk = None;
+    }
+
+    /// Discards the chunk if its sequence has lost its pages. It must follow each removal and each preemption.
+    pub fn discard_stale_chunk(&mut self, workload: &Workload) {
+        let get_start_order = |id| workload.sequences[workload.find_sequence(id)?].get_start_order();
+        self.chunk.take_if(|chunk| get_start_order(chunk.id) != chunk.start_order);
+    }
+
+    /// Makes the next chunk beside decode as small as the first.
+    #[cfg(test)]
+    pub fn reset_row_limit(&mut self) {
+        self.chunk_row_limit = FIRST_CHUNK_ROW_COUNT;
+    }
+
     fn predict_stage_times(&self, first_position: usize, row_count: usize) -> StageTimes {
         let [attention_weight, mlp_weight] = weigh_stages(&(0..count_stages(self.layer_count)), self.layer_count);
-        let predict_ns =
-            |position| self.cost_models.chunk.predict_ns(&StepLoad::default().add_prefill(position, row_count));
+        let predict_ns = |position| self.costs.predict_ns(&StepLoad::default().add_prefill(position, row_count));
         let layer_ns = predict_ns(0) / (attention_weight * (1.0 - MLP_FRACTION) + mlp_weight * MLP_FRACTION);
         let context_ns = (predict_ns(first_position) - predict_ns(0)) / attention_weight.max(1.0);
         [(1.0 - MLP_FRACTION) * layer_ns + context_ns, MLP_FRACTION * layer_ns]
     }
 
-    /// Returns whether the waits of decode are long enough for slices, and no page of the prompt awaits a transfer. Ranks
-    /// run slices at different times, so a transfer could replace rows that its target has stored and its source has not.
-    fn can_slice_stages(&self, id: GenerationId) -> bool {
+    /// Returns whether the waits of decode are long enough for tasks, and no page of the prompt awaits a transfer. Ranks
+    /// run tasks at different times, so a transfer could replace rows that its target has stored and its source has not.
+    fn can_use_tasks(&self, workload: &Workload, assigner: &Assigner, id: GenerationId) -> bool {
         let row_count = MAX_CHUNK_ROW_COUNT;
         let row_ns = self.predict_stage_times(0, row_count).iter().sum::<f64>() / row_count as f64;
-        (self.options.should_force_slices
+        (workload.options.should_force_slices
             || predict_free_prefill_ns(self.link_latency_ns, self.layer_count, row_ns) > 0.0)
-            && (self.blocks.get_missing_nodes(id) & self.assigner.get_participants()).is_empty()
+            && (workload.blocks.get_missing_nodes(id) & assigner.get_participants()).is_empty()
     }
 
     /// Returns the longest step that a chunk cannot avoid.
-    fn get_longest_step_ns(&self, [attention_ns, mlp_ns]: StageTimes, has_slices: bool) -> f64 {
+    fn get_longest_step_ns(&self, [attention_ns, mlp_ns]: StageTimes, has_tasks: bool) -> f64 {
         let collective_ns = COLLECTIVE_FRACTION * mlp_ns;
-        match (has_slices, self.has_attention_slices) {
+        match (has_tasks, self.has_attention_tasks) {
             (true, true) => collective_ns,
             (true, false) => collective_ns.max(attention_ns),
             (false, _) => mlp_ns.max(attention_ns),
@@ -139,99 +197,110 @@ impl Scheduler<'_> {
     }
 
     /// Until a chunk has confirmed the cost model, only the first layer of each chunk predicts its other layers.
-    fn is_chunk_model_confirmed(&self) -> bool {
-        self.chunk_row_limit > FIRST_CHUNK_ROW_COUNT.min(self.options.max_prefill_row_count)
+    fn is_chunk_model_confirmed(&self, workload: &Workload) -> bool {
+        self.chunk_row_limit > FIRST_CHUNK_ROW_COUNT.min(workload.options.max_prefill_row_count)
     }
 
     /// Returns the next stages of a chunk if it is their turn.
-    pub(super) fn plan_chunk_step(&mut self) -> Option<(PlannedSegment, Range<usize>)> {
-        let is_idle = !self.sequences.iter().any(|sequence| self.is_in_batch(sequence));
-        let decode = self.last_decode.filter(|_| !is_idle);
+    pub fn plan_chunk_step(
+        &mut self,
+        workload: &mut Workload,
+        assigner: &mut Assigner,
+        time_share: &mut TimeShare,
+    ) -> Option<(PlannedSegment, Range<usize>)> {
+        let is_idle = !workload.has_batch();
+        let decode = time_share.get_last_decode().filter(|_| !is_idle);
         let max_pause_ns = decode.map_or(IDLE_STEP_NS, |decode| decode.get_planned_pause_ns());
         let has_streams = decode.is_some();
         let is_too_large = |chunk: &Chunk| {
             chunk.has_idle_size
-                && self.get_longest_step_ns(chunk.stage_ns, self.can_slice_stages(chunk.id)) > max_pause_ns
+                && self.get_longest_step_ns(chunk.stage_ns, self.can_use_tasks(workload, assigner, chunk.id))
+                    > max_pause_ns
         };
         if self.chunk.as_ref().is_none_or(|chunk| has_streams && is_too_large(chunk)) {
-            self.chunk = self.create_chunk(max_pause_ns, has_streams);
+            self.chunk = self.create_chunk(workload, assigner, max_pause_ns, has_streams);
         }
         let Some(chunk) = &self.chunk else {
-            self.time_credit.chunk_ns = 0.0;
+            time_share.clear_chunk_credit();
             return None;
         };
         let (layer_count, min_end_index) = (self.layer_count, chunk.next_stage_index + 1);
         let step_ns = if is_idle {
-            self.time_credit.chunk_ns = 0.0;
+            time_share.clear_chunk_credit();
             let layers_ns = IDLE_CHUNK_LAYER_COUNT * chunk.stage_ns.iter().sum::<f64>();
             layers_ns.clamp(IDLE_CHUNK_STEP_NS.start, IDLE_CHUNK_STEP_NS.end)
         } else {
             let min_step_ns = chunk.predict_step_ns(min_end_index, layer_count);
-            let credit_ns = self.time_credit.chunk_ns.min(max_pause_ns.max(min_step_ns));
-            self.time_credit.chunk_ns = credit_ns;
-            let overdraft_ns =
-                if !chunk.has_slices && self.can_slice_stages(chunk.id) { MAX_OVERDRAFT_NS } else { 0.0 };
-            if self.chunk_step_ns.is_some()
-                || self.has_deferred_prompts
-                || credit_ns < (min_step_ns - overdraft_ns).max(0.0)
-            {
+            let credit_ns = time_share.limit_chunk_credit(max_pause_ns.max(min_step_ns));
+            let overdraft_ns = if !chunk.has_tasks && self.can_use_tasks(workload, assigner, chunk.id) {
+                MAX_OVERDRAFT_NS
+            } else {
+                0.0
+            };
+            if !time_share.can_pause_batch() || credit_ns < (min_step_ns - overdraft_ns).max(0.0) {
                 return None;
             }
             credit_ns
         };
         let stage_count = count_stages(layer_count);
-        let needs_sample = has_streams && !self.is_chunk_model_confirmed() && chunk.next_stage_index <= 1;
+        let needs_sample = has_streams && !self.is_chunk_model_confirmed(workload) && chunk.next_stage_index <= 1;
         let max_end_index = if needs_sample { count_stages(1) } else { stage_count };
         let end_index =
             find_greatest_count(min_end_index, max_end_index, |end| chunk.predict_step_ns(end, layer_count) <= step_ns);
-        // The last two stages cost little, and slices cannot compute them.
+        // The last two stages cost little, and tasks cannot compute them.
         let end_index = if end_index + 2 >= stage_count { stage_count } else { end_index };
         Some((chunk.segment.clone(), chunk.next_stage_index..end_index))
     }
 
-    /// Returns whether slices compute the chunk's stages. Each stage then has to be balanced by itself.
-    pub(super) fn is_chunk_sliced(&self) -> bool {
-        let has_streams = self.sequences.iter().any(|sequence| self.is_in_batch(sequence));
-        has_streams && self.chunk.as_ref().is_some_and(|chunk| self.can_slice_stages(chunk.id))
+    /// Returns whether tasks compute the chunk's stages. Each stage then has to be balanced by itself.
+    pub fn is_using_tasks(&self, workload: &Workload, assigner: &Assigner) -> bool {
+        let has_streams = workload.has_batch();
+        has_streams && self.chunk.as_ref().is_some_and(|chunk| self.can_use_tasks(workload, assigner, chunk.id))
     }
 
-    /// Returns the duration of the slices of the chunk in a step that only decodes. A link's latency is nearly free.
-    pub(super) fn plan_slice_ns(&self) -> Option<u64> {
-        self.chunk.as_ref().filter(|chunk| chunk.has_slices && self.can_slice_stages(chunk.id))?;
-        let credit_ns = self.time_credit.chunk_ns.min(self.get_remaining_pause_ns(&self.last_decode?));
-        let paid_ns = SLICE_CREDIT_FRACTION * credit_ns.max(0.0) / (2 * self.layer_count) as f64;
+    /// Returns the duration of the tasks of the chunk in a step that only decodes. A link's latency is nearly free.
+    pub fn plan_task_ns(&self, workload: &Workload, assigner: &Assigner, time_share: &TimeShare) -> Option<u64> {
+        self.chunk.as_ref().filter(|chunk| chunk.has_tasks && self.can_use_tasks(workload, assigner, chunk.id))?;
+        let credit_ns =
+            time_share.get_chunk_credit_ns().min(time_share.get_remaining_pause_ns(&time_share.get_last_decode()?));
+        let paid_ns = TASK_CREDIT_FRACTION * credit_ns.max(0.0) / (2 * self.layer_count) as f64;
         (credit_ns > -2.0 * MAX_OVERDRAFT_NS).then_some((self.link_latency_ns + paid_ns) as u64)
     }
 
-    /// Records the slices of a step, and returns their mean time on a rank.
-    pub(super) fn record_slices(&mut self, loads: &[NodeLoad]) -> f64 {
+    /// Records the tasks of a step, and returns their mean time on a rank.
+    pub fn record_tasks(&mut self, workload: &mut Workload, assigner: &Assigner, loads: &[NodeLoad]) -> f64 {
         // Until a chunk's first step, the ranks report on an earlier one, whose pages may be free.
         let Some(chunk) = self.chunk.as_mut().filter(|chunk| chunk.next_stage_index > 0) else { return 0.0 };
         let total_ns: u64 = loads.iter().map(|load| load.background_ns).sum();
-        let mean_ns = total_ns as f64 / self.assigner.get_participants().len() as f64;
-        chunk.sliced_ns += mean_ns;
-        chunk.has_slices = loads.iter().any(|load| load.has_slices);
-        self.statistics.background_ns_total += mean_ns as u64;
+        let mean_ns = total_ns as f64 / assigner.get_participants().len() as f64;
+        chunk.background_ns += mean_ns;
+        chunk.has_tasks = loads.iter().any(|load| load.has_slices);
+        workload.statistics.background_ns_total += mean_ns as u64;
         mean_ns
     }
 
     /// Returns the largest chunk of the next long prompt whose steps need not take more than `max_step_ns`.
-    fn create_chunk(&mut self, max_step_ns: f64, has_streams: bool) -> Option<Chunk> {
-        let is_ready =
-            |sequence: &super::Sequence| sequence.is_running() && self.blocks.is_ready(sequence.generation.id);
-        let index = self.prefill_queue.find_next_prompt(&self.sequences, is_ready)?;
-        let sequence = &self.sequences[index];
+    fn create_chunk(
+        &self,
+        workload: &mut Workload,
+        assigner: &mut Assigner,
+        max_step_ns: f64,
+        has_streams: bool,
+    ) -> Option<Chunk> {
+        let is_ready = |sequence: &Sequence| sequence.is_running() && workload.blocks.is_ready(sequence.generation.id);
+        let index = self.queue.find_next_prompt(&workload.sequences, is_ready)?;
+        let sequence = &workload.sequences[index];
         let (id, first_position) = (sequence.generation.id, sequence.computed_count);
-        let has_slices = has_streams && self.can_slice_stages(id);
+        let has_tasks = has_streams && self.can_use_tasks(workload, assigner, id);
         let predict_step_ns =
-            |row_count| self.get_longest_step_ns(self.predict_stage_times(first_position, row_count), has_slices);
+            |row_count| self.get_longest_step_ns(self.predict_stage_times(first_position, row_count), has_tasks);
         // On a slow group, the fixed cost of a stage alone may reach the limit.
         let max_step_ns =
             if has_streams { max_step_ns } else { max_step_ns.max(IDLE_STEP_FACTOR * predict_step_ns(1)) };
-        // With slices, a wrong prediction lengthens only the collectives.
+        // With tasks, a wrong prediction lengthens only the collectives.
         let growth_limit =
-            self.chunk_row_limit.max(FIRST_CHUNK_ROW_COUNT) as f64 / if has_slices { COLLECTIVE_FRACTION } else { 1.0 };
-        let row_limit = self.options.max_prefill_row_count.min(MAX_CHUNK_ROW_COUNT);
+            self.chunk_row_limit.max(FIRST_CHUNK_ROW_COUNT) as f64 / if has_tasks { COLLECTIVE_FRACTION } else { 1.0 };
+        let row_limit = workload.options.max_prefill_row_count.min(MAX_CHUNK_ROW_COUNT);
         let row_limit = if has_streams { row_limit.min(growth_limit as usize) } else { row_limit };
         let max_row_count = find_greatest_count(MIN_CHUNK_ROW_COUNT.min(row_limit), row_limit, |row_count| {
             predict_step_ns(row_count) <= max_step_ns
@@ -241,74 +310,78 @@ impl Scheduler<'_> {
         let row_count = remaining_count.div_ceil(remaining_count.div_ceil(max_row_count));
 
         let token_ids = sequence.token_ids[first_position..][..row_count].to_vec();
-        let pages = self.blocks.allocate_slots(id, first_position + row_count).to_vec();
+        let pages = workload.blocks.allocate_slots(id, first_position + row_count).to_vec();
         let work = AttentionWork {
             pages: &pages,
             context_length: first_position,
             row_count,
-            missing_nodes: self.blocks.get_missing_nodes(id),
+            missing_nodes: workload.blocks.get_missing_nodes(id),
         };
-        let attention_split = self.assigner.assign_attention(&[work])[0];
-        self.sequences[index].has_had_chunk = true;
+        let attention_split = assigner.assign_attention(&[work])[0];
+        workload.sequences[index].has_had_chunk = true;
         Some(Chunk {
             id,
+            start_order: workload.sequences[index].get_start_order(),
             segment: PlannedSegment { token_ids, first_position, pages, attention_split, ..PlannedSegment::default() },
             load: StepLoad::default().add_prefill(first_position, row_count),
             next_stage_index: 0,
             stage_ns: self.predict_stage_times(first_position, row_count),
-            sliced_ns: 0.0,
-            has_slices: false,
+            background_ns: 0.0,
+            has_tasks: false,
             elapsed_ns: 0.0,
             is_timed: true,
             has_idle_size: !has_streams,
         })
     }
 
-    /// `duration_ns` is `None` if the step also transferred pages.
-    pub(super) fn complete_chunk_step(
+    /// `duration_ns` is `None` if the step also transferred pages. Returns the index of the sequence if its chunk had a
+    /// non-finite value.
+    pub fn complete_chunk_step(
         &mut self,
+        workload: &mut Workload,
+        time_share: &mut TimeShare,
         stages: Range<usize>,
         outcome: &StepOutcome,
         duration_ns: Option<f64>,
-    ) {
+    ) -> Option<usize> {
         let mut chunk = self.chunk.take().expect("the step had a chunk");
         chunk.is_timed &= duration_ns.is_some();
         let duration_ns = duration_ns.unwrap_or(chunk.predict_step_ns(stages.end, self.layer_count));
-        let work_ns = duration_ns + std::mem::take(&mut chunk.sliced_ns);
+        let work_ns = duration_ns + std::mem::take(&mut chunk.background_ns);
         chunk.elapsed_ns += work_ns;
         // A paused rank must not make the next stage wait for credit that it does not need.
         let is_first_sample = stages.start <= 1 && stages.end > 1;
-        let max_ratio = if is_first_sample && !self.is_chunk_model_confirmed() { f64::INFINITY } else { 2.0 };
+        let max_ratio = if is_first_sample && !self.is_chunk_model_confirmed(workload) { f64::INFINITY } else { 2.0 };
         let ratio = (work_ns / chunk.predict_work_ns(&stages, self.layer_count)).min(max_ratio);
         for (stage_ns, weight) in chunk.stage_ns.iter_mut().zip(weigh_stages(&stages, self.layer_count)) {
             *stage_ns *= if weight >= 1.0 || is_first_sample { ratio } else { 1.0 };
         }
-        (chunk.next_stage_index, chunk.has_slices) = (stages.end, outcome.loads.iter().any(|load| load.has_slices));
+        (chunk.next_stage_index, chunk.has_tasks) = (stages.end, outcome.loads.iter().any(|load| load.has_slices));
         // Time that no stream waited for is no debt.
-        if self.sequences.iter().any(|sequence| self.is_in_batch(sequence)) {
-            self.time_credit.record_chunk_step(duration_ns);
+        if workload.has_batch() {
+            time_share.spend_chunk_credit(duration_ns);
         }
         if stages.end < count_stages(self.layer_count) {
-            self.statistics.chunk_pause_total += 1;
+            workload.statistics.chunk_pause_total += 1;
             self.chunk = Some(chunk);
-            return;
+            return None;
         }
 
         let Chunk { id, load, elapsed_ns, .. } = chunk;
         if chunk.is_timed {
-            let is_outlier = self.cost_models.chunk.is_outlier(&load, elapsed_ns);
+            let is_outlier = self.costs.is_outlier(&load, elapsed_ns);
             self.chunk_row_limit = if is_outlier { 0 } else { self.chunk_row_limit.max(2 * load.row_count) };
-            self.cost_models.chunk.record_step(&load, elapsed_ns);
+            self.costs.record_step(&load, elapsed_ns);
         }
-        let index = self.find_sequence(id).expect("a chunk ends with its sequence");
+        let index = workload.find_sequence(id).expect("a chunk ends with its sequence");
         if outcome.segments[0].has_failed {
-            self.events.push(GenerationEvent::Failed { id, cause: Refusal::NonFiniteValue });
-            return self.remove_sequence(index);
+            return Some(index);
         }
-        let sequence = &mut self.sequences[index];
+        let sequence = &mut workload.sequences[index];
         sequence.computed_count += load.row_count;
-        self.blocks.commit_tokens(id, &sequence.token_ids, sequence.computed_count);
-        self.prefill_queue.record_service(sequence, load.row_count);
-        self.statistics.prefill_token_total += load.row_count as u64;
+        workload.blocks.commit_tokens(id, &sequence.token_ids, sequence.computed_count);
+        self.queue.record_service(sequence, load.row_count);
+        workload.statistics.prefill_token_total += load.row_count as u64;
+        None
     }
 }

@@ -2,7 +2,7 @@
 
 use caldera_sampling::{LogitsProcessor, Lookahead};
 
-use super::speculation::SequenceDrafts;
+use super::drafts::SequenceDrafts;
 use crate::api::{Generation, GenerationEvent, ServiceClass};
 use crate::monitor::SessionStatistics;
 
@@ -108,6 +108,16 @@ impl Sequence {
     pub fn is_long_prompt(&self) -> bool {
         let max_short_count = if self.has_had_chunk || self.is_prefill_only { 1 } else { MAX_SHORT_PROMPT_TOKEN_COUNT };
         !self.has_slot && self.get_pending_count() > max_short_count
+    }
+
+    /// Returns whether `request` computes all tokens of this spare prefill itself.
+    pub fn is_superseded_by(&self, request: &Sequence) -> bool {
+        self.generation.cache_scope == request.generation.cache_scope
+            && request.token_ids.starts_with(&self.generation.prompt)
+    }
+
+    pub fn count_remaining_tokens(&self, context_length: usize) -> usize {
+        self.generation.get_length_limit(context_length) - self.token_ids.len()
     }
 
     pub fn needs_slot(&self) -> bool {

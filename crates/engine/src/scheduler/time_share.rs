@@ -3,7 +3,7 @@
 //! Prefill gets the time that decode leaves above the rate floor, and at least a minimum. That minimum grows to a fair
 //! share as the floor gets out of reach. See journal/prefill-by-layer.md.
 
-use super::SchedulerOptions;
+use super::options::SchedulerOptions;
 
 /// The share of `1 / min_tokens_per_s` that decode and prefill may take together. The rest is for short prompts.
 const RATE_FLOOR_MARGIN: f64 = 0.96;
@@ -75,19 +75,74 @@ impl SchedulerOptions {
 }
 
 /// Prefill time that was granted and not yet used. It follows measured durations, so prediction errors do not add up.
-pub struct TimeCredit {
+pub struct TimeShare {
     /// For chunks of long prompts.
-    pub chunk_ns: f64,
+    chunk_ns: f64,
     burst_ns: f64,
+    /// The duration of the last step, if it was a chunk's.
+    chunk_step_ns: Option<f64>,
+    /// A chunk's step took time from the short prompts of the last batch, so the next pause is theirs.
+    has_deferred_prompts: bool,
+    /// Of the last batch.
+    last_decode: Option<DecodeLoad>,
 }
 
-impl Default for TimeCredit {
+impl Default for TimeShare {
     fn default() -> Self {
-        Self { chunk_ns: 0.0, burst_ns: MAX_BURST_NS }
+        Self {
+            chunk_ns: 0.0,
+            burst_ns: MAX_BURST_NS,
+            chunk_step_ns: None,
+            has_deferred_prompts: false,
+            last_decode: None,
+        }
     }
 }
 
-impl TimeCredit {
+impl TimeShare {
+    /// Returns the decoding requests of the last batch, or `None` if it had none.
+    pub fn get_last_decode(&self) -> Option<DecodeLoad> {
+        self.last_decode
+    }
+
+    pub fn is_after_chunk_step(&self) -> bool {
+        self.chunk_step_ns.is_some()
+    }
+
+    /// Returns whether the next step may be a chunk's, although requests have slots.
+    pub fn can_pause_batch(&self) -> bool {
+        !self.is_after_chunk_step() && !self.has_deferred_prompts
+    }
+
+    pub fn get_chunk_credit_ns(&self) -> f64 {
+        self.chunk_ns
+    }
+
+    /// Drops the credit beyond `max_credit_ns`, and returns the rest.
+    pub fn limit_chunk_credit(&mut self, max_credit_ns: f64) -> f64 {
+        self.chunk_ns = self.chunk_ns.min(max_credit_ns);
+        self.chunk_ns
+    }
+
+    pub fn clear_chunk_credit(&mut self) {
+        self.chunk_ns = 0.0;
+    }
+
+    /// Returns the prefill time that the next decode step may have, after any step of a chunk before it.
+    pub fn get_remaining_pause_ns(&self, decode: &DecodeLoad) -> f64 {
+        decode.get_planned_pause_ns() - self.chunk_step_ns.unwrap_or(0.0)
+    }
+
+    /// Records that the last step was a batch.
+    pub fn record_batch(&mut self, decode: Option<DecodeLoad>, has_deferred_prompts: bool) {
+        (self.last_decode, self.has_deferred_prompts, self.chunk_step_ns) = (decode, has_deferred_prompts, None);
+    }
+
+    /// Records that the last step was a chunk's.
+    pub fn record_chunk_step(&mut self, duration_ns: f64) {
+        self.chunk_step_ns = Some(duration_ns);
+    }
+
     /// Returns the time by which short prompts may lengthen a step. If their rows share reads, one long step costs the
     /// streams less than several shorter ones.
     pub fn get_short_prompt_time_ns(&self, decode: &DecodeLoad, granted_ns: f64, has_shared_reads: bool) -> f64 {
@@ -97,14 +152,14 @@ impl TimeCredit {
     }
 
     /// Records a step that granted `granted_ns` to prefill, of which short prompts used `used_ns`.
-    pub fn record_step(&mut self, decode: &DecodeLoad, granted_ns: f64, used_ns: f64) {
+    pub fn grant_credit(&mut self, decode: &DecodeLoad, granted_ns: f64, used_ns: f64) {
         self.chunk_ns += (granted_ns - used_ns).max(MIN_CHUNK_FRACTION * granted_ns);
         let refill_ns = granted_ns.max(MIN_PREFILL_RATIO * decode.step_ns);
         self.burst_ns = (self.burst_ns + refill_ns - used_ns).clamp(0.0, MAX_BURST_NS);
     }
 
     /// The debt is bounded, so that a paused rank does not stop prefill for long afterwards.
-    pub fn record_chunk_step(&mut self, duration_ns: f64) {
+    pub fn spend_chunk_credit(&mut self, duration_ns: f64) {
         self.chunk_ns = (self.chunk_ns - duration_ns).max(-MAX_GAP_NS);
     }
 }
@@ -124,7 +179,7 @@ mod tests {
     fn only_rows_that_share_reads_get_a_long_burst_and_none_exceeds_the_gap_limit() {
         let get_step_ms = |decode_ms: f64, has_shared_reads| {
             let decode = DecodeLoad { sequence_count: 16, step_ns: 1e6 * decode_ms, tokens_per_step: 1.0 };
-            decode_ms + TimeCredit::default().get_short_prompt_time_ns(&decode, 10e6, has_shared_reads) / 1e6
+            decode_ms + TimeShare::default().get_short_prompt_time_ns(&decode, 10e6, has_shared_reads) / 1e6
         };
         assert_eq!((get_step_ms(50.0, false), get_step_ms(50.0, true)), (90.0, 162.5));
         assert!((10..=200).all(|decode_ms| get_step_ms(decode_ms.into(), true) <= 240.0));

@@ -4,7 +4,7 @@
 
 use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
-use crate::protocol::{GenerationId, NodeLoad};
+use crate::protocol::NodeLoad;
 
 /// A node is excluded once it has delayed this many of the last 8 steps. A delay that exceeds the median busy time
 /// counts twice, because such steps soon take many times as long.
@@ -51,8 +51,6 @@ pub struct StallTracker {
     /// `None` excludes no node for stalling.
     limits: Option<StallLimits>,
     nodes: [NodeHistory; MAX_RANK_COUNT],
-    /// The sequence and the first position of the last prefill chunk that an exclusion has discarded.
-    pub discarded_chunk: Option<(GenerationId, usize)>,
 }
 
 impl StallTracker {

@@ -53,7 +53,7 @@ fn the_logits_of_a_step_fit_into_one_message() {
         for step_count in [1, 2, 30] {
             let mut simulation =
                 Simulation::new(4000, SchedulerOptions { peak_session_count: 256, ..Default::default() });
-            (simulation.scheduler.limits.vocabulary_size, simulation.row_ns) = (VOCABULARY_SIZE, 1000);
+            (simulation.scheduler.workload.limits.vocabulary_size, simulation.row_ns) = (VOCABULARY_SIZE, 1000);
             (0..session_count)
                 .for_each(|id| simulation.submit_generation(create_forced_generation(id, forced_token_count)));
             simulation.run_steps(step_count);

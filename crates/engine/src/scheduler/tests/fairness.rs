@@ -201,7 +201,7 @@ fn batch_class_gets_the_slots_of_an_idle_group_and_yields_them_at_the_row_limit(
             simulation.submit_generation(Generation { policy, ..create_generation(id, 0, &create_prompt(id, 2), 500) });
         }
         simulation.run_steps(50);
-        let holders = simulation.scheduler.sequences.iter().filter(|sequence| sequence.has_slot);
+        let holders = simulation.scheduler.workload.sequences.iter().filter(|sequence| sequence.has_slot);
         let count_slots = |is_batch| holders.clone().filter(|holder| holder.is_batch() == is_batch).count();
         assert_eq!([false, true].map(count_slots), expected_counts);
     }
@@ -217,10 +217,11 @@ fn batch_slots_leave_a_quarter_of_a_small_step_to_an_interactive_prompt() {
             .submit_generation(Generation { policy: BATCH, ..create_generation(id, 0, &create_prompt(id, 2), 500) });
     }
     simulation.run_steps(50);
-    assert_eq!(simulation.scheduler.sequences.iter().filter(|sequence| sequence.has_slot).count(), 24);
+    assert_eq!(simulation.scheduler.workload.sequences.iter().filter(|sequence| sequence.has_slot).count(), 24);
     simulation.submit_request(24, 0, &create_prompt(24, 80), 500);
     simulation.run_steps(12);
-    let sequence = simulation.scheduler.sequences.iter().find(|sequence| sequence.generation.id == 24).unwrap();
+    let sequence =
+        simulation.scheduler.workload.sequences.iter().find(|sequence| sequence.generation.id == 24).unwrap();
     assert!(sequence.computed_count >= 80, "{} prompt rows in 12 steps", sequence.computed_count);
 }
 
@@ -237,7 +238,7 @@ fn known_issue_small_steps_leave_a_slot_for_each_peak_session() {
 }
 
 fn count_slot_holders(simulation: &Simulation) -> usize {
-    simulation.scheduler.sequences.iter().filter(|sequence| sequence.has_slot).count()
+    simulation.scheduler.workload.sequences.iter().filter(|sequence| sequence.has_slot).count()
 }
 
 /// The simulation asserts the limit on sampled rows in every step.
@@ -246,7 +247,7 @@ fn slots_beyond_the_sampled_rows_of_a_large_vocabulary_decode_in_rotation() {
     for (interactive_count, batch_count) in [(256, 0), (0, 256), (200, 0), (256, 256)] {
         let options = SchedulerOptions { peak_session_count: 256, min_tokens_per_s: 1.0, ..Default::default() };
         let (mut simulation, request_count) = (Simulation::new(20_000, options), interactive_count + batch_count);
-        simulation.scheduler.limits.vocabulary_size = LARGE_VOCABULARY_SIZE;
+        simulation.scheduler.workload.limits.vocabulary_size = LARGE_VOCABULARY_SIZE;
         (simulation.fixed_step_ns, simulation.row_ns) = (1000, 1000);
         for id in 0..request_count {
             let policy = if id < batch_count { BATCH } else { Default::default() };
@@ -273,7 +274,7 @@ fn slots_beyond_the_sampled_rows_of_a_large_vocabulary_decode_in_rotation() {
 fn slots_beyond_the_sampled_rows_are_added_only_if_the_rate_holds_in_rotation() {
     for (fixed_step_ns, expected_count) in [(5_000_000, 256), (20_000_000, 221)] {
         let mut simulation = Simulation::new(20_000, disable_speculation());
-        simulation.scheduler.limits.vocabulary_size = LARGE_VOCABULARY_SIZE;
+        simulation.scheduler.workload.limits.vocabulary_size = LARGE_VOCABULARY_SIZE;
         (simulation.fixed_step_ns, simulation.row_ns) = (fixed_step_ns, 1000);
         (0..256).for_each(|id| simulation.submit_request(id, 0, &create_prompt(id, 2), 500));
         simulation.run_steps(200);

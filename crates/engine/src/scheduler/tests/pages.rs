@@ -13,7 +13,6 @@ use crate::api::{Generation, Refusal, SchedulingPolicy, ServiceClass};
 use crate::block_manager::{compute_page_hash, compute_root_hash};
 use crate::monitor::SchedulerStatistics;
 use crate::scheduler::SchedulerOptions;
-use crate::scheduler::prefill::FIRST_CHUNK_ROW_COUNT;
 
 const SECRET_TOKEN_ID: u32 = 950;
 
@@ -141,9 +140,9 @@ fn a_transfer_does_not_overwrite_pages_that_load_from_disk() {
         simulation.restart_epoch(&[0, 1, 2, 3], 40);
         // Until the cost model has samples, a chunk passes all layers in one step.
         (3..6).for_each(|id| _ = simulation.run_request(id, 0, &create_prompt(!id, 330)));
-        simulation.scheduler.chunk_row_limit = FIRST_CHUNK_ROW_COUNT;
+        simulation.scheduler.prefill_planner.reset_row_limit();
         simulation.submit_request(1, 0, &document, 10);
-        while simulation.scheduler.chunk.is_none() && simulation.run_step() {}
+        while simulation.scheduler.prefill_planner.get_chunk_start().is_none() && simulation.run_step() {}
         simulation.submit_request(2, 1, &[1, 2], 300);
         simulation.run_until_first_token(2);
         simulation.run_steps(2);
@@ -272,7 +271,7 @@ fn a_deletion_leaves_no_slot_with_a_token_of_the_deleted_request() {
         }
         (0..2).for_each(|id| simulation.delete_request(id));
         let assert_erased = |simulation: &mut Simulation| {
-            while simulation.scheduler.blocks.has_pending_erasures() {
+            while simulation.scheduler.workload.blocks.has_pending_erasures() {
                 simulation.run_step();
             }
             let has_secret = |node: usize| simulation.nodes[node].contains_token(SECRET_TOKEN_ID);

@@ -197,7 +197,7 @@ impl Simulation {
     /// Starts a new epoch, in which each of `replaced_nodes` has an empty memory of `page_count` pages.
     pub fn restart_epoch(&mut self, replaced_nodes: &[NodeId], page_count: usize) {
         replaced_nodes.iter().for_each(|&node| self.nodes[node] = Node::new(node, page_count));
-        let (options, totals) = (self.scheduler.options.clone(), self.scheduler.get_statistics());
+        let (options, totals) = (self.scheduler.workload.options.clone(), self.scheduler.get_statistics());
         self.scheduler = form_epoch(&mut self.nodes, self.disks.as_mut(), self.members, options, totals, self.now_ns);
         for record in self.records.values().filter(|record| !record.has_ended()) {
             let generation = Generation { generated: record.token_ids.clone(), ..record.generation.clone() };
@@ -298,7 +298,7 @@ impl Simulation {
     fn complete_plan(&mut self, plan: &StepPlan) {
         let start_ns = self.now_ns;
         let outcome = self.execute_plan(plan);
-        self.scheduler.blocks.commit_transfers();
+        self.scheduler.workload.blocks.commit_transfers();
         if self.is_checked() {
             self.assert_tables_match();
         }
@@ -363,12 +363,12 @@ impl Simulation {
     }
 
     fn is_checked(&self) -> bool {
-        self.scheduler.blocks.get_page_count() <= MAX_CHECKED_PAGE_COUNT
+        self.scheduler.workload.blocks.get_page_count() <= MAX_CHECKED_PAGE_COUNT
     }
 
     /// Asserts that every hash matches its page, and that every node's table equals the block manager's.
     fn assert_tables_match(&self) {
-        let sealed_pages = self.scheduler.blocks.list_sealed_pages();
+        let sealed_pages = self.scheduler.workload.blocks.list_sealed_pages();
         for node_id in self.members {
             let node = &self.nodes[node_id];
             node.assert_hashes_match(self.now_ns);
@@ -412,9 +412,15 @@ impl Simulation {
         }
         let row_count: usize = plan.segments.iter().map(|segment| segment.token_ids.len()).sum();
         let row_factor = if plan.chunk_stages.is_some() { CHUNK_ROWS_PER_STEP_ROW } else { 1 };
-        assert!(row_count <= row_factor * self.scheduler.options.max_step_row_count, "a step has {row_count} rows");
+        assert!(
+            row_count <= row_factor * self.scheduler.workload.options.max_step_row_count,
+            "a step has {row_count} rows"
+        );
         let sampled_row_count: usize = plan.segments.iter().map(|segment| segment.sampling.len()).sum();
-        assert!(sampled_row_count <= self.scheduler.get_sampled_row_limit(), "a step samples {sampled_row_count} rows");
+        assert!(
+            sampled_row_count <= self.scheduler.workload.get_sampled_row_limit(),
+            "a step samples {sampled_row_count} rows"
+        );
         let mut step_ns = if plan.segments.is_empty() { 0 } else { self.fixed_step_ns };
         for PlannedSegment { token_ids, first_position, .. } in &plan.segments {
             let (row_count, context_length) = (token_ids.len() as u64, *first_position as u64);

@@ -204,7 +204,10 @@ fn a_permit_is_requested_once_and_only_when_the_request_can_start() {
         simulation.run_step();
     }
     (0..3).for_each(|_| simulation.run_until_idle());
-    assert_eq!((simulation.records[&1].permit_request_count, simulation.scheduler.sequences[0].computed_count), (1, 0));
+    assert_eq!(
+        (simulation.records[&1].permit_request_count, simulation.scheduler.workload.sequences[0].computed_count),
+        (1, 0)
+    );
     simulation.scheduler.handle_command(SchedulerCommand::PermitStart(1));
     simulation.run_until_idle();
     assert!(simulation.records[&1].is_finished);

@@ -1,10 +1,11 @@
 //! The leader's part of speculation: the drafts that a step verifies, and the nodes that propose the next ones.
 
-use caldera_system::NodeId;
+use caldera_system::{NodeId, NodeSet};
 
-use super::Scheduler;
 use super::batch::Batch;
 use super::sequence::Sequence;
+use super::workload::Workload;
+use crate::cost_model::CostModel;
 use crate::draft::{
     Calibration, Draft, DraftChain, DraftForecast, Drafter, ModelChain, PromptLookup, RateHistory, choose_draft_count,
     compute_weights, merge_drafts, predict_row_ns, select_drafts,
@@ -65,7 +66,7 @@ impl SequenceDrafts {
 
 /// The draft models of one epoch.
 #[derive(Default)]
-pub struct DraftNodes {
+pub struct DraftPlanner {
     /// The sequences that each node can draft for.
     context_counts: Vec<usize>,
     calibration: Calibration,
@@ -76,7 +77,7 @@ pub struct DraftNodes {
     /// Steps with decode.
     step_count: u64,
     /// The contexts that the next plan erases.
-    pub released_ids: Vec<GenerationId>,
+    released_ids: Vec<GenerationId>,
 }
 
 fn update_average(average: &mut Option<f64>, sample: f64) {
@@ -84,7 +85,7 @@ fn update_average(average: &mut Option<f64>, sample: f64) {
     *average = Some(average.map_or(sample, |mean| mean + TIME_SMOOTHING * (sample.min(3.0 * mean.max(1e5)) - mean)));
 }
 
-impl DraftNodes {
+impl DraftPlanner {
     pub fn new(context_counts: Vec<usize>) -> Self {
         Self { context_counts, ..Self::default() }
     }
@@ -123,29 +124,26 @@ impl DraftNodes {
         }
         times.iter().map(|times| times.pass_ns + times.prefill_ns).max().unwrap_or(0) as f64
     }
-}
 
-impl Sequence {
-    fn count_remaining_tokens(&self, context_length: usize) -> usize {
-        self.generation.get_length_limit(context_length) - self.token_ids.len()
+    /// Returns the contexts that the next plan erases.
+    pub fn take_released_ids(&mut self) -> Vec<GenerationId> {
+        std::mem::take(&mut self.released_ids)
     }
-}
 
-impl Scheduler<'_> {
     /// Adds the drafts that maximize the expected rate. `batch` has only its decode rows and forced tokens.
-    pub(super) fn add_drafts(&self, batch: &mut Batch) {
-        let sequences: Vec<_> = batch.entries.iter().map(|entry| &self.sequences[entry.sequence_index]).collect();
-        let DraftNodes { step_ns, step_count, .. } = self.draft_nodes;
-        let predict_ns = |load: &_| self.cost_models.step.predict_ns(load) + step_ns.unwrap_or(0.0);
+    pub fn add_drafts(&self, workload: &Workload, costs: &CostModel, batch: &mut Batch) {
+        let sequences: Vec<_> = batch.entries.iter().map(|entry| &workload.sequences[entry.sequence_index]).collect();
+        let Self { step_ns, step_count, .. } = *self;
+        let predict_ns = |load: &_| costs.predict_ns(load) + step_ns.unwrap_or(0.0);
         let histories = sequences
             .iter()
-            .map(|sequence| (sequence.drafts.history, sequence.count_remaining_tokens(self.limits.context_length)));
+            .map(|sequence| (sequence.drafts.history, sequence.count_remaining_tokens(workload.limits.context_length)));
         let (weights, mut chains) = (compute_weights(&histories.collect::<Vec<_>>()), Vec::new());
         for (sequence, weight) in sequences.into_iter().zip(weights) {
             let (generation, token_ids, state) = (&sequence.generation, &sequence.token_ids, &sequence.drafts);
             let mut drafts = merge_drafts(&state.lookup.list_drafts(token_ids), &state.model.list_drafts(token_ids));
             let max_count = if generation.list_pending_forced_tokens().is_empty() { MAX_DRAFT_COUNT } else { 0 };
-            drafts.truncate(max_count.min(self.get_max_draft_count(sequence)));
+            drafts.truncate(max_count.min(workload.get_max_draft_count(sequence)));
             // Sequences at equal rates get equally many drafts, whatever their rows cost.
             let row_ns = predict_row_ns(predict_ns, batch.load, sequence.computed_count);
             let weight = weight * row_ns * generation.policy.class.get_weight();
@@ -154,7 +152,7 @@ impl Scheduler<'_> {
         batch.draft_prices = select_drafts(
             &mut chains,
             batch.load,
-            self.get_max_decode_row_count(batch),
+            batch.get_max_decode_row_count(workload),
             predict_ns,
             step_count.is_multiple_of(EXPLORATION_INTERVAL),
         );
@@ -167,45 +165,50 @@ impl Scheduler<'_> {
     }
 
     /// Asks the draft models for the drafts of the step after `batch`, whose `segments` these are.
-    pub(super) fn request_drafts(&mut self, batch: &Batch, segments: &mut [PlannedSegment]) {
-        let nodes = &mut self.draft_nodes;
-        let participants = self.assigner.get_participants();
+    pub fn request_drafts(
+        &mut self,
+        workload: &mut Workload,
+        costs: &CostModel,
+        participants: NodeSet,
+        batch: &Batch,
+        segments: &mut [PlannedSegment],
+    ) {
         let get_count = |(node, &count): (NodeId, &usize)| if participants.contains(node) { count } else { 0 };
-        let mut free_counts: Vec<_> = nodes.context_counts.iter().enumerate().map(get_count).collect();
-        for sequence in &mut self.sequences {
+        let mut free_counts: Vec<_> = self.context_counts.iter().enumerate().map(get_count).collect();
+        for sequence in &mut workload.sequences {
             match &sequence.drafts.context {
                 Some(context) if sequence.has_slot && participants.contains(context.node) => {
                     free_counts[context.node] -= 1
                 }
-                _ => nodes.release_context(sequence.generation.id, &mut sequence.drafts),
+                _ => self.release_context(sequence.generation.id, &mut sequence.drafts),
             }
         }
         let decode_count = batch.draft_prices.len();
         if decode_count == 0 {
             return;
         }
-        let pass_ns = nodes.pass_ns.unwrap_or(0.0);
+        let pass_ns = self.pass_ns.unwrap_or(0.0);
         let (mut forecasts, mut lookup_token_ids) = (Vec::new(), Vec::new());
         for (entry, &prices) in batch.entries.iter().zip(&batch.draft_prices) {
-            let Sequence { token_ids, drafts, .. } = &self.sequences[entry.sequence_index];
+            let Sequence { token_ids, drafts, .. } = &workload.sequences[entry.sequence_index];
             let continuation = find_lookup_continuation(&drafts.lookup, token_ids, &entry.drafts);
             let frequency = 1.0 - continuation.map_or(0.0, |draft| draft.probability.into());
-            let rates = drafts.model.predict_rates(&nodes.calibration);
+            let rates = drafts.model.predict_rates(&self.calibration);
             forecasts.push(DraftForecast::new(prices, rates, pass_ns / decode_count as f64, frequency));
             lookup_token_ids.push(continuation.map(|draft| draft.token_id));
         }
-        let is_probe = nodes.step_count % PROBE_INTERVAL < PROBE_STEP_COUNT;
+        let is_probe = self.step_count % PROBE_INTERVAL < PROBE_STEP_COUNT;
         let max_draft_count = choose_draft_count(&mut forecasts, pass_ns).max(is_probe.into());
-        nodes.step_count += 1;
+        self.step_count += 1;
 
-        let step_share_ns = self.cost_models.step.predict_ns(&batch.load) / decode_count as f64;
+        let step_share_ns = costs.predict_ns(&batch.load) / decode_count as f64;
         for (index, (entry, segment)) in batch.entries.iter().zip(segments).enumerate().take(decode_count) {
-            let sequence = &mut self.sequences[entry.sequence_index];
+            let sequence = &mut workload.sequences[entry.sequence_index];
             if sequence.has_tentative_tokens() {
                 continue;
             }
-            let remaining_count = sequence.count_remaining_tokens(self.limits.context_length);
-            let window_token_count = nodes.choose_window_token_count(step_share_ns, remaining_count);
+            let remaining_count = sequence.count_remaining_tokens(workload.limits.context_length);
+            let window_token_count = self.choose_window_token_count(step_share_ns, remaining_count);
             let (token_ids, drafts, mut context) = (&sequence.token_ids, &mut sequence.drafts, None);
             let is_generating =
                 sequence.last_token_ns.is_some() && sequence.generation.list_pending_forced_tokens().is_empty();
@@ -230,7 +233,7 @@ impl Scheduler<'_> {
                 max_prefill_ns: if can_prefill { MAX_PREFILL_NS } else { 0 },
                 max_draft_count,
                 min_probability: forecasts[index].min_probability as f32,
-                acceptance_rates: drafts.model.get_acceptance_rates(&nodes.calibration),
+                acceptance_rates: drafts.model.get_acceptance_rates(&self.calibration),
                 lookup_token_id: lookup_token_ids[index],
             });
         }

@@ -1,0 +1,52 @@
+//! The settings of a scheduler.
+
+use super::assignment::StallLimits;
+use crate::protocol::{MAX_CHUNK_ROW_COUNT, MAX_STEP_ROW_COUNT};
+
+/// The share of `1 / min_tokens_per_s` that a predicted step may take. The rest absorbs prediction error.
+const STEP_BUDGET_SHARE: f64 = 0.9;
+
+#[derive(Clone, Debug)]
+pub struct SchedulerOptions {
+    /// This many requests decode whatever the predicted step time. Further ones join only if `min_tokens_per_s` holds.
+    pub peak_session_count: usize,
+    /// The rate that prefill and admission leave to each decoding request.
+    pub min_tokens_per_s: f64,
+    /// Beyond this many waiting requests, new ones are refused, unless their owner has few.
+    pub queue_limit: usize,
+    /// The most prompt tokens in one step.
+    pub max_prefill_row_count: usize,
+    /// The rows of a step for which this node has memory, at most `MAX_STEP_ROW_COUNT`. A chunk has up to
+    /// `CHUNK_ROWS_PER_STEP_ROW` times as many. The least value among the members applies.
+    pub max_step_row_count: usize,
+    pub is_speculation_enabled: bool,
+    /// When a member that keeps stalling is left out of the steps. `None` never leaves one out for that.
+    pub stall_limits: Option<StallLimits>,
+    /// Whether a step that waits for a silent member is planned again without it.
+    pub is_step_retry_enabled: bool,
+    /// Computes chunks in the waits of decode even where that is predicted to lose time, so that tests do not depend on
+    /// the machine's speed. See journal/background-prefill.md.
+    pub should_force_slices: bool,
+}
+
+impl Default for SchedulerOptions {
+    fn default() -> Self {
+        Self {
+            peak_session_count: 16,
+            min_tokens_per_s: 25.0,
+            queue_limit: 128,
+            max_prefill_row_count: MAX_CHUNK_ROW_COUNT,
+            max_step_row_count: MAX_STEP_ROW_COUNT,
+            is_speculation_enabled: true,
+            stall_limits: Some(StallLimits::default()),
+            is_step_retry_enabled: true,
+            should_force_slices: false,
+        }
+    }
+}
+
+impl SchedulerOptions {
+    pub(super) fn get_step_budget_ns(&self) -> f64 {
+        STEP_BUDGET_SHARE * 1e9 / self.min_tokens_per_s
+    }
+}

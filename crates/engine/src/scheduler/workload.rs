@@ -1,0 +1,135 @@
+//! The sequences of an epoch with their pages. The parts of the scheduler decide about it, and keep their own state.
+
+use std::collections::BTreeSet;
+
+use super::options::SchedulerOptions;
+use super::sequence::{MAX_SHORT_PROMPT_TOKEN_COUNT, Sequence};
+use super::time_share::DecodeLoad;
+use crate::api::{GenerationEvent, GroupLimits};
+use crate::block_manager::BlockManager;
+use crate::monitor::SchedulerStatistics;
+use crate::protocol::{GenerationId, MAX_STEP_ROW_COUNT};
+
+/// Steps that only load pages may lengthen a gap to this time, plus one step.
+const MAX_LOAD_PAUSE_NS: u64 = 120_000_000;
+
+/// Returns the most rows that a step may sample. One rank may send their logits and token sets in one message.
+pub fn get_max_sampled_row_count(vocabulary_size: usize) -> usize {
+    // Each set of `TokenSets` has one bit for each token, its padding and its length.
+    let row_byte_count = vocabulary_size * size_of::<f32>() + 5 * (vocabulary_size / 8 + 32);
+    (caldera_collective::MAX_PAYLOAD_BYTE_COUNT / row_byte_count).min(MAX_STEP_ROW_COUNT)
+}
+
+pub struct Workload {
+    pub options: SchedulerOptions,
+    pub limits: GroupLimits,
+    /// Running and waiting ones, in order of arrival.
+    pub sequences: Vec<Sequence>,
+    pub blocks: BlockManager,
+    /// For the coordinator.
+    pub events: Vec<GenerationEvent>,
+    pub statistics: SchedulerStatistics,
+}
+
+impl Workload {
+    pub fn add_sequence(&mut self, sequence: Sequence) {
+        self.blocks.add_sequence(&sequence.generation, &sequence.token_ids);
+        self.sequences.push(sequence);
+    }
+
+    pub fn find_sequence(&self, id: GenerationId) -> Option<usize> {
+        self.sequences.iter().position(|sequence| sequence.generation.id == id)
+    }
+
+    pub fn is_in_batch(&self, sequence: &Sequence) -> bool {
+        sequence.has_slot && self.blocks.is_ready(sequence.generation.id)
+    }
+
+    pub fn has_batch(&self) -> bool {
+        self.sequences.iter().any(|sequence| self.is_in_batch(sequence))
+    }
+
+    pub fn get_sampled_row_limit(&self) -> usize {
+        get_max_sampled_row_count(self.limits.vocabulary_size).min(self.options.max_step_row_count)
+    }
+
+    /// Returns the most drafts or forced tokens that `sequence` can get in a step. They need reserved pages, and the token
+    /// that is sampled after them must not exceed the length at which the sequence would end without them.
+    pub fn get_max_draft_count(&self, sequence: &Sequence) -> usize {
+        if sequence.has_tentative_tokens() {
+            return 0;
+        }
+        let generation = &sequence.generation;
+        let reserved_count = self.blocks.get_reserved_page_count(generation.id) * caldera_kernels::PAGE_TOKEN_COUNT;
+        let final_length = generation.get_length_limit(self.limits.context_length).min(self.limits.kv_token_capacity);
+        reserved_count.min(final_length - 1).saturating_sub(sequence.token_ids.len())
+    }
+
+    pub fn get_granted_prefill_ns(&self, decode: &DecodeLoad) -> f64 {
+        let is_prompt = |sequence: &&Sequence| {
+            if sequence.is_running() {
+                sequence.get_pending_count() > 1
+            } else {
+                sequence.is_long_prompt() && !sequence.is_prefill_only
+            }
+        };
+        let accounts = self.sequences.iter().filter(is_prompt).map(|sequence| sequence.generation.get_account());
+        let weights = BTreeSet::from_iter(accounts).into_iter().map(|(_, class)| class.get_weight());
+        self.options.get_prefill_time_ns(decode, weights.sum())
+    }
+
+    /// Returns whether the next step should only load pages, because the disks deliver more than one step takes.
+    /// Streams that an outage has interrupted have waited for seconds, so the gaps of those that have already continued
+    /// matter less. See journal/kv-disk.md.
+    pub fn should_only_load(&self, now_ns: u64) -> bool {
+        let streams = self.sequences.iter().filter(|sequence| self.is_in_batch(sequence));
+        self.blocks.has_load_backlog()
+            && self
+                .sequences
+                .iter()
+                .any(|sequence| sequence.is_resuming && self.blocks.is_loading(sequence.generation.id))
+            && streams
+                .filter_map(|sequence| sequence.last_token_ns)
+                .min()
+                .is_some_and(|time_ns| now_ns < time_ns + MAX_LOAD_PAUSE_NS)
+    }
+
+    /// Lets the prompts use what other sequences have cached since the last step. `chunk_id` has rows in progress.
+    pub fn match_prefixes(&mut self, chunk_id: Option<GenerationId>) {
+        for sequence in &mut self.sequences {
+            let id = sequence.generation.id;
+            if !sequence.is_running() {
+                sequence.computed_count = self.blocks.count_cached_tokens(id);
+            } else if sequence.get_pending_count() > 1 && chunk_id != Some(id) {
+                let computed_count = self.blocks.match_prefix(id, &sequence.token_ids);
+                self.statistics.cached_token_total += (computed_count - sequence.computed_count) as u64;
+                sequence.record_match(computed_count);
+                // It got its slot for pages on disk, which could not all be read.
+                sequence.has_slot &=
+                    self.blocks.is_loading(id) || sequence.get_pending_count() <= MAX_SHORT_PROMPT_TOKEN_COUNT;
+            }
+        }
+    }
+
+    /// Adds the `Progress` events that are due.
+    pub fn report_progress(&mut self, now_ns: u64) {
+        let is_reported =
+            |other: &&mut Sequence| other.is_running() && !other.is_prefill_only && other.last_token_ns.is_none();
+        let prompts = self.sequences.iter_mut().filter(is_reported);
+        self.events.extend(prompts.filter_map(|sequence| sequence.report_progress(now_ns)));
+    }
+
+    pub fn get_statistics(&self) -> SchedulerStatistics {
+        let requests = self.sequences.iter().filter(|sequence| !sequence.is_prefill_only);
+        let running = requests.clone().filter(|sequence| sequence.is_running());
+        SchedulerStatistics {
+            queued_count: requests.count() - running.clone().count(),
+            sessions: running.map(Sequence::get_statistics).collect(),
+            kv_page_count: self.blocks.get_page_count(),
+            reserved_page_count: self.blocks.get_page_count() - self.blocks.count_unreserved_pages(),
+            cached_page_count: self.blocks.get_idle_count(),
+            incomplete_page_count: self.blocks.count_incomplete_pages(),
+            ..self.statistics
+        }
+    }
+}
